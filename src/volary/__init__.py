@@ -1,0 +1,1 @@
+"""Serverless asynchronous federated training."""

@@ -1,0 +1,1 @@
+"""The pure step, its rules and the worker that runs it."""

@@ -1,0 +1,32 @@
+"""Entry point. A command's module is imported only when that command runs or is listed."""
+
+import importlib
+import sys
+
+import typer
+
+from volary.protocol.errors import VolaryError
+
+COMMAND_MODULES = {
+    "aggregate": "aggregate",
+    "store": "store",
+}
+"""Command name to the module in `volary.cli` whose `register_commands(app)` adds it."""
+
+
+def create_app(command_name: str | None = None) -> typer.Typer:
+    """Build the application with the module of `command_name`, or with every module if it names no command."""
+    app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
+    app.callback(help="Serverless asynchronous federated training.")(lambda: None)
+    is_known = command_name is not None and command_name in COMMAND_MODULES
+    module_names = [COMMAND_MODULES[str(command_name)]] if is_known else dict.fromkeys(COMMAND_MODULES.values())
+    for module_name in module_names:
+        importlib.import_module(f"volary.cli.{module_name}").register_commands(app)
+    return app
+
+
+def main() -> None:
+    try:
+        create_app(sys.argv[1] if len(sys.argv) > 1 else None)(prog_name="volary")
+    except VolaryError as error:
+        sys.exit(f"error: {error}")

@@ -1,0 +1,1 @@
+"""Store client with failover, model synchronization and the relay."""

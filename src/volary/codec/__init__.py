@@ -1,0 +1,1 @@
+"""Tensor layout, sparse encoding and delta application. No I/O."""

@@ -1,0 +1,48 @@
+"""Loading of TOML configuration files, and the sections that every node shares."""
+
+from pathlib import Path
+from typing import Annotated, Any, TypeVar
+
+import msgspec
+
+from volary.protocol.errors import InputError
+
+T = TypeVar("T")
+
+
+class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
+    """Base class of configuration tables: an unknown key is an error. Subclasses repeat frozen and kw_only."""
+
+
+class Credentials(Section, frozen=True, kw_only=True):
+    """PEM files."""
+
+    authority_certificate: Path
+    certificate: Path
+    private_key: Path
+
+
+class ClientConfig(Section, frozen=True, kw_only=True):
+    """How a trainer, aggregator or operator reaches the store."""
+
+    credentials: Credentials
+    replica_urls: Annotated[tuple[str, ...], msgspec.Meta(min_length=1)]
+
+
+def load_config(path: Path, config_type: type[T]) -> T:
+    """Parse the TOML file at `path`. Relative paths in it are relative to its directory."""
+
+    def decode_path(field_type: type, value: Any) -> Path:
+        if field_type is not Path or not isinstance(value, str):
+            raise TypeError(f"Expected a path string, got `{type(value).__name__}`")
+        return path.absolute().parent / value
+
+    try:
+        return msgspec.toml.decode(path.read_text("utf-8-sig"), type=config_type, dec_hook=decode_path)
+    except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
+        raise InputError(f"{path}: {error}") from error
+
+
+def save_config(path: Path, config: Section) -> None:
+    """Write `config` as TOML. A field that is None must have None as its default."""
+    path.write_bytes(msgspec.toml.encode(config, enc_hook=str))

@@ -1,0 +1,1 @@
+"""Reference fraud model, tabular input and metrics."""

@@ -1,0 +1,1 @@
+"""Certificates, roster and signatures."""

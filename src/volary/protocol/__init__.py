@@ -1,0 +1,1 @@
+"""Identifiers, chain objects, API messages and reason codes. No I/O."""

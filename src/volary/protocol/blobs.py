@@ -1,0 +1,28 @@
+"""Kinds of immutable objects, and the check that bytes match their name."""
+
+from enum import StrEnum
+
+from volary.protocol.encoding import Buffer, compute_hash
+from volary.protocol.errors import IntegrityError
+from volary.protocol.update import compute_update_id, decode_envelope
+
+
+class BlobKind(StrEnum):
+    CHAIN = "chain"
+    """Manifests, version records, signed rosters and the genesis. Kept forever."""
+    DELTA = "delta"
+    CHUNK = "chunk"
+    """A slice of a snapshot: little-endian float32 values."""
+    UPDATE = "update"
+    """An envelope, named by its update ID. Only replicas and aggregators may read it."""
+
+
+def verify_blob(kind: BlobKind, name: str, data: Buffer) -> None:
+    """Raise IntegrityError unless `data` is the object that `name` identifies."""
+    if kind is BlobKind.UPDATE:
+        header, payload = decode_envelope(data)
+        is_intact = compute_update_id(header) == name and compute_hash(payload) == header.payload_hash
+    else:
+        is_intact = compute_hash(data) == name
+    if not is_intact:
+        raise IntegrityError(f"{kind} blob {name} does not match its hash")

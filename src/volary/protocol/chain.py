@@ -1,0 +1,93 @@
+"""The version chain. A version's hash is the hash of its manifest, which names every other part by hash.
+
+The manifest is small, so that a reader verifies a long chain cheaply. The list of updates is in the record.
+"""
+
+from collections.abc import Iterable
+
+import msgspec
+from blake3 import blake3
+
+from volary.protocol.encoding import Hash
+
+CHUNK_VALUE_COUNT = 262_144
+"""float32 values per snapshot chunk (1 MiB); the last chunk may be shorter."""
+
+
+class Snapshot(msgspec.Struct, frozen=True):
+    """The flat model at `version`."""
+
+    version: int
+    chunk_hashes: tuple[Hash, ...]
+
+
+class Genesis(msgspec.Struct, frozen=True):
+    """What never changes in a consortium."""
+
+    name: str
+    tensor_shapes: tuple[tuple[str, tuple[int, ...]], ...]
+    """(name, shape) in flat order; `Layout(tensor_shapes)` interprets it."""
+    snapshot: Snapshot
+    application: bytes = b""
+    """Opaque to the store. The reference model keeps its specification and feature schema here."""
+
+
+class Seal(msgspec.Struct, frozen=True):
+    """Fixes every input of the step that produces `version`."""
+
+    version: int
+    cut: int
+    """The buffer is every inbox entry with a revision in (the parent's cut, `cut`]."""
+    seed: bytes
+    delta_byte_budget: int
+    roster_hash: Hash
+    buffer_size: int
+    max_byzantine_count: int
+    max_staleness: int
+    rule: str
+    rule_version: int
+    time: float
+    """Unix time at the sealing replica. Informational."""
+    unavailable_ids: tuple[str, ...] = ()
+    """Updates whose payload was destroyed; the step rejects them as `payload_unavailable`."""
+
+
+class MergedUpdate(msgspec.Struct, frozen=True, array_like=True):
+    update_id: str
+    trainer: str
+    base_version: int
+    weight: float
+    """In (0, 1]."""
+
+
+class RejectedUpdate(msgspec.Struct, frozen=True, array_like=True):
+    update_id: str
+    trainer: str
+    base_version: int
+    reason: str
+    """`stale`, `revoked`, `payload_unavailable`, `payload_malformed`, or a reason of the rule."""
+
+
+class VersionRecord(msgspec.Struct, frozen=True):
+    """The outcome of every update in the buffer, and the state that the rule passes to the next step."""
+
+    merged: tuple[MergedUpdate, ...] = ()
+    rejected: tuple[RejectedUpdate, ...] = ()
+    rule_state: bytes = b""
+
+
+class Manifest(msgspec.Struct, frozen=True):
+    """Version 0 has no parent, seal or delta."""
+
+    version: int
+    parent: Hash | None
+    genesis_hash: Hash
+    record_hash: Hash
+    seal: Seal | None = None
+    delta_hash: Hash | None = None
+    delta_size: int = 0
+
+
+def rank_candidates(candidates: Iterable[str], key: str) -> list[str]:
+    """Order `candidates` by rendezvous hash of `key`: every node computes the same order."""
+    return sorted(candidates, key=lambda candidate: blake3(f"{key}\0{candidate}".encode()).digest())

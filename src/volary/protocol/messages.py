@@ -1,0 +1,151 @@
+"""JSON bodies and query strings of the HTTP API, version 1. docs/http-api.md lists the endpoints."""
+
+from enum import StrEnum
+from typing import Annotated
+
+import msgspec
+
+from volary.protocol.chain import Seal
+from volary.protocol.encoding import Count, Hash, PositiveCount
+from volary.protocol.errors import Reason
+from volary.protocol.roster import Parameters, Signed
+from volary.protocol.update import BufferEntry
+
+MAX_POLL_SECONDS = 60.0
+MAX_MANIFESTS_PER_REQUEST = 1024
+
+
+class Refusal(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The body of every response with status 400 or above."""
+
+    reason: Reason
+    message: str
+    expected: int | None = None
+
+
+class SubmitQuery(msgspec.Struct, frozen=True):
+    """The request body is the payload from `offset` to `payload_size`."""
+
+    sequence: PositiveCount
+    base_version: Count
+    payload_hash: Hash
+    payload_size: Count
+    offset: Count = 0
+
+
+class UploadProgress(msgspec.Struct, frozen=True):
+    offset: int
+
+
+class Acknowledgement(msgspec.Struct, frozen=True, tag=True):
+    """Sent as the body of a `Signed`."""
+
+    epoch: int
+    update_id: str
+    trainer: str
+    sequence: int
+    base_version: int
+
+
+class Head(msgspec.Struct, frozen=True, tag=True):
+    """Sent as the body of a `Signed`. `epoch` rises only when an operator recovers a halted store."""
+
+    epoch: int
+    version: int
+    hash: str
+
+
+class UpdateState(StrEnum):
+    UNKNOWN = "unknown"
+    PENDING = "pending"
+    MERGED = "merged"
+    REJECTED = "rejected"
+
+
+class Outcome(msgspec.Struct, frozen=True, omit_defaults=True):
+    update_id: str
+    state: UpdateState
+    trainer: str | None = None
+    version: int | None = None
+    weight: float | None = None
+    reason: str | None = None
+    is_payload_missing: bool = False
+    """The update is pending but no reachable replica holds it: its trainer submits the same bytes again."""
+
+
+class HeadQuery(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The poll returns once the head is above `after`, or `is_starving` differs from the store's, or on timeout."""
+
+    after: int = -1
+    timeout: Annotated[float, msgspec.Meta(ge=0, le=MAX_POLL_SECONDS)] = 0.0
+    is_starving: bool | None = None
+    """None: do not return early for starvation."""
+    update_id: Hash | None = None
+
+
+class HeadResponse(msgspec.Struct, frozen=True):
+    head: Signed
+    manifest: bytes
+    roster_hash: str
+    parameters: Parameters
+    pending_count: int
+    is_starving: bool
+    """Trainers with no pending update submit their partial work."""
+    snapshot_version: int
+    """The newest snapshot at this replica."""
+    oldest_version: int
+    """This replica holds the delta of every later version."""
+    last_sequence: int
+    """Of the calling trainer; 0 if it has none."""
+    outcome: Outcome | None
+    """Of `HeadQuery.update_id`, as this replica last saw it: `unknown` is final only from the outcome endpoint."""
+
+
+class Witness(msgspec.Struct, frozen=True):
+    """A client's newest signed head and acknowledgement. The store halts if it has lost either."""
+
+    head: Signed | None = None
+    acknowledgement: Signed | None = None
+
+
+class SealedBuffer(msgspec.Struct, frozen=True):
+    """Names every input of the next step."""
+
+    parent_hash: str
+    seal: Seal
+    entries: tuple[BufferEntry, ...]
+
+
+class Proposal(msgspec.Struct, frozen=True):
+    """The manifest names the record and the delta by hash, so its own hash stands for all three."""
+
+    seal: Seal
+    manifest_hash: Hash
+
+
+class ReplicaHealth(msgspec.Struct, frozen=True):
+    member_id: str
+    url: str
+    state: str
+    """`ready`, `starting` (not yet caught up), `disk_full` or `unreachable`."""
+    head_version: int | None = None
+    is_metadata_leader: bool = False
+    free_disk_bytes: int | None = None
+
+
+class Status(msgspec.Struct, frozen=True):
+    """Served without a quorum too; the figures are then the last ones that the replica saw."""
+
+    replica: str
+    head: Head | None
+    seconds_since_commit: float | None
+    pending_count: int
+    parameters: Parameters | None
+    trainer_count: int
+    replicas: tuple[ReplicaHealth, ...]
+    pinned_versions: tuple[int, ...]
+    refused_proposals: dict[str, int]
+    """Count by aggregator, at this replica."""
+    waiting_for: str
+    """`updates`, `step`, `payloads`, `quorum`, `disk_space`, `catch_up` or `recovery`."""
+    explanation: str

@@ -1,0 +1,62 @@
+"""Who takes part, and under which parameters. Rosters form a hash chain of their own; each seal names one."""
+
+from enum import StrEnum
+
+import msgspec
+
+from volary.protocol.encoding import Count, Hash, PositiveCount
+
+
+class Role(StrEnum):
+    ADMIN = "admin"
+    REPLICA = "replica"
+    AGGREGATOR = "aggregator"
+    TRAINER = "trainer"
+    OBSERVER = "observer"
+
+
+class Signed(msgspec.Struct, frozen=True):
+    """`body` (from `encode_object`) with the signer's DER certificate and its signature over `body`."""
+
+    body: bytes
+    certificate: bytes
+    signature: bytes
+
+
+class Member(msgspec.Struct, frozen=True, omit_defaults=True):
+    role: Role
+    fingerprints: tuple[str, ...]
+    """`compute_hash` of each accepted DER certificate: two during a renewal."""
+    url: str | None = None
+    """Replicas only: the HTTPS API."""
+    peer_url: str | None = None
+    """Replicas only: the etcd peer port."""
+
+
+class Parameters(msgspec.Struct, frozen=True):
+    buffer_size: PositiveCount
+    """K."""
+    max_byzantine_count: Count
+    """f."""
+    max_staleness: Count = 128
+    """S."""
+    rule: str = "default"
+    downlink_bytes_per_second: PositiveCount = 125_000
+    max_trainers_per_bank: PositiveCount = 6
+
+
+class Roster(msgspec.Struct, frozen=True):
+    """Stored as `encode_object(Signed)`, signed by an admin of the parent roster. That blob's hash names it."""
+
+    number: Count
+    parent: Hash | None
+    parameters: Parameters
+    members: dict[str, Member]
+    """By member ID, `<bank>/<name>`. A revoked member is absent."""
+
+    def select_members(self, role: Role) -> dict[str, Member]:
+        return {member_id: member for member_id, member in self.members.items() if member.role is role}
+
+
+def get_bank(member_id: str) -> str:
+    return member_id.partition("/")[0]

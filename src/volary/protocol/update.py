@@ -1,0 +1,40 @@
+"""Update identity, and the envelope in which replicas store an update under its ID."""
+
+import msgspec
+
+from volary.protocol.encoding import Buffer, Count, Hash, PositiveCount, compute_hash, decode_object, encode_object
+
+_LENGTH_SIZE = 2
+
+
+class UpdateHeader(msgspec.Struct, frozen=True, array_like=True):
+    trainer: str
+    """Member ID, `<bank>/<name>`."""
+    sequence: PositiveCount
+    """1 for a trainer's first acknowledged update, then consecutive."""
+    base_version: Count
+    payload_hash: Hash
+
+
+class BufferEntry(msgspec.Struct, frozen=True, array_like=True):
+    """What the step knows about an acknowledged update besides its payload."""
+
+    update_id: str
+    trainer: str
+    base_version: int
+
+
+def compute_update_id(header: UpdateHeader) -> str:
+    return compute_hash(encode_object(header))
+
+
+def encode_envelope(header: UpdateHeader, payload: Buffer) -> bytes:
+    encoded_header = encode_object(header)
+    return b"".join((len(encoded_header).to_bytes(_LENGTH_SIZE, "little"), encoded_header, payload))
+
+
+def decode_envelope(envelope: Buffer) -> tuple[UpdateHeader, memoryview]:
+    """Split an envelope without copying the payload and without checking its hash."""
+    view = memoryview(envelope)
+    header_end = _LENGTH_SIZE + int.from_bytes(view[:_LENGTH_SIZE], "little")
+    return decode_object(view[_LENGTH_SIZE:header_end], UpdateHeader), view[header_end:]

@@ -1,0 +1,1 @@
+"""The replica: HTTP API, ledger, metadata back ends, blobs, repair and retention."""

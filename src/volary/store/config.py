@@ -1,0 +1,42 @@
+"""Configuration of `volary store`."""
+
+from pathlib import Path
+
+from volary.configuration import Credentials, Section
+from volary.protocol.encoding import Count, PositiveCount
+
+
+class EtcdConfig(Section, frozen=True, kw_only=True):
+    """The supervised etcd member. Its advertised peer URL is the roster's `peer_url`."""
+
+    binary: Path | None = None
+    """None: `etcd` on PATH."""
+    listen_client_url: str = "https://127.0.0.1:2379"
+    listen_peer_url: str = "https://0.0.0.0:2380"
+
+
+class RetentionConfig(Section, frozen=True, kw_only=True):
+    """Use the same values at every replica."""
+
+    update_versions: Count = 32
+    """Payloads of this many recent versions stay available for audits."""
+    delta_versions: PositiveCount = 1024
+    """At least this many recent versions can be exported."""
+    snapshot_interval: PositiveCount = 64
+
+
+class StoreConfig(Section, frozen=True, kw_only=True):
+    credentials: Credentials
+    data_directory: Path
+    """Holds `etcd/` or `metadata.sqlite`, `blobs/<kind>/<name>`, `snapshots/` and `index.sqlite`."""
+    genesis_directory: Path
+    """Written by `volary.identity.genesis.write_genesis_directory`. Keep it outside `data_directory`."""
+    listen_host: str = "0.0.0.0"
+    listen_port: int = 7443
+    etcd: EtcdConfig | None = None
+    """None: a one-replica store on embedded SQLite."""
+    retention: RetentionConfig = RetentionConfig()
+    step_thread_count: PositiveCount = 4
+    min_free_disk_bytes: Count = 256 * 2**20
+    """Below this, submits are refused, so that etcd and commits keep room to work."""
+    bank_submits_per_second: PositiveCount = 100

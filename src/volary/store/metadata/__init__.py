@@ -1,0 +1,1 @@
+"""Transactional key-value back ends of the ledger."""

@@ -1,0 +1,1 @@
+"""Scenarios, launcher, link shaping, synthetic data, attacks, faults and the history checker."""

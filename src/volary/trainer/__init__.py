@@ -1,0 +1,1 @@
+"""Trainer SDK, outbox and framework adapters."""
