@@ -1,0 +1,79 @@
+"""One dishonest trainer: applies an `Attack` at the points where a trainer can deviate."""
+
+import itertools
+import math
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+
+from volary.protocol.errors import InputError
+from volary.testbed.attacks.interface import Attack, AttackInput, Coalition, Mask, Vector
+
+STALENESS_MARGIN = 2
+"""Versions below the staleness limit, so that a falsely old update is still merged."""
+
+
+class Attacker:
+    """`progress` is the elapsed share of the run, from 0 to 1. `seed` is equal for all attackers of a run."""
+
+    def __init__(
+        self, attack: Attack, tensor_shapes: Sequence[tuple[str, Sequence[int]]], index: int, count: int, seed: int
+    ) -> None:
+        self.attack = attack
+        self._index, self._count, self._seed = index, count, seed
+        offsets = itertools.accumulate((math.prod(shape) for _, shape in tensor_shapes), initial=0)
+        self._tensor_slices = tuple(itertools.starmap(slice, itertools.pairwise(offsets)))
+        self._rng = np.random.default_rng([seed, index])
+        self._memory: dict[str, Any] = {}
+        self._update_count = 0
+        self._previous_model: Vector | None = None
+        self._model_change = np.zeros(self._tensor_slices[-1].stop, np.float32)
+
+    def is_active(self, progress: float) -> bool:
+        """While this is False the trainer sends its honest payload."""
+        return self.attack.craft_update is not None and (self.attack.schedule is None or self.attack.schedule(progress))
+
+    def poison_labels(self, is_fraud: Mask, is_target: Mask, progress: float) -> Mask:
+        """Return the labels to train on. `is_target` marks the frauds of the pattern that a backdoor hides."""
+        if self.attack.poison_labels is None or not self.is_active(progress):
+            return is_fraud
+        return self.attack.poison_labels(is_fraud, is_target)
+
+    def claim_base_version(self, base_version: int, head_version: int, max_staleness: int, progress: float) -> int:
+        if self.attack.claimed_staleness is None or not self.is_active(progress):
+            return base_version
+        return max(0, head_version - min(self.attack.claimed_staleness, max(0, max_staleness - STALENESS_MARGIN)))
+
+    def create_update(self, own_update: Vector, coalition: Coalition, model: Vector, progress: float) -> Vector:
+        """Return the update to encode at `attack.density`, with no error feedback.
+
+        `own_update` is what the honest encoder would receive. `coalition` holds at least one update.
+        """
+        if self.attack.craft_update is None or not self.is_active(progress):
+            return own_update
+        self._observe_model(model)
+        view = AttackInput(
+            own_update=own_update,
+            coalition=coalition,
+            model=model,
+            model_change=self._model_change,
+            rng=self._rng,
+            shared_seed=self._seed,
+            tensor_slices=self._tensor_slices,
+            attacker_index=self._index,
+            attacker_count=self._count,
+            update_index=self._update_count,
+            strength=self.attack.strength,
+            memory=self._memory,
+        )
+        self._update_count += 1
+        update = np.asarray(self.attack.craft_update(view), dtype=np.float32)
+        if update.shape != model.shape:
+            raise InputError(f"attack {self.attack.name} returned shape {update.shape}, expected {model.shape}")
+        return update
+
+    def _observe_model(self, model: Vector) -> None:
+        if self._previous_model is not None and not np.array_equal(model, self._previous_model):
+            self._model_change = model - self._previous_model
+        self._previous_model = model.copy()

@@ -1,0 +1,105 @@
+"""What an attack sees and controls. Attacks do no I/O, so the simulator and the cluster run the same code."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from functools import cached_property
+from typing import Any, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+Vector: TypeAlias = NDArray[np.float32]
+Mask: TypeAlias = NDArray[np.bool_]
+AttackFunction: TypeAlias = Callable[[Vector, Sequence[Vector], Vector, np.random.Generator], Vector]
+"""A user's attack: (own_update, colluder_updates, model, rng) -> the update to send."""
+
+HONEST_DENSITY = 0.015
+
+
+def select_largest(values: Vector, density: float = HONEST_DENSITY) -> Vector:
+    """Return a copy of `values` with all but the `density` share of largest magnitude set to zero."""
+    count = max(1, round(density * len(values)))
+    magnitudes = np.abs(values)
+    threshold = np.partition(magnitudes, -count)[-count]
+    indices = np.flatnonzero(magnitudes > threshold)
+    if threshold > 0:
+        indices = np.concatenate([indices, np.flatnonzero(magnitudes == threshold)[: count - len(indices)]])
+    selected = np.zeros_like(values)
+    selected[indices] = values[indices]
+    return selected
+
+
+def compute_norm(values: Vector) -> float:
+    return float(np.sqrt(np.einsum("i,i->", values, values, dtype=np.float64)))
+
+
+def scale_to_norm(values: Vector, norm: float) -> Vector:
+    """Return `values` with L2 norm `norm`; a zero vector stays zero."""
+    return values * np.float32(min(norm / (compute_norm(values) or 1.0), 1e30))
+
+
+class Coalition:
+    """Updates that the attackers know, before any attack. Statistics are computed once and on demand."""
+
+    def __init__(self, updates: Sequence[Vector]) -> None:
+        self.updates = updates
+
+    @cached_property
+    def sparse_updates(self) -> Vector:
+        """One row per update, as an honest encoder would select it."""
+        return np.stack([select_largest(update) for update in self.updates])
+
+    @cached_property
+    def mean(self) -> Vector:
+        return np.asarray(self.sparse_updates.mean(axis=0))
+
+    @cached_property
+    def deviation(self) -> Vector:
+        return np.asarray(self.sparse_updates.std(axis=0))
+
+    @cached_property
+    def median_norm(self) -> float:
+        return float(np.median([compute_norm(update) for update in self.sparse_updates]))
+
+    def fit_update(self, direction: Vector, scale: float = 1.0, density: float = HONEST_DENSITY) -> Vector:
+        """Return the largest entries of `direction`, at `scale` times the median norm of the known updates."""
+        return scale_to_norm(select_largest(direction, density), scale * self.median_norm)
+
+
+@dataclass(frozen=True)
+class AttackInput:
+    own_update: Vector
+    coalition: Coalition
+    model: Vector
+    model_change: Vector
+    """The model minus the previous different model that this attacker saw; zero at first."""
+    rng: np.random.Generator
+    shared_seed: int
+    """Equal for all attackers of a run."""
+    tensor_slices: tuple[slice, ...]
+    attacker_index: int
+    attacker_count: int
+    update_index: int
+    """How many poisoned updates this attacker has sent."""
+    strength: float
+    memory: dict[str, Any] = field(default_factory=dict)
+    """Persists between the updates of one attacker."""
+
+
+@dataclass(frozen=True)
+class Attack:
+    """Each optional field that is None leaves that part of the trainer honest."""
+
+    name: str
+    craft_update: Callable[[AttackInput], Vector] | None = None
+    strength: float = 1.0
+    poison_labels: Callable[[Mask, Mask], Mask] | None = None
+    """(is_fraud, is_target_pattern) -> labels to train on."""
+    schedule: Callable[[float], bool] | None = None
+    """Progress of the run in [0, 1] -> whether the attack is active."""
+    density: float = HONEST_DENSITY
+    """Passed to the encoder. The store's payload size limit still applies."""
+    claimed_staleness: int | None = None
+    """The base version that the attacker claims is the head minus this, kept within the staleness limit."""
+    needs_target_rows: bool = False
+    """The attackers obtain records of the target pattern if their own data has none."""

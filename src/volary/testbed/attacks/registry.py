@@ -1,0 +1,44 @@
+"""Resolves the name of an attack."""
+
+import dataclasses
+import math
+import pkgutil
+
+from volary.protocol.errors import InputError
+from volary.testbed.attacks.interface import Attack, AttackFunction, AttackInput, Vector
+from volary.testbed.attacks.standard import STANDARD_ATTACKS
+
+ATTACKS = {attack.name: attack for attack in (Attack("none"), *STANDARD_ATTACKS)}
+
+
+def load_attack(name: str) -> Attack:
+    """Resolve `none`, `NAME`, `NAME@STRENGTH` or `module:function`, or raise InputError."""
+    if ":" in name:
+        return _import_attack(name)
+    base_name, separator, strength_text = name.partition("@")
+    if base_name not in ATTACKS:
+        raise InputError(f"attack is {name!r}, expected module:function or one of {', '.join(ATTACKS)}")
+    if not separator:
+        return ATTACKS[base_name]
+    try:
+        strength = float(strength_text)
+    except ValueError:
+        strength = math.nan
+    if not math.isfinite(strength):
+        raise InputError(f"attack is {name!r}, expected a finite strength after '@'")
+    return dataclasses.replace(ATTACKS[base_name], name=name, strength=strength)
+
+
+def _import_attack(name: str) -> Attack:
+    try:
+        function: AttackFunction = pkgutil.resolve_name(name)
+    except (ImportError, AttributeError, ValueError) as error:
+        raise InputError(f"attack {name!r} cannot be imported: {error}") from error
+    if not callable(function):
+        raise InputError(f"attack {name!r} is a {type(function).__name__}, expected a function")
+
+    def craft_update(view: AttackInput) -> Vector:
+        colluder_updates = [update.copy() for update in view.coalition.updates]
+        return function(view.own_update.copy(), colluder_updates, view.model.copy(), view.rng)
+
+    return Attack(name, craft_update)
