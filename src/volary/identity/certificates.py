@@ -1,0 +1,199 @@
+"""Keys, signing requests and certificates, all ECDSA P-256.
+
+The issuer decides every field of a certificate except the public key. The subject is O=bank, OU=role,
+CN=<bank>/<name>. Only replicas carry host names, so ordinary host name verification proves the replica role.
+"""
+
+import ipaddress
+import re
+from collections.abc import Sequence
+from dataclasses import dataclass
+from datetime import UTC, datetime, timedelta
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from volary.protocol.encoding import compute_hash
+from volary.protocol.errors import InputError, IntegrityError
+from volary.protocol.roster import Role
+
+PrivateKey = ec.EllipticCurvePrivateKey
+PublicKey = ec.EllipticCurvePublicKey
+
+ROLE_DOMAIN = "volary.invalid"
+REPLICA_DNS_NAME = f"replica.{ROLE_DOMAIN}"
+"""A DNS name in every replica certificate and in no other. It never resolves."""
+
+DEFAULT_VALIDITY_DAYS = 365
+AUTHORITY_VALIDITY_DAYS = 20 * 365
+MAX_MEMBER_ID_LENGTH = 64
+"""The X.509 limit on a common name."""
+
+_CLOCK_SKEW_ALLOWANCE = timedelta(days=1)
+_NAME = r"[A-Za-z0-9][A-Za-z0-9._-]*"
+_MEMBER_ID_PATTERN = re.compile(f"({_NAME})/({_NAME})")
+_HOST_PATTERN = re.compile(r"[a-z0-9][a-z0-9._-]{0,252}")
+
+
+@dataclass(frozen=True, slots=True)
+class Identity:
+    bank: str
+    name: str
+    role: Role
+
+    @property
+    def member_id(self) -> str:
+        return f"{self.bank}/{self.name}"
+
+
+@dataclass(frozen=True, slots=True)
+class Authority:
+    certificate: x509.Certificate
+    private_key: PrivateKey
+
+
+def parse_member_id(member_id: str) -> tuple[str, str]:
+    """Return (bank, name), each safe as a path component, in a URL and in a log, or raise InputError."""
+    match = _MEMBER_ID_PATTERN.fullmatch(member_id) if len(member_id) <= MAX_MEMBER_ID_LENGTH else None
+    if match is None:
+        raise InputError(
+            f"member ID {member_id[:100]!r} must be <bank>/<name>, at most {MAX_MEMBER_ID_LENGTH} characters; each "
+            "part starts with an ASCII letter or digit and holds only those, '.', '_' and '-'"
+        )
+    return match[1], match[2]
+
+
+def get_relay_dns_name(bank: str) -> str:
+    """Return the DNS name that the certificates of the trainers of `bank` carry, and no other. It never resolves."""
+    return f"{compute_hash(bank.encode())[:32]}.trainer.{ROLE_DOMAIN}"
+
+
+def encode_certificate(certificate: x509.Certificate) -> bytes:
+    return certificate.public_bytes(serialization.Encoding.DER)
+
+
+def compute_fingerprint(certificate: x509.Certificate) -> str:
+    return compute_hash(encode_certificate(certificate))
+
+
+def read_identity(der: bytes) -> Identity:
+    """Return the identity that a DER certificate states, or raise IntegrityError. The issuer is not checked."""
+    try:
+        subject = x509.load_der_x509_certificate(der).subject
+        (common_name,) = subject.get_attributes_for_oid(NameOID.COMMON_NAME)
+        (role,) = subject.get_attributes_for_oid(NameOID.ORGANIZATIONAL_UNIT_NAME)
+        return Identity(*parse_member_id(str(common_name.value)), Role(str(role.value)))
+    except (ValueError, TypeError, x509.InvalidVersion, InputError) as error:
+        raise IntegrityError(f"not a member certificate: {error}") from error
+
+
+def create_private_key() -> PrivateKey:
+    return ec.generate_private_key(ec.SECP256R1())
+
+
+def create_authority() -> Authority:
+    private_key = create_private_key()
+    key_identifier = x509.SubjectKeyIdentifier.from_public_key(private_key.public_key())
+    subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, f"Volary authority {key_identifier.digest.hex()}")])
+    certificate = (
+        _create_builder(subject, subject, private_key.public_key(), AUTHORITY_VALIDITY_DAYS, is_authority=True)
+        .add_extension(key_identifier, critical=False)
+        .sign(private_key, hashes.SHA256())
+    )
+    return Authority(certificate, private_key)
+
+
+def create_signing_request(private_key: PrivateKey, member_id: str) -> x509.CertificateSigningRequest:
+    parse_member_id(member_id)
+    subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, member_id)])
+    return x509.CertificateSigningRequestBuilder().subject_name(subject).sign(private_key, hashes.SHA256())
+
+
+def read_signing_request(request: x509.CertificateSigningRequest) -> tuple[str, PublicKey]:
+    """Return the requested member ID and public key. Every other field of the request is ignored."""
+    public_key = request.public_key()
+    if not isinstance(public_key, PublicKey) or not isinstance(public_key.curve, ec.SECP256R1):
+        raise InputError("the signing request's key must be ECDSA P-256")
+    if not request.is_signature_valid:
+        raise InputError("the signing request's signature does not match its key")
+    common_names = request.subject.get_attributes_for_oid(NameOID.COMMON_NAME)
+    member_id = ",".join(str(attribute.value) for attribute in common_names)
+    parse_member_id(member_id)
+    return member_id, public_key
+
+
+def issue_certificate(
+    authority: Authority,
+    identity: Identity,
+    public_key: PublicKey,
+    hosts: Sequence[str] = (),
+    validity_days: int = DEFAULT_VALIDITY_DAYS,
+) -> x509.Certificate:
+    """Issue a client and server certificate. `hosts` are a replica's DNS names and IP addresses."""
+    parse_member_id(identity.member_id)
+    subject = x509.Name(
+        [
+            x509.NameAttribute(NameOID.ORGANIZATION_NAME, identity.bank),
+            x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, identity.role.value),
+            x509.NameAttribute(NameOID.COMMON_NAME, identity.member_id),
+        ]
+    )
+    usage = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.CLIENT_AUTH, ExtendedKeyUsageOID.SERVER_AUTH])
+    key_identifier = x509.AuthorityKeyIdentifier.from_issuer_public_key(authority.private_key.public_key())
+    return (
+        _create_builder(subject, authority.certificate.subject, public_key, validity_days, is_authority=False)
+        .add_extension(usage, critical=False)
+        .add_extension(key_identifier, critical=False)
+        .add_extension(x509.SubjectAlternativeName(_list_alternative_names(identity, hosts)), critical=False)
+        .sign(authority.private_key, hashes.SHA256())
+    )
+
+
+def _create_builder(
+    subject: x509.Name, issuer: x509.Name, public_key: PublicKey, validity_days: int, is_authority: bool
+) -> x509.CertificateBuilder:
+    now = datetime.now(UTC)
+    key_usage = x509.KeyUsage(
+        digital_signature=True,
+        content_commitment=False,
+        key_encipherment=False,
+        data_encipherment=False,
+        key_agreement=False,
+        key_cert_sign=is_authority,
+        crl_sign=is_authority,
+        encipher_only=False,
+        decipher_only=False,
+    )
+    return (
+        x509.CertificateBuilder()
+        .subject_name(subject)
+        .issuer_name(issuer)
+        .public_key(public_key)
+        .serial_number(x509.random_serial_number())
+        .not_valid_before(now - _CLOCK_SKEW_ALLOWANCE)
+        .not_valid_after(now + timedelta(days=validity_days))
+        .add_extension(x509.BasicConstraints(ca=is_authority, path_length=0 if is_authority else None), critical=True)
+        .add_extension(key_usage, critical=True)
+    )
+
+
+def _list_alternative_names(identity: Identity, hosts: Sequence[str]) -> list[x509.GeneralName]:
+    if identity.role is Role.REPLICA:
+        unique_hosts = dict.fromkeys([*hosts, "localhost", "127.0.0.1"])
+        return [x509.DNSName(REPLICA_DNS_NAME), *map(_parse_host, unique_hosts)]
+    if hosts:
+        raise InputError(f"only a replica certificate carries hosts; {identity.member_id} has role {identity.role}")
+    if identity.role is Role.TRAINER:
+        return [x509.DNSName(get_relay_dns_name(identity.bank))]
+    return [x509.DNSName(f"{identity.role}.{ROLE_DOMAIN}")]
+
+
+def _parse_host(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host))
+    except ValueError:
+        if not _HOST_PATTERN.fullmatch(host) or host.rstrip(".").endswith(ROLE_DOMAIN):
+            raise InputError(f"host {host!r} must be an IP address or a DNS name outside {ROLE_DOMAIN}") from None
+        return x509.DNSName(host)

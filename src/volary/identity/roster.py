@@ -1,0 +1,157 @@
+"""Rules for rosters and their succession, and edits that obey them. No I/O.
+
+Invariant: roster n + 1 names roster n by hash and is signed with a certificate that roster n lists for an admin.
+"""
+
+from collections import Counter
+from collections.abc import Collection, Mapping
+from urllib.parse import urlsplit
+
+import msgspec
+from msgspec.structs import replace
+
+from volary.identity.certificates import parse_member_id
+from volary.identity.signatures import Verifier
+from volary.protocol.encoding import compute_hash, encode_object
+from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError
+from volary.protocol.roster import Member, Parameters, Role, Roster, Signed, get_bank
+
+TRAINERS_PER_BYZANTINE_TRAINER = 10
+BUFFER_SIZE_PER_BYZANTINE_TRAINER = 4
+MAX_FINGERPRINT_COUNT = 2
+
+
+def compute_roster_hash(signed: Signed) -> str:
+    return compute_hash(encode_object(signed))
+
+
+def derive_parameters(trainer_count: int) -> Parameters:
+    """Return the defaults: f is 10% of the trainers, rounded down but at least 1, and K = 4f."""
+    byzantine_count = max(1, trainer_count // TRAINERS_PER_BYZANTINE_TRAINER)
+    return Parameters(BUFFER_SIZE_PER_BYZANTINE_TRAINER * byzantine_count, byzantine_count)
+
+
+def validate_roster_change(
+    current: Roster | None, current_hash: str | None, signed: Signed, verifier: Verifier
+) -> Roster:
+    """Return the roster in `signed` if it may follow `current` (None: if it may be the first); else RefusalError."""
+    try:
+        roster, signer = verifier.verify(signed, Roster, Role.ADMIN)
+    except IntegrityError as error:
+        raise RefusalError(Reason.SIGNATURE_INVALID, str(error)) from error
+    expected_number, expected_parent = (0, None) if current is None else (current.number + 1, current_hash)
+    if (roster.number, roster.parent) != (expected_number, expected_parent):
+        raise RefusalError(
+            Reason.ROSTER_CONFLICT,
+            f"roster {roster.number} has parent {roster.parent}; expected {expected_number} with {expected_parent}",
+        )
+    admin = (current or roster).members.get(signer.member_id)
+    if admin is None or admin.role is not Role.ADMIN or compute_hash(signed.certificate) not in admin.fingerprints:
+        raise RefusalError(Reason.SIGNATURE_INVALID, f"the roster does not list this certificate of {signer.member_id}")
+    try:
+        check_roster(roster, current)
+    except InputError as error:
+        raise RefusalError(Reason.ROSTER_INVALID, str(error)) from error
+    return roster
+
+
+def check_roster(roster: Roster, parent: Roster | None = None) -> None:
+    """Raise InputError unless the members and parameters of `roster` are valid, and valid after `parent`."""
+    check_parameters(roster.parameters)
+    for member_id, member in roster.members.items():
+        _check_member(member_id, member)
+    for role in (Role.ADMIN, Role.REPLICA):
+        if not roster.select_members(role):
+            raise InputError(f"a roster needs at least one member with role {role}: the last one cannot be removed")
+    limit = roster.parameters.max_trainers_per_bank
+    for bank, count in Counter(map(get_bank, roster.select_members(Role.TRAINER))).most_common(1):
+        if count > limit:
+            raise InputError(f"bank {bank} would have {count} trainers; max_trainers_per_bank is {limit}")
+    _check_replicas(roster.select_members(Role.REPLICA), parent.select_members(Role.REPLICA) if parent else None)
+
+
+def check_parameters(parameters: Parameters) -> None:
+    try:
+        msgspec.convert(msgspec.to_builtins(parameters), Parameters)
+    except msgspec.ValidationError as error:
+        raise InputError(f"parameters: {error}") from error
+    if parameters.buffer_size <= 2 * parameters.max_byzantine_count:
+        raise InputError(
+            f"buffer_size (K = {parameters.buffer_size}) must exceed twice max_byzantine_count "
+            f"(f = {parameters.max_byzantine_count})"
+        )
+
+
+def parse_url(url: str) -> tuple[str, int]:
+    """Return the host and port of `https://HOST:PORT`, or raise InputError."""
+    try:
+        parts = urlsplit(url)
+        host, port = parts.hostname, parts.port
+    except ValueError as error:
+        raise InputError(f"URL {url!r}: {error}") from error
+    if not host or not port or url != f"https://{parts.netloc}" or any(mark in url for mark in "@,= "):
+        raise InputError(f"URL {url!r} must have the form https://HOST:PORT")
+    return host, port
+
+
+def add_members(roster: Roster, members: Mapping[str, Member]) -> Roster:
+    """Add new members. If that raises 10% of the trainers above f, f follows and K rises to at least 4f."""
+    for member_id in members.keys() & roster.members.keys():
+        raise InputError(f"{member_id} is already a member; renew its certificate instead")
+    extended = replace(roster, members={**roster.members, **members})
+    previous, default = (derive_parameters(len(item.select_members(Role.TRAINER))) for item in (roster, extended))
+    if default.max_byzantine_count <= max(previous.max_byzantine_count, roster.parameters.max_byzantine_count):
+        return extended
+    parameters = replace(
+        roster.parameters,
+        max_byzantine_count=default.max_byzantine_count,
+        buffer_size=max(roster.parameters.buffer_size, default.buffer_size),
+    )
+    return replace(extended, parameters=parameters)
+
+
+def renew_member(roster: Roster, member_id: str, fingerprint: str) -> Roster:
+    """Accept `fingerprint` beside the member's newest certificate."""
+    member = get_member(roster, member_id)
+    fingerprints = (*member.fingerprints, fingerprint)[-MAX_FINGERPRINT_COUNT:]
+    return replace(roster, members={**roster.members, member_id: replace(member, fingerprints=fingerprints)})
+
+
+def revoke_old_certificates(roster: Roster, member_ids: Collection[str]) -> Roster:
+    """Accept only the newest certificate of each member in `member_ids`."""
+    members = {member_id: get_member(roster, member_id) for member_id in member_ids}
+    trimmed = {key: replace(member, fingerprints=member.fingerprints[-1:]) for key, member in members.items()}
+    return replace(roster, members={**roster.members, **trimmed})
+
+
+def revoke_members(roster: Roster, member_ids: Collection[str]) -> Roster:
+    """Remove members. K and f stay as they are."""
+    revoked = {member_id: get_member(roster, member_id) for member_id in member_ids}
+    return replace(roster, members={key: member for key, member in roster.members.items() if key not in revoked})
+
+
+def get_member(roster: Roster, member_id: str) -> Member:
+    if member_id not in roster.members:
+        raise InputError(f"{member_id!r} is not a member")
+    return roster.members[member_id]
+
+
+def _check_member(member_id: str, member: Member) -> None:
+    parse_member_id(member_id)
+    if not 1 <= len(member.fingerprints) <= MAX_FINGERPRINT_COUNT:
+        raise InputError(f"{member_id} needs 1 to {MAX_FINGERPRINT_COUNT} certificate fingerprints")
+    if member.role is Role.REPLICA and member.url is None:
+        raise InputError(f"replica {member_id} needs a url")
+    if member.role is not Role.REPLICA and (member.url, member.peer_url) != (None, None):
+        raise InputError(f"{member_id} has role {member.role}; only a replica has a url or peer_url")
+
+
+def _check_replicas(replicas: Mapping[str, Member], previous_replicas: Mapping[str, Member] | None) -> None:
+    urls = [url for member in replicas.values() for url in (member.url, member.peer_url) if url is not None]
+    for (host, port), count in Counter(map(parse_url, urls)).items():
+        if count > 1:
+            raise InputError(f"address {host}:{port} occurs {count} times among the replicas' URLs")
+    if len(replicas) > 1 and any(member.peer_url is None for member in replicas.values()):
+        raise InputError("with more than one replica each needs a peer_url; an embedded store cannot gain replicas")
+    if previous_replicas is not None and len(replicas.keys() ^ previous_replicas.keys()) > 1:
+        raise InputError("one roster change may add or remove at most one replica, so that majorities overlap")
