@@ -1,0 +1,80 @@
+"""HTTP routes of the dashboard. The application that they are added to authenticates the caller."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Sequence
+from importlib import resources
+from typing import Protocol
+
+import msgspec
+from aiohttp import web
+
+from volary.protocol.chain import Manifest, VersionRecord
+from volary.protocol.messages import Status
+from volary.store.dashboard.summary import ChainSummary, summarize_versions
+
+SUMMARY_VERSION_COUNT = 64
+DOCUMENT_PATH = "/v1/dashboard"
+
+_ASSETS = {
+    "/": ("index.html", "text/html"),
+    "/dashboard/page.js": ("page.js", "text/javascript"),
+    "/dashboard/page.css": ("page.css", "text/css"),
+}
+_HEADERS = {
+    "Content-Security-Policy": (
+        "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; "
+        "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
+    ),
+    "X-Content-Type-Options": "nosniff",
+    "Referrer-Policy": "no-referrer",
+    "Cache-Control": "no-store",
+}
+
+
+class ChainView(Protocol):
+    def get_recent_versions(self, count: int, /) -> Sequence[tuple[Manifest, VersionRecord]]: ...
+
+
+class ReplicaView(Protocol):
+    @property
+    def chain(self) -> ChainView: ...
+
+    async def get_status(self) -> Status: ...
+
+
+class DashboardDocument(msgspec.Struct, frozen=True):
+    status: Status
+    chain: ChainSummary
+
+
+def add_dashboard_routes(app: web.Application, replica: ReplicaView) -> None:
+    """Serve the page of `replica`. The summary is computed once per head, however many browsers poll."""
+    summaries: dict[object, ChainSummary] = {}
+    lock = asyncio.Lock()
+
+    async def get_document() -> bytes:
+        status = await replica.get_status()
+        async with lock:
+            if status.head not in summaries:
+                versions = replica.chain.get_recent_versions(SUMMARY_VERSION_COUNT)
+                summaries.clear()
+                summaries[status.head] = await asyncio.to_thread(summarize_versions, versions)
+            return msgspec.json.encode(DashboardDocument(status, summaries[status.head]))
+
+    add_page_routes(app, get_document)
+
+
+def add_page_routes(app: web.Application, get_document: Callable[[], Awaitable[bytes]], prefix: str = "") -> None:
+    """Serve the page's assets, and the result of `get_document` as its data, under `prefix`."""
+
+    async def handle_asset(request: web.Request) -> web.Response:
+        name, content_type = _ASSETS[request.path.removeprefix(prefix)]
+        text = resources.files("volary.store.dashboard").joinpath(name).read_text("utf-8")
+        return web.Response(text=text, content_type=content_type, headers=_HEADERS)
+
+    async def handle_document(_: web.Request) -> web.Response:
+        return web.Response(body=await get_document(), content_type="application/json", headers=_HEADERS)
+
+    for path in _ASSETS:
+        app.router.add_get(prefix + path, handle_asset)
+    app.router.add_get(prefix + DOCUMENT_PATH, handle_document)
