@@ -1,0 +1,316 @@
+"""The store's HTTP API with failover. Every signature and hash is verified, and heads never go backwards."""
+
+import itertools
+from collections.abc import Awaitable, Callable
+from typing import Self, TypeVar
+from urllib.parse import quote, urlencode
+
+import msgspec
+
+from volary.client.failover import ReplicaSet
+from volary.client.transport import Request, Transport
+from volary.configuration import ClientConfig
+from volary.identity.certificates import REPLICA_DNS_NAME
+from volary.identity.signatures import Verifier
+from volary.identity.tls import create_client_context
+from volary.protocol.blobs import BlobKind, verify_blob
+from volary.protocol.chain import Manifest, Snapshot
+from volary.protocol.encoding import Buffer, compute_hash, decode_object
+from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError, UnavailableError
+from volary.protocol.messages import (
+    MAX_MANIFESTS_PER_REQUEST,
+    Acknowledgement,
+    Head,
+    HeadQuery,
+    HeadResponse,
+    Outcome,
+    Proposal,
+    SealedBuffer,
+    Status,
+    SubmitQuery,
+    Witness,
+)
+from volary.protocol.roster import Role, Roster, Signed
+from volary.protocol.update import UpdateHeader, compute_update_id
+
+T = TypeVar("T")
+
+POLL_SECONDS = 5.0
+"""A paused replica hides a new head for this long plus the stall timeout."""
+
+_MIN_RESUMABLE_SIZE = 2**16
+_SLOW_CALL_SECONDS = 5.0
+
+
+class ForkError(IntegrityError):
+    """Two signed heads of one epoch are not on one chain."""
+
+
+class VerifiedHead(msgspec.Struct, frozen=True):
+    """A poll's response, with its head and manifest decoded and verified."""
+
+    head: Head
+    manifest: Manifest
+    response: HeadResponse
+
+
+class StoreClient:
+    """Use as `async with StoreClient(config) as client`. Calls may run concurrently.
+
+    A call raises RefusalError for a final refusal, IntegrityError if no replica's answer verifies, and
+    UnavailableError after `timeout` seconds without progress (0: after one attempt at each replica).
+    A reader that saves `witness` and passes it after a restart never sees a lower head.
+    """
+
+    def __init__(self, config: ClientConfig, timeout: float = 30.0, witness: Witness | None = None) -> None:
+        for url in config.replica_urls:
+            if not url.startswith("https://"):
+                raise InputError(f"replica_urls: {url!r} does not start with https://")
+        self.timeout = timeout
+        self.witness = witness or Witness()
+        self.verifier = Verifier(config.credentials.authority_certificate)
+        self.replicas = ReplicaSet(config.replica_urls)
+        self.roster: Roster | None = None
+        self._roster_hash: str | None = None
+        self._context = create_client_context(config.credentials)
+        self._witnessed_failure_count = -1
+        self._roster_urls: set[str] = set()
+        self._replica_fingerprints: set[str] = set()
+        self._revoked_fingerprints: set[str] = set()
+        self._head = self._verify_signed(self.witness.head, Head) if self.witness.head else None
+
+    async def __aenter__(self) -> Self:
+        self._transport = Transport(self._context, REPLICA_DNS_NAME)
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self._transport.close()
+
+    async def submit_update(self, header: UpdateHeader, payload: Buffer, is_retry: bool = False) -> Acknowledgement:
+        """Upload an update; its signed acknowledgement is then `witness.acknowledgement`. Idempotent.
+
+        A retry first asks how much the replica holds, and sends only the rest.
+        """
+        update_id, size = compute_update_id(header), len(payload)
+        attempt_numbers, held_size = itertools.count(int(is_retry)), 0
+
+        async def upload(url: str, stall_timeout: float, offset: int) -> bytes:
+            query = SubmitQuery(header.sequence, header.base_version, header.payload_hash, size, offset)
+            request = Request("PUT", f"/v1/updates/{update_id}?{_encode_query(query)}", memoryview(payload)[offset:])
+            return await self._transport.send_request(url, request, stall_timeout)
+
+        async def attempt(url: str, stall_timeout: float) -> Acknowledgement:
+            nonlocal held_size
+            offset = size if next(attempt_numbers) and size >= _MIN_RESUMABLE_SIZE else 0
+            await self._present_witness_if_due(url, stall_timeout)
+            for _ in range(3):
+                try:
+                    return self._accept_acknowledgement(await upload(url, stall_timeout, offset), update_id)
+                except RefusalError as error:
+                    if error.reason is not Reason.OFFSET_MISMATCH:
+                        raise
+                    offset = error.expected or 0
+                    held_size = max(held_size, offset)
+            raise UnavailableError(f"upload offset of update {update_id} keeps changing")
+
+        return await self.replicas.call_any(attempt, self.timeout, lambda: held_size)
+
+    async def get_outcome(self, update_id: str) -> Outcome:
+        return await self._call_json(Request("GET", f"/v1/updates/{quote(update_id, safe='')}"), Outcome)
+
+    async def poll_head(
+        self, after: int = -1, timeout: float = 0.0, is_starving: bool | None = None, update_id: str | None = None
+    ) -> VerifiedHead:
+        """Return the head once it is above `after`, starvation differs from `is_starving`, or `timeout` has passed.
+
+        Raises ForkError if the head conflicts with one that this client has seen.
+        """
+        attempt_numbers = itertools.count()
+
+        async def attempt(url: str, stall_timeout: float) -> VerifiedHead | ForkError:
+            query = HeadQuery(after, 0.0 if next(attempt_numbers) else timeout, is_starving, update_id)
+            request = Request("GET", f"/v1/head?{_encode_query(query)}", wait_seconds=query.timeout)
+            await self._present_witness_if_due(url, stall_timeout)
+            body = await self._transport.send_request(url, request, stall_timeout)
+            try:
+                return self._accept_head(_decode_json(body, HeadResponse))
+            except ForkError as error:
+                await self._report_fork(url, stall_timeout)
+                return error
+            except UnavailableError:
+                await self._send_witness(url, stall_timeout)
+                raise
+
+        result = await self.replicas.call_any(attempt, self.timeout)
+        if isinstance(result, ForkError):
+            raise result
+        return result
+
+    async def get_manifests(self, first: int, last: int) -> list[bytes]:
+        """Return the encoded manifests of versions `first` to `last`, each verified to be the parent of the next."""
+        manifests: list[bytes] = []
+        while (start := first + len(manifests)) <= last:
+            end = min(last, start + MAX_MANIFESTS_PER_REQUEST - 1)
+            manifests += await self._get_manifest_page(start, end, compute_hash(manifests[-1]) if manifests else None)
+        return manifests
+
+    async def get_blob(self, kind: BlobKind, name: str, received: bytearray | None = None) -> bytes:
+        """Download and verify a blob. `received` holds the bytes so far, so that a later call resumes."""
+        partial = bytearray() if received is None else received
+        request = Request("GET", f"/v1/blobs/{kind}/{quote(name, safe='')}", received=partial)
+
+        async def attempt(url: str, stall_timeout: float) -> bytes:
+            try:
+                data = await self._transport.send_request(url, request, stall_timeout)
+                verify_blob(kind, name, data)
+            except (IntegrityError, RefusalError) as error:
+                if isinstance(error, IntegrityError) or error.reason is Reason.BAD_REQUEST:
+                    partial.clear()
+                raise
+            return data
+
+        return await self.replicas.call_any(attempt, self.timeout, partial.__len__)
+
+    async def get_snapshot(self, version: int) -> Snapshot:
+        """Return the newest snapshot from which `version` can be rebuilt."""
+        return await self._call_json(Request("GET", f"/v1/snapshots/{version}"), Snapshot)
+
+    async def get_roster(self) -> tuple[Roster, Signed]:
+        """Return the current roster, verified to be signed by an admin, and its signed form."""
+        signed = await self._call_json(Request("GET", "/v1/roster"), Signed)
+        return self.verifier.verify(signed, Roster, Role.ADMIN)[0], signed
+
+    async def follow_roster(
+        self, roster_hash: str, fetch_blob: Callable[[BlobKind, str], Awaitable[bytes]] | None = None
+    ) -> None:
+        """Add and remove replicas as the roster `roster_hash` does. A long-running client calls it after each poll."""
+        if roster_hash == self._roster_hash:
+            return
+        signed = decode_object(await (fetch_blob or self.get_blob)(BlobKind.CHAIN, roster_hash), Signed)
+        roster = self.verifier.verify(signed, Roster, Role.ADMIN)[0]
+        self._roster_hash = roster_hash
+        if self.roster is not None and roster.number < self.roster.number:
+            return
+        replicas = roster.select_members(Role.REPLICA).values()
+        urls = {member.url.rstrip("/") for member in replicas if member.url}
+        fingerprints = {fingerprint for member in replicas for fingerprint in member.fingerprints}
+        self.replicas.replace_urls((set(self.replicas.urls) - self._roster_urls) | urls)
+        self._revoked_fingerprints = (self._revoked_fingerprints | self._replica_fingerprints) - fingerprints
+        self.roster, self._roster_urls, self._replica_fingerprints = roster, urls, fingerprints
+
+    async def put_roster(self, signed: Signed) -> None:
+        await self._call(Request("PUT", "/v1/roster", msgspec.json.encode(signed), _SLOW_CALL_SECONDS))
+
+    async def pin_version(self, version: int) -> None:
+        await self._call(Request("PUT", f"/v1/pins/{version}", wait_seconds=_SLOW_CALL_SECONDS))
+
+    async def unpin_version(self, version: int) -> None:
+        await self._call(Request("DELETE", f"/v1/pins/{version}"))
+
+    async def request_seal(self) -> SealedBuffer:
+        return await self._call_json(Request("POST", "/v1/seal"), SealedBuffer)
+
+    async def propose_version(self, proposal: Proposal) -> None:
+        await self._call(Request("POST", "/v1/proposals", msgspec.json.encode(proposal), _SLOW_CALL_SECONDS))
+
+    async def recover_store(self) -> None:
+        await self._call(Request("POST", "/v1/recover", wait_seconds=_SLOW_CALL_SECONDS))
+
+    async def get_status(self) -> Status:
+        return await self._call_json(Request("GET", "/v1/status", wait_seconds=1.0), Status)
+
+    async def present_witness(self, witness: Witness | None = None) -> None:
+        """Send `witness`, by default this client's own. The store halts if it has lost the head or the update."""
+        await self._call(Request("POST", "/v1/witness", msgspec.json.encode(witness or self.witness)))
+
+    async def _call(self, request: Request) -> bytes:
+        return await self.replicas.call_any(
+            lambda url, stall_timeout: self._transport.send_request(url, request, stall_timeout), self.timeout
+        )
+
+    async def _call_json(self, request: Request, response_type: type[T]) -> T:
+        return _decode_json(await self._call(request), response_type)
+
+    async def _get_manifest_page(self, first: int, last: int, parent_hash: str | None) -> list[bytes]:
+        request = Request("GET", f"/v1/manifests?first={first}&last={last}")
+
+        async def attempt(url: str, stall_timeout: float) -> list[bytes]:
+            page = _decode_json(await self._transport.send_request(url, request, stall_timeout), list[bytes])
+            if not 0 < len(page) <= last - first + 1:
+                raise RefusalError(Reason.NOT_FOUND, f"received {len(page)} manifests for versions {first} to {last}")
+            expected_parent = parent_hash
+            for version, encoded in enumerate(page, first):
+                manifest = decode_object(encoded, Manifest)
+                if manifest.version != version or expected_parent not in (None, manifest.parent):
+                    raise IntegrityError(f"manifest of version {version} does not continue the chain")
+                expected_parent = compute_hash(encoded)
+            return page
+
+        return await self.replicas.call_any(attempt, self.timeout)
+
+    async def _present_witness_if_due(self, url: str, stall_timeout: float) -> None:
+        """Present the witness before the first poll or submit, and before the first one after any failure."""
+        if (failure_count := self.replicas.failure_count) != self._witnessed_failure_count:
+            await self._send_witness(url, stall_timeout)
+            self._witnessed_failure_count = failure_count
+
+    async def _send_witness(self, url: str, stall_timeout: float) -> None:
+        if self.witness.head or self.witness.acknowledgement:
+            request = Request("POST", "/v1/witness", msgspec.json.encode(self.witness))
+            await self._transport.send_request(url, request, stall_timeout)
+
+    async def _report_fork(self, url: str, stall_timeout: float) -> None:
+        try:
+            await self._send_witness(url, stall_timeout)
+        except RefusalError as error:
+            if error.reason is not Reason.HALTED:
+                raise
+
+    def _verify_signed(self, signed: Signed, body_type: type[T]) -> T:
+        if self._revoked_fingerprints and compute_hash(signed.certificate) in self._revoked_fingerprints:
+            raise IntegrityError(f"{body_type.__name__} is signed with a revoked replica certificate")
+        return self.verifier.verify(signed, body_type, Role.REPLICA)[0]
+
+    def _accept_acknowledgement(self, body: bytes, update_id: str) -> Acknowledgement:
+        signed = _decode_json(body, Signed)
+        acknowledgement = self._verify_signed(signed, Acknowledgement)
+        if acknowledgement.update_id != update_id:
+            raise IntegrityError(f"acknowledgement names update {acknowledgement.update_id}, expected {update_id}")
+        self.witness = Witness(self.witness.head, signed)
+        return acknowledgement
+
+    def _accept_head(self, response: HeadResponse) -> VerifiedHead:
+        seen = self._head
+        is_unchanged = self.witness.head is not None and response.head.body == self.witness.head.body
+        head = seen if seen is not None and is_unchanged else self._verify_signed(response.head, Head)
+        manifest = decode_object(response.manifest, Manifest)
+        if compute_hash(response.manifest) != head.hash or manifest.version != head.version:
+            raise IntegrityError(f"manifest does not match the signed head of version {head.version}")
+        if seen is not None:
+            _check_successor(seen, head, manifest)
+        if not is_unchanged:
+            self._head, self.witness = head, Witness(response.head, self.witness.acknowledgement)
+        return VerifiedHead(head, manifest, response)
+
+
+def _check_successor(seen: Head, head: Head, manifest: Manifest) -> None:
+    if head.epoch < seen.epoch or head.version < seen.version:
+        raise UnavailableError(
+            f"head is version {head.version} of epoch {head.epoch}, "
+            f"below version {seen.version} of epoch {seen.epoch} that this client has seen"
+        )
+    stated_hash = {head.version: head.hash, head.version - 1: manifest.parent}.get(seen.version, seen.hash)
+    if head.epoch == seen.epoch and stated_hash != seen.hash:
+        raise ForkError(f"version {seen.version} has hash {stated_hash} at the store, but had hash {seen.hash}")
+
+
+def _encode_query(query: msgspec.Struct) -> str:
+    fields = msgspec.to_builtins(query).items()
+    return urlencode([(key, str(value).lower()) for key, value in fields])
+
+
+def _decode_json(body: bytes, response_type: type[T]) -> T:
+    try:
+        return msgspec.json.decode(body, type=response_type)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise IntegrityError(f"invalid response body: {error}") from error

@@ -1,0 +1,211 @@
+"""HTTPS requests that time out on lack of progress, not on duration."""
+
+import asyncio
+import contextlib
+import socket
+import ssl
+import struct
+from contextvars import ContextVar
+from dataclasses import dataclass
+from typing import Any
+
+import aiohttp
+import msgspec
+from aiohttp.abc import AbstractStreamWriter
+from aiohttp.connector import Connection
+from yarl import URL
+
+from volary.protocol.encoding import Buffer
+from volary.protocol.errors import IntegrityError, RefusalError, UnavailableError
+from volary.protocol.messages import Refusal
+
+STALL_TIMEOUT_SECONDS = 2.0
+MAX_RESPONSE_SIZE = 256 * 2**20
+
+_SAMPLES_PER_TIMEOUT = 4
+_KEEPALIVE_SECONDS = 70.0
+_TCP_INFO_BYTE_COUNTS = slice(120, 136)
+"""`tcpi_bytes_acked` and `tcpi_bytes_received` in Linux's `struct tcp_info`."""
+_RESET_ON_CLOSE = struct.pack("ii", 1, 0)
+_WRITE_SIZE = 2**18
+
+
+class StallError(UnavailableError):
+    """No byte was acknowledged or received within the stall timeout."""
+
+
+@dataclass(slots=True)
+class Request:
+    method: str
+    path: str
+    """Percent-encoded, with the query string."""
+    body: Buffer | None = None
+    wait_seconds: float = 0.0
+    """How long the server may hold the request before the stall timeout starts."""
+    received: bytearray | None = None
+    """The part of the response body that earlier attempts received. The request resumes after it and extends it."""
+    max_size: int = MAX_RESPONSE_SIZE
+
+
+class _Watchdog:
+    """Expires `timeout` after consecutive samples without progress.
+
+    Progress is read from the kernel, because socket buffers accept a whole update at once. Samples are counted
+    instead of seconds, so a process that was itself suspended does not blame its peer.
+    """
+
+    def __init__(self, timeout: asyncio.Timeout, request: Request, stall_timeout: float) -> None:
+        self.transport: asyncio.Transport | None = None
+        self.received_size = 0
+        self._timeout = timeout
+        self._wait_seconds = request.wait_seconds
+        self._interval = stall_timeout / _SAMPLES_PER_TIMEOUT
+        self._progress: tuple[int, bytes] | None = None
+        self._idle_sample_count = 0
+        self._loop = asyncio.get_running_loop()
+        self._timer = self._loop.call_later(self._interval, self._sample_progress)
+
+    def attach_transport(self, transport: asyncio.Transport | None) -> None:
+        self.transport = transport
+        if self._wait_seconds:
+            self._timer.cancel()
+            self._timer = self._loop.call_later(self._wait_seconds, self._sample_progress)
+
+    def cancel_timer(self) -> None:
+        self._timer.cancel()
+
+    def abort_connection(self) -> None:
+        """Reset the connection, so that queued bytes stop using the link and no TLS shutdown is awaited."""
+        if (connection := self._get_socket()) is not None and self.transport is not None:
+            with contextlib.suppress(OSError):
+                connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
+            self.transport.abort()
+
+    def _get_socket(self) -> Any:
+        if self.transport is None or self.transport.is_closing():
+            return None
+        return self.transport.get_extra_info("socket")
+
+    def _read_byte_counts(self) -> bytes:
+        if hasattr(socket, "TCP_INFO") and (connection := self._get_socket()) is not None:
+            with contextlib.suppress(OSError):
+                info: bytes = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_BYTE_COUNTS.stop)
+                return info[_TCP_INFO_BYTE_COUNTS]
+        return b""
+
+    def _sample_progress(self) -> None:
+        progress = (self.received_size, self._read_byte_counts())
+        self._idle_sample_count = self._idle_sample_count + 1 if progress == self._progress else 0
+        self._progress = progress
+        if self._idle_sample_count < _SAMPLES_PER_TIMEOUT:
+            self._timer = self._loop.call_later(self._interval, self._sample_progress)
+        elif not self._timeout.expired():
+            self._timeout.reschedule(self._loop.time())
+
+
+_current_watchdog: ContextVar[_Watchdog] = ContextVar("current_watchdog")
+
+
+class _WatchedResponse(aiohttp.ClientResponse):
+    async def start(self, connection: Connection) -> aiohttp.ClientResponse:
+        watchdog = _current_watchdog.get()
+        watchdog.attach_transport(connection.transport)
+        try:
+            return await super().start(connection)
+        except asyncio.CancelledError:
+            watchdog.abort_connection()
+            raise
+
+
+class _BufferPayload(aiohttp.Payload):
+    """Writes a buffer in slices, so that TLS never holds an encrypted copy of all of it."""
+
+    def __init__(self, value: Buffer) -> None:
+        super().__init__(memoryview(value), content_type="application/octet-stream")
+        self._size = len(value)
+
+    def decode(self, encoding: str = "utf-8", errors: str = "strict") -> str:
+        return str(self._value, encoding, errors)
+
+    async def write(self, writer: AbstractStreamWriter) -> None:
+        for start in range(0, len(self._value), _WRITE_SIZE):
+            await writer.write(self._value[start : start + _WRITE_SIZE])
+
+
+class Transport:
+    """A pool of kept-alive connections. Create it inside the event loop that uses it.
+
+    A peer's certificate must carry `server_name`, which proves its role before any request is sent.
+    """
+
+    def __init__(self, context: ssl.SSLContext, server_name: str) -> None:
+        self._server_name = server_name
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=context, limit=0, keepalive_timeout=_KEEPALIVE_SECONDS),
+            timeout=aiohttp.ClientTimeout(),
+            cookie_jar=aiohttp.DummyCookieJar(),
+            skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),
+            auto_decompress=False,
+            response_class=_WatchedResponse,
+        )
+
+    async def close(self) -> None:
+        await self._session.close()
+
+    async def send_request(self, url: str, request: Request, stall_timeout: float = STALL_TIMEOUT_SECONDS) -> bytes:
+        """Return the response body from the server at `url`.
+
+        Raises RefusalError, UnavailableError, or IntegrityError if the peer's certificate or response is invalid.
+        """
+        try:
+            async with asyncio.timeout(None) as timeout:
+                watchdog = _Watchdog(timeout, request, stall_timeout)
+                token = _current_watchdog.set(watchdog)
+                try:
+                    return await self._exchange(url, request, watchdog)
+                finally:
+                    watchdog.cancel_timer()
+                    _current_watchdog.reset(token)
+        except TimeoutError as error:
+            raise StallError(f"no progress for {stall_timeout:.1f} s") from error
+        except aiohttp.ClientConnectorCertificateError as error:
+            raise IntegrityError(f"certificate of {url} is not accepted: {error.certificate_error}") from error
+        except (aiohttp.ClientError, OSError) as error:
+            raise UnavailableError(f"{type(error).__name__}: {error}") from error
+
+    async def _exchange(self, url: str, request: Request, watchdog: _Watchdog) -> bytes:
+        async with self._session.request(
+            request.method,
+            URL(url + request.path, encoded=True),
+            data=_BufferPayload(request.body) if request.body else None,
+            headers={"Range": f"bytes={len(request.received)}-"} if request.received else None,
+            allow_redirects=False,
+            server_hostname=self._server_name,
+        ) as response:
+            is_success = 200 <= response.status < 300
+            body = request.received if is_success and request.received is not None else bytearray()
+            if response.status != 206:
+                body.clear()
+            max_size = request.max_size if is_success else _WRITE_SIZE
+            try:
+                while data := await response.content.readany():
+                    body += data
+                    watchdog.received_size += len(data)
+                    if len(body) > max_size:
+                        body.clear()
+                        raise IntegrityError(f"response to {request.path} exceeds max_size {max_size}")
+            except asyncio.CancelledError:
+                if response.connection is not None:
+                    watchdog.abort_connection()
+                raise
+        if not is_success:
+            raise _decode_refusal(response.status, body)
+        return bytes(body)
+
+
+def _decode_refusal(status: int, body: Buffer) -> RefusalError | UnavailableError:
+    try:
+        refusal = msgspec.json.decode(body, type=Refusal)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return UnavailableError(f"HTTP status {status} without a reason code")
+    return RefusalError(refusal.reason, refusal.message, refusal.expected)
