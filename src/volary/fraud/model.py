@@ -1,0 +1,163 @@
+"""The reference model: one hashed embedding table for all categorical columns, and a ReLU network."""
+
+import math
+from itertools import pairwise
+from typing import Literal, TypeAlias
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from volary.fraud.dataset import Dataset
+from volary.fraud.schema import FEATURES_PER_NUMERIC_COLUMN, FeatureSchema, expand_numbers
+from volary.protocol.encoding import Count, PositiveCount
+from volary.protocol.errors import InputError
+
+Floats: TypeAlias = NDArray[np.float32]
+
+DEFAULT_PARAMETER_COUNT = 1_000_000
+MAX_PARAMETER_COUNT = 1_000_000_000
+EMBEDDING_TENSOR = "embedding"
+_EMBEDDING_DEVIATION = 0.01
+_SCORING_ROW_COUNT = 2048
+
+
+class ModelSpecification(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Everything but the weights. `format_version` also fixes the feature transforms and the hash."""
+
+    format_version: Literal[1] = 1
+    schema: FeatureSchema
+    embedding_row_count: Count
+    embedding_width: Count
+    hidden_widths: tuple[PositiveCount, PositiveCount]
+    seed: Count
+
+    def __post_init__(self) -> None:
+        if bool(self.schema.categorical_columns) != bool(self.embedding_row_count * self.embedding_width):
+            raise ValueError("the embedding table must be empty if and only if `categorical_columns` is empty")
+
+    @property
+    def input_width(self) -> int:
+        numeric_width = len(self.schema.numeric_columns) * FEATURES_PER_NUMERIC_COLUMN
+        return numeric_width + len(self.schema.categorical_columns) * self.embedding_width
+
+    @property
+    def tensor_shapes(self) -> tuple[tuple[str, tuple[int, ...]], ...]:
+        """(name, shape) in flat order, which is also the order by name."""
+        shapes: list[tuple[str, tuple[int, ...]]] = []
+        if self.embedding_row_count:
+            shapes.append((EMBEDDING_TENSOR, (self.embedding_row_count, self.embedding_width)))
+        for index, shape in enumerate(pairwise((self.input_width, *self.hidden_widths, 1))):
+            shapes += [(f"layer{index}.bias", shape[1:]), (f"layer{index}.weight", shape)]
+        return tuple(shapes)
+
+    @property
+    def parameter_count(self) -> int:
+        return sum(math.prod(shape) for _, shape in self.tensor_shapes)
+
+
+def design_model(
+    schema: FeatureSchema, parameter_count: int = DEFAULT_PARAMETER_COUNT, seed: int = 0
+) -> ModelSpecification:
+    """Size the model to `parameter_count`, rounded up to a whole embedding row or hidden unit.
+
+    The embedding table takes most parameters. Without categorical columns the hidden layers take them all.
+    """
+    if not 1000 <= parameter_count <= MAX_PARAMETER_COUNT:
+        raise InputError(f"parameter_count is {parameter_count}, expected 1000 to {MAX_PARAMETER_COUNT}")
+    if seed < 0:
+        raise InputError(f"seed is {seed}, expected 0 or more")
+
+    def specify(row_count: int, embedding_width: int, hidden_widths: tuple[int, int]) -> ModelSpecification:
+        return ModelSpecification(
+            schema=schema,
+            embedding_row_count=row_count,
+            embedding_width=embedding_width,
+            hidden_widths=hidden_widths,
+            seed=seed,
+        )
+
+    if not schema.categorical_columns:
+        linear_term = len(schema.numeric_columns) * FEATURES_PER_NUMERIC_COLUMN + 3
+        width = math.ceil((math.sqrt(linear_term**2 + 4 * parameter_count) - linear_term) / 2)
+        return specify(0, 0, (width, width))
+    embedding_width = 4 * max(1, round(parameter_count ** (1 / 3) / 50))
+    width = 32 * max(2, round(math.sqrt(parameter_count) / 256))
+    dense_count = specify(1, embedding_width, (width, width // 2)).parameter_count - embedding_width
+    if 2 * dense_count > parameter_count:
+        raise InputError(f"parameter_count is {parameter_count}, this schema needs at least {2 * dense_count}")
+    return specify(math.ceil((parameter_count - dense_count) / embedding_width), embedding_width, (width, width // 2))
+
+
+def encode_specification(specification: ModelSpecification) -> bytes:
+    """Return the JSON text that `Genesis.application` holds."""
+    return msgspec.json.encode(specification, order="deterministic")
+
+
+def decode_specification(application: bytes) -> ModelSpecification:
+    try:
+        return msgspec.json.decode(application, type=ModelSpecification)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise InputError(f"`application` does not specify the reference fraud model: {error}") from error
+
+
+class FraudModel:
+    """`tensors` are views of `flat`. A score is the log-likelihood ratio of fraud: above 0 predicts fraud."""
+
+    def __init__(self, specification: ModelSpecification, flat: Floats | None = None) -> None:
+        """Wrap `flat` without a copy, or create the seeded version 0."""
+        self.specification = specification
+        self.flat = np.zeros(specification.parameter_count, np.float32) if flat is None else flat
+        if self.flat.shape != (specification.parameter_count,):
+            raise InputError(f"flat has shape {self.flat.shape}, expected ({specification.parameter_count},)")
+        shapes = dict(specification.tensor_shapes)
+        parts = np.split(self.flat, np.cumsum([math.prod(shape) for shape in shapes.values()])[:-1])
+        self.tensors = {name: part.reshape(shapes[name]) for name, part in zip(shapes, parts, strict=True)}
+        self.embedding = self.tensors.get(EMBEDDING_TENSOR, np.zeros((1, 0), np.float32))
+        self.dense = self.flat[self.embedding.size :]
+        """Every parameter outside the embedding table."""
+        self.layers = self.split_layers(self.dense)
+        if flat is None:
+            self._initialize_weights()
+
+    def _initialize_weights(self) -> None:
+        """Uniform draws need no transcendental function, so every machine computes the same bytes."""
+        rng = np.random.Generator(np.random.PCG64(self.specification.seed))
+        weights = [weight for _, weight in self.layers]
+        deviations = [math.sqrt(gain / len(weight)) for gain, weight in zip((2, 2, 0.25), weights, strict=True)]
+        for tensor, deviation in zip([self.embedding, *weights], [_EMBEDDING_DEVIATION, *deviations], strict=True):
+            rng.random(dtype=np.float32, out=tensor)
+            tensor -= 0.5
+            tensor *= deviation * math.sqrt(12)
+
+    def split_layers(self, dense: Floats) -> list[tuple[Floats, Floats]]:
+        """Return (bias, weight) views per layer of a vector shaped like `self.dense`."""
+        layers, start = [], 0
+        for input_width, width in pairwise((self.specification.input_width, *self.specification.hidden_widths, 1)):
+            block = dense[start : start + (input_width + 1) * width].reshape(-1, width)
+            layers.append((block[0], block[1:]))
+            start += block.size
+        return layers
+
+    def encode_inputs(self, dataset: Dataset) -> tuple[Floats, NDArray[np.intp]]:
+        """Return the numeric features and embedding row indices of `dataset`."""
+        return expand_numbers(dataset.numeric), (dataset.categorical % len(self.embedding)).astype(np.intp)
+
+    def compute_activations(self, features: Floats, embedding_rows: NDArray[np.intp]) -> list[Floats]:
+        """Return the input of each layer, then the scores as one column."""
+        embedded = self.embedding.take(embedding_rows, axis=0).reshape(len(features), -1)
+        activations = [np.concatenate([features, embedded], axis=1)]
+        for index, (bias, weight) in enumerate(self.layers, 1):
+            output = activations[-1] @ weight
+            output += bias
+            activations.append(np.maximum(output, 0, out=output) if index < len(self.layers) else output)
+        return activations
+
+    def compute_scores(self, dataset: Dataset) -> Floats:
+        """Return one score per row. A model whose weights overflow gives NaN or infinite scores."""
+        scores = np.empty(len(dataset), np.float32)
+        with np.errstate(over="ignore", invalid="ignore"):
+            for start in range(0, len(dataset), _SCORING_ROW_COUNT):
+                rows = slice(start, start + _SCORING_ROW_COUNT)
+                scores[rows] = self.compute_activations(*self.encode_inputs(dataset.select_rows(rows)))[-1][:, 0]
+        return scores

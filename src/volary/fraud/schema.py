@@ -1,0 +1,89 @@
+"""The consortium-wide feature schema. Every transform is a fixed function of one value: no statistic is shared."""
+
+from collections import Counter
+from collections.abc import Iterable
+
+import numpy as np
+from blake3 import blake3
+from numpy.typing import NDArray
+
+from volary.configuration import Section
+
+DEFAULT_LABEL_COLUMN = "is_fraud"
+FEATURES_PER_NUMERIC_COLUMN = 3
+MISSING_CATEGORY_KEY = np.uint64(2**63)
+
+
+class Scaling(Section, frozen=True, kw_only=True):
+    """Agreed constants of a numeric column: the model sees (value - offset) / unit."""
+
+    offset: float = 0.0
+    unit: float = 1.0
+
+    def __post_init__(self) -> None:
+        if not (np.isfinite(self.offset) and 0 < self.unit < np.inf):
+            raise ValueError("`offset` must be finite and `unit` must be positive and finite")
+
+
+class FeatureSchema(Section, frozen=True, kw_only=True):
+    """The columns that the model reads. Other columns of a file are ignored."""
+
+    numeric_columns: tuple[str, ...] = ()
+    categorical_columns: tuple[str, ...] = ()
+    label_column: str = DEFAULT_LABEL_COLUMN
+    timestamp_columns: tuple[str, ...] = ()
+    """Numeric columns that hold timestamps. Their value is the hour of the day."""
+    scaling: dict[str, Scaling] = {}  # noqa: RUF012 (msgspec copies an empty default)
+
+    def __post_init__(self) -> None:
+        if not self.feature_columns:
+            raise ValueError("`numeric_columns` and `categorical_columns` are both empty")
+        counts = Counter(map(normalize_column_name, (*self.feature_columns, self.label_column)))
+        if duplicates := [name for name, count in counts.items() if count > 1]:
+            raise ValueError(f"columns {duplicates} are listed more than once")
+        if unknown := sorted({*self.scaling, *self.timestamp_columns} - set(self.numeric_columns)):
+            raise ValueError(f"`scaling` or `timestamp_columns` names {unknown}, which are not in `numeric_columns`")
+
+    @property
+    def feature_columns(self) -> tuple[str, ...]:
+        return self.numeric_columns + self.categorical_columns
+
+
+def normalize_column_name(name: str) -> str:
+    """Column names match regardless of case and surrounding whitespace."""
+    return name.strip().casefold()
+
+
+def compress_numbers(values: NDArray[np.floating]) -> NDArray[np.float32]:
+    """Return asinh(`values`): linear near zero, logarithmic beyond. NaN stays NaN and means missing."""
+    compressed: NDArray[np.float32] = np.arcsinh(values).astype(np.float32, copy=False)
+    return compressed
+
+
+def expand_numbers(compressed: NDArray[np.float32]) -> NDArray[np.float32]:
+    """Return FEATURES_PER_NUMERIC_COLUMN bounded inputs per compressed value t: t / 4, sin t and 1 - cos t.
+
+    The periodic pair resolves relative differences at any magnitude. A missing value maps to (0, 0, 1), the centre of
+    that circle, which no number reaches.
+    """
+    features = np.concatenate(
+        [np.clip(compressed / 4, -2, 2), np.sin(compressed), 1 - np.cos(compressed)], axis=1, dtype=np.float32
+    )
+    is_missing = np.isnan(compressed)
+    if is_missing.any():
+        for block, fill_value in zip(np.hsplit(features, FEATURES_PER_NUMERIC_COLUMN), (0, 0, 1), strict=True):
+            block[is_missing] = fill_value
+    return features
+
+
+def compute_text_keys(texts: Iterable[str]) -> NDArray[np.uint64]:
+    """Return a 64-bit key per text, equal on every machine and release."""
+    return np.frombuffer(b"".join(blake3(text.encode()).digest(8) for text in texts), "<u8")
+
+
+def hash_categories(column: str, keys: NDArray[np.integer]) -> NDArray[np.uint32]:
+    """Hash integer categories or text keys, salted with `column`, by the SplitMix64 finalizer."""
+    state = keys.astype(np.uint64) + compute_text_keys([normalize_column_name(column)])
+    state = (state ^ (state >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
+    state = (state ^ (state >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
+    return ((state ^ (state >> np.uint64(31))) >> np.uint64(32)).astype(np.uint32)
