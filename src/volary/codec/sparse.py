@@ -1,0 +1,192 @@
+"""The sparse format of updates and deltas (docs/formats.md).
+
+Equal inputs give equal bytes on every machine. Every value of a valid payload has a magnitude in [2**-64, 2**32],
+so no sequence of deltas makes a finite model non-finite.
+"""
+
+import math
+from collections.abc import Mapping
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from volary.codec import _native
+from volary.codec.layout import FINGERPRINT_SIZE, FloatArray, Layout
+from volary.codec.selection import Segment, Selection, select_largest
+from volary.protocol.encoding import Buffer
+from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError
+
+FORMAT_VERSION = 1
+DEFAULT_DENSITY = 0.015
+MIN_ENTRY_LIMIT = 4096
+"""An update may have this many entries at any density, so a small model is sent densely."""
+
+_HEADER_SIZE = 1 + FINGERPRINT_SIZE
+_TRAILER_SIZE = 8
+_EMPTY_SIZE = _HEADER_SIZE + _TRAILER_SIZE
+_BLOCK_OVERHEAD = 16
+"""A block's header, and the padding of its three bit streams."""
+_BITS_PER_ENTRY = 12.5
+_MIN_VALUE_WIDTH = 3
+_DENSE_VALUE_WIDTH = 8
+_MAX_VALUE_WIDTH = 16
+_STATUS_NOT_FINITE = 2
+
+
+def get_max_entry_count(layout: Layout, density: float = DEFAULT_DENSITY) -> int:
+    if not 0 < density <= 1:
+        raise InputError(f"density is {density}, expected a number in (0, 1]")
+    return min(layout.size, max(MIN_ENTRY_LIMIT, math.ceil(density * layout.size)))
+
+
+def get_max_payload_size(layout: Layout, density: float = DEFAULT_DENSITY) -> int:
+    """Return the size limit of an update in bytes. `validate_payload` applies the limit of the default density."""
+    entry_size = math.ceil(get_max_entry_count(layout, density) * _BITS_PER_ENTRY / 8)
+    return _EMPTY_SIZE + _BLOCK_OVERHEAD * layout.block_count + entry_size
+
+
+def encode_update(layout: Layout, values: ArrayLike, density: float = DEFAULT_DENSITY) -> bytes:
+    """Encode the largest `density` of the flat `values`. Raise InputError if one is not finite."""
+    return _encode_segments(layout, [Segment(_convert_flat(layout, values))], density)
+
+
+def encode_with_feedback(
+    layout: Layout,
+    residual: FloatArray,
+    parameters: Mapping[str, ArrayLike] | FloatArray | None = None,
+    base: FloatArray | None = None,
+    decay: float = 1.0,
+    density: float = DEFAULT_DENSITY,
+) -> bytes:
+    """Encode decay * residual + (parameters - base), and leave in `residual` what the payload does not carry.
+
+    Contiguous float32 inputs are not copied. After an InputError `residual` is unchanged.
+    """
+    segments = _split_segments(layout, residual, parameters, base, decay)
+    payload = _encode_segments(layout, segments, density)
+    if base is not None or decay != 1:
+        for segment in segments:
+            _native.update_residual(*segment)
+    _native.add_payload(layout.block_offsets, payload, residual, -1.0)
+    return payload
+
+
+def encode_delta(layout: Layout, values: ArrayLike, byte_budget: int) -> bytes:
+    """Encode as many of the largest `values` as fit in `byte_budget`; if all fit, with more bits for each.
+
+    A budget too small for a header gives b"", which `apply_delta` and `decode_sparse` read as no change.
+    """
+    flat = _convert_flat(layout, values)
+    if byte_budget < _EMPTY_SIZE:
+        return b""
+    selection = select_largest([Segment(flat)], min(layout.size, 8 * byte_budget // (_MIN_VALUE_WIDTH + 1)))
+    delta = _encode_selection(layout, selection, _MIN_VALUE_WIDTH)
+    if len(delta) > byte_budget:
+        return _shrink_payload(layout, selection, _MIN_VALUE_WIDTH, delta, byte_budget)
+    spare_width = 8 * (byte_budget - len(delta)) // max(1, len(selection.indices))
+    for value_width in range(min(_MAX_VALUE_WIDTH, _MIN_VALUE_WIDTH + spare_width + 2), _MIN_VALUE_WIDTH, -1):
+        if len(finer_delta := _encode_selection(layout, selection, value_width)) <= byte_budget:
+            return finer_delta
+    return delta
+
+
+def validate_payload(layout: Layout, payload: Buffer) -> None:
+    """Raise RefusalError unless `payload` is a well-formed update within the limits on size and entry count."""
+    if len(payload) > (max_size := get_max_payload_size(layout)):
+        _check_header(layout, payload)
+        raise RefusalError(Reason.PAYLOAD_TOO_LARGE, f"payload has {len(payload)} bytes, the limit is {max_size}")
+    if (entry_count := count_entries(layout, payload)) > (max_count := get_max_entry_count(layout)):
+        raise RefusalError(Reason.PAYLOAD_TOO_LARGE, f"payload has {entry_count} entries, the limit is {max_count}")
+
+
+def count_entries(layout: Layout, data: Buffer) -> int:
+    """Return the entry count of an update or delta of any size. Raise RefusalError unless it is well-formed."""
+    _check_header(layout, data)
+    status, entry_count = _native.check_payload(layout.block_offsets, data)
+    if status == _STATUS_NOT_FINITE:
+        raise RefusalError(Reason.PAYLOAD_NOT_FINITE, f"the block after entry {entry_count} has a non-finite scale")
+    if status or entry_count != int.from_bytes(data[-_TRAILER_SIZE:], "little"):
+        raise RefusalError(Reason.PAYLOAD_MALFORMED, f"payload is truncated or invalid after entry {entry_count}")
+    return entry_count
+
+
+def decode_sparse(layout: Layout, data: Buffer) -> tuple[NDArray[np.uint32], FloatArray]:
+    """Return the increasing flat indices and the values of an update or delta, or raise IntegrityError."""
+    entry_count = _verify_delta(layout, data)
+    indices, values = np.empty(entry_count, np.uint32), np.empty(entry_count, np.float32)
+    _native.decode_payload(layout.block_offsets, data, indices, values)
+    return indices, values
+
+
+def apply_delta(layout: Layout, model: FloatArray, delta: Buffer) -> None:
+    """Add `delta` to the flat `model` in place. After an IntegrityError `model` is unchanged."""
+    layout.check_flat(model)
+    _verify_delta(layout, delta)
+    _native.add_payload(layout.block_offsets, delta, model, 1.0)
+
+
+def _verify_delta(layout: Layout, data: Buffer) -> int:
+    try:
+        return count_entries(layout, data) if len(data) else 0
+    except RefusalError as error:
+        raise IntegrityError(str(error)) from error
+
+
+def _check_header(layout: Layout, data: Buffer) -> None:
+    if len(data) < _EMPTY_SIZE:
+        raise RefusalError(Reason.PAYLOAD_MALFORMED, f"payload has {len(data)} bytes, the minimum is {_EMPTY_SIZE}")
+    if data[0] != FORMAT_VERSION:
+        raise RefusalError(Reason.PAYLOAD_MALFORMED, f"payload format version is {data[0]}, expected {FORMAT_VERSION}")
+    if (fingerprint := bytes(data[1:_HEADER_SIZE])) != layout.fingerprint:
+        message = f"payload is for layout {fingerprint.hex()}, expected {layout.fingerprint.hex()}"
+        raise RefusalError(Reason.LAYOUT_MISMATCH, message)
+
+
+def _convert_flat(layout: Layout, values: ArrayLike) -> FloatArray:
+    flat = np.ascontiguousarray(values, np.float32)
+    layout.check_flat(flat)
+    return flat
+
+
+def _split_segments(
+    layout: Layout,
+    residual: FloatArray,
+    parameters: Mapping[str, ArrayLike] | FloatArray | None,
+    base: FloatArray | None,
+    decay: float,
+) -> list[Segment]:
+    layout.check_flat(residual)
+    if parameters is None and base is None:
+        return [Segment(residual, decay=decay)]
+    if parameters is None or base is None:
+        raise InputError("parameters and base must be given together")
+    layout.check_flat(base)
+    if not isinstance(parameters, Mapping):
+        return [Segment(residual, _convert_flat(layout, parameters), base, decay)]
+    layout.check_tensors(parameters)
+    return [
+        Segment(residual[part], np.ascontiguousarray(parameters[name], np.float32).reshape(-1), base[part], decay)
+        for name, part in zip(layout.names, layout.slices, strict=True)
+    ]
+
+
+def _encode_segments(layout: Layout, segments: list[Segment], density: float) -> bytes:
+    limit = get_max_entry_count(layout, density)
+    value_width = _DENSE_VALUE_WIDTH if limit == layout.size else _MIN_VALUE_WIDTH
+    selection = select_largest(segments, limit)
+    payload = _encode_selection(layout, selection, value_width)
+    return _shrink_payload(layout, selection, value_width, payload, get_max_payload_size(layout, density))
+
+
+def _encode_selection(layout: Layout, selection: Selection, value_width: int) -> bytes:
+    body = _native.encode_body(layout.block_offsets, *selection, value_width)
+    return b"".join((bytes([FORMAT_VERSION]), layout.fingerprint, body))
+
+
+def _shrink_payload(layout: Layout, selection: Selection, value_width: int, payload: bytes, byte_budget: int) -> bytes:
+    """Drop the smallest entries of `selection`, which `payload` encodes, until their encoding fits `byte_budget`."""
+    while len(payload) > byte_budget:
+        limit = len(selection.indices) * (byte_budget - _EMPTY_SIZE) // (len(payload) - _EMPTY_SIZE)
+        selection = selection.retain_largest(limit - limit // 128)
+        payload = _encode_selection(layout, selection, value_width)
+    return payload
