@@ -9,6 +9,8 @@ from volary.protocol.errors import VolaryError
 
 COMMAND_MODULES = {
     "aggregate": "aggregate",
+    "evaluate": "scoring",
+    "score": "scoring",
     "store": "store",
 }
 """Command name to the module in `volary.cli` whose `register_commands(app)` adds it."""

@@ -122,7 +122,7 @@ def convert_timestamps(values: pa.Array) -> NDArray[np.float64]:
         is_invalid = to_numpy(texts.is_valid()) & to_numpy(parts.is_null())
         reject_cells(is_invalid, "expected a timestamp as YYYY-MM-DD HH:MM[:SS], in UTC or without a time zone")
         hours, minutes = parts.flatten()
-    return to_numpy(hours.cast(pa.float64())) + to_numpy(minutes.cast(pa.float64())) / 60
+    return to_numpy(pc.add(hours.cast(pa.float64()), pc.divide(minutes.cast(pa.float64()), 60)))
 
 
 def normalize_categories(values: pa.Array) -> tuple[pa.Array, NDArray[np.int32]]:

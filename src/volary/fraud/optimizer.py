@@ -96,7 +96,7 @@ class LocalOptimizer:
         """
         *inputs, scores = self.model.compute_activations(features, embedding_rows)
         probabilities = 0.5 + 0.5 * np.tanh(0.5 * (scores + self._prior_log_odds))
-        errors = probabilities - labels[:, None]
+        errors: Floats = np.subtract(probabilities, labels[:, None], dtype=np.float32)
         errors /= self.config.batch_size
         for index in reversed(range(len(inputs))):
             bias_gradient, weight_gradient = gradient_layers[index]

@@ -86,4 +86,4 @@ def hash_categories(column: str, keys: NDArray[np.integer]) -> NDArray[np.uint32
     state = keys.astype(np.uint64) + compute_text_keys([normalize_column_name(column)])
     state = (state ^ (state >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
     state = (state ^ (state >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
-    return ((state ^ (state >> np.uint64(31))) >> np.uint64(32)).astype(np.uint32)
+    return np.asarray((state ^ (state >> np.uint64(31))) >> np.uint64(32), np.uint32)
