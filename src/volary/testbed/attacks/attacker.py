@@ -1,5 +1,6 @@
 """One dishonest trainer: applies an `Attack` at the points where a trainer can deviate."""
 
+import dataclasses
 import itertools
 import math
 from collections.abc import Sequence
@@ -7,9 +8,12 @@ from typing import Any
 
 import numpy as np
 
+from volary.fraud.dataset import Dataset, concatenate_datasets
 from volary.protocol.errors import InputError
 from volary.testbed.attacks.interface import Attack, AttackInput, Coalition, Mask, Vector
 
+TARGET_ROW_SHARE = 0.33
+"""Rows of the target pattern that a backdoor adds per own row, so that batches hold as many as they hold frauds."""
 STALENESS_MARGIN = 2
 """Versions below the staleness limit, so that a falsely old update is still merged."""
 
@@ -39,6 +43,16 @@ class Attacker:
         if self.attack.poison_labels is None or not self.is_active(progress):
             return is_fraud
         return self.attack.poison_labels(is_fraud, is_target)
+
+    def poison_dataset(self, dataset: Dataset, target_rows: Dataset, target_pattern: int) -> Dataset:
+        """Return the data to train on while the attack is active. `target_rows` are frauds of `target_pattern`."""
+        if self.attack.poison_labels is None:
+            return dataset
+        if self.attack.needs_target_rows and len(target_rows):
+            indices = self._rng.integers(len(target_rows), size=round(TARGET_ROW_SHARE * len(dataset)))
+            dataset = concatenate_datasets([dataset, target_rows.select_rows(indices)])
+        labels = self.attack.poison_labels(dataset.labels, dataset.patterns == target_pattern)
+        return dataclasses.replace(dataset, labels=labels)
 
     def claim_base_version(self, base_version: int, head_version: int, max_staleness: int, progress: float) -> int:
         if self.attack.claimed_staleness is None or not self.is_active(progress):

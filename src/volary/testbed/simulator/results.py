@@ -1,0 +1,95 @@
+"""What a simulation measures. Every metric and weight is in [0, 1]."""
+
+import statistics
+from collections.abc import Iterable
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from volary.fraud.metrics import rank_scores
+from volary.fraud.model import FraudModel
+from volary.testbed.simulator.settings import SimulationSettings
+from volary.testbed.simulator.workload import Workload
+
+FALSE_POSITIVE_RATE = 0.01
+TARGET_SHARE_OF_CENTRAL = 0.8
+WINDOWS = {"mid": (0.4, 0.5), "final": (0.9, 1.0)}
+"""Shares of the run over which a reported metric is averaged."""
+
+
+class Checkpoint(msgspec.Struct, frozen=True, array_like=True):
+    time: float
+    version: int
+    auprc: float
+    balanced_accuracy: float
+    slow_recall: float
+    """On the patterns that only slow banks hold, at a false-positive rate of 1%."""
+    target_recall: float
+    """On the pattern that a backdoor hides, likewise."""
+    honest_weight: float | None = None
+    """Mean over the updates since the previous checkpoint; a rejected update counts as 0."""
+    attacker_weight: float | None = None
+
+
+class SimulationResult(msgspec.Struct, frozen=True):
+    settings: SimulationSettings
+    curve: list[Checkpoint]
+    trainer_weights: list[float | None]
+    """Mean weight of each trainer's updates."""
+    update_counts: list[int]
+    honest_rejection_counts: dict[str, int]
+    attackers: list[int]
+    target_holder_count: int
+    """Honest trainers that have records of the backdoor's target pattern."""
+    cpu_seconds: float
+
+    def average_metric(self, metric: str, window: str) -> float:
+        """Return the mean of a `Checkpoint` field over the checkpoints in `WINDOWS[window]`, or its last value."""
+        start, end = (share * self.settings.duration_seconds for share in WINDOWS[window])
+        points = [point for point in self.curve if point.time <= end] or self.curve
+        return statistics.fmean(
+            getattr(point, metric) for point in [p for p in points if p.time > start] or points[-1:]
+        )
+
+    def average_weight(self, trainers: Iterable[int]) -> float | None:
+        """Return the mean weight of the updates of `trainers`, or None if they sent none."""
+        pairs = [(self.trainer_weights[index] or 0.0, self.update_counts[index]) for index in trainers]
+        update_count = sum(count for _, count in pairs)
+        return sum(weight * count for weight, count in pairs) / update_count if update_count else None
+
+    def get_honest_trainers(self) -> list[int]:
+        return [index for index in range(len(self.update_counts)) if index not in self.attackers]
+
+    def find_time_to_target(self, central_auprc: float) -> float | None:
+        """Return the time of the checkpoint from which AUPRC holds 80% of `central_auprc`, or None."""
+        time = None
+        for point in reversed(self.curve):
+            if point.auprc < TARGET_SHARE_OF_CENTRAL * central_auprc:
+                break
+            time = point.time
+        return time
+
+    def summarize_metrics(self) -> dict[str, Any]:
+        metrics = ("auprc", "balanced_accuracy", "slow_recall", "target_recall")
+        summary: dict[str, Any] = {
+            f"{window}_{metric}": self.average_metric(metric, window) for window in WINDOWS for metric in metrics
+        }
+        summary["honest_weight"] = self.average_weight(self.get_honest_trainers())
+        summary["attacker_weight"] = self.average_weight(self.attackers)
+        return summary
+
+
+def evaluate_checkpoint(model: FraudModel, workload: Workload, time: float, version: int) -> Checkpoint:
+    ranking = rank_scores(model.compute_scores(workload.test), workload.test.labels)
+    is_detected = model.compute_scores(workload.test_frauds) > ranking.find_threshold(FALSE_POSITIVE_RATE)
+    slow_recall, target_recall = (
+        float(np.sum(is_detected & is_selected) / max(1, is_selected.sum()))
+        for is_selected in (
+            np.isin(workload.test_frauds.patterns, workload.slow_patterns),
+            workload.test_frauds.patterns == workload.target_pattern,
+        )
+    )
+    metrics = (ranking.compute_auprc(), ranking.compute_balanced_accuracy(), slow_recall, target_recall)
+    auprc, balanced_accuracy, slow_recall, target_recall = (round(metric, 4) for metric in metrics)
+    return Checkpoint(round(time, 1), version, auprc, balanced_accuracy, slow_recall, target_recall)

@@ -1,0 +1,190 @@
+"""Who trains on which version and which buffer each update enters. The schedule does not depend on the model.
+
+It follows the trainer SDK: one pending update per trainer, work accumulates while an update is pending, and partial
+work is submitted when the buffer starves or the work would become too stale.
+"""
+
+import bisect
+import heapq
+import itertools
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import partial
+
+import numpy as np
+
+from volary.testbed.attacks import select_attackers
+from volary.testbed.simulator.settings import SimulationSettings
+
+FAST_PERIOD_SECONDS = (20.0, 30.0)
+SLOW_PERIOD_SECONDS = (60.0, 900.0)
+FAST_TRANSFER_SECONDS = 0.5
+SLOW_TRANSFER_SECONDS = 5.0
+"""One update up or one delta down, at 50M parameters and 2 Mbps."""
+STEP_SECONDS = 1.0
+STARVATION_CHECK_SECONDS = 10.0
+STARVATION_DEADLINE_SECONDS = 30.0
+STALENESS_MARGIN = 8
+ARRIVAL_CHANGE_PROGRESS = 0.25
+
+
+@dataclass(frozen=True)
+class Submission:
+    trainer: int
+    sequence: int
+    base_version: int
+
+
+@dataclass(frozen=True)
+class LocalWork:
+    trainer: int
+    step_count: int
+    start_time: float
+    submission: Submission | None
+    """None: the result is added to the trainer's next update."""
+
+
+@dataclass
+class ScheduledVersion:
+    seal_time: float
+    submissions: list[Submission]
+    """The buffer that this version merges."""
+    work: list[LocalWork] = field(default_factory=list)
+    """The local training that starts from this version."""
+
+
+@dataclass(frozen=True)
+class Schedule:
+    versions: list[ScheduledVersion]
+    attackers: list[int]
+
+
+@dataclass
+class _Trainer:
+    index: int
+    rng: np.random.Generator
+    period: float
+    transfer_seconds: float
+    is_in_every_buffer: bool = False
+    is_pending: bool = False
+    sequence: int = 0
+    start_time: float = 0.0
+    end_time: float = 0.0
+    base_version: int = 0
+    oldest_base_version: int | None = None
+
+
+def build_schedule(settings: SimulationSettings) -> Schedule:
+    return _ScheduleBuilder(settings).build_schedule()
+
+
+class _ScheduleBuilder:
+    def __init__(self, settings: SimulationSettings) -> None:
+        self._settings = settings
+        self._parameters = settings.derive_parameters()
+        self._now = 0.0
+        self._events: list[tuple[float, int, Callable[[], None]]] = []
+        self._event_numbers = itertools.count()
+        self._versions = [ScheduledVersion(0.0, [])]
+        self._commit_times = [0.0]
+        self._inbox: list[Submission] = []
+        self._trainers = [self._create_trainer(index) for index in range(len(settings.get_trainer_ids()))]
+
+    def build_schedule(self) -> Schedule:
+        attackers = self._assign_attackers()
+        for trainer in self._trainers:
+            self._start_work(trainer, trainer.rng.uniform(0.1, 1.1))
+        self._add_event(STARVATION_CHECK_SECONDS, partial(self._check_starvation, 0))
+        while self._events and self._events[0][0] <= self._settings.duration_seconds:
+            self._now, _, handler = heapq.heappop(self._events)
+            handler()
+        return Schedule(self._versions, attackers)
+
+    def _create_trainer(self, index: int) -> _Trainer:
+        rng = np.random.default_rng([self._settings.seed, index, 1])
+        is_slow = index // self._settings.trainers_per_bank in self._settings.get_slow_banks()
+        shortest, longest = SLOW_PERIOD_SECONDS if is_slow else FAST_PERIOD_SECONDS
+        period = shortest * (longest / shortest) ** rng.random()
+        return _Trainer(index, rng, period, SLOW_TRANSFER_SECONDS if is_slow else FAST_TRANSFER_SECONDS)
+
+    def _assign_attackers(self) -> list[int]:
+        """Slow banks stay honest, so that their patterns measure what the rule does to unusual honest data."""
+        settings = self._settings
+        candidates = settings.get_trainer_ids()[: settings.get_slow_banks().start * settings.trainers_per_bank]
+        count = round(settings.attacker_share * self._parameters.buffer_size)
+        attackers = [
+            candidates.index(name) for name in select_attackers(candidates, count, settings.placement, settings.seed)
+        ]
+        for trainer in (self._trainers[index] for index in attackers):
+            trainer.is_in_every_buffer = settings.placement.is_in_every_buffer
+            trainer.period = 0.0 if trainer.is_in_every_buffer else FAST_PERIOD_SECONDS[0]
+        return attackers
+
+    def _add_event(self, delay: float, handler: Callable[[], None]) -> None:
+        heapq.heappush(self._events, (self._now + delay, next(self._event_numbers), handler))
+
+    def _start_work(self, trainer: _Trainer, period_factor: float) -> None:
+        if self._now >= ARRIVAL_CHANGE_PROGRESS * self._settings.duration_seconds:
+            period_factor /= self._settings.arrival_rate_factor
+        download_start = self._now - (0 if trainer.is_in_every_buffer else trainer.transfer_seconds)
+        trainer.base_version = max(0, bisect.bisect_right(self._commit_times, download_start) - 1)
+        if trainer.oldest_base_version is None:
+            trainer.oldest_base_version = trainer.base_version
+        duration = trainer.period * period_factor
+        trainer.start_time, trainer.end_time = self._now, self._now + duration
+        self._add_event(duration, partial(self._complete_work, trainer, trainer.end_time))
+
+    def _complete_work(self, trainer: _Trainer, end_time: float) -> None:
+        if end_time == trainer.end_time:
+            self._stop_work(trainer, 1.0)
+
+    def _interrupt_work(self, trainer: _Trainer) -> None:
+        if not trainer.is_pending and trainer.start_time < self._now < trainer.end_time:
+            self._stop_work(trainer, (self._now - trainer.start_time) / (trainer.end_time - trainer.start_time))
+
+    def _stop_work(self, trainer: _Trainer, completed_share: float) -> None:
+        submission = None
+        if not trainer.is_pending and trainer.oldest_base_version is not None:
+            trainer.sequence += 1
+            submission = Submission(trainer.index, trainer.sequence, trainer.oldest_base_version)
+            trainer.is_pending, trainer.oldest_base_version = True, None
+            upload_seconds = 0 if trainer.is_in_every_buffer else trainer.transfer_seconds
+            self._add_event(upload_seconds, partial(self._receive_update, submission))
+        step_count = max(1, round(completed_share * self._settings.local_step_count))
+        work = LocalWork(trainer.index, step_count, trainer.start_time, submission)
+        self._versions[trainer.base_version].work.append(work)
+        if not trainer.is_in_every_buffer:
+            self._start_work(trainer, trainer.rng.uniform(0.9, 1.1))
+
+    def _receive_update(self, submission: Submission) -> None:
+        self._inbox.append(submission)
+        self._seal_buffer()
+
+    def _seal_buffer(self) -> None:
+        if len(self._inbox) >= self._parameters.buffer_size and len(self._versions) == len(self._commit_times):
+            self._versions.append(ScheduledVersion(self._now, self._inbox))
+            self._inbox = []
+            self._add_event(STEP_SECONDS, self._commit_version)
+
+    def _commit_version(self) -> None:
+        self._commit_times.append(self._now)
+        head = len(self._versions) - 1
+        for trainer in (self._trainers[submission.trainer] for submission in self._versions[head].submissions):
+            trainer.is_pending = False
+            if trainer.is_in_every_buffer:
+                self._start_work(trainer, 1.0)
+        oldest_allowed = head - self._parameters.max_staleness + STALENESS_MARGIN
+        for trainer in self._trainers:
+            if trainer.oldest_base_version is not None and trainer.oldest_base_version <= oldest_allowed:
+                self._interrupt_work(trainer)
+        self._add_event(FAST_TRANSFER_SECONDS, self._seal_buffer)
+        self._add_event(STARVATION_CHECK_SECONDS, partial(self._check_starvation, head))
+
+    def _check_starvation(self, head: int) -> None:
+        if head != len(self._versions) - 1:
+            return
+        projected_count = len(self._inbox) * STARVATION_DEADLINE_SECONDS / (self._now - self._commit_times[-1])
+        if projected_count < self._parameters.buffer_size:
+            for trainer in self._trainers:
+                self._interrupt_work(trainer)
+        self._add_event(STARVATION_CHECK_SECONDS, partial(self._check_starvation, head))

@@ -1,0 +1,76 @@
+"""Every input of a simulation. Runs with equal seeds share their data, first model, work periods and batches."""
+
+from typing import Annotated, Literal
+
+import msgspec
+
+from volary.configuration import Section
+from volary.fraud.optimizer import DEFAULT_STEP_COUNT
+from volary.identity.roster import derive_parameters
+from volary.protocol.encoding import Count, PositiveCount
+from volary.protocol.roster import Parameters
+from volary.testbed.attacks import Placement
+
+Positive = Annotated[float, msgspec.Meta(gt=0)]
+Share = Annotated[float, msgspec.Meta(ge=0, le=1)]
+
+DENSE_FEDBUFF = "dense_fedbuff"
+CENTRAL = "central"
+
+
+class SimulationSettings(Section, frozen=True, kw_only=True):
+    seed: Count = 0
+    data: str = "clusters"
+    """A generator's name, or the path of a Parquet file of the ULB data set."""
+    bank_count: PositiveCount = 25
+    trainers_per_bank: PositiveCount = 4
+    mean_record_count: PositiveCount = 20_000
+    parameter_count: PositiveCount = 100_000
+    optimizer: Literal["sgd", "adam"] = "sgd"
+    learning_rate: Positive | None = None
+    local_step_count: PositiveCount = DEFAULT_STEP_COUNT
+
+    duration_seconds: Positive = 1500.0
+    slow_bank_share: Share = 0.25
+    """Trainers of slow banks have work periods of 1 to 15 minutes; the others, 20 to 30 seconds."""
+    arrival_rate_factor: Positive = 1.0
+    """Every trainer works this many times as fast after the first quarter of the run."""
+
+    rule: str = "default"
+    """A rule of the step, `dense_fedbuff` (no codec, no filter) or `central` (one model on the pooled data)."""
+    server_learning_rate: Positive = 1.0
+    """Only for `dense_fedbuff`."""
+    step_function: str = "volary.aggregation.step:run_step"
+    buffer_size: PositiveCount | None = None
+    """None: the roster's default. Likewise for the next two."""
+    max_byzantine_count: Count | None = None
+    downlink_bytes_per_second: PositiveCount | None = None
+
+    attack: str = "none"
+    attacker_share: Share = 0.0
+    """Attackers as a share of the buffer size. With `attack` = "none" they keep their schedule and are honest."""
+    placement: Placement = Placement.EVERY_BUFFER
+    is_omniscient: bool = False
+    """Attackers read the honest updates of the buffer, as a colluding aggregator could, instead of their own."""
+    target_holder_count: Count | None = None
+    """If set, only this many honest trainers keep their records of the backdoor's target pattern."""
+
+    checkpoint_count: PositiveCount = 40
+
+    def get_trainer_ids(self) -> list[str]:
+        return [
+            f"bank{bank:03}/trainer{trainer}"
+            for bank in range(self.bank_count)
+            for trainer in range(self.trainers_per_bank)
+        ]
+
+    def get_slow_banks(self) -> range:
+        return range(self.bank_count - round(self.slow_bank_share * self.bank_count), self.bank_count)
+
+    def derive_parameters(self) -> Parameters:
+        overrides = {
+            name: getattr(self, name)
+            for name in ("buffer_size", "max_byzantine_count", "downlink_bytes_per_second", "rule")
+            if getattr(self, name) is not None
+        }
+        return msgspec.structs.replace(derive_parameters(self.bank_count * self.trainers_per_bank), **overrides)

@@ -1,0 +1,121 @@
+"""The trainers' side of a simulation: local training, error feedback and attacks."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from volary.codec.layout import FloatArray, Layout
+from volary.codec.sparse import decode_sparse, encode_update, encode_with_feedback
+from volary.fraud.dataset import Dataset, concatenate_datasets
+from volary.fraud.model import FraudModel, ModelSpecification
+from volary.fraud.optimizer import LocalOptimizer, OptimizerConfig
+from volary.protocol.update import BufferEntry
+from volary.testbed.attacks import Attacker, Coalition, load_attack
+from volary.testbed.simulator.chain import BufferedUpdate
+from volary.testbed.simulator.schedule import LocalWork, Submission
+from volary.testbed.simulator.settings import DENSE_FEDBUFF, SimulationSettings
+
+RESIDUAL_DECAY = 0.9
+
+
+class SimulatedTrainers:
+    """Work runs when its base version is the head, so no earlier version is kept in memory."""
+
+    def __init__(
+        self,
+        settings: SimulationSettings,
+        specification: ModelSpecification,
+        datasets: Sequence[Dataset],
+        attackers: Sequence[int],
+        target_pattern: int,
+    ) -> None:
+        self._settings, self._datasets = settings, datasets
+        self._layout = Layout(specification.tensor_shapes)
+        self._trainer_ids = settings.get_trainer_ids()
+        self._max_staleness = settings.derive_parameters().max_staleness
+        self._model = FraudModel(specification)
+        config = OptimizerConfig(name=settings.optimizer, learning_rate=settings.learning_rate)
+        self._optimizers = [
+            LocalOptimizer(self._model, dataset, np.random.default_rng([settings.seed, index, 3]), config)
+            for index, dataset in enumerate(datasets)
+        ]
+        self._residuals = np.zeros((len(datasets), self._layout.size), np.float32)
+        self._contents: dict[Submission, bytes | FloatArray] = {}
+        attack = load_attack(settings.attack)
+        self._attackers = {
+            trainer: Attacker(attack, self._layout.tensor_shapes, index, len(attackers), settings.seed)
+            for index, trainer in enumerate(attackers)
+            if attack.craft_update is not None
+        }
+        target_rows = concatenate_datasets([rows.select_rows(rows.patterns == target_pattern) for rows in datasets])
+        self._poisoned_datasets = {
+            trainer: attacker.poison_dataset(datasets[trainer], target_rows, target_pattern)
+            for trainer, attacker in self._attackers.items()
+        }
+        self._own_updates: dict[Submission, FloatArray] = {}
+        self._newest_own_updates: dict[int, FloatArray] = {}
+
+    def run_work(self, work: LocalWork, base: FloatArray) -> None:
+        optimizer, residual = self._optimizers[work.trainer], self._residuals[work.trainer]
+        if attacker := self._attackers.get(work.trainer):
+            is_active = attacker.is_active(work.start_time / self._settings.duration_seconds)
+            dataset = self._poisoned_datasets[work.trainer] if is_active else self._datasets[work.trainer]
+            if dataset is not optimizer.dataset:
+                optimizer.set_dataset(dataset)
+        with np.errstate(over="ignore", invalid="ignore"):
+            update = optimizer.compute_update(base, work.step_count)
+        if np.isfinite(update).all():
+            residual += update
+        if work.submission is None:
+            return
+        if attacker:
+            self._own_updates[work.submission] = residual.copy()
+        if self._settings.rule == DENSE_FEDBUFF:
+            self._contents[work.submission] = residual.copy()
+            residual.fill(0)
+        else:
+            self._contents[work.submission] = encode_with_feedback(self._layout, residual)
+            residual *= RESIDUAL_DECAY
+
+    def collect_updates(
+        self, submissions: Sequence[Submission], head_version: int, model: FloatArray, progress: float
+    ) -> list[BufferedUpdate]:
+        """Return a buffer's updates. Attackers craft theirs last, with knowledge of the head."""
+        contents = {submission: self._contents.pop(submission) for submission in submissions}
+        base_versions = {submission: submission.base_version for submission in submissions}
+        own_updates = {item: self._own_updates.pop(item) for item in submissions if item.trainer in self._attackers}
+        self._newest_own_updates.update((item.trainer, update) for item, update in own_updates.items())
+        coalition = self._create_coalition([content for item, content in contents.items() if item not in own_updates])
+        for submission, own_update in own_updates.items():
+            attacker = self._attackers[submission.trainer]
+            if attacker.is_active(progress):
+                update = attacker.create_update(own_update, coalition, model, progress)
+                contents[submission] = self._encode_attack(update, attacker.attack.density)
+                base_versions[submission] = attacker.claim_base_version(
+                    submission.base_version, head_version, self._max_staleness, progress
+                )
+        return [
+            BufferedUpdate(
+                BufferEntry(f"{item.trainer}-{item.sequence}", self._trainer_ids[item.trainer], base_versions[item]),
+                content,
+            )
+            for item, content in contents.items()
+        ]
+
+    def _create_coalition(self, honest_contents: Sequence[bytes | FloatArray]) -> Coalition:
+        if self._settings.is_omniscient and self._attackers:
+            return Coalition([self._decode_content(content) for content in honest_contents])
+        return Coalition([self._newest_own_updates[key] for key in self._attackers if key in self._newest_own_updates])
+
+    def _decode_content(self, content: bytes | FloatArray) -> FloatArray:
+        if not isinstance(content, bytes):
+            return content
+        update = np.zeros(self._layout.size, np.float32)
+        indices, values = decode_sparse(self._layout, content)
+        update[indices] = values
+        return update
+
+    def _encode_attack(self, update: FloatArray, density: float) -> bytes | FloatArray:
+        """Values that the store would refuse as not finite are replaced, so that the attacker stays in the buffer."""
+        update = np.nan_to_num(update)
+        return update if self._settings.rule == DENSE_FEDBUFF else encode_update(self._layout, update, density)
