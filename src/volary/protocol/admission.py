@@ -1,5 +1,6 @@
 """The conditions under which an acknowledged update may be merged."""
 
+from volary.protocol.messages import SealedBuffer
 from volary.protocol.roster import Role, Roster
 from volary.protocol.update import BufferEntry
 
@@ -12,3 +13,15 @@ def get_rejection_reason(entry: BufferEntry, parent_version: int, max_staleness:
     if not 0 <= parent_version - entry.base_version <= max_staleness:
         return "stale"
     return None
+
+
+def list_required_updates(buffer: SealedBuffer, roster: Roster) -> list[str]:
+    """Return the IDs whose payloads the step reads. `roster` is the one that the seal names."""
+    seal = buffer.seal
+    unavailable_ids = set(seal.unavailable_ids)
+    return [
+        entry.update_id
+        for entry in buffer.entries
+        if entry.update_id not in unavailable_ids
+        and get_rejection_reason(entry, seal.version - 1, seal.max_staleness, roster) is None
+    ]

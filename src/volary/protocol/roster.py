@@ -4,7 +4,7 @@ from enum import StrEnum
 
 import msgspec
 
-from volary.protocol.encoding import Count, Hash, PositiveCount
+from volary.protocol.encoding import Buffer, Count, Hash, PositiveCount, decode_object
 
 
 class Role(StrEnum):
@@ -56,6 +56,11 @@ class Roster(msgspec.Struct, frozen=True):
 
     def select_members(self, role: Role) -> dict[str, Member]:
         return {member_id: member for member_id, member in self.members.items() if member.role is role}
+
+
+def decode_roster(data: Buffer) -> Roster:
+    """Decode a roster blob whose hash is trusted, without checking its signature again."""
+    return decode_object(decode_object(data, Signed).body, Roster)
 
 
 def get_bank(member_id: str) -> str:

@@ -20,9 +20,9 @@ class RetentionConfig(Section, frozen=True, kw_only=True):
 
     update_versions: Count = 32
     """Payloads of this many recent versions stay available for audits."""
-    delta_versions: PositiveCount = 1024
+    delta_versions: PositiveCount = 512
     """At least this many recent versions can be exported."""
-    snapshot_interval: PositiveCount = 64
+    snapshot_interval: PositiveCount = 16
 
 
 class StoreConfig(Section, frozen=True, kw_only=True):
@@ -40,3 +40,6 @@ class StoreConfig(Section, frozen=True, kw_only=True):
     min_free_disk_bytes: Count = 256 * 2**20
     """Below this, submits are refused, so that etcd and commits keep room to work."""
     bank_submits_per_second: PositiveCount = 100
+    """Divided equally among `max_trainers_per_bank`, so that one trainer cannot use up its bank's allowance."""
+    seed_urls: tuple[str, ...] = ()
+    """Current replicas, for a replica with an empty disk whose genesis roster names none that still runs."""

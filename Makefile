@@ -1,0 +1,35 @@
+PYTHON ?= python3
+export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(PATH)
+export OPENBLAS_NUM_THREADS := 1
+
+NATIVE_SOURCES := $(shell find src -name '*.[ch]')
+INSTALL := .venv/bin/python -m pip install --quiet --constraint requirements.lock
+
+.PHONY: install demo lint test lock
+
+install: .venv/installed
+	@scripts/install-etcd.sh
+
+demo: install
+	volary demo
+
+lint: .venv/installed-for-tests
+	ruff check .
+	ruff format --check .
+	mypy
+
+test: install lint
+	@scripts/install-chromium.sh
+	pytest --numprocesses auto --maxprocesses 6 --dist worksteal
+
+lock: .venv/installed-for-tests
+	.venv/bin/python -m pip freeze --exclude-editable | sed 's/+cpu$$//' > requirements.lock
+
+.venv/installed: pyproject.toml requirements.lock $(NATIVE_SOURCES)
+	test -x .venv/bin/python || $(PYTHON) -m venv .venv
+	$(INSTALL) --editable .
+	touch $@
+
+.venv/installed-for-tests: .venv/installed
+	$(INSTALL) --editable '.[dev,torch]'
+	touch $@

@@ -1,0 +1,55 @@
+"""`volary store`."""
+
+import asyncio
+import gc
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from volary.cli.service import run_until_signal
+from volary.client.store_client import StoreClient
+from volary.configuration import ClientConfig, load_config
+from volary.store.config import StoreConfig
+from volary.store.server import initialize_store, serve_store
+
+ConfigArgument = Annotated[Path, typer.Argument(metavar="CONFIG", help="The node's TOML file.")]
+
+
+def register_commands(app: typer.Typer) -> None:
+    group = typer.Typer(no_args_is_help=True, help="Run a store replica.")
+    group.command("init")(initialize_replica)
+    group.command("run")(run_replica)
+    group.command("recover")(recover_store)
+    app.add_typer(group, name="store")
+
+
+def initialize_replica(config_path: ConfigArgument) -> None:
+    """Prepare a founding replica, once, before its first start. Never needed after a lost disk."""
+    config = load_config(config_path, StoreConfig)
+    initialize_store(config)
+    typer.echo(f"Initialized {config.data_directory}")
+
+
+def run_replica(config_path: ConfigArgument) -> None:
+    """Run a replica until SIGTERM or Ctrl-C."""
+    config = load_config(config_path, StoreConfig)
+
+    async def serve_forever() -> None:
+        async with serve_store(config):
+            gc.freeze()
+            await asyncio.Event().wait()
+
+    run_until_signal(serve_forever)
+
+
+def recover_store(config_path: ConfigArgument) -> None:
+    """Accept the loss that halted the store, and resume in a new epoch. Needs an admin's configuration."""
+    config = load_config(config_path, ClientConfig)
+
+    async def request_recovery() -> None:
+        async with StoreClient(config) as client:
+            await client.recover_store()
+
+    asyncio.run(request_recovery())
+    typer.echo("The store accepts writes.")

@@ -1,0 +1,153 @@
+"""Batching, change notification and periodic tasks on one event loop."""
+
+import asyncio
+import contextlib
+import logging
+import sqlite3
+from collections import deque
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from typing import Generic, NoReturn, TypeVar
+
+from volary.protocol.errors import RefusalError, UnavailableError
+
+Item = TypeVar("Item")
+Result = TypeVar("Result")
+
+RETRYABLE_ERRORS = (UnavailableError, RefusalError, OSError, sqlite3.OperationalError)
+
+logger = logging.getLogger(__name__)
+
+
+class Batcher(Generic[Item, Result]):
+    """Group commit: items that arrive while `concurrency` batches run form the next batch. It never waits for more.
+
+    An item is always handled by a call of `process` that starts after the item was enqueued.
+    """
+
+    def __init__(
+        self,
+        process: Callable[[list[Item]], Awaitable[Sequence[Result]]],
+        *,
+        concurrency: int,
+        max_batch_size: int,
+        get_size: Callable[[Item], int] = lambda _: 1,
+    ) -> None:
+        self._process = process
+        self._concurrency = concurrency
+        self._max_batch_size = max_batch_size
+        self._get_size = get_size
+        self._queue: deque[tuple[Item, asyncio.Future[Result]]] = deque()
+        self._workers: set[asyncio.Task[None]] = set()
+        self._active_count = 0
+        self.queued_size = 0
+
+    def enqueue(self, item: Item) -> asyncio.Future[Result]:
+        future: asyncio.Future[Result] = asyncio.get_running_loop().create_future()
+        self._queue.append((item, future))
+        self.queued_size += self._get_size(item)
+        if self._active_count < self._concurrency:
+            self._active_count += 1
+            worker = asyncio.create_task(self._drain_queue())
+            self._workers.add(worker)
+            worker.add_done_callback(self._workers.discard)
+        return future
+
+    async def close(self) -> None:
+        for _, future in self._queue:
+            future.cancel()
+        self._queue.clear()
+        await cancel_tasks(self._workers)
+
+    def _take_batch(self) -> list[tuple[Item, asyncio.Future[Result]]]:
+        batch, size = [], 0
+        while self._queue and size < self._max_batch_size:
+            batch.append(self._queue.popleft())
+            size += self._get_size(batch[-1][0])
+        self.queued_size -= size
+        return batch
+
+    async def _drain_queue(self) -> None:
+        try:
+            while batch := self._take_batch():
+                await self._run_batch(batch)
+        finally:
+            self._active_count -= 1
+
+    async def _run_batch(self, batch: list[tuple[Item, asyncio.Future[Result]]]) -> None:
+        try:
+            results = await self._process([item for item, _ in batch])
+            for (_, future), result in zip(batch, results, strict=True):
+                if not future.done():
+                    future.set_result(result)
+        except Exception as error:
+            for _, future in batch:
+                if not future.done():
+                    future.set_exception(error)
+        finally:
+            for _, future in batch:
+                if not future.done():
+                    future.cancel()
+
+
+class Notifier:
+    """Wakes every task that is waiting at the time of the call."""
+
+    def __init__(self) -> None:
+        self._waiters: set[asyncio.Future[None]] = set()
+
+    def notify_all(self) -> None:
+        for waiter in self._waiters:
+            if not waiter.done():
+                waiter.set_result(None)
+
+    async def wait(self, timeout: float) -> None:
+        waiter: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self._waiters.add(waiter)
+        try:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(timeout):
+                    await waiter
+        finally:
+            self._waiters.discard(waiter)
+
+
+async def cancel_tasks(tasks: Iterable[asyncio.Task[Result]]) -> None:
+    task_list = list(tasks)
+    for task in task_list:
+        task.cancel()
+    await asyncio.gather(*task_list, return_exceptions=True)
+
+
+async def map_concurrently(
+    function: Callable[[Item], Awaitable[Result]], items: Iterable[Item], concurrency: int = 16
+) -> list[Result]:
+    """Return the results in the order of `items`. The first error cancels the remaining calls and is raised."""
+    results: dict[int, Result] = {}
+    iterator = enumerate(items)
+
+    async def run_worker() -> None:
+        for index, item in iterator:
+            results[index] = await function(item)
+
+    workers = [asyncio.create_task(run_worker()) for _ in range(concurrency)]
+    try:
+        await asyncio.gather(*workers)
+    finally:
+        await cancel_tasks(workers)
+    return [results[index] for index in range(len(results))]
+
+
+async def run_periodically(
+    action: Callable[[], Awaitable[None]], interval: float, trigger: Notifier | None = None
+) -> NoReturn:
+    """Repeat `action` after `interval` seconds, or sooner on `trigger`. An outage is logged once and retried."""
+    last_error = None
+    while True:
+        try:
+            await action()
+            last_error = None
+        except RETRYABLE_ERRORS as error:
+            if str(error) != last_error:
+                logger.warning("task will retry", extra={"task": action.__qualname__, "error": str(error)})
+            last_error = str(error)
+        await (asyncio.sleep(interval) if trigger is None else trigger.wait(interval))

@@ -1,0 +1,59 @@
+"""Deletes payloads.
+
+Invariant: a payload is deleted only after its outcome is committed and past retention, or once its update can never
+enter the inbox, even through a transaction that timed out and lands late.
+"""
+
+from volary.protocol.blobs import BlobKind
+from volary.protocol.errors import Reason
+from volary.protocol.update import decode_envelope
+from volary.store.chain_index import ChainIndex
+from volary.store.ledger import Ledger
+from volary.store.outcomes import Outcomes
+from volary.store.replication import ReplicatedBlobs
+
+_PERMANENT_REFUSALS = (Reason.TOO_STALE, Reason.SEQUENCE_MISMATCH, Reason.NOT_A_MEMBER)
+
+
+class PayloadCollector:
+    def __init__(
+        self, retained_version_count: int, ledger: Ledger, chain: ChainIndex, outcomes: Outcomes, blobs: ReplicatedBlobs
+    ) -> None:
+        self._retained_version_count = retained_version_count
+        self._ledger = ledger
+        self._chain = chain
+        self._outcomes = outcomes
+        self._blobs = blobs
+        self._outcome_versions: dict[str, int] = {}
+        self._unreferenced_ids: set[str] = set()
+
+    async def collect_payloads(self) -> None:
+        update_ids = await self._blobs.list_local_names(BlobKind.UPDATE)
+        view = await self._ledger.refresh()
+        await self._chain.catch_up()
+        versions = {name: version for name, version in self._outcome_versions.items() if name in update_ids}
+        unreferenced_ids = set()
+        for update_id in update_ids - versions.keys() - view.pending.keys():
+            if (outcome := self._chain.get_outcome(update_id)) and outcome.version is not None:
+                versions[update_id] = outcome.version
+            else:
+                unreferenced_ids.add(update_id)
+        self._outcome_versions = versions
+        last_expired_version = view.head.version - self._retained_version_count
+        expired_ids = [name for name, version in versions.items() if version <= last_expired_version]
+        await self._blobs.delete_locally(BlobKind.UPDATE, expired_ids)
+        # Most unreferenced payloads are submits in progress: only those seen twice are worth reading.
+        suspect_ids, self._unreferenced_ids = unreferenced_ids & self._unreferenced_ids, unreferenced_ids
+        await self._blobs.delete_locally(BlobKind.UPDATE, [name for name in suspect_ids if await self._is_dead(name)])
+
+    async def _is_dead(self, update_id: str) -> bool:
+        envelope = await self._blobs.read_locally(BlobKind.UPDATE, update_id)
+        if envelope is None:
+            return False
+        header, _ = decode_envelope(envelope)
+        view = self._ledger.view
+        refusal = view.find_refusal(header)
+        # A replica stores a payload only after admitting it, so its sequence number was next at that time.
+        if refusal is None or refusal.reason not in _PERMANENT_REFUSALS or view.control.is_halted:
+            return False
+        return not await self._outcomes.is_saved(update_id)

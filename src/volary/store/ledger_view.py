@@ -1,0 +1,197 @@
+"""The ledger's keys and values, and a replica's copy of them.
+
+Invariant: a view equals the metadata store at one revision. It may be old, never mixed.
+"""
+
+from collections.abc import Mapping
+from typing import TypeVar
+
+import msgspec
+
+from volary.protocol.admission import get_rejection_reason
+from volary.protocol.chain import Seal
+from volary.protocol.encoding import decode_object, encode_object
+from volary.protocol.errors import Reason, RefusalError
+from volary.protocol.messages import SealedBuffer
+from volary.protocol.roster import Roster
+from volary.protocol.update import BufferEntry, UpdateHeader
+from volary.store.metadata.interface import Entry, ReadResult, RevisionEquals, ValueCompare
+
+KEY_PREFIX = "volary/1/"
+HEAD_KEY = KEY_PREFIX + "head"
+SEAL_KEY = KEY_PREFIX + "seal"
+ROSTER_KEY = KEY_PREFIX + "roster"
+CONTROL_KEY = KEY_PREFIX + "control"
+PINS_KEY = KEY_PREFIX + "pins"
+INBOX_PREFIX = KEY_PREFIX + "inbox/"
+
+CUT_AT_OWN_REVISION = -1
+"""A new seal cannot contain the revision that its transaction will receive."""
+
+_VERSION_SIZE = 8
+
+T = TypeVar("T")
+
+
+class LedgerHead(msgspec.Struct, frozen=True):
+    version: int
+    hash: str
+    cut: int
+
+
+class Control(msgspec.Struct, frozen=True):
+    epoch: int = 0
+    is_halted: bool = False
+    min_version: int = 0
+    """Version numbers below this one may have been used by a lost history, and are never published."""
+
+
+class InboxValue(msgspec.Struct, frozen=True, array_like=True):
+    update_id: str
+    sequence: int
+    base_version: int
+
+
+class InboxEntry(msgspec.Struct, frozen=True):
+    update: BufferEntry
+    sequence: int
+    revision: int
+
+
+def encode_versioned(value: LedgerHead | Seal) -> bytes:
+    """Prefix the version in big-endian order, so that a bytewise comparison inside a transaction compares it."""
+    return _encode_version(value.version) + encode_object(value)
+
+
+def require_version_at_least(key: str, version: int) -> ValueCompare:
+    return ValueCompare(key, ">", _encode_version(version))
+
+
+def require_version_at_most(key: str, version: int) -> ValueCompare:
+    return ValueCompare(key, "<", _encode_version(version + 1))
+
+
+def _encode_version(version: int) -> bytes:
+    return version.to_bytes(_VERSION_SIZE, "big")
+
+
+def _decode_versioned(entry: Entry, value_type: type[T]) -> T:
+    return decode_object(entry.value[_VERSION_SIZE:], value_type)
+
+
+class LedgerView:
+    """Before the first revision is applied, `head.version` is -1 and only `revision` is meaningful."""
+
+    roster: Roster
+    roster_hash: str
+    seal: Seal
+    """The newest seal: of version `head.version + 1` while a step is in progress, otherwise of the head."""
+
+    def __init__(self) -> None:
+        self.revision = 0
+        self.head = LedgerHead(-1, "", 0)
+        self.control = Control()
+        self.pins: tuple[int, ...] = ()
+        self.inbox: dict[str, InboxEntry] = {}
+        self.pending: dict[str, InboxEntry] = {}
+        """By update ID: entries after the head's cut."""
+        self._key_revisions: dict[str, int] = {}
+
+    @property
+    def is_initialized(self) -> bool:
+        return self.head.version >= 0
+
+    @property
+    def is_sealed(self) -> bool:
+        return self.seal.version > self.head.version
+
+    @property
+    def is_skipping_versions(self) -> bool:
+        return self.head.version < self.control.min_version
+
+    def apply_changes(self, changes: ReadResult, rosters: Mapping[str, Roster]) -> None:
+        """Advance to `changes.revision`. `rosters` holds the roster that `changes` names, if it names one."""
+        previous_cut = self.head.cut
+        for entry in changes.entries:
+            if entry.key.startswith(INBOX_PREFIX):
+                self._apply_inbox_entry(entry)
+            else:
+                self._apply_singleton(entry, rosters)
+        if self.head.cut != previous_cut:
+            self.pending = {key: entry for key, entry in self.pending.items() if entry.revision > self.head.cut}
+        self.revision = changes.revision
+
+    def _apply_inbox_entry(self, entry: Entry) -> None:
+        trainer = entry.key.removeprefix(INBOX_PREFIX)
+        value = decode_object(entry.value, InboxValue)
+        update = BufferEntry(value.update_id, trainer, value.base_version)
+        self.inbox[trainer] = self.pending[value.update_id] = InboxEntry(update, value.sequence, entry.revision)
+
+    def _apply_singleton(self, entry: Entry, rosters: Mapping[str, Roster]) -> None:
+        self._key_revisions[entry.key] = entry.revision
+        if entry.key == HEAD_KEY:
+            self.head = _decode_versioned(entry, LedgerHead)
+        elif entry.key == SEAL_KEY:
+            self.seal = _decode_versioned(entry, Seal)
+            if self.seal.cut == CUT_AT_OWN_REVISION:
+                self.seal = msgspec.structs.replace(self.seal, cut=entry.revision)
+        elif entry.key == ROSTER_KEY:
+            self.roster_hash = decode_object(entry.value, str)
+            self.roster = rosters[self.roster_hash]
+        elif entry.key == CONTROL_KEY:
+            self.control = decode_object(entry.value, Control)
+        elif entry.key == PINS_KEY:
+            self.pins = decode_object(entry.value, tuple[int, ...])
+
+    def require_unchanged(self, *keys: str) -> list[RevisionEquals | ValueCompare]:
+        return [RevisionEquals(key, self._key_revisions.get(key, 0)) for key in keys]
+
+    def get_last_sequence(self, trainer: str) -> int:
+        entry = self.inbox.get(trainer)
+        return entry.sequence if entry else 0
+
+    def count_mergeable_updates(self) -> int:
+        """Count the updates that the next seal would take, without the stale and revoked ones."""
+        max_staleness = self.roster.parameters.max_staleness
+        return sum(
+            entry.revision > self.seal.cut
+            and get_rejection_reason(entry.update, self.seal.version, max_staleness, self.roster) is None
+            for entry in self.pending.values()
+        )
+
+    def can_seal(self) -> bool:
+        if self.is_sealed or self.control.is_halted:
+            return False
+        buffer_size = self.roster.parameters.buffer_size
+        if self.is_skipping_versions:
+            return True
+        return len(self.pending) >= buffer_size and self.count_mergeable_updates() >= buffer_size
+
+    def get_sealed_buffer(self) -> SealedBuffer | None:
+        if not self.is_sealed:
+            return None
+        updates = [entry.update for entry in self.pending.values() if entry.revision <= self.seal.cut]
+        return SealedBuffer(self.head.hash, self.seal, tuple(sorted(updates, key=lambda update: update.trainer)))
+
+    def check_writable(self) -> None:
+        if self.control.is_halted:
+            raise RefusalError(Reason.HALTED, "the store lost confirmed data; an admin must run `volary store recover`")
+
+    def find_refusal(self, header: UpdateHeader) -> RefusalError | None:
+        """Return why `header` cannot enter the inbox at this revision. It does not recognize a retry."""
+        last_sequence = self.get_last_sequence(header.trainer)
+        max_staleness = self.roster.parameters.max_staleness
+        if header.trainer not in self.roster.members:
+            return RefusalError(Reason.NOT_A_MEMBER, f"{header.trainer} is not in the roster")
+        if header.sequence != last_sequence + 1:
+            message = f"sequence is {header.sequence}, the last acknowledged one is {last_sequence}"
+            return RefusalError(Reason.SEQUENCE_MISMATCH, message, last_sequence)
+        if header.base_version > self.head.version:
+            message = f"base_version {header.base_version} is above the head, {self.head.version}"
+            return RefusalError(Reason.FUTURE_BASE, message)
+        if self.seal.version - header.base_version > max_staleness:
+            message = f"base_version {header.base_version} is over {max_staleness} behind version {self.seal.version}"
+            return RefusalError(Reason.TOO_STALE, message)
+        if last_sequence and (previous := self.inbox[header.trainer]).revision > self.head.cut:
+            return RefusalError(Reason.UPDATE_PENDING, f"update {previous.update.update_id} has no outcome yet")
+        return None

@@ -1,0 +1,36 @@
+"""The newest roster that this replica knows. It is saved, since peers must be found before the ledger can be read."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+from volary.files import write_file_atomically
+from volary.protocol.encoding import compute_hash, encode_object
+from volary.protocol.roster import Member, Role, Signed, decode_roster
+
+
+class Membership:
+    def __init__(self, path: Path, initial_roster: Signed) -> None:
+        self._path = path
+        self.listeners: list[Callable[[], None]] = []
+        self._set_roster(path.read_bytes() if path.exists() else encode_object(initial_roster))
+
+    def adopt_roster(self, data: bytes) -> None:
+        if data != self.data:
+            self._set_roster(data)
+            for listener in self.listeners:
+                listener()
+            write_file_atomically(self._path, data)
+
+    def _set_roster(self, data: bytes) -> None:
+        self.data: bytes = data
+        self.hash = compute_hash(data)
+        self.roster = decode_roster(data)
+        self.replicas: dict[str, Member] = self.roster.select_members(Role.REPLICA)
+
+    @property
+    def majority_size(self) -> int:
+        return len(self.replicas) // 2 + 1
+
+    def has_certificate(self, member_id: str, role: Role, fingerprint: str) -> bool:
+        member = self.roster.members.get(member_id)
+        return member is not None and member.role is role and fingerprint in member.fingerprints

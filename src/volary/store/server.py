@@ -1,0 +1,117 @@
+"""Initialization and life cycle of a replica process."""
+
+import asyncio
+import contextlib
+import fcntl
+import resource
+from collections.abc import AsyncIterator, Iterator
+from pathlib import Path
+
+from aiohttp import web
+
+from volary.concurrency import cancel_tasks
+from volary.files import create_directory
+from volary.identity.genesis import read_genesis_directory
+from volary.identity.signatures import Signer
+from volary.identity.tls import create_server_context
+from volary.protocol.errors import InputError
+from volary.protocol.roster import Role
+from volary.store.api.access import AccessControl
+from volary.store.api.members import MemberApi
+from volary.store.api.peers import PeerApi
+from volary.store.config import StoreConfig
+from volary.store.dashboard import add_dashboard_routes
+from volary.store.metrics import Metrics
+from volary.store.replica import SQLITE_FILE_NAME, Replica
+from volary.store.supervisor import initialize_member
+
+KEEPALIVE_SECONDS = 300.0
+
+
+def initialize_store(config: StoreConfig) -> None:
+    """Allow this replica to found a new store. Without it, an empty disk counts as a failure and is repaired."""
+    _check_role(config)
+    read_genesis_directory(config.genesis_directory)
+    with _lock_directory(config.data_directory):
+        if config.etcd is None:
+            (config.data_directory / SQLITE_FILE_NAME).touch(mode=0o600)
+        else:
+            initialize_member(config)
+
+
+@contextlib.asynccontextmanager
+async def serve_store(config: StoreConfig) -> AsyncIterator[Replica]:
+    """Serve until the block ends. A failure of the replica cancels the block and is raised from it."""
+    _check_role(config)
+    if config.etcd is None and not (config.data_directory / SQLITE_FILE_NAME).exists():
+        raise InputError(
+            f"{config.data_directory} holds no store: restore it, or run `volary store init` for a new one"
+        )
+    _, max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
+    async with contextlib.AsyncExitStack() as stack:
+        stack.enter_context(_lock_directory(config.data_directory))
+        replica = Replica(config)
+        stack.push_async_callback(replica.close)
+        await stack.enter_async_context(_serve_api(replica))
+        await stack.enter_async_context(_run_in_background(replica))
+        yield replica
+
+
+def _check_role(config: StoreConfig) -> None:
+    if (role := Signer(config.credentials).identity.role) is not Role.REPLICA:
+        raise InputError(f"credentials.certificate has role {role}, a store needs role {Role.REPLICA}")
+
+
+@contextlib.contextmanager
+def _lock_directory(directory: Path) -> Iterator[None]:
+    try:
+        create_directory(directory)
+        lock_file = (directory / "lock").open("a")
+    except OSError as error:
+        raise InputError(f"data_directory: {error}") from error
+    with lock_file:
+        try:
+            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError as error:
+            raise InputError(f"data_directory {directory} is in use by another process") from error
+        yield
+
+
+@contextlib.asynccontextmanager
+async def _serve_api(replica: Replica) -> AsyncIterator[None]:
+    config, metrics = replica.config, Metrics(replica)
+    access = AccessControl(replica, metrics)
+    app = web.Application(middlewares=[access.handle_request])
+    app.add_routes([*MemberApi(replica, access, metrics).list_routes(), *PeerApi(replica, access).list_routes()])
+    add_dashboard_routes(app, replica)
+    runner = web.AppRunner(
+        app,
+        access_log=None,
+        handler_cancellation=True,
+        auto_decompress=False,
+        keepalive_timeout=KEEPALIVE_SECONDS,
+        shutdown_timeout=0.5,
+        read_bufsize=2**20,
+    )
+    await runner.setup()
+    try:
+        context = create_server_context(config.credentials)
+        try:
+            await web.TCPSite(runner, config.listen_host, config.listen_port, ssl_context=context, backlog=4096).start()
+        except OSError as error:
+            raise InputError(f"cannot listen on {config.listen_host}:{config.listen_port}: {error}") from error
+        yield
+    finally:
+        await runner.cleanup()
+
+
+@contextlib.asynccontextmanager
+async def _run_in_background(replica: Replica) -> AsyncIterator[None]:
+    try:
+        async with asyncio.TaskGroup() as group:
+            task = group.create_task(replica.run())
+            yield
+            await cancel_tasks([task])
+    except ExceptionGroup as errors:
+        raise errors.exceptions[0] from None

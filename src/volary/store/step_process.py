@@ -1,0 +1,113 @@
+"""The aggregator beside a replica: a child process that computes steps from the local blob directory.
+
+It shares the replica's trust, and keeps the step's memory and interpreter lock away from request handling.
+Messages on its standard input and output are stored objects behind a length prefix. It exits at end of input.
+"""
+
+import asyncio
+import contextlib
+import signal
+import sys
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+
+import msgspec
+
+from volary.aggregation.step import StepResult
+from volary.aggregation.worker import compute_version
+from volary.logs import configure_logging
+from volary.protocol.blobs import BlobKind
+from volary.protocol.encoding import decode_object, encode_object
+from volary.protocol.errors import UnavailableError
+from volary.protocol.messages import SealedBuffer
+from volary.store.blobs import BlobDirectory
+
+STEP_TIMEOUT = 120.0
+_LENGTH_SIZE = 4
+
+
+class StepResponse(msgspec.Struct, frozen=True):
+    """Either a result, or the blobs that must be fetched first, or an error."""
+
+    result: StepResult | None = None
+    missing_blobs: tuple[tuple[BlobKind, str], ...] = ()
+    error: str | None = None
+
+
+class _MissingBlobsError(Exception):
+    """`args` holds (kind, name) pairs."""
+
+
+def _encode_message(value: object) -> bytes:
+    data = encode_object(value)
+    return len(data).to_bytes(_LENGTH_SIZE, "little") + data
+
+
+class StepProcess:
+    """Restarts the child whenever it fails, hangs or is interrupted in the middle of a step."""
+
+    def __init__(self, blob_root: Path, thread_count: int) -> None:
+        self._command = (sys.executable, "-m", __name__, str(blob_root), str(thread_count))
+        self._process: asyncio.subprocess.Process | None = None
+
+    async def start(self) -> asyncio.subprocess.Process:
+        if self._process is None or self._process.returncode is not None:
+            pipe = asyncio.subprocess.PIPE
+            self._process = await asyncio.create_subprocess_exec(*self._command, stdin=pipe, stdout=pipe)
+        return self._process
+
+    async def close(self) -> None:
+        process, self._process = self._process, None
+        if process is not None:
+            with contextlib.suppress(ProcessLookupError):
+                process.kill()
+            await process.communicate(b"")
+
+    async def run_step(self, buffer: SealedBuffer) -> StepResponse:
+        """Not reentrant."""
+        process = await self.start()
+        assert process.stdin is not None and process.stdout is not None
+        try:
+            async with asyncio.timeout(STEP_TIMEOUT):
+                process.stdin.write(_encode_message(buffer))
+                length = int.from_bytes(await process.stdout.readexactly(_LENGTH_SIZE), "little")
+                response = decode_object(await process.stdout.readexactly(length), StepResponse)
+        except (asyncio.IncompleteReadError, OSError, RuntimeError) as error:
+            await self.close()
+            raise UnavailableError(f"the step process failed: {type(error).__name__}") from error
+        if response.error is not None:
+            raise UnavailableError(response.error)
+        return response
+
+
+def _serve_steps(directory: BlobDirectory, thread_count: int) -> None:
+    def read_slice(kind: BlobKind, names: Sequence[str]) -> list[bytes | None]:
+        return [directory.read_blob(kind, name) for name in names]
+
+    async def read_blobs(kind: BlobKind, names: Sequence[str]) -> list[bytes]:
+        slices = [names[start : start + 32] for start in range(0, len(names), 32)]
+        blobs = [blob for blob_slice in executor.map(partial(read_slice, kind), slices) for blob in blob_slice]
+        if missing := [(kind, name) for name, blob in zip(names, blobs, strict=True) if blob is None]:
+            raise _MissingBlobsError(*missing)
+        return [blob for blob in blobs if blob is not None]
+
+    with ThreadPoolExecutor(thread_count) as executor, asyncio.Runner() as runner:
+        while length := int.from_bytes(sys.stdin.buffer.read(_LENGTH_SIZE), "little"):
+            buffer = decode_object(sys.stdin.buffer.read(length), SealedBuffer)
+            try:
+                response = StepResponse(runner.run(compute_version(buffer, read_blobs, thread_count)))
+            except _MissingBlobsError as error:
+                response = StepResponse(missing_blobs=error.args)
+            except UnavailableError as error:
+                response = StepResponse(error=str(error))
+            sys.stdout.buffer.write(_encode_message(response))
+            sys.stdout.buffer.flush()
+
+
+if __name__ == "__main__":
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    signal.signal(signal.SIGPIPE, signal.SIG_DFL)
+    configure_logging()
+    _serve_steps(BlobDirectory(Path(sys.argv[1])), int(sys.argv[2]))

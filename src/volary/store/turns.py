@@ -1,0 +1,42 @@
+"""Decides when this replica seals or steps. The ranking only saves work: racing replicas produce the same version."""
+
+import time
+from collections.abc import Callable, Sequence
+
+from volary.protocol.chain import rank_candidates
+from volary.protocol.messages import ReplicaHealth
+from volary.store.committer import Committer
+from volary.store.ledger import Ledger
+
+SEAL_STAGGER_SECONDS = 0.3
+STEP_STAGGER_SECONDS = 3.0
+"""Per rank among the ready replicas. A failed replica leaves the ranking after one missed heartbeat."""
+
+
+class Turns:
+    def __init__(
+        self, ledger: Ledger, committer: Committer, list_health: Callable[[], Sequence[ReplicaHealth]]
+    ) -> None:
+        """`list_health` returns this replica first."""
+        self._ledger = ledger
+        self._committer = committer
+        self._list_health = list_health
+        self._opportunity: tuple[str, int] | None = None
+        self._opportunity_time = 0.0
+
+    async def take_turn(self) -> None:
+        view = self._ledger.view
+        if view.can_seal() and self._is_own_turn("seal", SEAL_STAGGER_SECONDS):
+            await self._committer.seal_buffer()
+        if view.is_sealed and not view.control.is_halted and self._is_own_turn("step", STEP_STAGGER_SECONDS):
+            await self._committer.commit_sealed_buffer(view.seal)
+
+    def _is_own_turn(self, action: str, stagger_seconds: float) -> bool:
+        version = self._ledger.view.head.version + 1
+        if self._opportunity != (action, version):
+            self._opportunity, self._opportunity_time = (action, version), time.monotonic()
+        replicas = self._list_health()
+        ranking = rank_candidates((health.member_id for health in replicas if health.state == "ready"), str(version))
+        own_id = replicas[0].member_id
+        rank = ranking.index(own_id) if own_id in ranking else len(ranking)
+        return time.monotonic() - self._opportunity_time >= rank * stagger_seconds

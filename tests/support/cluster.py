@@ -1,0 +1,185 @@
+"""A real store for tests: replicas on loopback in the current event loop, or in a background thread."""
+
+import asyncio
+import contextlib
+import inspect
+import shutil
+import threading
+from pathlib import Path
+
+import numpy as np
+
+from volary.client.store_client import StoreClient
+from volary.codec.layout import Layout
+from volary.codec.sparse import encode_update
+from volary.configuration import ClientConfig
+from volary.identity.provisioning import MemberSpec, provision_consortium
+from volary.protocol.encoding import compute_hash
+from volary.protocol.roster import Parameters, Role
+from volary.protocol.update import UpdateHeader
+from volary.store.config import EtcdConfig, StoreConfig
+from volary.store.server import initialize_store, serve_store
+from volary.testbed.network import Network
+
+AGGREGATOR_ID = "operator/aggregator"
+OBSERVER_ID = "operator/observer"
+DEFAULT_PARAMETERS = Parameters(buffer_size=3, max_byzantine_count=0)
+
+
+def find_etcd():
+    binary = shutil.which("etcd") or shutil.which(Path(__file__).parents[2] / ".tools/bin/etcd")
+    assert binary, "etcd is missing: run scripts/install-etcd.sh"
+    return Path(binary)
+
+
+async def wait_until(condition, timeout=60):
+    """Return the first true value of `condition()`, which may be a coroutine function."""
+    async with asyncio.timeout(timeout):
+        while True:
+            value = condition()
+            if value := await value if inspect.isawaitable(value) else value:
+                return value
+            await asyncio.sleep(0.02)
+
+
+class Cluster(contextlib.AsyncExitStack):
+    """`async with Cluster(tmp_path) as cluster`. One replica runs on SQLite, several on etcd."""
+
+    def __init__(
+        self,
+        directory,
+        *,
+        replica_count=1,
+        trainer_ids=tuple(f"bank{index}/trainer" for index in range(4)),
+        parameters=DEFAULT_PARAMETERS,
+        tensors=None,
+        application=b"",
+        **store_options,
+    ):
+        super().__init__()
+        self.directory = directory
+        self.trainer_ids = list(trainer_ids)
+        self.tensors = tensors or {"bias": np.zeros(8, np.float32), "weight": np.ones((40, 8), np.float32)}
+        self.layout = Layout.from_tensors(self.tensors)
+        self.network = self.enter_context(Network(()))
+        self.replica_ids = [f"store{index}/replica" for index in range(replica_count)]
+        self.replica_specs = [
+            MemberSpec(member_id, Role.REPLICA, self.reserve_url(), self.reserve_url())
+            for member_id in self.replica_ids
+        ]
+        members = [
+            *self.replica_specs,
+            *(MemberSpec(member_id, Role.TRAINER) for member_id in trainer_ids),
+            MemberSpec(AGGREGATOR_ID, Role.AGGREGATOR),
+            MemberSpec(OBSERVER_ID, Role.OBSERVER),
+        ]
+        self.consortium = provision_consortium(directory / "consortium", members, self.tensors, parameters, application)
+        self.admin_id = self.consortium.admin_id
+        self.urls = tuple(spec.url for spec in self.replica_specs)
+        self._store_options = store_options
+        self.configs = [self.create_store_config(spec) for spec in self.replica_specs]
+        self.replicas = {}
+        self._tasks = {}
+
+    def reserve_url(self):
+        return f"https://127.0.0.1:{self.network.reserve_port()}"
+
+    def create_store_config(self, spec):
+        etcd = EtcdConfig(binary=find_etcd(), listen_client_url=self.reserve_url(), listen_peer_url=spec.peer_url)
+        return StoreConfig(
+            credentials=self.consortium.credentials[spec.member_id],
+            data_directory=self.directory / spec.member_id,
+            genesis_directory=self.consortium.genesis_directory,
+            listen_host="127.0.0.1",
+            listen_port=int(spec.url.rpartition(":")[2]),
+            etcd=etcd if len(self.replica_ids) > 1 else None,
+            **{"step_thread_count": 1, **self._store_options},
+        )
+
+    async def __aenter__(self):
+        self.push_async_callback(self._stop_replicas)
+        try:
+            for config in self.configs:
+                initialize_store(config)
+            await self.start_replicas(*range(len(self.configs)))
+        except BaseException:
+            await self.aclose()
+            raise
+        return self
+
+    async def start_replicas(self, *indices, wait=True):
+        for index in indices:
+            self._tasks[index] = asyncio.create_task(self._run_replica(index))
+        if wait:
+            await wait_until(lambda: all(map(self._is_ready, indices)))
+
+    def _is_ready(self, index):
+        if self._tasks[index].done():
+            self._tasks.pop(index).result()
+        return index in self.replicas and self.replicas[index].publisher.is_ready
+
+    async def _run_replica(self, index):
+        async with serve_store(self.configs[index]) as self.replicas[index]:
+            await asyncio.Event().wait()
+
+    async def stop_replica(self, index):
+        task = self._tasks.pop(index)
+        task.cancel()
+        with contextlib.suppress(asyncio.CancelledError):
+            await task
+        self.replicas.pop(index, None)
+
+    async def _stop_replicas(self):
+        await asyncio.gather(*map(self.stop_replica, list(self._tasks)))
+
+    def get_client_config(self, member_id, replica_index=None):
+        urls = self.urls if replica_index is None else (self.urls[replica_index],)
+        return ClientConfig(credentials=self.consortium.credentials[member_id], replica_urls=urls)
+
+    async def connect(self, member_id, replica_index=None, **options):
+        """Return a client that is closed with the cluster."""
+        return await self.enter_async_context(StoreClient(self.get_client_config(member_id, replica_index), **options))
+
+    def create_update(self, trainer, sequence=1, base_version=0):
+        rng = np.random.default_rng([*trainer.encode(), sequence])
+        payload = encode_update(self.layout, rng.normal(0.01, 0.01, self.layout.size).astype(np.float32))
+        return UpdateHeader(trainer, sequence, base_version, compute_hash(payload)), payload
+
+    async def commit_versions(self, count=1):
+        """Submit one update of each of the first K trainers, `count` times. Return the last VerifiedHead."""
+        async with contextlib.AsyncExitStack() as stack:
+            trainer_ids = self.trainer_ids[: self.consortium.roster.parameters.buffer_size]
+            clients = [await stack.enter_async_context(StoreClient(self.get_client_config(t))) for t in trainer_ids]
+
+            async def submit_and_wait(trainer, client):
+                for _ in range(count):
+                    head = await client.poll_head(-1, timeout=0)
+                    version = head.head.version
+                    await client.submit_update(*self.create_update(trainer, head.response.last_sequence + 1, version))
+                    while head.head.version == version:
+                        head = await client.poll_head(version, timeout=30)
+                return head
+
+            newest_version = max(replica.ledger.view.head.version for replica in self.replicas.values())
+            for client in clients:
+                await client.poll_head(newest_version - 1, timeout=30)
+            return (await asyncio.gather(*map(submit_and_wait, trainer_ids, clients)))[0]
+
+
+@contextlib.contextmanager
+def run_cluster(directory, **options):
+    """For synchronous tests: run a Cluster in a thread. `cluster.call(coroutine)` runs a coroutine in that thread."""
+    loop = asyncio.new_event_loop()
+    thread = threading.Thread(target=loop.run_forever)
+    thread.start()
+    cluster = Cluster(directory, **options)
+    cluster.call = lambda coroutine: asyncio.run_coroutine_threadsafe(coroutine, loop).result()
+    try:
+        cluster.call(cluster.__aenter__())
+        yield cluster
+    finally:
+        cluster.call(cluster.aclose())
+        cluster.call(loop.shutdown_default_executor())
+        loop.call_soon_threadsafe(loop.stop)
+        thread.join()
+        loop.close()
