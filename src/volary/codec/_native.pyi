@@ -12,6 +12,9 @@ from volary.protocol.encoding import Buffer
 
 _Floats: TypeAlias = NDArray[np.float32]
 _Indices: TypeAlias = NDArray[np.uint32]
+_Table: TypeAlias = NDArray[np.float64]
+_Batch: TypeAlias = tuple[_Indices, _Indices, int, tuple[Buffer, ...], _Indices, int, int]
+"""(block_offsets, block_tensors, tensor_count, payloads, positions, start, stop); see native/batch.h."""
 
 def check_payload(block_offsets: _Indices, payload: Buffer, /) -> tuple[int, int]:
     """Return the status and the entry count of the blocks between header and trailer."""
@@ -43,3 +46,15 @@ def retain_largest(indices: _Indices, values: _Floats, limit: int, /) -> int:
 def update_residual(residual: _Floats, parameters: _Floats, base: _Floats, decay: float, /) -> None: ...
 def encode_body(block_offsets: _Indices, indices: _Indices, values: _Floats, min_value_width: int, /) -> bytes:
     """Return the blocks and the trailer."""
+
+def scan_updates(batch: _Batch, statistics: _Table, is_valid: NDArray[np.bool_], /) -> None:
+    """Validate the blocks of updates start to stop, and fill their rows of positions, statistics and is_valid."""
+
+def measure_updates(batch: _Batch, transforms: _Table, statistics: _Table, /) -> None:
+    """Add the statistics of the clipped, unscaled values of each tensor whose scale is positive."""
+
+def sketch_updates(
+    batch: _Batch, transforms: _Table, column_key: int, sign_key: int, width: int, rows: _Floats, units: _Table, /
+) -> None: ...
+def merge_updates(batch: _Batch, transforms: _Table, floors: _Table, merged: _Floats, /) -> None:
+    """Merge blocks start to stop of all updates."""

@@ -93,7 +93,7 @@ def encode_delta(layout: Layout, values: ArrayLike, byte_budget: int) -> bytes:
 def validate_payload(layout: Layout, payload: Buffer) -> None:
     """Raise RefusalError unless `payload` is a well-formed update within the limits on size and entry count."""
     if len(payload) > (max_size := get_max_payload_size(layout)):
-        _check_header(layout, payload)
+        check_header(layout, payload)
         raise RefusalError(Reason.PAYLOAD_TOO_LARGE, f"payload has {len(payload)} bytes, the limit is {max_size}")
     if (entry_count := count_entries(layout, payload)) > (max_count := get_max_entry_count(layout)):
         raise RefusalError(Reason.PAYLOAD_TOO_LARGE, f"payload has {entry_count} entries, the limit is {max_count}")
@@ -101,7 +101,7 @@ def validate_payload(layout: Layout, payload: Buffer) -> None:
 
 def count_entries(layout: Layout, data: Buffer) -> int:
     """Return the entry count of an update or delta of any size. Raise RefusalError unless it is well-formed."""
-    _check_header(layout, data)
+    check_header(layout, data)
     status, entry_count = _native.check_payload(layout.block_offsets, data)
     if status == _STATUS_NOT_FINITE:
         raise RefusalError(Reason.PAYLOAD_NOT_FINITE, f"the block after entry {entry_count} has a non-finite scale")
@@ -132,7 +132,8 @@ def _verify_delta(layout: Layout, data: Buffer) -> int:
         raise IntegrityError(str(error)) from error
 
 
-def _check_header(layout: Layout, data: Buffer) -> None:
+def check_header(layout: Layout, data: Buffer) -> None:
+    """Raise RefusalError unless `data` starts with this format's version and the fingerprint of `layout`."""
     if len(data) < _EMPTY_SIZE:
         raise RefusalError(Reason.PAYLOAD_MALFORMED, f"payload has {len(data)} bytes, the minimum is {_EMPTY_SIZE}")
     if data[0] != FORMAT_VERSION:

@@ -114,6 +114,7 @@ Reader open_payload(const uint8_t *payload, size_t size);
 Status read_block(Reader *reader, BlockLayout layout, Block *block);
 Status decode_offsets(const Block *block, uint32_t *offsets);
 void decode_values(const Block *block, float *values);
+Status read_entries(Reader *reader, BlockLayout layout, Block *block, Entries *entries);
 Status check_payload(Reader reader, BlockLayout layout, Entries *entries, uint64_t *entry_count);
 Status decode_payload(Reader reader, BlockLayout layout, Entries *entries, uint32_t *indices, float *values,
                       size_t count);

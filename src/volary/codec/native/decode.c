@@ -120,16 +120,21 @@ void decode_values(const Block *block, float *values) {
     decode_values_scalar(block, values);
 }
 
-static Status read_offsets(Reader *reader, BlockLayout layout, Block *block, Entries *entries) {
+/* `top` must occur in the block. The kernels derive their fixed-point units from it, so an inflated `top` would round
+ * the block's norm, and the other updates' terms in the merge, to zero. */
+DISPATCHED Status read_entries(Reader *reader, BlockLayout layout, Block *block, Entries *entries) {
     Status status = read_block(reader, layout, block);
-    return status ? status : decode_offsets(block, entries->offsets);
+    if (status || (status = decode_offsets(block, entries->offsets))) return status;
+    decode_values(block, entries->values);
+    uint32_t largest = 0;
+    for (size_t i = 0; i < block->count; i++) largest = MAX(largest, get_magnitude(entries->values[i]));
+    return largest == block->top ? STATUS_OK : STATUS_MALFORMED;
 }
 
-/* Values need no check: read_block bounds the magnitude of every code. */
 Status check_payload(Reader reader, BlockLayout layout, Entries *entries, uint64_t *entry_count) {
     *entry_count = 0;
     for (Block block; reader.position < reader.end; *entry_count += block.count) {
-        Status status = read_offsets(&reader, layout, &block, entries);
+        Status status = read_entries(&reader, layout, &block, entries);
         if (status) return status;
     }
     return STATUS_OK;
@@ -138,8 +143,7 @@ Status check_payload(Reader reader, BlockLayout layout, Entries *entries, uint64
 DISPATCHED Status decode_payload(Reader reader, BlockLayout layout, Entries *entries, uint32_t *indices, float *values,
                                  size_t count) {
     for (Block block; reader.position < reader.end; count -= block.count) {
-        if (read_offsets(&reader, layout, &block, entries) || block.count > count) return STATUS_MALFORMED;
-        decode_values(&block, entries->values);
+        if (read_entries(&reader, layout, &block, entries) || block.count > count) return STATUS_MALFORMED;
         uint32_t first_index = layout.offsets[block.index];
         for (size_t i = 0, block_count = block.count; i < block_count; i++) indices[i] = first_index + entries->offsets[i];
         memcpy(values, entries->values, block.count * sizeof *values);
@@ -151,8 +155,7 @@ DISPATCHED Status decode_payload(Reader reader, BlockLayout layout, Entries *ent
 
 Status add_payload(Reader reader, BlockLayout layout, Entries *entries, float *model, float sign) {
     for (Block block; reader.position < reader.end;) {
-        if (read_offsets(&reader, layout, &block, entries)) return STATUS_MALFORMED;
-        decode_values(&block, entries->values);
+        if (read_entries(&reader, layout, &block, entries)) return STATUS_MALFORMED;
         float *target = model + layout.offsets[block.index];
         for (uint32_t i = 0; i < block.count; i++) target[entries->offsets[i]] += sign * entries->values[i];
     }

@@ -127,6 +127,10 @@ static PyMethodDef methods[] = {
     {"retain_largest", call_retain_largest, METH_VARARGS, NULL},
     {"update_residual", call_update_residual, METH_VARARGS, NULL},
     {"encode_body", call_encode_body, METH_VARARGS, NULL},
+    {"scan_updates", call_scan_updates, METH_VARARGS, NULL},
+    {"measure_updates", call_measure_updates, METH_VARARGS, NULL},
+    {"sketch_updates", call_sketch_updates, METH_VARARGS, NULL},
+    {"merge_updates", call_merge_updates, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };
 

@@ -1,0 +1,243 @@
+#include "batch.h"
+
+#include <math.h>
+#include <stdlib.h>
+
+/* By the Cauchy-Schwarz inequality, every partial sum of a dot product of two integer rows with norms up to 2^12 is
+ * exact in float32. Rounding adds at most sqrt(MAX_SKETCH_WIDTH) / 2 to a norm. */
+#define MAX_SKETCH_NORM (4096 - 128)
+enum { CACHE_LINE_SIZE = 64, MAX_PREFETCH_SIZE = 2048 };
+
+INLINE uint64_t pack_pair(int32_t low, int32_t high) { return (uint64_t)(int64_t)low + ((uint64_t)high << 32); }
+INLINE int32_t get_low(uint64_t pair) { return (int32_t)pair; }
+INLINE int32_t get_high(uint64_t pair) { return (int32_t)((pair + SIGN_BIT) >> 32); }
+
+/* Return the smallest power of two above `value`. */
+INLINE double round_up_to_power(double value) {
+    int exponent;
+    frexp(value, &exponent);
+    return ldexp(1, exponent);
+}
+
+/* Return the magnitude bits to which `block` is clipped, or 0 if the transform removes it. */
+INLINE uint32_t get_ceiling(const Block *block, const Transform *transform) {
+    if (!(transform->scale > 0 && transform->limit >= to_float(MIN_MAGNITUDE))) return 0;
+    return to_bits((float)MIN(transform->limit, (double)to_float(block->top)));
+}
+
+INLINE float clip_magnitude(float value, uint32_t ceiling) { return to_float(MIN(get_magnitude(value), ceiling)); }
+
+INLINE const Transform *get_transform(Batch batch, const Transform *transforms, size_t update, size_t block_index) {
+    return transforms + update * batch.tensor_count + batch.block_tensors[block_index];
+}
+
+INLINE bool find_block(Batch batch, size_t update, size_t block_index, Block *block) {
+    Payload payload = batch.payloads[update];
+    size_t position = batch.positions[update * batch.layout.count + block_index];
+    if (!position || position + TRAILER_SIZE > payload.size) return false;
+    Reader reader = {payload.data + position, payload.data + payload.size - TRAILER_SIZE, 0};
+    return read_block(&reader, batch.layout, block) == STATUS_OK && block->index == block_index;
+}
+
+INLINE void prefetch_block(Batch batch, size_t update, size_t block_index, size_t size) {
+    if (update >= batch.update_count) return;
+    Payload payload = batch.payloads[update];
+    size_t position = batch.positions[update * batch.layout.count + block_index];
+    for (size_t stop = MIN(position + size, payload.size); position && position < stop; position += CACHE_LINE_SIZE)
+        __builtin_prefetch(payload.data + position);
+}
+
+/* Sums are exact in units of 2^-20 of the ceiling's power of two; blocks are then added in index order. */
+INLINE void measure_block(const Block *block, uint32_t ceiling, const float *values, Statistics *statistics) {
+    double unit = to_float(ceiling & INFINITE_MAGNITUDE) * 0x1p-20;
+    float factor = (float)(1 / unit);
+    uint64_t squares = 0, magnitudes = 0;
+    for (size_t i = 0; i < block->count; i++) {
+        uint32_t magnitude = (uint32_t)(int32_t)(clip_magnitude(values[i], ceiling) * factor);
+        squares += (uint64_t)magnitude * magnitude;
+        magnitudes += magnitude;
+    }
+    statistics->squared_norm += (double)squares * unit * unit;
+    statistics->absolute_sum += (double)magnitudes * unit;
+    statistics->entry_count += block->count;
+    statistics->max_magnitude = MAX(statistics->max_magnitude, (double)to_float(ceiling));
+}
+
+INLINE bool scan_update(Batch batch, size_t update, Entries *entries, Statistics *statistics) {
+    Payload payload = batch.payloads[update];
+    if (payload.size < HEADER_SIZE + TRAILER_SIZE || payload.size > UINT32_MAX) return false;
+    Reader reader = open_payload(payload.data, payload.size);
+    uint64_t entry_count = 0;
+    for (Block block; reader.position < reader.end; entry_count += block.count) {
+        uint32_t position = (uint32_t)(reader.position - payload.data);
+        if (read_entries(&reader, batch.layout, &block, entries)) return false;
+        batch.positions[update * batch.layout.count + block.index] = position;
+        measure_block(&block, block.top, entries->values, statistics + batch.block_tensors[block.index]);
+    }
+    return entry_count == load_word(reader.end);
+}
+
+DISPATCHED void scan_updates(Batch batch, Workspace *workspace, Statistics *statistics, uint8_t *is_valid) {
+    for (size_t update = batch.start; update < batch.stop; update++) {
+        Statistics *row = statistics + update * batch.tensor_count;
+        is_valid[update] = scan_update(batch, update, &workspace->entries, row);
+        if (is_valid[update]) continue;
+        memset(row, 0, batch.tensor_count * sizeof *row);
+        memset(batch.positions + update * batch.layout.count, 0, batch.layout.count * sizeof *batch.positions);
+    }
+}
+
+DISPATCHED void measure_updates(Batch batch, Workspace *workspace, const Transform *transforms, Statistics *statistics) {
+    for (size_t update = batch.start; update < batch.stop; update++)
+        for (size_t index = 0; index < batch.layout.count; index++) {
+            const Transform *transform = get_transform(batch, transforms, update, index);
+            Block block;
+            if (!(transform->scale > 0) || !find_block(batch, update, index, &block)) continue;
+            uint32_t ceiling = get_ceiling(&block, transform);
+            if (!ceiling) continue;
+            decode_values(&block, workspace->entries.values);
+            measure_block(&block, ceiling, workspace->entries.values, statistics + (transform - transforms));
+        }
+}
+
+INLINE bool decode_block(const Block *block, Entries *entries) {
+    decode_values(block, entries->values);
+    return decode_offsets(block, entries->offsets) == STATUS_OK;
+}
+
+INLINE void scatter_terms(Workspace *workspace, size_t count) {
+    const uint32_t *offsets = workspace->entries.offsets;
+#pragma GCC unroll 8
+    for (size_t i = 0; i < count; i++) workspace->sums[offsets[i]] += workspace->terms[i];
+}
+
+/* The finalizer of MurmurHash3. */
+INLINE uint32_t mix_bits(uint32_t bits) {
+    bits = (bits ^ bits >> 16) * 0x85ebca6bu;
+    bits = (bits ^ bits >> 13) * 0xc2b2ae35u;
+    return bits ^ bits >> 16;
+}
+
+/* Each run of `width` coordinates is rotated by its own random distance, so coordinates of one run never collide. */
+INLINE void sketch_block(Workspace *workspace, size_t count, uint32_t first_index, uint32_t ceiling, float factor,
+                         Sketches sketches) {
+    Entries *entries = &workspace->entries;
+    uint32_t mask = (uint32_t)sketches.width - 1;
+    for (size_t i = 0; i < count; i++) {
+        uint32_t index = first_index + entries->offsets[i], rotation = mix_bits((index & ~mask) ^ sketches.keys[0]);
+        int32_t negation = (int32_t)(mix_bits(index ^ sketches.keys[1]) ^ to_bits(entries->values[i])) >> 31;
+        int32_t magnitude = (int32_t)(clip_magnitude(entries->values[i], ceiling) * factor);
+        entries->offsets[i] = (index + rotation) & mask;
+        workspace->terms[i] = pack_pair((magnitude ^ negation) - negation, negation | 1);
+    }
+    scatter_terms(workspace, count);
+}
+
+/* Write one half of `sums` as integers with a norm of at most 2^12, and return their unit, a power of two. */
+INLINE double write_sketch(const uint64_t *sums, size_t width, bool is_high, float *row) {
+    uint64_t squares = 0;
+    for (size_t i = 0; i < width; i++) {
+        int64_t sum = is_high ? get_high(sums[i]) : get_low(sums[i]);
+        squares += (uint64_t)(sum * sum);
+        row[i] = (float)(int32_t)sum;
+    }
+    double unit = squares ? round_up_to_power(sqrt((double)squares) / MAX_SKETCH_NORM) : 1;
+    float factor = (float)(1 / unit), rounder = 0x1.8p23f;
+    for (size_t i = 0; i < width; i++) row[i] = row[i] * factor + rounder - rounder;
+    return unit;
+}
+
+/* The caller scales each update to an absolute sum of at most 2^30. */
+DISPATCHED void sketch_updates(Batch batch, Workspace *workspace, const Transform *transforms, Sketches sketches) {
+    for (size_t update = batch.start; update < batch.stop; update++) {
+        memset(workspace->sums, 0, sketches.width * sizeof *workspace->sums);
+        for (size_t index = 0; index < batch.layout.count; index++) {
+            const Transform *transform = get_transform(batch, transforms, update, index);
+            Block block;
+            if (!find_block(batch, update, index, &block)) continue;
+            uint32_t ceiling = get_ceiling(&block, transform);
+            if (!ceiling || !decode_block(&block, &workspace->entries)) continue;
+            sketch_block(workspace, block.count, batch.layout.offsets[index], ceiling, (float)transform->scale, sketches);
+        }
+        size_t value_row = update, sign_row = batch.update_count + update, width = sketches.width;
+        sketches.units[value_row] = write_sketch(workspace->sums, width, false, sketches.rows + value_row * width);
+        sketches.units[sign_row] = write_sketch(workspace->sums, width, true, sketches.rows + sign_row * width);
+    }
+}
+
+typedef struct {
+    Block block;
+    const Transform *transform;
+    uint32_t ceiling;
+} Contribution;
+
+/* Return how many updates contribute to the block, and in `*unit` a power of two such that no sum exceeds 2^30 units. */
+INLINE size_t find_contributions(Batch batch, size_t block_index, const Transform *transforms,
+                                 Contribution *contributions, double *unit) {
+    size_t count = 0;
+    uint32_t ceiling;
+    double bound = 0x1p-70;
+    for (size_t update = 0; update < batch.update_count; update++) {
+        prefetch_block(batch, update + 8, block_index, CACHE_LINE_SIZE);
+        Contribution *next = contributions + count;
+        next->transform = get_transform(batch, transforms, update, block_index);
+        if (!find_block(batch, update, block_index, &next->block)) continue;
+        if (!(ceiling = next->ceiling = get_ceiling(&next->block, next->transform))) continue;
+        bound += next->transform->scale * to_float(ceiling);
+        count++;
+    }
+    *unit = round_up_to_power(bound) * 0x1p-30;
+    return count;
+}
+
+INLINE void prefetch_streams(const Block *block) {
+    size_t size = MIN((size_t)(block->end - block->prefixes), MAX_PREFETCH_SIZE);
+    for (size_t offset = 0; offset < size; offset += CACHE_LINE_SIZE) __builtin_prefetch(block->prefixes + offset);
+    __builtin_prefetch(block->end - 1);
+}
+
+INLINE void add_contribution(Workspace *workspace, const Contribution *contribution, double unit, double count_unit) {
+    if (!decode_block(&contribution->block, &workspace->entries)) return;
+    const Transform *transform = contribution->transform;
+    float factor = (float)(transform->scale / unit), count_weight = (float)(transform->count_weight / count_unit);
+    float count_gain = (float)MIN(transform->count_gain / count_unit, 0x1p95);
+    size_t count = contribution->block.count;
+    uint32_t ceiling = contribution->ceiling;
+    for (size_t i = 0; i < count; i++) {
+        float value = workspace->entries.values[i], magnitude = clip_magnitude(value, ceiling);
+        float share = MIN(magnitude * count_gain, count_weight);
+        workspace->terms[i] = pack_pair((int32_t)(copysignf(magnitude, value) * factor), (int32_t)share);
+    }
+    scatter_terms(workspace, count);
+}
+
+/* Divide the sums by max(contributors, floor), and clear them for the next block. */
+INLINE void write_quotients(uint64_t *sums, size_t length, double unit, double count_unit, double floor, float *merged) {
+    float factor = (float)MIN(unit, 0x1p50), count_factor = (float)count_unit, min_count = (float)MAX(floor, 0x1p-20);
+    for (size_t i = 0; i < length; i++) {
+        float count = (float)get_high(sums[i]) * count_factor;
+        merged[i] = (float)get_low(sums[i]) / MAX(count, min_count) * factor;
+        sums[i] = 0;
+    }
+}
+
+/* `merged` must be zero on entry. `floors` is indexed by tensor. */
+DISPATCHED Status merge_updates(Batch batch, Workspace *workspace, const Transform *transforms, const double *floors,
+                                float *merged) {
+    Contribution *contributions = malloc((batch.update_count + 1) * sizeof *contributions);
+    if (!contributions) return STATUS_NO_MEMORY;
+    double unit, count_unit = round_up_to_power((double)batch.update_count) * 0x1p-30;
+    memset(workspace->sums, 0, BLOCK_SIZE * sizeof *workspace->sums);
+    for (size_t index = batch.start; index < batch.stop; index++) {
+        size_t count = find_contributions(batch, index, transforms, contributions, &unit);
+        if (!count) continue;
+        for (size_t i = 0; i < count; i++) {
+            if (i + 2 < count) prefetch_streams(&contributions[i + 2].block);
+            add_contribution(workspace, contributions + i, unit, count_unit);
+        }
+        write_quotients(workspace->sums, contributions->block.length, unit, count_unit,
+                        floors[batch.block_tensors[index]], merged + batch.layout.offsets[index]);
+    }
+    free(contributions);
+    return STATUS_OK;
+}

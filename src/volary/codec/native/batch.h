@@ -1,0 +1,53 @@
+/* Kernels over all the updates of a buffer. Each works on a range of updates or of blocks, so that threads write
+ * disjoint results. None holds more than one decoded block. Tables are indexed [update][tensor]. */
+#ifndef VOLARY_BATCH_H
+#define VOLARY_BATCH_H
+
+#include "codec.h"
+
+typedef struct {
+    const uint8_t *data;
+    size_t size;
+} Payload;
+
+typedef struct {
+    BlockLayout layout;
+    const uint32_t *block_tensors;
+    const Payload *payloads;
+    uint32_t *positions; /* [update][block]: byte offset of the block in the payload, 0 if absent */
+    size_t update_count, tensor_count;
+    size_t start, stop;
+} Batch;
+
+/* How one tensor of one update enters a kernel: as scale * clip(value, -limit, limit). */
+typedef struct {
+    double scale, limit;
+    double count_weight, count_gain; /* the merge counts an entry as min(count_weight, count_gain * |clipped value|) */
+} Transform;
+
+typedef struct {
+    double squared_norm, absolute_sum, max_magnitude, entry_count;
+} Statistics;
+
+enum { MAX_SKETCH_WIDTH = 65536 };
+
+/* Each element of `sums` and `terms` packs two 32-bit integers, so that one addition updates both. */
+typedef struct {
+    Entries entries;
+    uint64_t terms[BLOCK_SIZE], sums[MAX_SKETCH_WIDTH];
+} Workspace;
+
+typedef struct {
+    uint32_t keys[2];
+    size_t width;
+    float *rows;   /* [2][update][width]: values, then signs */
+    double *units; /* [2][update] */
+} Sketches;
+
+void scan_updates(Batch batch, Workspace *workspace, Statistics *statistics, uint8_t *is_valid);
+void measure_updates(Batch batch, Workspace *workspace, const Transform *transforms, Statistics *statistics);
+void sketch_updates(Batch batch, Workspace *workspace, const Transform *transforms, Sketches sketches);
+Status merge_updates(Batch batch, Workspace *workspace, const Transform *transforms, const double *floors,
+                     float *merged);
+
+#endif

@@ -1,0 +1,108 @@
+/* The Python entry points of the batch kernels. */
+#include "batch.h"
+#include "binding.h"
+
+/* A Batch together with the buffers that keep its memory alive. */
+typedef struct {
+    Batch batch;
+    Py_buffer offsets, block_tensors, positions, *buffers;
+    Payload *payloads;
+    size_t table_size;
+} BoundBatch;
+
+static void release_batch(BoundBatch *bound) {
+    for (size_t update = 0; update < bound->batch.update_count; update++) PyBuffer_Release(bound->buffers + update);
+    PyMem_Free(bound->buffers);
+    PyMem_Free(bound->payloads);
+    PyBuffer_Release(&bound->offsets);
+    PyBuffer_Release(&bound->block_tensors);
+    PyBuffer_Release(&bound->positions);
+}
+
+#define BOUND_BATCH(name) __attribute__((cleanup(release_batch))) BoundBatch name = {0}
+
+static bool is_consistent(const BoundBatch *bound) {
+    Batch batch = bound->batch;
+    if (!is_block_layout(bound->offsets) || LENGTH(bound->block_tensors, uint32_t) != batch.layout.count) return false;
+    bool is_valid = LENGTH(bound->positions, uint32_t) == batch.update_count * batch.layout.count;
+    for (size_t index = 0; index < batch.layout.count; index++) is_valid &= batch.block_tensors[index] < batch.tensor_count;
+    return is_valid;
+}
+
+/* An "O&" converter from (block_offsets, block_tensors, tensor_count, payloads, positions, start, stop). */
+static int convert_batch(PyObject *object, BoundBatch *bound) {
+    PyObject *payloads;
+    unsigned int tensor_count, start, stop;
+    if (!PyArg_Parse(object, "(y*y*IO!w*II)", &bound->offsets, &bound->block_tensors, &tensor_count, &PyTuple_Type,
+                     &payloads, &bound->positions, &start, &stop))
+        return 0;
+    size_t count = (size_t)PyTuple_Size(payloads);
+    bound->buffers = PyMem_Calloc(count, sizeof *bound->buffers);
+    bound->payloads = PyMem_Calloc(count, sizeof *bound->payloads);
+    if (!bound->buffers || !bound->payloads) return PyErr_NoMemory(), 0;
+    bound->table_size = count * tensor_count;
+    bound->batch = (Batch){get_block_layout(bound->offsets), bound->block_tensors.buf, bound->payloads,
+                           bound->positions.buf, count, tensor_count, start, stop};
+    for (size_t update = 0; update < count; update++) {
+        Py_buffer *buffer = bound->buffers + update;
+        if (PyObject_GetBuffer(PyTuple_GetItem(payloads, (Py_ssize_t)update), buffer, PyBUF_SIMPLE) < 0) return 0;
+        bound->payloads[update] = (Payload){buffer->buf, (size_t)buffer->len};
+    }
+    if (is_consistent(bound)) return 1;
+    PyErr_SetString(PyExc_ValueError, "block_offsets, block_tensors, tensor_count and positions are inconsistent");
+    return 0;
+}
+
+PyObject *call_scan_updates(PyObject *module, PyObject *arguments) {
+    BOUND_BATCH(bound);
+    BUFFER(statistics);
+    BUFFER(is_valid);
+    if (!PyArg_ParseTuple(arguments, "O&w*w*", convert_batch, &bound, &statistics, &is_valid)) return NULL;
+    REQUIRE(bound.batch.stop <= bound.batch.update_count && LENGTH(is_valid, uint8_t) == bound.batch.update_count);
+    REQUIRE(LENGTH(statistics, Statistics) == bound.table_size);
+    RUN_WITH_SCRATCH(Workspace, scan_updates(bound.batch, scratch, statistics.buf, is_valid.buf));
+    Py_RETURN_NONE;
+}
+
+PyObject *call_measure_updates(PyObject *module, PyObject *arguments) {
+    BOUND_BATCH(bound);
+    BUFFER(transforms);
+    BUFFER(statistics);
+    if (!PyArg_ParseTuple(arguments, "O&y*w*", convert_batch, &bound, &transforms, &statistics)) return NULL;
+    REQUIRE(bound.batch.stop <= bound.batch.update_count && LENGTH(transforms, Transform) == bound.table_size);
+    REQUIRE(LENGTH(statistics, Statistics) == bound.table_size);
+    RUN_WITH_SCRATCH(Workspace, measure_updates(bound.batch, scratch, transforms.buf, statistics.buf));
+    Py_RETURN_NONE;
+}
+
+PyObject *call_sketch_updates(PyObject *module, PyObject *arguments) {
+    BOUND_BATCH(bound);
+    BUFFER(transforms);
+    BUFFER(rows);
+    BUFFER(units);
+    unsigned int column_key, sign_key, width;
+    if (!PyArg_ParseTuple(arguments, "O&y*IIIw*w*", convert_batch, &bound, &transforms, &column_key, &sign_key, &width,
+                          &rows, &units))
+        return NULL;
+    size_t row_count = 2 * bound.batch.update_count;
+    REQUIRE(bound.batch.stop <= bound.batch.update_count && LENGTH(transforms, Transform) == bound.table_size);
+    REQUIRE(width > 0 && width <= MAX_SKETCH_WIDTH && (width & (width - 1)) == 0);
+    REQUIRE(LENGTH(rows, float) == row_count * width && LENGTH(units, double) == row_count);
+    Sketches sketches = {{column_key, sign_key}, width, rows.buf, units.buf};
+    RUN_WITH_SCRATCH(Workspace, sketch_updates(bound.batch, scratch, transforms.buf, sketches));
+    Py_RETURN_NONE;
+}
+
+PyObject *call_merge_updates(PyObject *module, PyObject *arguments) {
+    BOUND_BATCH(bound);
+    BUFFER(transforms);
+    BUFFER(floors);
+    BUFFER(merged);
+    if (!PyArg_ParseTuple(arguments, "O&y*y*w*", convert_batch, &bound, &transforms, &floors, &merged)) return NULL;
+    REQUIRE(bound.batch.stop <= bound.batch.layout.count && LENGTH(transforms, Transform) == bound.table_size);
+    REQUIRE(LENGTH(floors, double) == bound.batch.tensor_count && LENGTH(merged, float) == get_model_size(bound.offsets));
+    Status status;
+    RUN_WITH_SCRATCH(Workspace, status = merge_updates(bound.batch, scratch, transforms.buf, floors.buf, merged.buf));
+    if (status) return PyErr_NoMemory();
+    Py_RETURN_NONE;
+}
