@@ -5,15 +5,15 @@ set -eu
 tools_directory="$(cd "$(dirname "$0")/.." && pwd)/.tools"
 target="$tools_directory/bin/etcd"
 
-# Succeed if the binary $1 runs and is etcd 3.4.23 to 3.6.
+# Succeed if the binary $1 runs and is etcd 3.4.23+, 3.5.6+ or 3.6.
 is_supported() {
     "$1" --version 2>/dev/null | awk -F '[ .]' '
-        /^etcd Version: / { supported = $3 == 3 && ($4 == 5 || $4 == 6 || ($4 == 4 && $5 >= 23)) }
+        /^etcd Version: / { supported = $3 == 3 && ($4 == 6 || ($4 == 5 && $5 >= 6) || ($4 == 4 && $5 >= 23)) }
         END { exit !supported }'
 }
 
 fail() {
-    echo "install-etcd: $1. Put etcd 3.4.23 to 3.6 on PATH and run this script again." >&2
+    echo "install-etcd: $1. Put etcd 3.4.23+, 3.5.6+ or 3.6 on PATH and run this script again." >&2
     exit 1
 }
 

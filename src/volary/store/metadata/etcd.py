@@ -1,0 +1,99 @@
+"""The metadata store on etcd. A batch is one etcd transaction with one nested transaction per element."""
+
+from collections.abc import Callable, Sequence
+
+import msgspec
+
+from volary.protocol.errors import UnavailableError
+from volary.store.metadata.batches import check_batch, compute_key_ranges
+from volary.store.metadata.gateway import EtcdGateway, Header
+from volary.store.metadata.interface import Entry, ReadResult, RevisionEquals, Transaction, ValueCompare
+
+_COMPARE_RESULTS = {"<": "LESS", ">": "GREATER"}
+
+
+class _KeyValue(msgspec.Struct, gc=False):
+    key: bytes
+    mod_revision: int
+    value: bytes = b""
+
+
+class _RangeResponse(msgspec.Struct):
+    kvs: tuple[_KeyValue, ...] = ()
+
+
+class _RangeOperation(msgspec.Struct):
+    response_range: _RangeResponse
+
+
+class _ReadResponse(msgspec.Struct):
+    header: Header
+    responses: tuple[_RangeOperation, ...] = ()
+
+
+class _NestedResponse(msgspec.Struct, gc=False):
+    succeeded: bool = False
+
+
+class _NestedOperation(msgspec.Struct, gc=False):
+    response_txn: _NestedResponse
+
+
+class _BatchResponse(msgspec.Struct):
+    header: Header
+    responses: tuple[_NestedOperation, ...] = ()
+
+
+class EtcdMetadataStore:
+    """Every call raises UnavailableError at once while `is_available()` is false."""
+
+    def __init__(self, gateway: EtcdGateway, is_available: Callable[[], bool] = lambda: True) -> None:
+        self._gateway = gateway
+        self._is_available = is_available
+
+    async def transact(self, transactions: Sequence[Transaction]) -> list[int | None]:
+        check_batch(transactions)
+        self._check_available()
+        request = {"success": [_encode_transaction(transaction) for transaction in transactions]}
+        response = await self._gateway.call("kv/txn", request, _BatchResponse)
+        return [response.header.revision if item.response_txn.succeeded else None for item in response.responses]
+
+    async def read(self, prefixes: Sequence[str], *, after_revision: int = 0, barrier: bool = False) -> ReadResult:
+        """The barrier is a request of its own, because a range scan inside a write would delay every later write."""
+        self._check_available()
+        barrier_revision = await self._gateway.commit_barrier() if barrier else 0
+        if barrier and barrier_revision <= after_revision:
+            return ReadResult(barrier_revision, [])
+        options = {"min_mod_revision": after_revision + 1, "serializable": barrier}
+        ranges = [{"key": start, "range_end": end, **options} for start, end in compute_key_ranges(prefixes)]
+        # Without any operation etcd would answer without contacting a quorum.
+        request = {"success": [{"request_range": item} for item in ranges or [{"key": b"\0", **options}]]}
+        response = await self._gateway.call("kv/txn", request, _ReadResponse)
+        if response.header.revision < barrier_revision:
+            raise UnavailableError(f"etcd restarted at revision {response.header.revision} < {barrier_revision}")
+        entries = [
+            Entry(item.key.decode(), item.value, item.mod_revision)
+            for operation in response.responses
+            for item in operation.response_range.kvs
+        ]
+        return ReadResult(response.header.revision, entries)
+
+    async def close(self) -> None:
+        await self._gateway.close()
+
+    def _check_available(self) -> None:
+        if not self._is_available():
+            raise UnavailableError("this replica's etcd is not a running voting member")
+
+
+def _encode_transaction(transaction: Transaction) -> object:
+    comparisons = [_encode_comparison(comparison) for comparison in transaction.comparisons]
+    puts = [{"request_put": {"key": key.encode(), "value": value}} for key, value in transaction.puts]
+    return {"request_txn": {"compare": comparisons, "success": puts}}
+
+
+def _encode_comparison(comparison: RevisionEquals | ValueCompare) -> object:
+    key = comparison.key.encode()
+    if isinstance(comparison, RevisionEquals):
+        return {"key": key, "target": "MOD", "mod_revision": comparison.revision}
+    return {"key": key, "target": "VALUE", "result": _COMPARE_RESULTS[comparison.operator], "value": comparison.value}

@@ -1,0 +1,102 @@
+"""HTTP transport to the JSON gateway of one etcd member.
+
+The gateway writes 64-bit integers as strings, omits default values, and ignores unknown request fields.
+"""
+
+import asyncio
+from typing import TypeVar
+
+import aiohttp
+import msgspec
+
+from volary.configuration import Credentials
+from volary.identity.certificates import REPLICA_DNS_NAME
+from volary.identity.tls import create_client_context
+from volary.protocol.errors import UnavailableError
+
+REQUEST_TIMEOUT = 5.0
+"""Bounds a request that no leader change interrupts. It is not the failover time: see `abort_requests`."""
+
+T = TypeVar("T")
+
+_REQUIRE_LEADER = {"Grpc-Metadata-hasleader": "true"}
+_BARRIER_REQUEST = {"failure": [{"request_delete_range": {"key": b"\0"}}]}
+"""The branch never runs, but makes the request a write. Unlike a put, it is accepted under a NOSPACE alarm."""
+
+
+class Header(msgspec.Struct, frozen=True):
+    revision: int = 0
+    member_id: int = 0
+
+
+class Response(msgspec.Struct, frozen=True):
+    header: Header = Header()
+
+
+class EtcdGateway:
+    def __init__(self, url: str, credentials: Credentials) -> None:
+        self._url = url
+        self._credentials = credentials
+        self._session: aiohttp.ClientSession | None = None
+        self._leader_timeouts: set[asyncio.Timeout] = set()
+
+    def open(self) -> None:
+        """Load the credentials and allow requests, until `close`."""
+        connector = aiohttp.TCPConnector(ssl=create_client_context(self._credentials), keepalive_timeout=300)
+        self._session = aiohttp.ClientSession(
+            connector=connector,
+            timeout=aiohttp.ClientTimeout(),
+            cookie_jar=aiohttp.DummyCookieJar(),
+            skip_auto_headers=("Accept-Encoding", "User-Agent"),
+        )
+
+    async def close(self) -> None:
+        session, self._session = self._session, None
+        self.abort_requests()
+        if session is not None:
+            await session.close()
+
+    def abort_requests(self) -> None:
+        """Fail the requests that wait for a leader. etcd holds one that it forwarded to a lost leader for 7 s."""
+        while self._leader_timeouts:
+            timeout = self._leader_timeouts.pop()
+            if not timeout.expired():
+                timeout.reschedule(0)
+
+    async def call(
+        self,
+        path: str,
+        request: object,
+        response_type: type[T],
+        *,
+        timeout_seconds: float = REQUEST_TIMEOUT,
+        requires_leader: bool = True,
+    ) -> T:
+        """POST `request` to `/v3/<path>`. Every failure raises UnavailableError."""
+        if self._session is None:
+            raise UnavailableError("etcd is not running")
+        timeout = asyncio.timeout(timeout_seconds)
+        try:
+            async with timeout:
+                if requires_leader:
+                    self._leader_timeouts.add(timeout)
+                async with self._session.post(
+                    f"{self._url}/v3/{path}",
+                    data=msgspec.json.encode(request),
+                    headers=_REQUIRE_LEADER if requires_leader else None,
+                    server_hostname=REPLICA_DNS_NAME,
+                ) as response:
+                    body = await response.read()
+        except TimeoutError as error:
+            raise UnavailableError(f"etcd {path}: timeout or leader change") from error
+        except (aiohttp.ClientError, OSError) as error:
+            raise UnavailableError(f"etcd {path}: {error}") from error
+        finally:
+            self._leader_timeouts.discard(timeout)
+        if response.status != 200:
+            raise UnavailableError(f"etcd {path}: HTTP {response.status}: {body[:300].decode(errors='replace')}")
+        return msgspec.json.decode(body, type=response_type, strict=False)
+
+    async def commit_barrier(self) -> int:
+        """Append an entry to the replicated log, wait until this member has applied it, and return the revision."""
+        return (await self.call("kv/txn", _BARRIER_REQUEST, Response)).header.revision

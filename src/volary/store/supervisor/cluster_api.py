@@ -1,0 +1,93 @@
+"""etcd's cluster and maintenance calls, on the local member."""
+
+import msgspec
+
+from volary.store.metadata.gateway import EtcdGateway, Header, Response
+from volary.store.supervisor.messages import (
+    AddLearner,
+    EtcdMember,
+    ListMembers,
+    MembershipOperation,
+    PromoteLearner,
+    RemoveMember,
+)
+
+_STATUS_TIMEOUT = 2.0
+_DEFRAGMENT_TIMEOUT = 60.0
+
+
+class EtcdStatus(msgspec.Struct, frozen=True, rename="camel"):
+    header: Header
+    leader: int = 0
+    """The leader's etcd ID, or 0."""
+    is_learner: bool = False
+    db_size: int = 0
+    db_size_in_use: int = 0
+    errors: tuple[str, ...] = ()
+
+    @property
+    def has_space_alarm(self) -> bool:
+        """At any member."""
+        return any("NOSPACE" in error for error in self.errors)
+
+
+class _Member(msgspec.Struct, rename={"etcd_id": "ID", "peer_urls": "peerURLs", "is_learner": "isLearner"}):
+    etcd_id: int
+    peer_urls: tuple[str, ...]
+    is_learner: bool = False
+
+
+class _MemberList(msgspec.Struct):
+    members: tuple[_Member, ...]
+
+
+class _Alarm(msgspec.Struct, rename={"etcd_id": "memberID"}):
+    etcd_id: int
+    alarm: str
+
+
+class _AlarmList(msgspec.Struct):
+    alarms: tuple[_Alarm, ...] = ()
+
+
+async def get_status(gateway: EtcdGateway) -> EtcdStatus:
+    """etcd answers only once it has applied an entry that it proposed after its start, so it has caught up."""
+    return await gateway.call(
+        "maintenance/status", {}, EtcdStatus, timeout_seconds=_STATUS_TIMEOUT, requires_leader=False
+    )
+
+
+async def list_members(gateway: EtcdGateway) -> tuple[EtcdMember, ...]:
+    """Return the members that the local member has applied."""
+    response = await gateway.call("cluster/member/list", {}, _MemberList)
+    return tuple(EtcdMember(item.etcd_id, item.peer_urls[0], item.is_learner) for item in response.members)
+
+
+async def apply_operation(gateway: EtcdGateway, operation: MembershipOperation) -> tuple[EtcdMember, ...]:
+    """Return the members after `operation` and a barrier."""
+    match operation:
+        case AddLearner(peer_url):
+            await gateway.call("cluster/member/add", {"peerURLs": [peer_url], "isLearner": True}, Response)
+        case RemoveMember(etcd_id):
+            await gateway.call("cluster/member/remove", {"ID": str(etcd_id)}, Response)
+        case PromoteLearner(etcd_id):
+            await gateway.call("cluster/member/promote", {"ID": str(etcd_id)}, Response)
+    if not isinstance(operation, ListMembers):
+        # A follower fsyncs its commit index only with a later entry. Until then a power loss undoes the change there.
+        await gateway.commit_barrier()
+    await gateway.commit_barrier()
+    return await list_members(gateway)
+
+
+async def defragment_database(gateway: EtcdGateway) -> None:
+    await gateway.call(
+        "maintenance/defragment", {}, Response, timeout_seconds=_DEFRAGMENT_TIMEOUT, requires_leader=False
+    )
+
+
+async def disarm_space_alarms(gateway: EtcdGateway) -> None:
+    """Disarm those of all members, which may be down or removed. One that is still over its quota raises it again."""
+    for item in (await gateway.call("maintenance/alarm", {"action": "GET"}, _AlarmList)).alarms:
+        if item.alarm == "NOSPACE":
+            request = {"action": "DEACTIVATE", "memberID": str(item.etcd_id), "alarm": item.alarm}
+            await gateway.call("maintenance/alarm", request, Response)

@@ -1,0 +1,160 @@
+"""The supervisor's decisions, without I/O or clocks.
+
+Invariant: an etcd member ID votes only with a log that holds everything that this ID has acknowledged. A member
+that cannot show this has its ID removed by a quorum of the others, and returns under a new ID as a learner.
+"""
+
+from collections.abc import Collection, Mapping, Sequence
+from enum import StrEnum
+
+from volary.store.supervisor.messages import AddLearner, DirectoryState, EtcdMember, Membership, RemoveMember, Report
+from volary.store.supervisor.settings import SupervisorSettings
+
+MAX_FAILURE_COUNT = 3
+"""After this many consecutive failures with no external cause, the directory is replaced if a quorum exists."""
+
+
+class Action(StrEnum):
+    WAIT = "wait"
+    BOOTSTRAP = "bootstrap"
+    START = "start"
+    REJOIN = "rejoin"
+
+
+class ExitCause(StrEnum):
+    EXTERNAL = "external"
+    """A signal, a full disk or an occupied port: the directory is intact."""
+    LOG_LOST = "log_lost"
+    """The leader has an acknowledgement from this member for an entry that its log lacks."""
+    REPLACE = "replace"
+    """The member was removed from the cluster, or is a learner that does not catch up."""
+    UNKNOWN = "unknown"
+
+
+_EXTERNAL_ERRORS = (
+    "no space left on device",
+    "disk quota exceeded",
+    "file too large",
+    "read-only file system",
+    "address already in use",
+    "cannot assign requested address",
+    "permission denied",
+    "too many open files",
+    "out of memory",
+    "cannot allocate memory",
+)
+
+
+def classify_log_line(line: str) -> ExitCause | None:
+    """Return the cause that a line of etcd's output gives for a subsequent exit, if any."""
+    if "tocommit(" in line and "is out of range" in line:
+        return ExitCause.LOG_LOST
+    if "permanently removed from the cluster" in line:
+        return ExitCause.REPLACE
+    if any(text in line for text in _EXTERNAL_ERRORS):
+        return ExitCause.EXTERNAL
+    return None
+
+
+def count_failures(failure_count: int, cause: ExitCause) -> int:
+    """Return the number of consecutive failures after an exit with `cause`."""
+    if cause is ExitCause.EXTERNAL:
+        return 0
+    return failure_count + 1 if cause is ExitCause.UNKNOWN else MAX_FAILURE_COUNT
+
+
+def get_majority(member_count: int) -> int:
+    return member_count // 2 + 1
+
+
+def decide_start(
+    member_id: str,
+    replica_ids: Collection[str],
+    reports: Mapping[str, Report],
+    waited_seconds: float,
+    failure_count: int,
+    settings: SupervisorSettings,
+) -> Action:
+    """Decide for a stopped member. `reports` holds its own report and those of the replicas that answered."""
+    own_report = reports[member_id]
+    has_quorum = any(report.is_serving for report in reports.values())
+    if has_quorum and failure_count >= MAX_FAILURE_COUNT:
+        return Action.REJOIN
+    if own_report.directory_state is DirectoryState.TRUSTED:
+        may_start = has_quorum or _may_cold_start(member_id, replica_ids, reports, waited_seconds, settings)
+        return Action.START if may_start else Action.WAIT
+    if own_report.directory_state is DirectoryState.INITIALIZED and _may_bootstrap(member_id, replica_ids, reports):
+        return Action.BOOTSTRAP
+    return Action.REJOIN if has_quorum else Action.WAIT
+
+
+def collect_founder_nonces(reports: Mapping[str, Report]) -> frozenset[str]:
+    """Return the founders that any member has recorded; before that, the nonce of every initialized member."""
+    recorded_nonces = frozenset(nonce for report in reports.values() for nonce in report.founder_nonces)
+    return recorded_nonces or frozenset(report.nonce for report in reports.values() if report.nonce is not None)
+
+
+def _may_bootstrap(member_id: str, replica_ids: Collection[str], reports: Mapping[str, Report]) -> bool:
+    """A cluster is created only if every replica answers that it has no log. A later `init` has a new nonce."""
+    if any(report.founder_nonces for report in reports.values()):
+        return reports[member_id].nonce in collect_founder_nonces(reports)
+    states = [report.directory_state for report in reports.values()]
+    return (
+        set(reports) == set(replica_ids)
+        and set(states) <= {DirectoryState.INITIALIZED, DirectoryState.EMPTY}
+        and states.count(DirectoryState.INITIALIZED) >= get_majority(len(replica_ids))
+    )
+
+
+def _may_cold_start(
+    member_id: str,
+    replica_ids: Collection[str],
+    reports: Mapping[str, Report],
+    waited_seconds: float,
+    settings: SupervisorSettings,
+) -> bool:
+    """Start fewer than a majority of members with an outdated log, so that an election needs a newest log's vote."""
+    if waited_seconds >= settings.max_cold_start_seconds:
+        return True
+    if waited_seconds < settings.cold_start_seconds and not set(replica_ids) <= set(reports):
+        return False
+    trusted = {key: report for key, report in reports.items() if report.directory_state is DirectoryState.TRUSTED}
+    newest_position = max(report.position for report in trusted.values())
+    outdated_ids = [key for key, report in trusted.items() if report.position < newest_position]
+    outdated_ids.sort(key=lambda key: (trusted[key].is_running, trusted[key].position, key), reverse=True)
+    return member_id not in outdated_ids[get_majority(len(replica_ids)) - 1 :]
+
+
+def decide_join_step(membership: Membership, peer_url: str) -> RemoveMember | AddLearner | EtcdMember:
+    """Return the next change that makes `peer_url` a new learner, or the other learner that prevents it.
+
+    Removing a stopped member never costs a quorum: it leaves the running voters and does not raise the majority.
+    """
+    for member in membership.members:
+        if member.peer_url == peer_url:
+            return RemoveMember(member.etcd_id)
+    return next((member for member in membership.members if member.is_learner), AddLearner(peer_url))
+
+
+def should_evict_learner(is_learner_running: bool, blocked_seconds: float, settings: SupervisorSettings) -> bool:
+    """etcd admits one learner at a time, so one whose rejoin was interrupted would block every other rejoin."""
+    return blocked_seconds >= (settings.learner_timeout if is_learner_running else settings.stopped_learner_timeout)
+
+
+def may_remove_member(member: EtcdMember, members: Sequence[EtcdMember], reports: Mapping[str, Report]) -> bool:
+    """Decide for a member that the own roster does not list. `reports` is by peer URL and includes the own.
+
+    No serving replica's roster may list it, and those replicas must be a majority of the remaining voters. The first
+    condition protects against an old roster; the second keeps a quorum.
+    """
+    voter_urls = {other.peer_url for other in members if other != member and not other.is_learner}
+    serving = [report for peer_url, report in reports.items() if peer_url in voter_urls and report.is_serving]
+    return len(serving) >= get_majority(len(voter_urls)) and not any(
+        member.peer_url in report.peer_urls for report in serving
+    )
+
+
+def should_defragment(size: int, used_size: int, has_space_alarm: bool, settings: SupervisorSettings) -> bool:
+    """etcd reuses free pages, so only a file that is mostly free is worth the pause."""
+    free_size = size - used_size
+    return free_size > used_size and (has_space_alarm or free_size >= settings.min_defragment_bytes)

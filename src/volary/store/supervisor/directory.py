@@ -1,0 +1,162 @@
+"""Classifies an etcd data directory as empty, initialized, suspect or trusted.
+
+A marker file records the name, inode and ctime of a token file. No file-level copy or restore preserves all three.
+The token is replaced at every checkpoint, so that a restore which skips unchanged files still has to write it.
+Both files are inside `member/`, so that a backup of etcd's files includes them.
+"""
+
+import os
+import secrets
+import shutil
+import threading
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from volary.files import create_directory, sync_directory, write_file_atomically
+from volary.protocol.encoding import decode_object, encode_object
+from volary.protocol.errors import IntegrityError
+from volary.store.config import StoreConfig
+from volary.store.supervisor.messages import DirectoryState
+from volary.store.supervisor.wal import LogPosition, WalSummary, WriteAheadLog, list_segments
+
+_MARKER_NAME = "volary-marker"
+_TOKEN_PREFIX = "volary-token-"
+_NO_LOG = WalSummary(0, LogPosition(), 0)
+
+
+class Marker(msgspec.Struct, frozen=True, kw_only=True):
+    token_name: str = ""
+    token_inode: int = 0
+    token_ctime_ns: int = 0
+    commit_index: int = 0
+    """The WAL has durably reached this index. etcd itself takes a zeroed or truncated record for the end."""
+    nonce: str | None = None
+    """Set from `volary store init` until the log exists."""
+    founder_nonces: frozenset[str] = frozenset()
+    force_new_cluster: bool = False
+    """Set by an operator, until etcd has started as the only member."""
+
+
+def get_directory_path(config: StoreConfig) -> Path:
+    return config.data_directory / "etcd"
+
+
+class MemberDirectory:
+    """Methods block on disk I/O and may be called from any thread. Attributes hold the last result."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.state = DirectoryState.EMPTY
+        self.suspicion = ""
+        """Why the state is SUSPECT."""
+        self.marker = Marker()
+        self.summary = _NO_LOG
+        self._member_path = path / "member"
+        self.wal_path = self._member_path / "wal"
+        self._marker_path = self._member_path / _MARKER_NAME
+        self._log = WriteAheadLog(self.wal_path)
+        self._lock = threading.RLock()
+
+    def inspect(self) -> DirectoryState:
+        """Classify the directory. etcd must not be running."""
+        with self._lock:
+            self._log = WriteAheadLog(self.wal_path)
+            has_log = bool(list_segments(self.wal_path))
+            try:
+                marker = self._read_marker()
+                self._check_token(marker)
+                summary = self._log.read_summary() if has_log else _NO_LOG
+                if summary.commit_index < marker.commit_index:
+                    raise IntegrityError(f"the WAL's commit index is {summary.commit_index} < {marker.commit_index}")
+            except IntegrityError as error:
+                self.marker, self.summary, self.suspicion = Marker(), _NO_LOG, str(error)
+                self.state = DirectoryState.SUSPECT if has_log else DirectoryState.EMPTY
+                return self.state
+            self.marker, self.summary, self.suspicion = marker, summary, ""
+            state_without_log = DirectoryState.INITIALIZED if marker.nonce else DirectoryState.EMPTY
+            self.state = DirectoryState.TRUSTED if has_log else state_without_log
+            return self.state
+
+    def refresh_summary(self) -> None:
+        """Follow the WAL of a running member."""
+        with self._lock:
+            try:
+                self.summary = self._log.read_summary()
+            except (IntegrityError, OSError):
+                # A record that is being written, a segment that is being purged, or no log yet.
+                return
+
+    def write_checkpoint(self, **changes: object) -> None:
+        """Replace the token and record the WAL's progress and `changes`.
+
+        Raise IntegrityError if the directory was replaced or deleted since the last checkpoint or inspection.
+        """
+        with self._lock:
+            if self._read_marker() != self.marker:
+                raise IntegrityError(f"{self._marker_path} was replaced")
+            self.refresh_summary()
+            marker = replace(self.marker, **changes)
+            if self.summary != _NO_LOG:
+                marker = replace(marker, nonce=None, commit_index=max(marker.commit_index, self.summary.commit_index))
+            self.write_marker(marker)
+
+    def write_marker(self, marker: Marker) -> None:
+        """Trust the directory as it is. A crash leaves either the old or the new marker, each with its token."""
+        with self._lock:
+            create_directory(self._member_path)
+            token_path = self._member_path / f"{_TOKEN_PREFIX}{secrets.token_hex(8)}"
+            token = _create_token(token_path)
+            marker = replace(
+                marker, token_name=token_path.name, token_inode=token.st_ino, token_ctime_ns=token.st_ctime_ns
+            )
+            write_file_atomically(self._marker_path, encode_object(marker))
+            self.marker = marker
+            self._delete_unused_files()
+
+    def distrust(self) -> None:
+        """Make the directory suspect, durably. This needs no free space."""
+        with self._lock:
+            if self._marker_path.exists():
+                self._marker_path.unlink()
+                sync_directory(self._member_path)
+
+    def reset(self, nonce: str | None = None) -> None:
+        """Delete etcd's files and trust the log that etcd creates next."""
+        with self._lock:
+            self.distrust()
+            if self._member_path.exists():
+                shutil.rmtree(self._member_path)
+                sync_directory(self.path)
+            self.write_marker(Marker(nonce=nonce))
+            self.inspect()
+
+    def _read_marker(self) -> Marker:
+        try:
+            return decode_object(self._marker_path.read_bytes(), Marker)
+        except FileNotFoundError as error:
+            raise IntegrityError(f"{self._marker_path} is absent") from error
+
+    def _check_token(self, marker: Marker) -> None:
+        token_path = self._member_path / marker.token_name
+        try:
+            token = token_path.stat()
+        except FileNotFoundError as error:
+            raise IntegrityError(f"{token_path} is absent") from error
+        if (token.st_ino, token.st_ctime_ns) != (marker.token_inode, marker.token_ctime_ns):
+            raise IntegrityError(f"{token_path} has another inode or ctime: the directory was copied or restored")
+
+    def _delete_unused_files(self) -> None:
+        for path in self._member_path.glob("volary-*"):
+            if path.name not in (_MARKER_NAME, self.marker.token_name):
+                path.unlink()
+
+
+def _create_token(path: Path) -> os.stat_result:
+    """Not `write_file_atomically`: its rename changes the ctime after the file's fsync."""
+    with path.open("xb") as file:
+        os.fsync(file.fileno())
+        token = os.fstat(file.fileno())
+    sync_directory(path.parent)
+    return token

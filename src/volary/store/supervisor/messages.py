@@ -1,0 +1,87 @@
+"""What supervisors send each other, as `encode_object` bytes."""
+
+from enum import StrEnum
+
+import msgspec
+
+from volary.store.supervisor.wal import LogPosition
+
+
+class DirectoryState(StrEnum):
+    EMPTY = "empty"
+    """No log, and no permission to create a cluster."""
+    INITIALIZED = "initialized"
+    """No log yet; `volary store init` has permitted the creation of a cluster."""
+    SUSPECT = "suspect"
+    """A log that was copied, restored or damaged: it may lack entries or votes that this member acknowledged."""
+    TRUSTED = "trusted"
+
+
+class Report(msgspec.Struct, frozen=True, kw_only=True):
+    """One supervisor's state."""
+
+    directory_state: DirectoryState
+    position: LogPosition = LogPosition()
+    """Current unless `is_serving`."""
+    nonce: str | None = None
+    """Identifies the `volary store init` call of an initialized directory."""
+    founder_nonces: frozenset[str] = frozenset()
+    """The nonces of the directories that created the cluster."""
+    is_running: bool = False
+    is_serving: bool = False
+    """A voting member that has committed a barrier since it started and currently has a leader."""
+    peer_urls: frozenset[str] = frozenset()
+    """Of the replicas in this supervisor's roster."""
+
+
+class EtcdMember(msgspec.Struct, frozen=True):
+    etcd_id: int
+    peer_url: str
+    is_learner: bool = False
+
+
+class Membership(msgspec.Struct, frozen=True):
+    """The cluster's members, read after a barrier."""
+
+    members: tuple[EtcdMember, ...]
+    requester_url: str | None
+    """The requester's `peer_url`, or None if the roster does not list it as a replica."""
+
+
+class GetReport(msgspec.Struct, frozen=True, tag=True):
+    """Answered with a Report."""
+
+
+class ListMembers(msgspec.Struct, frozen=True, tag=True):
+    pass
+
+
+class AddLearner(msgspec.Struct, frozen=True, tag=True):
+    peer_url: str
+
+
+class RemoveMember(msgspec.Struct, frozen=True, tag=True):
+    """Names an etcd ID, which is never reused, so that a delayed duplicate cannot remove the member's successor."""
+
+    etcd_id: int
+
+
+class PromoteLearner(msgspec.Struct, frozen=True, tag=True):
+    etcd_id: int
+
+
+MembershipOperation = ListMembers | AddLearner | RemoveMember | PromoteLearner
+"""Answered with the Membership after the operation."""
+
+
+class Request(msgspec.Struct, frozen=True):
+    member_id: str
+    operation: GetReport | MembershipOperation
+
+
+class Reply(msgspec.Struct, frozen=True):
+    """Exactly one field is set."""
+
+    report: Report | None = None
+    membership: Membership | None = None
+    error: str | None = None

@@ -1,0 +1,64 @@
+"""Requests to the other replicas' supervisors."""
+
+import asyncio
+import random
+from collections.abc import Awaitable, Callable, Mapping
+
+from volary.protocol.encoding import decode_object, encode_object
+from volary.protocol.errors import UnavailableError, VolaryError
+from volary.protocol.roster import Member
+from volary.store.supervisor.messages import GetReport, Membership, MembershipOperation, Reply, Report, Request
+from volary.store.supervisor.settings import SupervisorSettings
+
+CallPeer = Callable[[str, bytes], Awaitable[bytes]]
+
+_OPERATION_TIMEOUT = 10.0
+
+
+class SupervisorPeers:
+    def __init__(
+        self,
+        member_id: str,
+        get_replicas: Callable[[], Mapping[str, Member]],
+        call_peer: CallPeer,
+        settings: SupervisorSettings,
+    ) -> None:
+        self.member_id = member_id
+        self._get_replicas = get_replicas
+        self._call_peer = call_peer
+        self._settings = settings
+
+    def get_peer_urls(self) -> dict[str, str]:
+        """Return the etcd peer URL of each replica in the local roster, by member ID."""
+        return {key: member.peer_url for key, member in self._get_replicas().items() if member.peer_url is not None}
+
+    async def collect_reports(self) -> dict[str, Report]:
+        """Return the reports of the other replicas that answer in time, by member ID."""
+        peer_ids = [peer_id for peer_id in self.get_peer_urls() if peer_id != self.member_id]
+        reports = await asyncio.gather(*map(self._fetch_report, peer_ids))
+        return {peer_id: report for peer_id, report in zip(peer_ids, reports, strict=True) if report is not None}
+
+    async def request_operation(self, reports: Mapping[str, Report], operation: MembershipOperation) -> Membership:
+        """Have one of the serving replicas in `reports` apply `operation`, or raise UnavailableError."""
+        serving_ids = [key for key, report in reports.items() if report.is_serving and key != self.member_id]
+        if not serving_ids:
+            raise UnavailableError("no other replica has a quorum")
+        peer_id = random.choice(serving_ids)
+        reply = await self._send_request(peer_id, operation, _OPERATION_TIMEOUT)
+        if reply.membership is None:
+            raise UnavailableError(f"{peer_id}: {reply.error}")
+        return reply.membership
+
+    async def _fetch_report(self, peer_id: str) -> Report | None:
+        try:
+            return (await self._send_request(peer_id, GetReport(), self._settings.report_timeout)).report
+        except UnavailableError:
+            return None
+
+    async def _send_request(self, peer_id: str, operation: GetReport | MembershipOperation, timeout: float) -> Reply:
+        try:
+            async with asyncio.timeout(timeout):
+                body = await self._call_peer(peer_id, encode_object(Request(self.member_id, operation)))
+            return decode_object(body, Reply)
+        except (TimeoutError, VolaryError) as error:
+            raise UnavailableError(f"{peer_id}: {error!r}") from error

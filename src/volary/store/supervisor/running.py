@@ -1,0 +1,157 @@
+"""The duties towards one etcd process, from its start to its exit."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections.abc import Awaitable, Callable
+
+from volary.concurrency import cancel_tasks
+from volary.protocol.errors import IntegrityError, UnavailableError
+from volary.store.metadata.gateway import EtcdGateway
+from volary.store.supervisor import cluster_api
+from volary.store.supervisor.cluster_api import EtcdStatus
+from volary.store.supervisor.decisions import ExitCause, may_remove_member, should_defragment
+from volary.store.supervisor.directory import MemberDirectory
+from volary.store.supervisor.messages import EtcdMember, ListMembers, PromoteLearner, RemoveMember, Report
+from volary.store.supervisor.peers import SupervisorPeers
+from volary.store.supervisor.process import EtcdProcess
+from volary.store.supervisor.settings import SupervisorSettings
+
+logger = logging.getLogger(__name__)
+
+Duty = Callable[[], Awaitable[ExitCause | None]]
+"""Returns a cause if etcd must be stopped."""
+
+
+class RunningMember:
+    def __init__(
+        self,
+        gateway: EtcdGateway,
+        directory: MemberDirectory,
+        peers: SupervisorPeers,
+        settings: SupervisorSettings,
+        create_report: Callable[[], Report],
+    ) -> None:
+        self.is_voter = False
+        """A barrier has been committed through this process, which etcd refuses on a learner."""
+        self.status: EtcdStatus | None = None
+        """None while etcd does not answer."""
+        self._gateway = gateway
+        self._directory = directory
+        self._peers = peers
+        self._settings = settings
+        self._create_report = create_report
+        self._start_time = time.monotonic()
+        self._leader_id = 0
+        self._unanswered_count = 0
+        self._unlisted_since: dict[EtcdMember, float] = {}
+
+    @property
+    def is_serving(self) -> bool:
+        return self.is_voter and self.status is not None and self.status.leader != 0
+
+    @property
+    def is_leader(self) -> bool:
+        return self.is_voter and self.status is not None and self.status.leader == self.status.header.member_id
+
+    async def supervise(self, process: EtcdProcess) -> ExitCause:
+        """Return when etcd has exited or must be stopped."""
+        duties = (
+            process.wait_for_exit(),
+            _repeat_duty(self._poll_status, self._settings.poll_seconds),
+            _repeat_duty(self._become_voter, self._settings.poll_seconds),
+            _repeat_duty(self._write_checkpoint, self._settings.checkpoint_seconds),
+            _repeat_duty(self._check_own_membership, self._settings.maintenance_seconds),
+            _repeat_duty(self._remove_unlisted_members, self._settings.maintenance_seconds),
+            _repeat_duty(self._reclaim_space, self._settings.maintenance_seconds),
+        )
+        tasks = [asyncio.create_task(duty) for duty in duties]
+        try:
+            return await next(asyncio.as_completed(tasks))
+        finally:
+            self.is_voter = False
+            await cancel_tasks(tasks)
+
+    async def _poll_status(self) -> ExitCause | None:
+        try:
+            self.status = await cluster_api.get_status(self._gateway)
+        except UnavailableError:
+            self.status = None
+            self._unanswered_count += self.is_voter
+            return ExitCause.EXTERNAL if self._unanswered_count >= self._settings.max_unanswered_polls else None
+        self._unanswered_count = 0
+        if self._leader_id not in (0, self.status.leader):
+            self._gateway.abort_requests()
+        self._leader_id = self.status.leader
+        return None
+
+    async def _become_voter(self) -> None:
+        if self.is_voter or (status := self.status) is None:
+            return
+        if status.is_learner:
+            reports = await self._peers.collect_reports()
+            await self._peers.request_operation(reports, PromoteLearner(status.header.member_id))
+        await self._gateway.commit_barrier()
+        await asyncio.to_thread(self._directory.write_checkpoint, force_new_cluster=False)
+        self.is_voter = True
+        logger.info("etcd is a voting member", extra={"etcd_id": f"{status.header.member_id:x}"})
+
+    async def _write_checkpoint(self) -> None:
+        await asyncio.to_thread(self._directory.write_checkpoint)
+
+    async def _check_own_membership(self) -> ExitCause | None:
+        """A member that was removed while it was down, or that joined with a broken log, may never exit."""
+        if self.is_serving:
+            return None
+        await asyncio.to_thread(self._directory.refresh_summary)
+        if not (etcd_id := self._directory.summary.etcd_id):
+            return None
+        membership = await self._peers.request_operation(await self._peers.collect_reports(), ListMembers())
+        own_member = next((member for member in membership.members if member.etcd_id == etcd_id), None)
+        is_overdue = time.monotonic() - self._start_time > self._settings.learner_timeout
+        return ExitCause.REPLACE if own_member is None or (own_member.is_learner and is_overdue) else None
+
+    async def _remove_unlisted_members(self) -> None:
+        """The leader removes the members that the roster does not list. An unlisted leader is removed by the others."""
+        unlisted_since, self._unlisted_since = self._unlisted_since, {}
+        if not self.is_serving:
+            return
+        members = await cluster_api.list_members(self._gateway)
+        peer_urls = self._peers.get_peer_urls()
+        now = time.monotonic()
+        for member in members:
+            if member.peer_url not in peer_urls.values() and (self.is_leader or member.etcd_id == self._leader_id):
+                self._unlisted_since[member] = unlisted_since.get(member, now)
+        overdue = [item for item, since in self._unlisted_since.items() if now - since >= self._settings.removal_delay]
+        if not overdue:
+            return
+        reports = await self._peers.collect_reports() | {self._peers.member_id: self._create_report()}
+        reports_by_url = {peer_urls[key]: report for key, report in reports.items() if key in peer_urls}
+        members = await cluster_api.apply_operation(self._gateway, ListMembers())
+        if may_remove_member(overdue[0], members, reports_by_url):
+            logger.info("removing an etcd member that the roster does not list", extra={"url": overdue[0].peer_url})
+            await cluster_api.apply_operation(self._gateway, RemoveMember(overdue[0].etcd_id))
+
+    async def _reclaim_space(self) -> None:
+        if not self.is_voter or (status := self.status) is None:
+            return
+        if should_defragment(status.db_size, status.db_size_in_use, status.has_space_alarm, self._settings):
+            logger.info("defragmenting etcd", extra={"size": status.db_size, "used_size": status.db_size_in_use})
+            await cluster_api.defragment_database(self._gateway)
+        elif status.has_space_alarm and self.is_leader and status.db_size < 0.75 * self._settings.quota_bytes:
+            await cluster_api.disarm_space_alarms(self._gateway)
+
+
+async def _repeat_duty(duty: Duty, interval_seconds: float) -> ExitCause:
+    while True:
+        await asyncio.sleep(interval_seconds)
+        try:
+            with contextlib.suppress(UnavailableError):
+                if cause := await duty():
+                    return cause
+        except OSError as error:
+            logger.warning("cannot write to the etcd directory", extra={"error": str(error)})
+        except IntegrityError as error:
+            logger.error("the etcd directory changed while etcd was running", extra={"error": str(error)})
+            return ExitCause.LOG_LOST

@@ -1,0 +1,31 @@
+"""Timing and size constants of the supervisor. Times are in seconds."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True, kw_only=True)
+class SupervisorSettings:
+    heartbeat_seconds: float = 0.1
+    election_timeout: float = 1.0
+    """etcd asks for at least ten round trips."""
+    poll_seconds: float = 0.2
+    """Between status requests to etcd, and between attempts at the start gate."""
+    report_timeout: float = 2.0
+    cold_start_seconds: float = 3.0
+    """A cold start waits this long for the replicas that do not answer."""
+    max_cold_start_seconds: float = 15.0
+    """A trusted member then starts regardless, since the replica with the newest log may be unable to run etcd."""
+    checkpoint_seconds: float = 5.0
+    """Between rotations of the directory's token."""
+    maintenance_seconds: float = 2.0
+    removal_delay: float = 5.0
+    """A member must be absent from the roster for this long before it is removed."""
+    learner_timeout: float = 120.0
+    stopped_learner_timeout: float = 5.0
+    max_unanswered_polls: int = 15
+    """etcd is restarted after this many consecutive status requests fail."""
+    compaction_seconds: int = 10
+    min_defragment_bytes: int = 64 * 2**20
+    quota_bytes: int = 2 * 2**30
+    snapshot_entry_count: int = 5000
+    """Raft entries between snapshots: bounds etcd's memory and the replay at start."""

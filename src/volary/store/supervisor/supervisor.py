@@ -1,0 +1,198 @@
+"""Runs one etcd member behind the start gate: inspect the directory, decide, start, supervise, repeat."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections.abc import Callable, Mapping
+
+from volary.protocol.encoding import decode_object, encode_object
+from volary.protocol.errors import InputError, IntegrityError, UnavailableError
+from volary.protocol.roster import Member
+from volary.retry import Backoff
+from volary.store.config import StoreConfig
+from volary.store.metadata.etcd import EtcdMetadataStore
+from volary.store.metadata.gateway import EtcdGateway
+from volary.store.metadata.interface import MetadataStore
+from volary.store.supervisor import cluster_api
+from volary.store.supervisor.administration import lock_directory
+from volary.store.supervisor.decisions import Action, ExitCause, collect_founder_nonces, count_failures, decide_start
+from volary.store.supervisor.directory import MemberDirectory, get_directory_path
+from volary.store.supervisor.messages import DirectoryState, GetReport, Membership, Reply, Report, Request
+from volary.store.supervisor.peers import CallPeer, SupervisorPeers
+from volary.store.supervisor.process import (
+    InitialCluster,
+    build_cluster_options,
+    build_command,
+    build_options,
+    find_binary,
+    run_process,
+)
+from volary.store.supervisor.rejoin import Rejoin
+from volary.store.supervisor.running import RunningMember
+from volary.store.supervisor.settings import SupervisorSettings
+
+logger = logging.getLogger(__name__)
+
+_STABLE_SECONDS = 60.0
+"""A process that ran for this long ends a series of failures."""
+
+
+class EtcdSupervisor:
+    """`get_replicas` may be outdated. `handle_peer_request` must be reachable while `metadata` is unavailable."""
+
+    def __init__(
+        self,
+        config: StoreConfig,
+        member_id: str,
+        get_replicas: Callable[[], Mapping[str, Member]],
+        call_peer: CallPeer,
+        settings: SupervisorSettings | None = None,
+    ) -> None:
+        if config.etcd is None:
+            raise InputError("the store configuration has no [etcd] table")
+        self._settings = settings or SupervisorSettings()
+        self._binary = find_binary(config.etcd)
+        self._directory = MemberDirectory(get_directory_path(config))
+        self._options = build_options(self._binary, config.etcd, config.credentials, self._settings)
+        self._options["data-dir"] = self._directory.path
+        self._gateway = EtcdGateway(config.etcd.listen_client_url, config.credentials)
+        self._peers = SupervisorPeers(member_id, get_replicas, call_peer, self._settings)
+        self._member: RunningMember | None = None
+        self._is_inspected = False
+        self._failure_count = 0
+        self.metadata: MetadataStore = EtcdMetadataStore(self._gateway, lambda: self.is_voter)
+        self.rejoin_count = 0
+        """Incremented when the directory is discarded, before `metadata` becomes available again."""
+        self.pid: int | None = None
+        """Of the running etcd process."""
+        self.wait_reason: str | None = None
+        """Why etcd is not started, for operators."""
+
+    @property
+    def is_voter(self) -> bool:
+        return self._member is not None and self._member.is_voter
+
+    @property
+    def is_leader(self) -> bool:
+        return self._member is not None and self._member.is_leader
+
+    async def run(self) -> None:
+        """Keep the member running until this call is cancelled."""
+        backoff = Backoff(initial_delay=0.2)
+        while True:
+            try:
+                with lock_directory(self._directory.path):
+                    await self._run_member(await self._pass_gate(), backoff)
+            except (OSError, IntegrityError) as error:
+                self._set_wait_reason(f"cannot start etcd: {error}")
+            finally:
+                self._is_inspected = False
+            await backoff.wait()
+
+    async def handle_peer_request(self, body: bytes) -> bytes:
+        """Answer another replica's supervisor. The caller has checked that the peer has the role replica."""
+        try:
+            return encode_object(await self._create_reply(decode_object(body, Request)))
+        except (UnavailableError, IntegrityError) as error:
+            return encode_object(Reply(error=str(error)))
+
+    async def _create_reply(self, request: Request) -> Reply:
+        if isinstance(request.operation, GetReport):
+            if self._member is not None and not self._member.is_serving:
+                await asyncio.to_thread(self._directory.refresh_summary)
+            if not self._is_inspected:
+                raise UnavailableError("the etcd directory is being inspected")
+            return Reply(report=self._create_report())
+        if not self.is_voter:
+            raise UnavailableError("etcd is not a running voting member")
+        members = await cluster_api.apply_operation(self._gateway, request.operation)
+        return Reply(membership=Membership(members, self._peers.get_peer_urls().get(request.member_id)))
+
+    def _create_report(self) -> Report:
+        is_running = self._member is not None
+        return Report(
+            directory_state=DirectoryState.TRUSTED if is_running else self._directory.state,
+            position=self._directory.summary.position,
+            nonce=self._directory.marker.nonce,
+            founder_nonces=self._directory.marker.founder_nonces,
+            is_running=is_running,
+            is_serving=self._member is not None and self._member.is_serving,
+            peer_urls=frozenset(self._peers.get_peer_urls().values()),
+        )
+
+    async def _pass_gate(self) -> dict[str, object]:
+        """Wait until etcd may start, prepare the directory, and return the additional options for this start."""
+        await asyncio.to_thread(self._directory.inspect)
+        self._is_inspected = True
+        if self._directory.marker.force_new_cluster:
+            return {"force-new-cluster": "true"} | await self._prepare_restart()
+        rejoin = Rejoin(self._peers, self._settings)
+        start_time = time.monotonic()
+        while True:
+            waited_seconds = time.monotonic() - start_time
+            reports = await self._peers.collect_reports() | {self._peers.member_id: self._create_report()}
+            try:
+                return await self._prepare_start(reports, waited_seconds, rejoin)
+            except UnavailableError as error:
+                self._set_wait_reason(str(error))
+            await asyncio.sleep(self._settings.poll_seconds)
+
+    async def _prepare_start(self, reports: dict[str, Report], waited: float, rejoin: Rejoin) -> dict[str, object]:
+        member_id, peer_urls = self._peers.member_id, self._peers.get_peer_urls()
+        match decide_start(member_id, peer_urls, reports, waited, self._failure_count, self._settings):
+            case Action.START:
+                return await self._prepare_restart()
+            case Action.BOOTSTRAP:
+                nonces = collect_founder_nonces(reports)
+                await asyncio.to_thread(self._directory.write_checkpoint, founder_nonces=nonces)
+                return build_cluster_options(InitialCluster(peer_urls[member_id], peer_urls.values(), is_new=True))
+            case Action.REJOIN:
+                cluster = await rejoin.register_learner(reports)
+                logger.warning("discarding the etcd directory", extra={"directory": self._describe_directory()})
+                self.rejoin_count += 1
+                self._failure_count = 0
+                await asyncio.to_thread(self._directory.reset)
+                return build_cluster_options(cluster)
+            case Action.WAIT:
+                states = {key: reports[key].directory_state if key in reports else "no answer" for key in peer_urls}
+                others = ", ".join(f"{key}: {state}" for key, state in states.items() if key != member_id)
+                raise UnavailableError(f"the directory is {self._describe_directory()}; no quorum ({others})")
+
+    async def _prepare_restart(self) -> dict[str, object]:
+        await asyncio.to_thread(self._directory.write_checkpoint)
+        # If the log is deleted now, etcd fails for lack of peers; with the default state it would create a cluster.
+        options: dict[str, object] = {"initial-cluster-state": "existing"}
+        if (peer_url := self._peers.get_peer_urls().get(self._peers.member_id)) is not None:
+            options |= build_cluster_options(InitialCluster(peer_url, [peer_url], is_new=False))
+        return options
+
+    async def _run_member(self, start_options: dict[str, object], backoff: Backoff) -> None:
+        member = RunningMember(self._gateway, self._directory, self._peers, self._settings, self._create_report)
+        start_time = time.monotonic()
+        self._gateway.open()
+        try:
+            async with run_process(build_command(self._binary, self._options | start_options)) as process:
+                self._member, self.pid, self.wait_reason = member, process.pid, None
+                cause = await member.supervise(process)
+        finally:
+            self._member, self.pid, self._is_inspected = None, None, False
+            await self._gateway.close()
+            with contextlib.suppress(OSError, IntegrityError):
+                await asyncio.to_thread(self._directory.write_checkpoint)
+        logger.warning("etcd stopped", extra={"cause": cause})
+        if time.monotonic() - start_time > _STABLE_SECONDS:
+            self._failure_count = 0
+            backoff.reset()
+        self._failure_count = count_failures(self._failure_count, cause)
+        if cause is ExitCause.LOG_LOST:
+            await asyncio.to_thread(self._directory.distrust)
+
+    def _describe_directory(self) -> str:
+        is_suspect = self._directory.state is DirectoryState.SUSPECT
+        return f"suspect ({self._directory.suspicion})" if is_suspect else self._directory.state
+
+    def _set_wait_reason(self, reason: str) -> None:
+        if reason != self.wait_reason:
+            logger.info("etcd is not started", extra={"reason": reason})
+        self.wait_reason = reason

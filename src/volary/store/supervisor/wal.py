@@ -1,0 +1,186 @@
+"""Reads the position of an etcd member's Raft log from its write-ahead log (WAL), without starting etcd.
+
+A segment is a sequence of frames: an 8-byte length, a protobuf record (type, CRC, data) and padding, followed by
+preallocated zeros. The CRC-32C runs over the data of all records; a segment's first record holds the value so far.
+The rules for the end of the log are those of etcd's `wal/decoder.go`.
+"""
+
+import os
+from pathlib import Path
+from typing import BinaryIO, NamedTuple
+
+import google_crc32c
+
+from volary.protocol.errors import IntegrityError
+
+_METADATA, _ENTRY, _HARD_STATE, _CRC, _SNAPSHOT = range(1, 6)
+_LENGTH_SIZE = 8
+_SECTOR_SIZE = 512
+_MAX_RECORD_SIZE = 64 * 2**20
+
+
+class LogPosition(NamedTuple):
+    """Of the last entry. The tuple order is Raft's "more up to date"."""
+
+    term: int = 0
+    last_index: int = 0
+
+
+class WalSummary(NamedTuple):
+    etcd_id: int
+    """The etcd member ID that owns the log."""
+    position: LogPosition
+    commit_index: int
+
+
+def list_segments(directory: Path) -> list[Path]:
+    return sorted(directory.glob("*.wal"))
+
+
+class WriteAheadLog:
+    """Each call continues where the previous one ended, so it can follow a running member. Not thread-safe."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+        self._rewind(None)
+
+    def read_summary(self) -> WalSummary:
+        """Return the state at the last complete record, which is fsynced. A torn final record is ignored.
+
+        Raise IntegrityError if a record is corrupt. Only the segments that determine the result are read; etcd
+        checks the others when it starts.
+        """
+        segments = list_segments(self._directory)
+        if self._segment in segments:
+            self._read_segments(segments[segments.index(self._segment) :])
+            return self._summarize()
+        for first_index in reversed(range(len(segments))):
+            self._rewind(segments[first_index])
+            self._read_segments(segments[first_index:])
+            if _ENTRY in self._last_records:
+                break
+        return self._summarize()
+
+    def commit_all_entries(self) -> None:
+        """Append a record that raises the commit index to the last entry. etcd must not be running.
+
+        `--force-new-cluster` drops the entries above the commit index, but etcd writes that index lazily, so they
+        can include acknowledged writes.
+        """
+        position = self.read_summary().position
+        hard_state = _parse_message(self._last_records.get(_HARD_STATE, b""))[0]
+        term = max(hard_state.get(1, 0), position.term)
+        data = _encode_message({1: term, 2: hard_state.get(2, 0), 3: position.last_index})
+        assert self._segment is not None
+        with self._segment.open("r+b") as file:
+            file.truncate(self._offset)
+            file.seek(self._offset)
+            file.write(_encode_frame(_HARD_STATE, google_crc32c.extend(self._crc, data), data))
+            file.flush()
+            os.fsync(file.fileno())
+
+    def _rewind(self, segment: Path | None) -> None:
+        self._segment = segment
+        self._offset = 0
+        self._crc = 0
+        self._last_records: dict[int, bytes] = {}
+
+    def _read_segments(self, segments: list[Path]) -> None:
+        for segment in segments:
+            if segment != self._segment:
+                self._segment, self._offset = segment, 0
+            with segment.open("rb") as file:
+                file.seek(self._offset)
+                is_torn = self._read_frames(file)
+                os.fdatasync(file.fileno())
+            if is_torn and segment != segments[-1]:
+                raise IntegrityError(f"{segment}: incomplete record at offset {self._offset}")
+
+    def _read_frames(self, file: BinaryIO) -> bool:
+        """Return whether the segment ends with a torn record."""
+        while length_field := int.from_bytes(file.read(_LENGTH_SIZE), "little"):
+            record_size = length_field & (2**56 - 1)
+            frame_size = record_size + ((length_field >> 56) & 7 if length_field >> 63 else 0)
+            if record_size > _MAX_RECORD_SIZE:
+                raise IntegrityError(f"{self._segment}: record of {record_size} bytes at offset {self._offset}")
+            frame = file.read(frame_size)
+            if len(frame) < frame_size:
+                return True
+            try:
+                self._accept_record(frame[:record_size])
+            except IntegrityError as error:
+                if _has_unwritten_sector(frame, self._offset + _LENGTH_SIZE):
+                    return True
+                raise IntegrityError(f"{self._segment}: {error} at offset {self._offset}") from error
+            self._offset += _LENGTH_SIZE + frame_size
+        return False
+
+    def _accept_record(self, record: bytes) -> None:
+        integers, data = _parse_message(record)
+        record_type, stored_crc = integers.get(1, 0), integers.get(2, 0)
+        if not _METADATA <= record_type <= _SNAPSHOT:
+            raise IntegrityError(f"unknown record type {record_type}")
+        is_initial_value = record_type == _CRC and self._crc == 0
+        if not is_initial_value and google_crc32c.extend(self._crc, data) != stored_crc:
+            raise IntegrityError("CRC mismatch")
+        self._crc = stored_crc
+        self._last_records[record_type] = data
+
+    def _summarize(self) -> WalSummary:
+        if _METADATA not in self._last_records:
+            raise IntegrityError(f"{self._directory}: no metadata record")
+        metadata, entry, hard_state, snapshot = (
+            _parse_message(self._last_records.get(record_type, b""))[0]
+            for record_type in (_METADATA, _ENTRY, _HARD_STATE, _SNAPSHOT)
+        )
+        entry_position = LogPosition(entry.get(2, 0), entry.get(3, 0))
+        snapshot_position = LogPosition(snapshot.get(2, 0), snapshot.get(1, 0))
+        return WalSummary(metadata.get(1, 0), max(entry_position, snapshot_position), hard_state.get(3, 0))
+
+
+def _has_unwritten_sector(frame: bytes, file_offset: int) -> bool:
+    sector_starts = range(-(file_offset % _SECTOR_SIZE), len(frame), _SECTOR_SIZE)
+    return any(not any(frame[max(start, 0) : start + _SECTOR_SIZE]) for start in sector_starts)
+
+
+def _parse_message(message: bytes) -> tuple[dict[int, int], bytes]:
+    """Return the varint fields of a protobuf message by number, and its last length-delimited field."""
+    integers: dict[int, int] = {}
+    data = b""
+    offset, size = 0, len(message)
+    try:
+        while offset < size:
+            tag = message[offset]
+            offset += 1
+            value = shift = 0
+            while (byte := message[offset]) > 127 and shift < 63:
+                value |= (byte & 127) << shift
+                shift += 7
+                offset += 1
+            value |= byte << shift
+            offset += 1
+            if tag & 7 == 0:
+                integers[tag >> 3] = value
+            elif tag & 7 == 2 and offset + value <= size:
+                data = message[offset : offset + value]
+                offset += value
+            else:
+                raise IntegrityError(f"invalid protobuf field with tag {tag}")
+    except IndexError as error:
+        raise IntegrityError("truncated protobuf field") from error
+    return integers, data
+
+
+def _encode_frame(record_type: int, crc: int, data: bytes) -> bytes:
+    record = _encode_message({1: record_type, 2: crc}) + b"\x1a" + _encode_varint(len(data)) + data
+    padding_size = -len(record) % _LENGTH_SIZE
+    length_field = len(record) | ((0x80 | padding_size) << 56 if padding_size else 0)
+    return length_field.to_bytes(_LENGTH_SIZE, "little") + record + bytes(padding_size)
+
+
+def _encode_message(integers: dict[int, int]) -> bytes:
+    return b"".join(bytes([number << 3]) + _encode_varint(value) for number, value in integers.items())
+
+
+def _encode_varint(value: int) -> bytes:
+    return bytes([value]) if value < 128 else bytes([value & 127 | 128]) + _encode_varint(value >> 7)

@@ -1,0 +1,193 @@
+"""Real etcd members under real supervisors in one process. Only the supervisors' HTTPS calls are replaced."""
+
+import asyncio
+import contextlib
+import dataclasses
+import os
+import shutil
+import signal
+from pathlib import Path
+
+import numpy as np
+
+from volary.identity.pem import load_authority
+from volary.identity.provisioning import MemberSpec, provision_consortium, provision_member
+from volary.protocol.errors import UnavailableError
+from volary.protocol.roster import Parameters, Role
+from volary.retry import retry_operation
+from volary.store.config import EtcdConfig, StoreConfig
+from volary.store.metadata.interface import Transaction
+from volary.store.supervisor import EtcdSupervisor, initialize_member
+from volary.store.supervisor.cluster_api import list_members
+from volary.store.supervisor.settings import SupervisorSettings
+from volary.testbed.network import Network
+
+TIMEOUT = 60
+TRAINER_ID = "bank/trainer"
+FAST_SETTINGS = SupervisorSettings(
+    heartbeat_seconds=0.03,
+    election_timeout=0.3,
+    poll_seconds=0.05,
+    checkpoint_seconds=0.5,
+    maintenance_seconds=0.2,
+    removal_delay=0.4,
+    stopped_learner_timeout=0.5,
+    cold_start_seconds=0.5,
+)
+
+
+def find_etcd():
+    """Return $VOLARY_TEST_ETCD, else the binary that scripts/install-etcd.sh provides, else None for PATH."""
+    path = Path(os.environ.get("VOLARY_TEST_ETCD") or Path(__file__).parents[2] / ".tools/bin/etcd")
+    return path if path.exists() else None
+
+
+async def wait_until(predicate, timeout=TIMEOUT):
+    async with asyncio.timeout(timeout):
+        while not predicate():
+            await asyncio.sleep(0.02)
+
+
+class SupervisedReplica:
+    def __init__(self, cluster, member_id, config):
+        self.member_id = member_id
+        self.config = config
+        self.directory = config.data_directory / "etcd"
+        self.roster = cluster.roster
+        """Assign a copy to give this replica an outdated roster."""
+        self.supervisor = None
+        self.intercept_reply = None
+        """An optional coroutine function, awaited with each request's body after the peer has handled it."""
+        self._cluster = cluster
+        self._task = None
+
+    def start(self):
+        self.supervisor = EtcdSupervisor(
+            self.config, self.member_id, lambda: self.roster, self._call_peer, self._cluster.settings
+        )
+        self._task = asyncio.create_task(self.supervisor.run())
+
+    @property
+    def is_up(self):
+        return self._task is not None
+
+    async def kill(self):
+        """End etcd with SIGKILL, and the supervisor."""
+        task, self._task = self._task, None
+        if task is None:
+            return
+        if self.supervisor.pid is not None:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(self.supervisor.pid, signal.SIGKILL)
+        task.cancel()
+        with contextlib.suppress(asyncio.CancelledError):
+            await task
+
+    def wipe(self):
+        shutil.rmtree(self.config.data_directory)
+
+    def copy_directory(self):
+        return shutil.copytree(self.directory, self.directory.with_name("backup"))
+
+    def restore_directory(self, backup):
+        shutil.rmtree(self.directory)
+        backup.rename(self.directory)
+
+    async def wait_until_voter(self):
+        await wait_until(lambda: self.supervisor.is_voter or self._task.done())
+        if self._task.done():
+            self._task.result()
+
+    async def put(self, key, value=b"value", timeout=TIMEOUT):
+        transactions = [Transaction([], [(key, value)])]
+        return await retry_operation(lambda: self.supervisor.metadata.transact(transactions), timeout, max_delay=0.1)
+
+    async def read_keys(self, prefix="", timeout=TIMEOUT):
+        metadata = self.supervisor.metadata
+        result = await retry_operation(lambda: metadata.read([prefix], barrier=True), timeout, max_delay=0.1)
+        return {entry.key for entry in result.entries}
+
+    async def list_members(self):
+        await self.read_keys("absent")
+        return await retry_operation(lambda: list_members(self.supervisor._gateway), TIMEOUT)
+
+    async def _call_peer(self, member_id, body):
+        peer = self._cluster.replicas[member_id]
+        if not peer.is_up:
+            raise UnavailableError(f"{member_id} is down")
+        reply = await peer.supervisor.handle_peer_request(body)
+        if self.intercept_reply is not None:
+            await self.intercept_reply(body)
+        return reply
+
+
+class EtcdCluster(contextlib.AsyncExitStack):
+    """Iterating yields the replicas. `get_advertised_port` may put a proxy in front of each peer port."""
+
+    def __init__(self, directory, replica_count=3, settings=FAST_SETTINGS, get_advertised_port=None, **changes):
+        super().__init__()
+        self.directory = directory
+        self.settings = dataclasses.replace(settings, **changes)
+        self.replicas = {}
+        self._get_advertised_port = get_advertised_port or (lambda port: port)
+        self._network = self.enter_context(Network(()))
+        self._listen_ports = {}
+        specs = [self._create_spec() for _ in range(replica_count)]
+        members = [*specs, MemberSpec(TRAINER_ID, Role.TRAINER)]
+        tensors = {"weight": np.zeros(4, np.float32)}
+        self.consortium = provision_consortium(directory / "consortium", members, tensors, Parameters(1, 0))
+        self.roster = self.consortium.roster.select_members(Role.REPLICA)
+        for spec in specs:
+            self._create_replica(spec.member_id, self.consortium.credentials[spec.member_id])
+
+    def __iter__(self):
+        return iter(self.replicas.values())
+
+    async def start(self):
+        for replica in self:
+            initialize_member(replica.config)
+            replica.start()
+        await self.wait_until_voters()
+        return list(self)
+
+    async def wait_until_voters(self):
+        for replica in self:
+            if replica.is_up:
+                await replica.wait_until_voter()
+
+    async def find_leader(self):
+        def get_leaders():
+            return [replica for replica in self if replica.is_up and replica.supervisor.is_leader]
+
+        await wait_until(lambda: len(get_leaders()) == 1)
+        return get_leaders()[0]
+
+    def add_replica(self):
+        """Add a replica to the roster, without starting it."""
+        spec = self._create_spec()
+        authority = load_authority(self.consortium.directory)
+        credentials, self.roster[spec.member_id] = provision_member(self.consortium.directory, authority, spec)
+        return self._create_replica(spec.member_id, credentials)
+
+    def _create_spec(self):
+        member_id = f"bank-{len(self._listen_ports)}/replica"
+        port = self._listen_ports[member_id] = self._network.reserve_port()
+        url = f"https://127.0.0.1:{self._network.reserve_port()}"
+        return MemberSpec(member_id, Role.REPLICA, url, f"https://127.0.0.1:{self._get_advertised_port(port)}")
+
+    def _create_replica(self, member_id, credentials):
+        config = StoreConfig(
+            credentials=credentials,
+            data_directory=self.directory / member_id,
+            genesis_directory=self.consortium.genesis_directory,
+            etcd=EtcdConfig(
+                binary=find_etcd(),
+                listen_client_url=f"https://127.0.0.1:{self._network.reserve_port()}",
+                listen_peer_url=f"https://127.0.0.1:{self._listen_ports[member_id]}",
+            ),
+        )
+        replica = self.replicas[member_id] = SupervisedReplica(self, member_id, config)
+        # Each member preallocates 128 MB.
+        self.callback(shutil.rmtree, config.data_directory, ignore_errors=True)
+        self.push_async_callback(replica.kill)
+        return replica
