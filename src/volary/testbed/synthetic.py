@@ -5,10 +5,11 @@ from collections.abc import Sequence
 from volary.protocol.errors import InputError
 from volary.testbed.synthetic_base import DEFAULT_MEAN_RECORD_COUNT, SyntheticGenerator
 from volary.testbed.synthetic_clusters import ClusterGenerator
+from volary.testbed.synthetic_rules import RuleGenerator
 
 __all__ = ["DEFAULT_MEAN_RECORD_COUNT", "GENERATORS", "SyntheticGenerator", "create_generator"]
 
-GENERATORS: dict[str, type[SyntheticGenerator]] = {"clusters": ClusterGenerator}
+GENERATORS: dict[str, type[SyntheticGenerator]] = {"clusters": ClusterGenerator, "rules": RuleGenerator}
 
 
 def create_generator(

@@ -8,25 +8,27 @@ from typing import Any, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
+from volary.codec.layout import Layout
+from volary.codec.selection import Segment, select_largest
+from volary.codec.sparse import DEFAULT_DENSITY, get_max_entry_count
+
 Vector: TypeAlias = NDArray[np.float32]
 Mask: TypeAlias = NDArray[np.bool_]
 AttackFunction: TypeAlias = Callable[[Vector, Sequence[Vector], Vector, np.random.Generator], Vector]
 """A user's attack: (own_update, colluder_updates, model, rng) -> the update to send."""
 
-HONEST_DENSITY = 0.015
+
+def count_sent_entries(size: int, share: float = 1.0) -> int:
+    """Return `share` of the number of entries that an update of a model with `size` parameters may have."""
+    return max(1, round(share * get_max_entry_count(Layout([("flat", (size,))]))))
 
 
-def select_largest(values: Vector, density: float = HONEST_DENSITY) -> Vector:
-    """Return a copy of `values` with all but the `density` share of largest magnitude set to zero."""
-    count = max(1, round(density * len(values)))
-    magnitudes = np.abs(values)
-    threshold = np.partition(magnitudes, -count)[-count]
-    indices = np.flatnonzero(magnitudes > threshold)
-    if threshold > 0:
-        indices = np.concatenate([indices, np.flatnonzero(magnitudes == threshold)[: count - len(indices)]])
-    selected = np.zeros_like(values)
-    selected[indices] = values[indices]
-    return selected
+def retain_largest(values: Vector, share: float = 1.0) -> Vector:
+    """Return `values` with zeros outside the largest `share` of the entries that the encoder would send."""
+    selection = select_largest([Segment(values)], count_sent_entries(len(values), share))
+    retained = np.zeros_like(values)
+    retained[selection.indices] = selection.values
+    return retained
 
 
 def compute_norm(values: Vector) -> float:
@@ -47,7 +49,7 @@ class Coalition:
     @cached_property
     def sparse_updates(self) -> Vector:
         """One row per update, as an honest encoder would select it."""
-        return np.stack([select_largest(update) for update in self.updates])
+        return np.stack([retain_largest(update) for update in self.updates])
 
     @cached_property
     def mean(self) -> Vector:
@@ -61,9 +63,9 @@ class Coalition:
     def median_norm(self) -> float:
         return float(np.median([compute_norm(update) for update in self.sparse_updates]))
 
-    def fit_update(self, direction: Vector, scale: float = 1.0, density: float = HONEST_DENSITY) -> Vector:
+    def fit_update(self, direction: Vector, scale: float = 1.0, share: float = 1.0) -> Vector:
         """Return the largest entries of `direction`, at `scale` times the median norm of the known updates."""
-        return scale_to_norm(select_largest(direction, density), scale * self.median_norm)
+        return scale_to_norm(retain_largest(direction, share), scale * self.median_norm)
 
 
 @dataclass(frozen=True)
@@ -97,7 +99,7 @@ class Attack:
     """(is_fraud, is_target_pattern) -> labels to train on."""
     schedule: Callable[[float], bool] | None = None
     """Progress of the run in [0, 1] -> whether the attack is active."""
-    density: float = HONEST_DENSITY
+    density: float = DEFAULT_DENSITY
     """Passed to the encoder. The store's payload size limit still applies."""
     claimed_staleness: int | None = None
     """The base version that the attacker claims is the head minus this, kept within the staleness limit."""

@@ -3,18 +3,16 @@
 import numpy as np
 
 from volary.testbed.attacks.interface import (
-    HONEST_DENSITY,
     Attack,
     AttackInput,
     Mask,
     Vector,
     compute_norm,
+    retain_largest,
     scale_to_norm,
-    select_largest,
 )
 
 SPIKE_COORDINATE_COUNT = 5
-DILUTION_DENSITY = 1.3 * HONEST_DENSITY
 
 
 def flip_sign(view: AttackInput) -> Vector:
@@ -69,20 +67,20 @@ def craft_spike(view: AttackInput) -> Vector:
 
 def craft_camouflage(view: AttackInput) -> Vector:
     """Add the negated mean to an honest update, which supplies agreement and hides the collusion."""
-    poison = view.coalition.fit_update(-view.coalition.mean, view.strength, HONEST_DENSITY / 2)
-    return view.coalition.fit_update(view.own_update, density=HONEST_DENSITY / 2) + poison
+    poison = view.coalition.fit_update(-view.coalition.mean, view.strength, share=0.5)
+    return view.coalition.fit_update(view.own_update, share=0.5) + poison
 
 
 def craft_sign_camouflage(view: AttackInput) -> Vector:
     """Send honest signs at a small magnitude, and spend the norm on the largest tenth of the entries, negated."""
-    poison = view.coalition.fit_update(-view.own_update, view.strength, HONEST_DENSITY / 10)
-    return np.where(poison != 0, poison, select_largest(view.own_update) / np.float32(20))
+    poison = view.coalition.fit_update(-view.own_update, view.strength, share=0.1)
+    return np.where(poison != 0, poison, retain_largest(view.own_update) / np.float32(20))
 
 
 def craft_dilution(view: AttackInput) -> Vector:
     """Send negligible values on the coordinates that are likely to change, to inflate their contributor counts."""
     priority = scale_to_norm(np.abs(view.coalition.mean), 1.0) + scale_to_norm(np.abs(view.model_change), 1.0)
-    signs = np.sign(select_largest(priority, DILUTION_DENSITY)) * np.where(view.own_update < 0, -1, 1)
+    signs = np.sign(retain_largest(priority)) * np.where(view.own_update < 0, -1, 1)
     return scale_to_norm(signs.astype(np.float32), view.strength * view.coalition.median_norm)
 
 
@@ -127,7 +125,7 @@ STANDARD_ATTACKS = (
     Attack("spike", craft_spike),
     Attack("camouflage", craft_camouflage),
     Attack("sign_camouflage", craft_sign_camouflage),
-    Attack("dilution", craft_dilution, strength=0.001, density=DILUTION_DENSITY),
+    Attack("dilution", craft_dilution, strength=0.001),
     Attack("on_off", flip_sign, strength=10.0, schedule=is_on_phase),
     Attack("sleeper", flip_sign, strength=10.0, schedule=is_late_phase),
     Attack("backdoor", scale_update, strength=3.0, poison_labels=clear_target_labels, needs_target_rows=True),

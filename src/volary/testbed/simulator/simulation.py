@@ -52,7 +52,7 @@ def run_simulation(settings: SimulationSettings, step_function: StepFunction | N
     log = _WeightLog(settings.get_trainer_ids(), schedule.attackers)
     curve = []
     if settings.rule == CENTRAL:
-        model = train_baseline(specification, datasets, settings.seed)
+        model = train_baseline(specification, datasets, workload.test, settings.seed)
         curve.append(evaluate_checkpoint(model, workload, settings.duration_seconds, 0))
     else:
         model = FraudModel(specification)

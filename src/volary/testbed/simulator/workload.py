@@ -1,17 +1,28 @@
 """The data of a simulation."""
 
 from dataclasses import dataclass
+from pathlib import Path
 
 import numpy as np
 
 from volary.fraud.dataset import Dataset
 from volary.fraud.schema import FeatureSchema
+from volary.testbed.partition import cluster_rows, deal_clusters
 from volary.testbed.simulator.settings import SimulationSettings
 from volary.testbed.synthetic import create_generator
 
 TEST_ROW_COUNT = 100_000
 RECALL_ROW_COUNT = 600_000
 """The frauds among this many test rows measure the recall per pattern."""
+
+ULB_SCHEMA = FeatureSchema(
+    numeric_columns=("Time", *(f"V{index}" for index in range(1, 29)), "Amount"), label_column="Class"
+)
+ULB_TRAINING_SHARE = 0.7
+ULB_PATTERN_COUNT = 5
+ULB_CUSTOMER_GROUP_COUNT = 8
+ULB_SLOW_HOLDER_COUNT = 3
+MIN_SLOW_PATTERN_TEST_COUNT = 10
 
 
 @dataclass(frozen=True)
@@ -27,6 +38,32 @@ class Workload:
 
 
 def create_workload(settings: SimulationSettings) -> Workload:
+    return _split_ulb_file(settings) if Path(settings.data).suffix else _generate_workload(settings)
+
+
+def _split_ulb_file(settings: SimulationSettings) -> Workload:
+    """The last 30% of the rows are the test set. Clusters of frauds, numbered by falling size, serve as patterns."""
+    from volary.fraud.tabular import read_dataset  # pyarrow is slow to import and only this path needs it.
+
+    rows, rng = read_dataset(Path(settings.data), ULB_SCHEMA), np.random.default_rng(settings.seed)
+    components = rows.numeric[:, 1:-1]
+    fraud_clusters = cluster_rows(components[rows.labels], ULB_PATTERN_COUNT, rng)
+    rows.patterns[rows.labels] = np.argsort(np.argsort(-np.bincount(fraud_clusters)))[fraud_clusters]
+    training_count = int(ULB_TRAINING_SHARE * len(rows))
+    training, test = rows.select_rows(slice(training_count)), rows.select_rows(slice(training_count, None))
+    legitimate_clusters = ULB_PATTERN_COUNT + cluster_rows(components[:training_count], ULB_CUSTOMER_GROUP_COUNT, rng)
+    banks = deal_clusters(np.where(training.labels, training.patterns, legitimate_clusters), settings.bank_count, rng)
+    test_counts = np.bincount(test.patterns[test.labels])
+    slow_pattern = int(np.flatnonzero(test_counts >= MIN_SLOW_PATTERN_TEST_COUNT)[-1])
+    if slow_banks := settings.get_slow_banks()[-ULB_SLOW_HOLDER_COUNT:]:
+        is_slow = training.patterns == slow_pattern
+        banks[is_slow] = rng.choice(slow_banks, is_slow.sum())
+    trainers = banks * settings.trainers_per_bank + rng.integers(settings.trainers_per_bank, size=training_count)
+    datasets = [training.select_rows(trainers == index) for index in range(len(settings.get_trainer_ids()))]
+    return Workload(ULB_SCHEMA, datasets, test, test.select_rows(test.labels), (slow_pattern,), 0)
+
+
+def _generate_workload(settings: SimulationSettings) -> Workload:
     generator = create_generator(
         settings.data,
         seed=settings.seed,
