@@ -1,0 +1,103 @@
+"""Measure the store under generated load. Prints a JSON report, and exits non-zero if a promise was broken.
+
+On one machine:
+
+    python -m benchmarks.store_load run DIRECTORY --parameter-count 50000000 --rate 80
+
+On separate machines: `prepare`, copy DIRECTORY to the same path everywhere, run `volary store init` and
+`volary store run` on each DIRECTORY/replica<i>.toml, then `generate` on one or more machines, and `report`.
+"""
+
+import argparse
+import asyncio
+import json
+import multiprocessing
+import sys
+import time
+from pathlib import Path
+
+import uvloop
+
+from benchmarks.store_load.generator import generate_load
+from benchmarks.store_load.local import FIRST_PORT, run_locally
+from benchmarks.store_load.report import create_report
+from benchmarks.store_load.setup import Run, prepare_run
+from volary.testbed.network import enter_private_network, raise_descriptor_limit
+
+CONNECT_SECONDS = 3
+
+
+def run_generator(options, shard, barrier):
+    def wait_for_start():
+        barrier.wait()
+        return options.start_time or time.time() + CONNECT_SECONDS
+
+    run, shard_count = Run(options.directory), options.process_count * options.machine_count
+    indices = range(run.identity_count * shard // shard_count, run.identity_count * (shard + 1) // shard_count)
+    history_path = (options.history_directory or options.directory) / f"history{shard}.jsonl"
+    try:
+        uvloop.run(
+            generate_load(run, indices, options.rate / shard_count, options.duration, history_path, wait_for_start)
+        )
+    except BaseException:
+        barrier.abort()
+        raise
+
+
+def run_generators(options, observe_run=lambda start_time: None):
+    context = multiprocessing.get_context("fork")
+    barrier = context.Barrier(options.process_count + 1)
+    first_shard = options.machine_index * options.process_count
+    shards = range(first_shard, first_shard + options.process_count)
+    processes = [context.Process(target=run_generator, args=(options, shard, barrier), daemon=True) for shard in shards]
+    for process in processes:
+        process.start()
+    barrier.wait()
+    observe_run(time.time() + CONNECT_SECONDS)
+    for process in processes:
+        process.join()
+        if process.exitcode:
+            sys.exit(f"a generator process exited with code {process.exitcode}")
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("action", choices=["run", "prepare", "generate", "report"])
+    parser.add_argument("directory", type=lambda text: Path(text).absolute(), help="must not hold an earlier run")
+    parser.add_argument("--parameter-count", type=int, default=1_000_000)
+    parser.add_argument("--identity-count", type=int, default=1200)
+    parser.add_argument("--rate", type=float, default=40, help="offered updates per second, over all machines")
+    parser.add_argument("--duration", type=float, default=60)
+    parser.add_argument("--process-count", type=int, default=8, help="generator processes on this machine")
+    parser.add_argument("--replica-count", type=int, default=5, help="run")
+    parser.add_argument("--replica-mbps", type=float, default=1000, help="run")
+    parser.add_argument("--kill-count", type=int, default=0, help="run: replicas to kill")
+    parser.add_argument("--kill-at", type=float, default=0, help="run: seconds after the load starts")
+    parser.add_argument("--hosts", nargs="+", help="prepare: one per replica")
+    parser.add_argument("--data-root", type=Path, help="prepare: where replicas keep their data")
+    parser.add_argument("--machine-count", type=int, default=1, help="generate")
+    parser.add_argument("--machine-index", type=int, default=0, help="generate")
+    parser.add_argument("--start-time", type=float, help="generate: Unix time, the same on every machine")
+    parser.add_argument("--history-directory", type=Path, help="generate, report: default DIRECTORY")
+    return parser.parse_args()
+
+
+def main():
+    options = parse_arguments()
+    raise_descriptor_limit()
+    if options.action == "prepare":
+        sizes = (options.parameter_count, options.identity_count)
+        return prepare_run(options.directory, options.hosts, FIRST_PORT, *sizes, options.data_root)
+    if options.action == "generate":
+        return run_generators(options)
+    if options.action == "run":
+        enter_private_network()
+        report = run_locally(options, run_generators, create_report)
+    else:
+        history_paths = sorted((options.history_directory or options.directory).glob("history*.jsonl"))
+        report = asyncio.run(create_report(Run(options.directory), history_paths))
+    print(json.dumps(report))
+    return sys.exit(bool(report["violations"]))
+
+
+main()

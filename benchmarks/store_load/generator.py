@@ -1,0 +1,121 @@
+"""One process of the load generator. Each identity has its own certificate, connections and long poll."""
+
+import asyncio
+import contextlib
+import gc
+import heapq
+import random
+import time
+
+from benchmarks.store_load.setup import TRAINERS_PER_BANK, create_payloads, get_trainer_id
+from volary.client.store_client import POLL_SECONDS, StoreClient
+from volary.concurrency import cancel_tasks, map_concurrently
+from volary.protocol.blobs import BlobKind
+from volary.protocol.chain import Manifest
+from volary.protocol.encoding import compute_hash, decode_object
+from volary.protocol.errors import RefusalError
+from volary.protocol.messages import UpdateState
+from volary.protocol.update import UpdateHeader, compute_update_id
+from volary.testbed.history import AckEvent, HistoryWriter, OutcomeEvent, ReadEvent, RefusalEvent, SubmitEvent
+
+CLIENT_TIMEOUT = 120
+RESOLVED_STATES = (UpdateState.MERGED, UpdateState.REJECTED)
+
+
+class Identity:
+    def __init__(self, index, client, payload, history, on_idle):
+        self.index, self.trainer = index, get_trainer_id(index)
+        self.period = random.Random(index).paretovariate(1.0)
+        self.turn = random.Random(-index).random() * self.period
+        self._client, self._payload, self._payload_hash = client, payload, compute_hash(payload)
+        self._history, self._on_idle = history, on_idle
+        self._sequence, self._update_id, self._version = 0, None, -1
+
+    async def connect(self):
+        head = await self._client.poll_head()
+        self._sequence, self._version = head.response.last_sequence, head.head.version
+
+    async def submit_update(self):
+        header = UpdateHeader(self.trainer, self._sequence + 1, self._version, self._payload_hash)
+        update_id = self._update_id = compute_update_id(header)
+        self._history.record_event(SubmitEvent(self.trainer, update_id, self._version, len(self._payload)))
+        try:
+            await self._client.submit_update(header, self._payload)
+        except RefusalError as error:
+            self._history.record_event(RefusalEvent(self.trainer, update_id, error.reason))
+            self._finish_update()
+        else:
+            self._history.record_event(AckEvent(self.trainer, update_id))
+
+    def _finish_update(self):
+        self._update_id = None
+        self._on_idle(self)
+
+    async def follow_head(self):
+        """The first trainer of each bank also downloads every delta, as the bank's relay would."""
+        while True:
+            head = await self._client.poll_head(self._version, POLL_SECONDS, update_id=self._update_id)
+            previous_version, self._version = self._version, head.head.version
+            if self._version == previous_version:
+                continue
+            self._history.record_event(ReadEvent(self.trainer, self._version, head.head.hash))
+            await self._check_outcome(head)
+            if self.index % TRAINERS_PER_BANK == 0:
+                await self._download_deltas(previous_version + 1, head.manifest)
+
+    async def _check_outcome(self, head):
+        outcome = head.response.outcome
+        if self._update_id and outcome is None and head.response.last_sequence > self._sequence:
+            outcome = (await self._client.poll_head(update_id=self._update_id)).response.outcome
+        if outcome and outcome.update_id == self._update_id and outcome.state in RESOLVED_STATES:
+            self._history.record_event(OutcomeEvent(self.trainer, outcome.update_id, outcome.state, outcome.version))
+            self._sequence += 1
+            self._finish_update()
+
+    async def _download_deltas(self, first_version, newest):
+        skipped = (
+            await self._client.get_manifests(first_version, newest.version - 1)
+            if first_version < newest.version
+            else []
+        )
+        for manifest in [*(decode_object(data, Manifest) for data in skipped), newest]:
+            await self._client.get_blob(BlobKind.DELTA, manifest.delta_hash)
+
+
+async def generate_load(run, indices, rate, duration, history_path, wait_for_start):
+    """Poisson arrivals at `rate`, each from the idle identity whose turn is next; periods are Pareto-distributed."""
+    idle, has_idle = [], asyncio.Event()
+
+    def add_idle(identity):
+        heapq.heappush(idle, (identity.turn, identity.index, identity))
+        has_idle.set()
+
+    async def submit_updates(group):
+        due_time = time.time()
+        while True:
+            due_time = max(due_time, time.time() - 1) + random.expovariate(rate)
+            await asyncio.sleep(due_time - time.time())
+            while not idle:
+                has_idle.clear()
+                await has_idle.wait()
+            turn, _, identity = heapq.heappop(idle)
+            identity.turn = turn + identity.period
+            group.create_task(identity.submit_update())
+
+    async with contextlib.AsyncExitStack() as stack:
+        history = stack.enter_context(contextlib.closing(HistoryWriter(history_path)))
+        identities = []
+        for index, payload in zip(indices, create_payloads(run.layout, indices), strict=True):
+            client = StoreClient(run.get_client_config(get_trainer_id(index)), CLIENT_TIMEOUT)
+            identities.append(Identity(index, await stack.enter_async_context(client), payload, history, add_idle))
+            add_idle(identities[-1])
+        await map_concurrently(Identity.connect, identities, concurrency=4)
+        start_time = await asyncio.to_thread(wait_for_start)
+        await map_concurrently(Identity.connect, identities, concurrency=4)
+        gc.freeze()
+        async with asyncio.TaskGroup() as group:
+            loops = [group.create_task(identity.follow_head()) for identity in identities]
+            await asyncio.sleep(start_time - time.time())
+            loops.append(group.create_task(submit_updates(group)))
+            await asyncio.sleep(start_time + duration - time.time())
+            await cancel_tasks(loops)

@@ -1,0 +1,74 @@
+"""A whole load run on one machine: each replica in its own network namespace behind a capped link."""
+
+import asyncio
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+import threading
+import time
+
+import psutil
+
+from benchmarks.store_load.setup import Run, prepare_run
+from volary.testbed.network import ShapedNetwork
+
+FIRST_PORT = 7000
+
+
+@contextlib.contextmanager
+def start_replica(site, directory, index):
+    command, config = [sys.executable, "-m", "volary", "store"], directory / f"replica{index}.toml"
+    subprocess.run([*command, "init", config], check=True, stdout=subprocess.DEVNULL)
+    with (directory / f"replica{index}.log").open("wb") as log:
+        process = psutil.Popen(site.wrap_command([*command, "run", str(config)]), stderr=log, process_group=0)
+    try:
+        yield process
+    finally:
+        kill_replica(process)
+        process.wait()
+
+
+def kill_replica(process):
+    with contextlib.suppress(ProcessLookupError):
+        os.killpg(process.pid, signal.SIGKILL)
+
+
+def read_usage(replicas, network):
+    """Return cumulative CPU seconds by process kind and link bytes, as means over `replicas` (index to process)."""
+    usage = dict.fromkeys(("api_cores", "step_cores", "etcd_cores", "ingress_bytes", "egress_bytes"), 0.0)
+    for index, replica in replicas.items():
+        traffic = network.read_traffic()[f"store{index}"]
+        usage["ingress_bytes"] += traffic.received_bytes / len(replicas)
+        usage["egress_bytes"] += traffic.sent_bytes / len(replicas)
+        for process in (replica, *replica.children()):
+            kind = "api" if process is replica else "etcd" if process.name() == "etcd" else "step"
+            usage[f"{kind}_cores"] += sum(process.cpu_times()[:2]) / len(replicas)
+    return usage
+
+
+def run_locally(options, run_generators, create_report):
+    directory = options.directory
+    link_rates = {f"store{index}": options.replica_mbps for index in range(options.replica_count)}
+    with ShapedNetwork(link_rates) as network, contextlib.ExitStack() as stack:
+        sites = list(network.sites.values())
+        hosts = [site.address for site in sites]
+        prepare_run(directory, hosts, FIRST_PORT, options.parameter_count, options.identity_count)
+        replicas = [stack.enter_context(start_replica(site, directory, index)) for index, site in enumerate(sites)]
+        survivors = dict(list(enumerate(replicas))[options.kill_count :])
+        samples = []
+
+        def observe_run(start_time):
+            for replica in replicas[: options.kill_count]:
+                threading.Timer(start_time + options.kill_at - time.time(), kill_replica, [replica]).start()
+            for sample_time in (start_time + options.duration / 4, start_time + options.duration):
+                time.sleep(sample_time - time.time())
+                samples.append((time.time(), read_usage(survivors, network)))
+
+        run_generators(options, observe_run)
+        (first_time, first), (last_time, last) = samples
+        usage = {name: round((last[name] - first[name]) / (last_time - first_time), 2) for name in first}
+        usage["api_resident_bytes"] = max(replica.memory_info().rss for replica in survivors.values())
+        report = asyncio.run(create_report(Run(directory), sorted(directory.glob("history*.jsonl"))))
+        return {"per_replica_per_second": usage, **report}

@@ -1,0 +1,110 @@
+"""Checks a load run's history against the chain, and computes its figures after a warm-up."""
+
+import math
+from collections import Counter
+
+import numpy as np
+from prometheus_client.parser import text_string_to_metric_families
+
+from benchmarks.store_load.setup import OBSERVER_ID, get_trainer_id
+from volary.client.store_client import StoreClient
+from volary.client.transport import Request, Transport
+from volary.concurrency import map_concurrently
+from volary.identity.certificates import REPLICA_DNS_NAME
+from volary.identity.tls import create_client_context
+from volary.protocol.blobs import BlobKind
+from volary.protocol.chain import Manifest, VersionRecord
+from volary.protocol.encoding import compute_hash, decode_object
+from volary.protocol.errors import UnavailableError
+from volary.protocol.roster import Role
+from volary.testbed import history as events
+from volary.testbed.checker import find_violations
+from volary.testbed.record import RunRecord
+
+WARM_UP_VERSION_COUNT = 2
+
+
+async def read_chain(client, version):
+    """Return the chain entries and their manifests."""
+
+    async def read_entry(data):
+        manifest = decode_object(data, Manifest)
+        record = decode_object(await client.get_blob(BlobKind.CHAIN, manifest.record_hash), VersionRecord)
+        merged = tuple(events.MergedEntry(u.update_id, u.trainer, u.base_version, u.weight) for u in record.merged)
+        rejected = tuple(events.RejectedEntry(u.update_id, u.trainer, u.reason) for u in record.rejected)
+        entry = events.ChainEntry(manifest.version, compute_hash(data), manifest.parent, math.inf, merged, rejected)
+        return entry, manifest
+
+    return zip(*await map_concurrently(read_entry, await client.get_manifests(0, version)), strict=True)
+
+
+async def read_metrics(run):
+    """Sum each sample over the replicas that are up."""
+    transport = Transport(create_client_context(run.get_client_config(OBSERVER_ID).credentials), REPLICA_DNS_NAME)
+    totals = Counter()
+    for url in run.urls:
+        try:
+            text = (await transport.send_request(url, Request("GET", "/metrics"))).decode()
+        except UnavailableError:
+            continue
+        for family in text_string_to_metric_families(text):
+            for sample in family.samples:
+                totals[(sample.name, *sample.labels.values())] += sample.value
+    await transport.close()
+    return totals
+
+
+async def collect_record(run, history_paths):
+    history = [event for path in history_paths for event in events.read_history(path)]
+    times = [event.time for event in history if isinstance(event, events.SubmitEvent)]
+    start_time, stop_time = min(times), max(times)
+    nodes = [(url, Role.REPLICA) for url in run.urls]
+    nodes += [(get_trainer_id(index), Role.TRAINER) for index in range(run.identity_count)]
+    history += [events.StartEvent(run.buffer_size, run.max_staleness, len(run.urls), time=start_time)]
+    history += [events.NodeEvent(node, role, True, time=start_time) for node, role in nodes]
+    history += [events.StopEvent(time=stop_time)]
+    unresolved = {event.update_id for event in history if isinstance(event, events.AckEvent)}
+    unresolved -= {event.update_id for event in history if isinstance(event, events.OutcomeEvent)}
+    async with StoreClient(run.get_client_config(OBSERVER_ID)) as client:
+        for outcome in await map_concurrently(client.get_outcome, unresolved):
+            history.append(events.OutcomeEvent(OBSERVER_ID, outcome.update_id, outcome.state, outcome.version))
+        newest = max(getattr(event, "version", None) or 0 for event in history)
+        chain, manifests = await read_chain(client, (await client.poll_head(newest - 1, 10)).head.version)
+    return RunRecord(history, chain), manifests
+
+
+def compute_percentiles(values):
+    return {f"p{q}": round(float(np.percentile(values, q)), 3) for q in (50, 99, 100)}
+
+
+def find_histogram_bound(metrics, name, share):
+    buckets = sorted((float(key[1]), count) for key, count in metrics.items() if key[0] == f"{name}_bucket")
+    return next(bound for bound, count in buckets if count >= share * buckets[-1][1])
+
+
+async def create_report(run, history_paths):
+    record, manifests = await collect_record(run, history_paths)
+    metrics = await read_metrics(run)
+    first, *entries = [entry for entry in record.chain[WARM_UP_VERSION_COUNT:] if entry.time <= record.stop_time]
+    submits = [(record.submits[update.update_id], entry) for entry in entries for update in entry.updates]
+    acknowledged = [(submit, record.acknowledgements[submit.update_id]) for submit, _ in submits]
+    return {
+        "violations": dict(Counter(violation.code for violation in find_violations(record))),
+        "parameter_count": run.layout.size,
+        "identity_count": run.identity_count,
+        "version_count": len(entries),
+        "update_bytes": round(np.mean([submit.payload_size for submit, _ in submits])),
+        "rejected_count": sum(len(entry.rejected) for entry in entries),
+        "refusals": dict(Counter(event.reason for event in record.select_events(events.RefusalEvent))),
+        "submit_to_acknowledgement_seconds": compute_percentiles([ack.time - sent.time for sent, ack in acknowledged]),
+        "last_byte_to_acknowledgement_p99_at_most": find_histogram_bound(
+            metrics, "volary_acknowledgement_seconds", 0.99
+        ),
+        "submit_to_commit_seconds": compute_percentiles([entry.time - submit.time for submit, entry in submits]),
+        "seal_to_commit_seconds": compute_percentiles([e.time - manifests[e.version].seal.time for e in entries]),
+        "max_commit_gap_seconds": round(max(np.diff([first.time, *(entry.time for entry in entries)])), 2),
+        "delta_egress_bytes_per_version": round(
+            metrics["volary_blob_sent_bytes_total", "delta"] / (len(manifests) - 1)
+        ),
+        "merged_updates_per_second": round(sum(len(e.merged) for e in entries) / (entries[-1].time - first.time), 1),
+    }

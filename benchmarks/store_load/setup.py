@@ -1,0 +1,85 @@
+"""The consortium and the payloads of a load run."""
+
+import json
+from pathlib import Path
+
+import numpy as np
+
+from volary.codec.layout import Layout
+from volary.codec.sparse import encode_update, get_max_entry_count
+from volary.configuration import ClientConfig, Credentials, save_config
+from volary.fraud.model import FraudModel, design_model
+from volary.identity.provisioning import MemberSpec, provision_consortium
+from volary.protocol.roster import Role
+from volary.store.config import EtcdConfig, RetentionConfig, StoreConfig
+from volary.testbed.synthetic import create_generator
+
+TRAINERS_PER_BANK = 4
+OBSERVER_ID = "load/observer"
+
+
+def get_trainer_id(index):
+    return f"bank{index // TRAINERS_PER_BANK}/trainer{index % TRAINERS_PER_BANK}"
+
+
+def prepare_run(directory, hosts, first_port, parameter_count, identity_count, data_root=None):
+    """Write credentials, `replica<i>.toml` and `run.json`. Retention is short, so that a run fits a small disk."""
+    ports = [first_port + 3 * index for index in range(len(hosts))]
+    replicas = [
+        MemberSpec(f"store{index}/replica", Role.REPLICA, f"https://{host}:{port}", f"https://{host}:{port + 1}")
+        for index, (host, port) in enumerate(zip(hosts, ports, strict=True))
+    ]
+    trainers = [MemberSpec(get_trainer_id(index), Role.TRAINER) for index in range(identity_count)]
+    model = FraudModel(design_model(create_generator(seed=0, bank_count=8).schema, parameter_count))
+    members = [*replicas, *trainers, MemberSpec(OBSERVER_ID, Role.OBSERVER)]
+    consortium = provision_consortium(directory / "consortium", members, model.tensors)
+    for index, (replica, port) in enumerate(zip(replicas, ports, strict=True)):
+        config = StoreConfig(
+            credentials=consortium.credentials[replica.member_id],
+            data_directory=(data_root or directory) / f"replica{index}",
+            genesis_directory=consortium.genesis_directory,
+            listen_port=port,
+            etcd=EtcdConfig(
+                listen_client_url=f"https://127.0.0.1:{port + 2}", listen_peer_url=f"https://0.0.0.0:{port + 1}"
+            ),
+            retention=RetentionConfig(update_versions=1, delta_versions=32),
+        )
+        save_config(directory / f"replica{index}.toml", config)
+    run = {
+        "urls": [replica.url for replica in replicas],
+        "identity_count": identity_count,
+        "buffer_size": consortium.roster.parameters.buffer_size,
+        "max_staleness": consortium.roster.parameters.max_staleness,
+        "tensor_shapes": Layout.from_tensors(model.tensors).tensor_shapes,
+        "credentials": {
+            member_id: [str(files.authority_certificate), str(files.certificate), str(files.private_key)]
+            for member_id, files in consortium.credentials.items()
+        },
+    }
+    (directory / "run.json").write_text(json.dumps(run))
+
+
+class Run:
+    def __init__(self, directory):
+        self.directory = directory
+        vars(self).update(json.loads((directory / "run.json").read_text()))
+        self.layout = Layout(tuple((name, tuple(shape)) for name, shape in self.tensor_shapes))
+
+    def get_client_config(self, member_id, urls=None):
+        authority, certificate, key = map(Path, self.credentials[member_id])
+        credentials = Credentials(authority_certificate=authority, certificate=certificate, private_key=key)
+        return ClientConfig(credentials=credentials, replica_urls=tuple(urls or self.urls))
+
+
+def create_payloads(layout, identity_indices):
+    """Return one full-size update per identity: a shared signal plus noise, spread over the whole model."""
+    entry_count = get_max_entry_count(layout)
+    values, payloads = np.zeros(layout.size, np.float32), []
+    for identity_index in identity_indices:
+        rng = np.random.default_rng(identity_index)
+        indices = np.sort((rng.random(entry_count * 11 // 10) ** 1.5 * layout.size).astype(np.int64))
+        signal = (indices * 2654435761 >> 13 & 1) - 0.5
+        values[indices] = (signal + rng.laplace(size=len(indices))) * 1e-3 * rng.lognormal(0, 0.3)
+        payloads.append(encode_update(layout, values))
+        values[indices] = 0
+    return payloads
