@@ -12,8 +12,6 @@ from volary.retry import Backoff, add_jitter, is_transient
 
 T = TypeVar("T")
 
-_INITIAL_PENALTY_SECONDS = 60.0
-_MAX_PENALTY_SECONDS = 600.0
 _STALL_TIMEOUT_GROWTH = 1.5
 _MAX_STALL_TIMEOUT_SECONDS = 20.0
 _REPLICA_SPECIFIC_REASONS = frozenset({Reason.NOT_FOUND, Reason.NOT_RETAINED, Reason.NOT_A_MEMBER})
@@ -24,13 +22,17 @@ _REPLICA_SPECIFIC_REASONS = frozenset({Reason.NOT_FOUND, Reason.NOT_RETAINED, Re
 class Endpoint:
     url: str
     rank: float = field(default_factory=random.random)
+    initial_penalty_seconds: float = 60.0
+    max_penalty_seconds: float = 600.0
     penalty_seconds: float = 0.0
     penalty_end: float = 0.0
 
     def record_failure(self) -> None:
         now = time.monotonic()
         if now >= self.penalty_end:
-            self.penalty_seconds = min(max(2 * self.penalty_seconds, _INITIAL_PENALTY_SECONDS), _MAX_PENALTY_SECONDS)
+            self.penalty_seconds = min(
+                2 * self.penalty_seconds or self.initial_penalty_seconds, self.max_penalty_seconds
+            )
         self.penalty_end = now + add_jitter(self.penalty_seconds)
 
     def record_success(self) -> None:

@@ -1,7 +1,7 @@
 """The store's HTTP API with failover. Every signature and hash is verified, and heads never go backwards."""
 
 import itertools
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from typing import Self, TypeVar
 from urllib.parse import quote, urlencode
 
@@ -74,7 +74,7 @@ class StoreClient:
         self._roster_hash: str | None = None
         self._context = create_client_context(config.credentials)
         self._witnessed_failure_count = -1
-        self._roster_urls: set[str] = set()
+        self.roster_urls: tuple[str, ...] = ()
         self._replica_fingerprints: set[str] = set()
         self._revoked_fingerprints: set[str] = set()
         self._head = self._verify_signed(self.witness.head, Head) if self.witness.head else None
@@ -84,7 +84,7 @@ class StoreClient:
         return self
 
     async def __aexit__(self, *exception_info: object) -> None:
-        await self._transport.close()
+        await self._transport.aclose()
 
     async def submit_update(self, header: UpdateHeader, payload: Buffer, is_retry: bool = False) -> Acknowledgement:
         """Upload an update; its signed acknowledgement is then `witness.acknowledgement`. Idempotent.
@@ -192,11 +192,16 @@ class StoreClient:
         if self.roster is not None and roster.number < self.roster.number:
             return
         replicas = roster.select_members(Role.REPLICA).values()
-        urls = {member.url.rstrip("/") for member in replicas if member.url}
         fingerprints = {fingerprint for member in replicas for fingerprint in member.fingerprints}
-        self.replicas.replace_urls((set(self.replicas.urls) - self._roster_urls) | urls)
+        self.replace_roster_urls(member.url for member in replicas if member.url)
         self._revoked_fingerprints = (self._revoked_fingerprints | self._replica_fingerprints) - fingerprints
-        self.roster, self._roster_urls, self._replica_fingerprints = roster, urls, fingerprints
+        self.roster, self._replica_fingerprints = roster, fingerprints
+
+    def replace_roster_urls(self, urls: Iterable[str]) -> None:
+        """Use the replicas at `urls`. A configured URL is dropped only if an earlier roster listed it."""
+        configured_urls = set(self.replicas.urls) - set(self.roster_urls)
+        self.roster_urls = tuple(sorted(url.rstrip("/") for url in urls))
+        self.replicas.replace_urls(configured_urls.union(self.roster_urls))
 
     async def put_roster(self, signed: Signed) -> None:
         await self._call(Request("PUT", "/v1/roster", msgspec.json.encode(signed), _SLOW_CALL_SECONDS))

@@ -149,7 +149,7 @@ class Transport:
             response_class=_WatchedResponse,
         )
 
-    async def close(self) -> None:
+    async def aclose(self) -> None:
         await self._session.close()
 
     async def send_request(self, url: str, request: Request, stall_timeout: float = STALL_TIMEOUT_SECONDS) -> bytes:

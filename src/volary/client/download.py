@@ -1,0 +1,185 @@
+"""Brings a local copy of the model to a version, by the route that transfers the fewest bytes."""
+
+import asyncio
+import contextlib
+import threading
+from collections import deque
+from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
+from dataclasses import dataclass
+from typing import TypeAlias
+
+import numpy as np
+
+from volary.client.store_client import ForkError, StoreClient, VerifiedHead
+from volary.codec.layout import FloatArray, Layout
+from volary.codec.snapshot import describe_snapshot, split_chunks
+from volary.codec.sparse import apply_delta
+from volary.protocol.blobs import BlobKind
+from volary.protocol.chain import Genesis, Manifest, Snapshot
+from volary.protocol.encoding import compute_hash, decode_object
+from volary.protocol.errors import InputError, Reason, RefusalError
+
+FetchBlob: TypeAlias = Callable[[BlobKind, str, int], Awaitable[bytes]]
+"""(kind, name, size) -> verified bytes."""
+ProgressCallback: TypeAlias = Callable[[int, int], None]
+"""Receives the transferred and the total byte count."""
+
+PREFETCH_COUNT = 2
+
+
+@dataclass(frozen=True, slots=True)
+class Position:
+    """A version of the chain, in the epoch in which it was verified."""
+
+    epoch: int
+    version: int
+    hash: str
+
+
+class LocalModel:
+    """A flat model. With `position` None it is no version, but its chunks may still match a snapshot's.
+
+    One task changes it, holding `lock`; other threads hold `lock` to read it.
+    """
+
+    def __init__(self, genesis: Genesis, values: FloatArray | None = None, position: Position | None = None) -> None:
+        self.genesis = genesis
+        self.layout = Layout(genesis.tensor_shapes)
+        self.values = np.zeros(self.layout.size, np.float32) if values is None else values
+        self.position = position
+        self.lock = threading.Lock()
+
+    def write_chunk(self, index: int, data: bytes) -> None:
+        with self.lock:
+            self.position = None
+            split_chunks(self.values)[index][:] = data
+
+    def advance_position(self, position: Position, delta: bytes = b"") -> None:
+        with self.lock:
+            apply_delta(self.layout, self.values, delta)
+            self.position = position
+
+
+@dataclass(frozen=True, slots=True)
+class Route:
+    """Missing chunks as (index, hash, size), the version that they complete, and the versions to apply after it."""
+
+    chunks: list[tuple[int, str, int]]
+    start: tuple[Position, Manifest] | None
+    steps: list[tuple[Position, Manifest]]
+
+    @property
+    def size(self) -> int:
+        return sum(size for _, _, size in self.chunks) + sum(manifest.delta_size for _, manifest in self.steps)
+
+
+class _ChainSegment:
+    """The manifests that end at a signed head, extended backwards on demand. Each is verified by its child."""
+
+    def __init__(self, client: StoreClient, head: VerifiedHead) -> None:
+        self._client = client
+        self._epoch = head.head.epoch
+        self._first_version = head.head.version
+        self._entries = [(Position(self._epoch, head.head.version, head.head.hash), head.manifest)]
+
+    async def get_entries(self, first: int, last: int) -> list[tuple[Position, Manifest]]:
+        if first < self._first_version:
+            encoded = await self._client.get_manifests(first, self._first_version - 1)
+            if compute_hash(encoded[-1]) != self._entries[0][1].parent:
+                raise ForkError(f"the manifest of version {self._first_version - 1} is not an ancestor of the head")
+            self._entries[:0] = [
+                (Position(self._epoch, version, compute_hash(data)), decode_object(data, Manifest))
+                for version, data in enumerate(encoded, first)
+            ]
+            self._first_version = first
+        return self._entries[first - self._first_version : last - self._first_version + 1]
+
+
+async def plan_route(client: StoreClient, model: LocalModel, head: VerifiedHead, version: int) -> Route:
+    """Return the cheapest route to `version`: deltas alone, or the missing chunks of a snapshot and later deltas."""
+    chain, routes = _ChainSegment(client, head), []
+    position, oldest_version = model.position, head.response.oldest_version
+    if position is not None and oldest_version <= position.version < version:
+        steps = await chain.get_entries(position.version + 1, version)
+        if steps[0][1].parent == position.hash:
+            routes.append(Route([], None, steps))
+            if routes[0].size <= model.values.nbytes or head.response.snapshot_version <= position.version:
+                return routes[0]
+        elif position.epoch == head.head.epoch:
+            raise ForkError(f"version {position.version} with hash {position.hash} is not an ancestor of the head")
+    snapshots = [await client.get_snapshot(version)]
+    if position is None and oldest_version == 0 and snapshots[0].version > 0:
+        snapshots.append(model.genesis.snapshot)
+    held = await asyncio.to_thread(describe_snapshot, 0, model.values)
+    for snapshot in snapshots:
+        start, *steps = await chain.get_entries(snapshot.version, version)
+        routes.append(Route(_list_missing_chunks(model, held, snapshot), start, steps))
+    return min(routes, key=lambda route: route.size)
+
+
+def _list_missing_chunks(model: LocalModel, held: Snapshot, snapshot: Snapshot) -> list[tuple[int, str, int]]:
+    chunks = zip(split_chunks(model.values), held.chunk_hashes, snapshot.chunk_hashes, strict=True)
+    return [(index, name, len(chunk)) for index, (chunk, held_name, name) in enumerate(chunks) if name != held_name]
+
+
+async def follow_route(model: LocalModel, route: Route, fetch_blob: FetchBlob) -> AsyncGenerator[int]:
+    """Apply `route` to `model`. Yields the bytes transferred so far after each change; the model is then unlocked."""
+    deltas = [(BlobKind.DELTA, manifest.delta_hash or "", manifest.delta_size) for _, manifest in route.steps]
+    chunks = [(BlobKind.CHUNK, name, size) for _, name, size in route.chunks]
+    transferred_size = 0
+    async with contextlib.aclosing(_prefetch_blobs([*chunks, *deltas], fetch_blob)) as blobs:
+        for index, _, size in route.chunks:
+            await asyncio.to_thread(model.write_chunk, index, await anext(blobs))
+            yield (transferred_size := transferred_size + size)
+        if route.start is not None:
+            await asyncio.to_thread(model.advance_position, route.start[0])
+            yield transferred_size
+        for position, manifest in route.steps:
+            await asyncio.to_thread(model.advance_position, position, await anext(blobs))
+            yield (transferred_size := transferred_size + manifest.delta_size)
+
+
+async def _prefetch_blobs(blobs: Sequence[tuple[BlobKind, str, int]], fetch_blob: FetchBlob) -> AsyncGenerator[bytes]:
+    async def fetch_unless_empty(kind: BlobKind, name: str, size: int) -> bytes:
+        return await fetch_blob(kind, name, size) if size else b""
+
+    tasks: deque[asyncio.Task[bytes]] = deque()
+    try:
+        for index in range(len(blobs)):
+            for blob in blobs[index + len(tasks) : index + PREFETCH_COUNT]:
+                tasks.append(asyncio.create_task(fetch_unless_empty(*blob)))
+            yield await tasks[0]
+            tasks.popleft()
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+
+async def fetch_genesis(client: StoreClient, head: VerifiedHead | None = None) -> Genesis:
+    """Return the genesis that the signed head names."""
+    genesis_hash = (head or await client.poll_head()).manifest.genesis_hash
+    return decode_object(await client.get_blob(BlobKind.CHAIN, genesis_hash), Genesis)
+
+
+async def download_version(
+    client: StoreClient, version: int | None = None, on_progress: ProgressCallback | None = None
+) -> tuple[Manifest, Genesis, FloatArray]:
+    """Return the verified manifest and flat model of `version`, by default the head."""
+    head = await client.poll_head()
+    version = head.head.version if version is None else version
+    if version < 0:
+        raise InputError(f"version is {version}, expected 0 or more")
+    if version > head.head.version:
+        raise RefusalError(Reason.NOT_FOUND, f"version {version} does not exist: the head is {head.head.version}")
+    model = LocalModel(await fetch_genesis(client, head))
+    route = await plan_route(client, model, head, version)
+    total_size = route.size
+    async with contextlib.aclosing(
+        follow_route(model, route, lambda kind, name, _: client.get_blob(kind, name))
+    ) as sizes:
+        async for transferred_size in sizes:
+            if on_progress is not None:
+                on_progress(transferred_size, total_size)
+    assert route.start is not None
+    return [route.start, *route.steps][-1][1], model.genesis, model.values

@@ -1,0 +1,175 @@
+"""Sharing of a bank's link: each object is downloaded by one trainer, and uploads take turns.
+
+A relay is never trusted: its bytes are verified, and it must keep up a minimum rate. It only saves bandwidth.
+"""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections.abc import AsyncIterator
+
+from yarl import URL
+
+from volary.client.failover import Endpoint
+from volary.client.relay_server import HOLD_SECONDS, BlobCache, RelayServer
+from volary.client.store_client import StoreClient
+from volary.client.transport import Request, Transport
+from volary.configuration import Credentials, Section
+from volary.identity.certificates import get_relay_dns_name
+from volary.identity.tls import create_client_context
+from volary.protocol.blobs import BlobKind, verify_blob
+from volary.protocol.chain import rank_candidates
+from volary.protocol.encoding import PositiveCount
+from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError, VolaryError
+from volary.protocol.roster import get_bank
+
+logger = logging.getLogger(__name__)
+
+GRACE_SECONDS = 6.0
+"""A relay may fall this far behind the minimum rate, which covers its own failover between replicas."""
+MAX_LEASE_WAIT_SECONDS = 22.0
+"""Five other trainers' uploads at 50M parameters and 2 Mbps."""
+
+_INITIAL_PENALTY_SECONDS = 30.0
+_MIN_CACHE_SIZE = 4 * 2**20
+_MAX_CHAIN_BLOB_SIZE = 8 * 2**20
+_MIN_LEASED_SIZE = 2**18
+_FAST_UPLOAD_SECONDS = 0.5
+_LEASE_PATH = "/v1/upload-lease"
+
+
+class RelayConfig(Section, frozen=True, kw_only=True):
+    url: str
+    """`https://HOST:PORT` at which the bank's other trainers reach this one."""
+    peer_urls: tuple[str, ...]
+    """The `url` of each trainer of the bank, spelled identically at all of them. It may include this one's."""
+    listen_host: str | None = None
+    """None: the host of `url`."""
+    cache_size: PositiveCount | None = None
+    """In bytes. None: a quarter of the model, at least 4 MiB."""
+
+
+class Relay:
+    """Fetches each blob through the trainer that its hash ranks first, and serves the blobs that rank this one."""
+
+    def __init__(self, config: RelayConfig, client: StoreClient, member_id: str, model_size: int) -> None:
+        for url in (config.url, *config.peer_urls):
+            _parse_address(url)
+        self.cache = BlobCache(client, config.cache_size or max(_MIN_CACHE_SIZE, model_size // 4))
+        self._config = config
+        self._client = client
+        self._member_id = member_id
+        self._server = RelayServer(client, self.cache, get_bank(member_id))
+        self._endpoints = {
+            url.rstrip("/"): Endpoint(url.rstrip("/"), initial_penalty_seconds=_INITIAL_PENALTY_SECONDS)
+            for url in (config.url, *config.peer_urls)
+        }
+        self._is_uplink_slow = True
+
+    @contextlib.asynccontextmanager
+    async def serve(self, credentials: Credentials) -> AsyncIterator[None]:
+        host, port = _parse_address(self._config.url)
+        self._transport = Transport(create_client_context(credentials), get_relay_dns_name(get_bank(self._member_id)))
+        async with (
+            contextlib.aclosing(self._transport),
+            contextlib.aclosing(self.cache),
+            self._server.listen(credentials, self._config.listen_host or host, port),
+        ):
+            yield
+
+    async def fetch_blob(self, kind: BlobKind, name: str, size: int = _MAX_CHAIN_BLOB_SIZE) -> bytes:
+        """Return a verified blob of at most `size` bytes."""
+        for endpoint in self._rank_peers(name):
+            start_time = time.monotonic()
+            try:
+                data = await self._fetch_from_peer(endpoint.url, kind, name, size)
+            except (VolaryError, TimeoutError) as error:
+                _record_failure(endpoint, error, start_time)
+            else:
+                endpoint.record_success()
+                return data
+        return await self.cache.get_blob(kind, name)
+
+    @contextlib.asynccontextmanager
+    async def reserve_uplink(self, size: int) -> AsyncIterator[None]:
+        """Wait, for at most MAX_LEASE_WAIT_SECONDS, until no other trainer of the bank is uploading."""
+        async with contextlib.AsyncExitStack() as stack:
+            if size >= _MIN_LEASED_SIZE and self._is_uplink_slow:
+                with contextlib.suppress(TimeoutError):
+                    stack.push_async_callback(
+                        self._release_lease, await asyncio.wait_for(self._acquire_lease(), MAX_LEASE_WAIT_SECONDS)
+                    )
+            start_time = time.monotonic()
+            yield
+            self._is_uplink_slow = time.monotonic() - start_time > _FAST_UPLOAD_SECONDS
+
+    def _rank_peers(self, key: str) -> list[Endpoint]:
+        """Return the peers without a penalty that rank before this trainer."""
+        urls = rank_candidates(self._endpoints, key)
+        endpoints = [self._endpoints[url] for url in urls[: urls.index(self._config.url.rstrip("/"))]]
+        return [endpoint for endpoint in endpoints if endpoint.penalty_end <= time.monotonic()]
+
+    def _get_min_rate(self) -> float:
+        """Return half the rate that the slowest link sustains per download, or half this trainer's own if lower."""
+        assert self._client.roster is not None
+        return min(self._client.roster.parameters.downlink_bytes_per_second, self.cache.bytes_per_second) / 2
+
+    async def _fetch_from_peer(self, url: str, kind: BlobKind, name: str, size: int) -> bytes:
+        request = Request("GET", f"/v1/blobs/{kind}/{name}", wait_seconds=HOLD_SECONDS, max_size=size)
+        deadline = asyncio.get_running_loop().time() + GRACE_SECONDS
+        async with asyncio.timeout_at(deadline) as timeout:
+            while isinstance(result := await self._send_request(url, request), int):
+                timeout.reschedule(deadline + min(result, size) / self._get_min_rate())
+        verify_blob(kind, name, result)
+        return result
+
+    async def _send_request(self, url: str, request: Request) -> bytes | int:
+        """Return the response body, or the relay's progress if it asks to repeat the request."""
+        try:
+            return await self._transport.send_request(url, request)
+        except RefusalError as error:
+            if error.reason is not Reason.RATE_LIMITED:
+                raise
+            await asyncio.sleep(0.01)
+            return max(0, error.expected or 0)
+
+    async def _acquire_lease(self) -> Endpoint | None:
+        """Return the peer that granted the lease, or None if this trainer did."""
+        request = Request("PUT", _LEASE_PATH, wait_seconds=HOLD_SECONDS, max_size=0)
+        for endpoint in self._rank_peers(_LEASE_PATH):
+            start_time = time.monotonic()
+            try:
+                while isinstance(await self._send_request(endpoint.url, request), int):
+                    continue
+            except VolaryError as error:
+                _record_failure(endpoint, error, start_time)
+            else:
+                return endpoint
+        while True:
+            with contextlib.suppress(RefusalError):
+                await self._server.lease.acquire_lease(self._member_id)
+                return None
+
+    async def _release_lease(self, endpoint: Endpoint | None) -> None:
+        if endpoint is None:
+            self._server.lease.release_lease(self._member_id)
+            return
+        with contextlib.suppress(VolaryError, TimeoutError):
+            request = Request("DELETE", _LEASE_PATH, max_size=0)
+            await asyncio.wait_for(self._transport.send_request(endpoint.url, request), HOLD_SECONDS)
+
+
+def _record_failure(endpoint: Endpoint, error: Exception, start_time: float) -> None:
+    """Skip a peer that wasted time or bytes for a while. One that failed at once is tried again for the next blob."""
+    if isinstance(error, IntegrityError) or time.monotonic() - start_time > HOLD_SECONDS / 2:
+        endpoint.record_failure()
+    logger.info("relay failed", extra={"url": endpoint.url, "error": str(error) or "below the minimum rate"})
+
+
+def _parse_address(url: str) -> tuple[str, int]:
+    with contextlib.suppress(ValueError):
+        parsed = URL(url)
+        if parsed.scheme == "https" and parsed.host and parsed.explicit_port and parsed.path == "/":
+            return parsed.host, parsed.explicit_port
+    raise InputError(f"relay: URL is {url!r}, expected https://HOST:PORT")

@@ -1,0 +1,115 @@
+"""Error feedback: the local work that no update has carried yet. No I/O.
+
+One vector holds `residual - base`, where `base` is the parameters as they were last loaded. Adding the current
+parameters gives residual plus new work, so no copy of the base is kept and the model may advance meanwhile.
+"""
+
+import contextlib
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from typing import TypeAlias
+
+import numpy as np
+
+from volary.codec.layout import FloatArray, Layout
+from volary.codec.sparse import apply_delta, encode_with_feedback
+from volary.protocol.errors import InputError
+from volary.trainer.parameters import ParameterAdapter
+
+RESIDUAL_DECAY = 0.9
+
+
+@dataclass(frozen=True, slots=True)
+class UpdateDraft:
+    layout: Layout
+    values: FloatArray
+    """Residual plus new work. The encoder subtracts what it sends, in place."""
+    model: FloatArray
+    """The newest global model. Read only."""
+    base_version: int
+    head_version: int
+    max_staleness: int
+
+
+Encoder: TypeAlias = Callable[[UpdateDraft], tuple[bytes, int]]
+"""Returns the payload and its base version."""
+
+
+def encode_draft(draft: UpdateDraft) -> tuple[bytes, int]:
+    return encode_with_feedback(draft.layout, draft.values), draft.base_version
+
+
+class WorkAccumulator:
+    def __init__(self, layout: Layout, parameters: ParameterAdapter, residual: FloatArray | None = None) -> None:
+        self._layout = layout
+        self._parameters = parameters
+        self._values = np.zeros(layout.size, np.float32) if residual is None else residual
+        self._tensors = layout.split(self._values)
+        self._has_base = False
+        self._is_intact = True
+
+    @contextlib.contextmanager
+    def collect_work(self, model: FloatArray | None, decay: float = 1.0) -> Iterator[FloatArray]:
+        """Yield residual plus new work. What remains of it is multiplied by `decay` and becomes the residual.
+
+        On exit `model`, unless it is None, is loaded into the parameters. Raises InputError, and changes nothing,
+        if a parameter is not finite.
+        """
+        self._add_parameters()
+        try:
+            yield self._values
+        except Exception:
+            self._load_model(model, 1.0)
+            raise
+        self._load_model(model, decay)
+
+    def load_model(self, model: FloatArray) -> None:
+        """Move the work in the parameters to the residual, and load `model` into them."""
+        self._add_parameters()
+        self._load_model(model, 1.0)
+
+    def discard_work(self) -> None:
+        """Forget the residual and the work in the parameters. The next call loads a model."""
+        self._values.fill(0)
+        self._has_base, self._is_intact = False, True
+
+    def restore_payload(self, payload: bytes) -> None:
+        """Add an update that was not merged to the residual."""
+        apply_delta(self._layout, self._values, payload)
+
+    def extract_residual(self) -> FloatArray:
+        """Return residual plus new work, for a later accumulator. This one must not be used afterwards."""
+        self._add_parameters()
+        return self._values
+
+    def _add_parameters(self) -> None:
+        if not self._is_intact:
+            self.discard_work()
+        self._parameters.check_layout(self._layout)
+        if self._has_base:
+            for name in self._tensors:
+                _check_finite(name, self._parameters.read_tensor(name))
+            self._is_intact = False
+            for name, tensor in self._tensors.items():
+                tensor += self._parameters.read_tensor(name)
+
+    def _load_model(self, model: FloatArray | None, decay: float) -> None:
+        self._is_intact = False
+        model_tensors = {} if model is None else self._layout.split(model)
+        for name, tensor in self._tensors.items():
+            if model is not None:
+                self._parameters.write_tensor(name, model_tensors[name])
+            if decay != 1:
+                tensor *= np.float32(decay)
+            tensor -= self._parameters.read_tensor(name)
+        self._has_base = self._is_intact = True
+
+
+def _check_finite(name: str, tensor: FloatArray) -> None:
+    with np.errstate(all="ignore"):
+        is_finite = np.isfinite(np.vdot(tensor, tensor)) or np.isfinite(tensor).all()
+    if not is_finite:
+        raise InputError(
+            f"tensor {name!r} has {np.count_nonzero(~np.isfinite(tensor))} NaN or infinite values, so local training "
+            "has diverged; nothing was submitted, and synchronize(discard_work=True) restores the global model"
+        )

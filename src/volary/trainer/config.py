@@ -1,0 +1,22 @@
+"""Configuration of a trainer."""
+
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+
+from volary.client.relay import RelayConfig
+from volary.configuration import ClientConfig
+
+__all__ = ["RelayConfig", "TrainerConfig"]
+
+
+class TrainerConfig(ClientConfig, frozen=True, kw_only=True):
+    state_directory: Path
+    """Holds the outbox, the newest signed head and a copy of the model. One process uses it at a time."""
+    relay: RelayConfig | None = None
+    """None: this trainer downloads everything itself."""
+    timeout_seconds: Annotated[float, msgspec.Meta(gt=0)] = 60.0
+    """A call that needs the store raises UnavailableError after it was unreachable for this long."""
+    checkpoint_interval_seconds: Annotated[float, msgspec.Meta(ge=0)] = 120.0
+    """After a crash, the downloads of at most this interval are repeated."""

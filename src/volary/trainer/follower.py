@@ -1,0 +1,135 @@
+"""Keeps the head, the roster and the SDK's copy of the model current."""
+
+import asyncio
+import contextlib
+import logging
+import time
+
+from volary.client.download import LocalModel, follow_route, plan_route
+from volary.client.progress import show_progress
+from volary.client.relay import Relay
+from volary.client.store_client import POLL_SECONDS, VerifiedHead
+from volary.protocol.blobs import BlobKind
+from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
+from volary.trainer.events import AppliedEvent, ReadEvent
+from volary.trainer.shared import SharedState
+from volary.trainer.state import VectorFile
+
+logger = logging.getLogger(__name__)
+
+_STARVATION_HEAD_AGE_SECONDS = 8.0
+_STARVATION_POLL_SECONDS = 2.0
+"""While the store may be waiting for this trainer's partial work, a paused replica is noticed sooner."""
+
+
+async def follow_head(shared: SharedState) -> None:
+    """Long-poll the head. A new head is saved before anything else sees it, so a restart never reads a lower one."""
+    change_time = time.monotonic()
+
+    async def poll_head() -> VerifiedHead:
+        head, update = shared.head, shared.outbox
+        may_starve = update is None and time.monotonic() - change_time > _STARVATION_HEAD_AGE_SECONDS
+        timeout = _STARVATION_POLL_SECONDS if may_starve else POLL_SECONDS
+        update_id = update.update_id if update else None
+        return await shared.client.poll_head(head.head.version, timeout, head.response.is_starving, update_id)
+
+    while True:
+        head = await shared.call_store("poll", poll_head)
+        if head.head != shared.head.head:
+            change_time = time.monotonic()
+            await shared.save_record()
+            shared.emit_event(ReadEvent(head.head.version, head.head.hash, head.head.epoch))
+        shared.head = head
+        shared.notify_change()
+
+
+async def follow_roster(shared: SharedState, relay: Relay | None) -> None:
+    """Apply each new roster. The first one comes from the store, because relays authorize their peers by it."""
+    client, roster_hash = shared.client, shared.head.response.roster_hash
+
+    async def fetch_roster() -> None:
+        try:
+            await client.follow_roster(roster_hash, relay.fetch_blob if relay and client.roster else None)
+        except RefusalError as error:
+            raise _convert_missing_blob(error) from error
+
+    while True:
+        await shared.call_store("roster", fetch_roster)
+        await shared.save_record(replica_urls=client.roster_urls)
+        shared.notify_change()
+        await shared.wait_until(lambda: shared.head.response.roster_hash != roster_hash)  # noqa: B023
+        roster_hash = shared.head.response.roster_hash
+
+
+class ModelFollower:
+    """Downloads nothing until the model is first requested; then applies each version in the background."""
+
+    def __init__(
+        self, shared: SharedState, relay: Relay | None, model: LocalModel, file: VectorFile, checkpoint_interval: float
+    ) -> None:
+        self._shared = shared
+        self._relay = relay
+        self._model = model
+        self._file = file
+        self._checkpoint_interval = checkpoint_interval
+        self._checkpoint_time = time.monotonic()
+        self._has_unsaved_changes = False
+
+    async def run(self) -> None:
+        shared = self._shared
+        await shared.wait_until(lambda: shared.is_model_requested and (not self._relay or shared.client.roster))
+        while True:
+            await shared.wait_until(self._is_behind)
+            await shared.call_store("download", self._advance_model)
+
+    def save_checkpoint(self) -> None:
+        """A checkpoint only saves downloads, so training continues if it cannot be written."""
+        if self._has_unsaved_changes:
+            try:
+                self._file.save_values(self._model.position)
+            except OSError as error:
+                logger.warning("cannot save the model checkpoint", extra={"error": str(error)})
+            self._checkpoint_time, self._has_unsaved_changes = time.monotonic(), False
+
+    def _is_behind(self) -> bool:
+        return self._model.position is None or self._model.position.hash != self._shared.head.head.hash
+
+    async def _advance_model(self) -> None:
+        try:
+            await self._download_head(self._shared.head)
+        except RefusalError as error:
+            raise _convert_missing_blob(error) from error
+
+    async def _download_head(self, head: VerifiedHead) -> None:
+        route = await plan_route(self._shared.client, self._model, head, head.head.version)
+        position, total_size = self._model.position, route.size
+        with show_progress(f"Downloading version {head.head.version}") as report_progress:
+            async with contextlib.aclosing(follow_route(self._model, route, self._fetch_blob)) as transferred_sizes:
+                async for transferred_size in transferred_sizes:
+                    report_progress(transferred_size, total_size)
+                    self._has_unsaved_changes = True
+                    if self._model.position not in (None, position):
+                        position = self._model.position
+                        assert position is not None
+                        self._shared.emit_event(AppliedEvent(position.version, position.hash))
+                    self._shared.clear_outage("download")
+                    self._shared.notify_change()
+                    if time.monotonic() - self._checkpoint_time >= self._checkpoint_interval:
+                        await asyncio.to_thread(self.save_checkpoint)
+        if route.chunks:
+            await asyncio.to_thread(self.save_checkpoint)
+
+    async def _fetch_blob(self, kind: BlobKind, name: str, size: int) -> bytes:
+        try:
+            if self._relay is not None:
+                return await self._relay.fetch_blob(kind, name, size)
+            return await self._shared.client.get_blob(kind, name)
+        except IntegrityError as error:
+            raise UnavailableError(str(error)) from error
+
+
+def _convert_missing_blob(error: RefusalError) -> Exception:
+    """A blob that retention deleted or that awaits repair calls for a new attempt, planned from the newest head."""
+    if error.reason in (Reason.NOT_FOUND, Reason.NOT_RETAINED):
+        return UnavailableError(str(error))
+    return RefusalError(error.reason, error.message, error.expected)

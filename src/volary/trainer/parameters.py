@@ -1,0 +1,61 @@
+"""Access to the tensors of the user's model as float32 arrays."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Mapping
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from volary.codec.layout import FloatArray, Layout
+from volary.protocol.errors import InputError
+
+
+class ParameterAdapter(ABC):
+    """A framework's model. Writing may round, so the value that was written is always read back."""
+
+    @property
+    @abstractmethod
+    def tensor_shapes(self) -> Mapping[str, tuple[int, ...]]: ...
+
+    @abstractmethod
+    def read_tensor(self, name: str) -> FloatArray:
+        """Return the current values, as a view if possible."""
+
+    @abstractmethod
+    def write_tensor(self, name: str, values: FloatArray) -> None:
+        """Copy `values` into the model, in place."""
+
+    def check_layout(self, layout: Layout) -> None:
+        """Raise InputError, naming the first tensor that differs from `layout`."""
+        try:
+            layout.check_tensors({name: np.broadcast_to(0, shape) for name, shape in self.tensor_shapes.items()})
+        except InputError as error:
+            raise InputError(f"the model differs from the consortium's: {error}") from error
+
+
+class ArrayParameters(ParameterAdapter):
+    """Writable floating-point numpy arrays. The mapping is read on every call, so its values may be replaced."""
+
+    def __init__(self, arrays: Mapping[str, NDArray[Any]]) -> None:
+        if not isinstance(arrays, Mapping):
+            raise InputError(
+                f"parameters is a {type(arrays).__name__}, expected a mapping from tensor name to numpy array; "
+                "for a PyTorch module use volary.trainer.pytorch.ModuleParameters(module)"
+            )
+        self._arrays = arrays
+
+    @property
+    def tensor_shapes(self) -> Mapping[str, tuple[int, ...]]:
+        for name, array in self._arrays.items():
+            if not isinstance(array, np.ndarray) or array.dtype.kind != "f" or not array.flags.writeable:
+                description = f"{type(array).__name__} of {getattr(array, 'dtype', 'unknown type')}"
+                raise InputError(f"tensor {name!r} is a {description}, expected a writable floating-point numpy array")
+        return {name: array.shape for name, array in self._arrays.items()}
+
+    def read_tensor(self, name: str) -> FloatArray:
+        with np.errstate(over="ignore"):
+            return np.asarray(self._arrays[name], np.float32)
+
+    def write_tensor(self, name: str, values: FloatArray) -> None:
+        self._arrays[name][...] = values

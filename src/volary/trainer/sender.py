@@ -1,0 +1,140 @@
+"""Delivers the update in the outbox, and keeps it there until the store has refused it or committed its outcome."""
+
+import asyncio
+import contextlib
+
+from volary.client.relay import Relay
+from volary.protocol.errors import Reason, RefusalError
+from volary.protocol.messages import Outcome, UpdateState
+from volary.trainer.events import AcknowledgementEvent, OutcomeEvent, RefusalEvent, SubmitEvent
+from volary.trainer.shared import SharedState
+from volary.trainer.state import Update, create_update
+
+_BASE_REASONS = frozenset({Reason.TOO_STALE, Reason.FUTURE_BASE})
+_PAYLOAD_REASONS = frozenset(
+    {Reason.PAYLOAD_MALFORMED, Reason.PAYLOAD_TOO_LARGE, Reason.PAYLOAD_NOT_FINITE, Reason.LAYOUT_MISMATCH}
+)
+_RESTORED_REJECTIONS = frozenset({"stale", "payload_unavailable"})
+"""Rejections that say nothing against the work itself."""
+
+
+class UpdateSender:
+    def __init__(self, shared: SharedState, relay: Relay | None, has_custom_encoder: bool) -> None:
+        self._shared = shared
+        self._client = shared.client
+        self._relay = relay
+        self._has_custom_encoder = has_custom_encoder
+        self._recovered_update = shared.outbox
+
+    async def run(self) -> None:
+        while True:
+            await self._shared.wait_until(lambda: self._shared.outbox)
+            update = self._shared.outbox
+            assert update is not None
+            header = update.header
+            self._shared.emit_event(
+                SubmitEvent(update.update_id, header.sequence, header.base_version, len(update.payload))
+            )
+            await self._deliver_update(update)
+
+    async def _deliver_update(self, update: Update) -> None:
+        """Return once the outbox is empty or holds another update."""
+        is_retry = update is self._recovered_update
+        while self._shared.outbox is update:
+            head_version = self._shared.head.head.version
+            try:
+                await self._upload_update(update, is_retry)
+            except RefusalError as error:
+                self._shared.emit_event(RefusalEvent(update.update_id, error.reason))
+                await self._handle_refusal(update, error, head_version)
+            else:
+                if (outcome := await self._wait_for_outcome(update, head_version)) is not None:
+                    await self._finish_update(update, outcome)
+            is_retry = False
+
+    async def _upload_update(self, update: Update, is_retry: bool) -> None:
+        shared = self._shared
+
+        async def attempt() -> int:
+            nonlocal is_retry
+            was_retry, is_retry = is_retry, True
+            async with self._relay.reserve_uplink(len(update.payload)) if self._relay else contextlib.nullcontext():
+                return (await self._client.submit_update(update.header, update.payload, was_retry)).epoch
+
+        epoch = await shared.call_store("submit", attempt)
+        if not shared.is_outbox_acknowledged:
+            header = update.header
+            shared.emit_event(AcknowledgementEvent(update.update_id, header.sequence, header.base_version, epoch))
+            assert self._client.witness.acknowledgement is not None
+            await asyncio.to_thread(shared.directory.append_acknowledgement, self._client.witness.acknowledgement)
+            await shared.save_record()
+            shared.last_sequence, shared.is_outbox_acknowledged = header.sequence, True
+            shared.notify_change()
+
+    async def _handle_refusal(self, update: Update, error: RefusalError, head_version: int) -> None:
+        shared = self._shared
+        if error.reason is Reason.SEQUENCE_MISMATCH and error.expected not in (None, update.header.sequence - 1):
+            shared.last_sequence = error.expected or 0
+            header = update.header
+            renumbered = create_update(header.trainer, shared.last_sequence + 1, header.base_version, update.payload)
+            await asyncio.to_thread(shared.directory.save_outbox, renumbered)
+            shared.outbox, shared.is_outbox_acknowledged = renumbered, False
+        elif error.reason in (Reason.UPDATE_PENDING, Reason.SEQUENCE_MISMATCH):
+            await shared.wait_until(lambda: shared.head.head.version > head_version)
+        elif error.reason in _BASE_REASONS:
+            await self._clear_outbox(update, is_work_restored=True)
+        elif error.reason in _PAYLOAD_REASONS:
+            await self._clear_outbox(update, is_work_restored=False)
+            if not self._has_custom_encoder:
+                raise error
+        else:
+            raise error
+
+    async def _wait_for_outcome(self, update: Update, head_version: int) -> Outcome | None:
+        """Return the final outcome, or None if the store needs the same bytes again.
+
+        Polls carry the outcome. It is requested separately when a poll that began before the submit brought a new
+        head, and when a replica does not know the ID.
+        """
+        shared = self._shared
+        head, epoch = shared.head, shared.head.head.epoch
+        outcome = Outcome(update.update_id, UpdateState.PENDING)
+        if update is self._recovered_update or head.head.version > head_version:
+            outcome = await self._fetch_outcome(update)
+        while outcome.state is UpdateState.PENDING and not outcome.is_payload_missing:
+            previous = head
+            await shared.wait_until(lambda: shared.head is not previous)  # noqa: B023
+            head = shared.head
+            polled = head.response.outcome
+            if polled is not None and polled.update_id == update.update_id:
+                outcome = await self._fetch_outcome(update) if polled.state is UpdateState.UNKNOWN else polled
+            elif head.head.version > previous.head.version or head.head.epoch > epoch:
+                outcome = await self._fetch_outcome(update)
+        if outcome.state is UpdateState.UNKNOWN:
+            await shared.call_store("submit", self._client.present_witness)
+            shared.is_outbox_acknowledged = False
+        if outcome.state in (UpdateState.UNKNOWN, UpdateState.PENDING):
+            await shared.wait_until(lambda: outcome.state is UpdateState.PENDING or shared.head is not head)
+            return None
+        return outcome
+
+    async def _fetch_outcome(self, update: Update) -> Outcome:
+        return await self._shared.call_store("submit", lambda: self._client.get_outcome(update.update_id))
+
+    async def _finish_update(self, update: Update, outcome: Outcome) -> None:
+        shared = self._shared
+        shared.emit_event(
+            OutcomeEvent(update.update_id, outcome.state, outcome.version, outcome.weight, outcome.reason)
+        )
+        await shared.wait_until(lambda: shared.head.head.version >= (outcome.version or 0))
+        await self._clear_outbox(update, outcome.reason in _RESTORED_REJECTIONS, outcome)
+
+    async def _clear_outbox(self, update: Update, is_work_restored: bool, outcome: Outcome | None = None) -> None:
+        shared = self._shared
+        await asyncio.to_thread(shared.directory.clear_outbox)
+        shared.last_outcome = outcome
+        if is_work_restored and not self._has_custom_encoder:
+            shared.unmerged_payloads.append(update.payload)
+        shared.is_outbox_acknowledged = False
+        shared.outbox = None
+        shared.notify_change()

@@ -1,0 +1,154 @@
+"""The background thread that does all of a trainer's network I/O."""
+
+import asyncio
+import contextlib
+import threading
+import time
+from collections.abc import Callable
+
+import uvloop
+
+from volary.client.download import LocalModel, fetch_genesis
+from volary.client.relay import Relay
+from volary.client.store_client import StoreClient
+from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError, UnavailableError, VolaryError
+from volary.trainer.config import TrainerConfig
+from volary.trainer.events import Observer, ReadEvent
+from volary.trainer.follower import ModelFollower, follow_head, follow_roster
+from volary.trainer.parameters import ParameterAdapter
+from volary.trainer.sender import UpdateSender
+from volary.trainer.shared import SharedState
+from volary.trainer.state import StateDirectory
+
+_CALL_TIMEOUT_SECONDS = 10.0
+
+
+class Session:
+    """Its public methods are for the user's thread. An error that ends the background thread is raised there."""
+
+    model: LocalModel
+
+    def __init__(
+        self, config: TrainerConfig, directory: StateDirectory, observer: Observer | None, has_custom_encoder: bool
+    ) -> None:
+        self._config = config
+        self._has_custom_encoder = has_custom_encoder
+        self._member_id = directory.record.member_id
+        self._is_connected = False
+        self._follower: ModelFollower | None = None
+        self._stop_requested = asyncio.Event()
+        self.shared = SharedState(_create_client(config, directory), directory, observer)
+
+    def start(self, parameters: ParameterAdapter) -> None:
+        """Return once the store has answered and `parameters` has the consortium's layout."""
+        self._loop = uvloop.new_event_loop()
+        self._thread = threading.Thread(target=self._run_thread, args=(parameters,), name="volary", daemon=True)
+        self._thread.start()
+        try:
+            self.wait_until(lambda: self._is_connected)
+        except BaseException:
+            self.stop()
+            raise
+
+    def stop(self) -> None:
+        self._call_in_loop(self._stop_requested.set)
+        self._thread.join()
+
+    def notify_change(self) -> None:
+        self._call_in_loop(self.shared.notify_change)
+
+    def raise_background_error(self) -> None:
+        if self.shared.error is not None:
+            raise self.shared.error
+
+    def wait_until(
+        self, predicate: Callable[[], object], timeout: float | None = None, needs_store: bool = True
+    ) -> bool:
+        """Return whether `predicate` held within `timeout`. With `needs_store`, a long outage is UnavailableError."""
+        start_time = time.monotonic()
+        with self.shared.condition:
+            while True:
+                self.raise_background_error()
+                if predicate():
+                    return True
+                now = time.monotonic()
+                for outage_start_time, error in self.shared.outages.values() if needs_store else ():
+                    if now - outage_start_time >= self._config.timeout_seconds:
+                        raise UnavailableError(f"gave up after {now - outage_start_time:.0f} s: {error}") from error
+                remaining = None if timeout is None else start_time + timeout - now
+                if remaining is not None and remaining <= 0:
+                    return False
+                self.shared.condition.wait(remaining)
+
+    def _call_in_loop(self, callback: Callable[[], None]) -> None:
+        with contextlib.suppress(RuntimeError):
+            self._loop.call_soon_threadsafe(callback)
+
+    def _run_thread(self, parameters: ParameterAdapter) -> None:
+        try:
+            with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
+                runner.run(self._run_until_stopped(parameters))
+        except BaseException as error:
+            self.shared.error = self._explain_error(error)
+        with self.shared.condition:
+            self.shared.condition.notify_all()
+        if self._follower is not None:
+            self._follower.save_checkpoint()
+
+    async def _run_until_stopped(self, parameters: ParameterAdapter) -> None:
+        async with asyncio.TaskGroup() as group:
+            task = group.create_task(self._run_tasks(parameters))
+            await self._stop_requested.wait()
+            task.cancel()
+
+    async def _run_tasks(self, parameters: ParameterAdapter) -> None:
+        shared, config = self.shared, self._config
+        async with shared.client, contextlib.AsyncExitStack() as stack:
+            await self._read_first_head()
+            genesis = await shared.call_store("genesis", lambda: fetch_genesis(shared.client, shared.head))
+            self.model, file, has_checkpoint = shared.directory.load_model(genesis)
+            parameters.check_layout(self.model.layout)
+            if not has_checkpoint:
+                for name, tensor in self.model.layout.split(self.model.values).items():
+                    tensor[...] = parameters.read_tensor(name)
+            relay = None
+            if config.relay is not None:
+                relay = Relay(config.relay, shared.client, self._member_id, self.model.values.nbytes)
+                await stack.enter_async_context(relay.serve(config.credentials))
+            self._follower = ModelFollower(shared, relay, self.model, file, config.checkpoint_interval_seconds)
+            async with asyncio.TaskGroup() as group:
+                group.create_task(follow_head(shared))
+                group.create_task(follow_roster(shared, relay))
+                group.create_task(self._follower.run())
+                group.create_task(UpdateSender(shared, relay, self._has_custom_encoder).run())
+                self._is_connected = True
+                shared.notify_change()
+
+    async def _read_first_head(self) -> None:
+        shared = self.shared
+        head = await shared.call_store("poll", shared.client.poll_head)
+        if shared.directory.record.genesis_hash not in (None, head.manifest.genesis_hash):
+            raise InputError(f"state_directory {shared.directory.path} belongs to another consortium")
+        await shared.save_record(genesis_hash=head.manifest.genesis_hash)
+        shared.head, shared.last_sequence = head, head.response.last_sequence
+        shared.emit_event(ReadEvent(head.head.version, head.head.hash, head.head.epoch))
+
+    def _explain_error(self, error: BaseException) -> BaseException:
+        while isinstance(error, BaseExceptionGroup):
+            error = error.exceptions[0]
+        if isinstance(error, RefusalError) and error.reason is Reason.NOT_A_MEMBER:
+            message = f"the certificate of {self._member_id} is not in the roster: it was revoked or has not been added"
+            return RefusalError(error.reason, message)
+        if isinstance(error, OSError):
+            return VolaryError(f"state_directory {self.shared.directory.path}: {error}")
+        return error
+
+
+def _create_client(config: TrainerConfig, directory: StateDirectory) -> StoreClient:
+    timeout = min(_CALL_TIMEOUT_SECONDS, config.timeout_seconds / 4)
+    try:
+        client = StoreClient(config, timeout, directory.record.witness)
+    except IntegrityError as error:
+        raise InputError(f"state_directory {directory.path} belongs to another consortium: {error}") from error
+    client.replace_roster_urls(directory.record.replica_urls)
+    return client

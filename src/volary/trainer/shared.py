@@ -1,0 +1,95 @@
+"""What the background tasks share with each other and with the user's thread."""
+
+import asyncio
+import logging
+import threading
+import time
+from collections import deque
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+import msgspec
+
+from volary.client.store_client import StoreClient, VerifiedHead
+from volary.protocol.errors import UnavailableError
+from volary.protocol.messages import Outcome
+from volary.retry import retry_operation
+from volary.trainer.events import Event, Observer
+from volary.trainer.state import StateDirectory, Update
+
+logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+
+class SharedState:
+    """Every attribute is replaced in one assignment, after which its writer calls `notify_change` on the event loop."""
+
+    head: VerifiedHead
+    """The newest head, once it is durable."""
+
+    def __init__(self, client: StoreClient, directory: StateDirectory, observer: Observer | None) -> None:
+        self.client = client
+        self.directory = directory
+        self.outbox: Update | None = directory.load_outbox()
+        self.is_outbox_acknowledged = False
+        self.last_outcome: Outcome | None = None
+        self.last_sequence = 0
+        self.unmerged_payloads: deque[bytes] = deque()
+        """Work that returns to the residual at the user's next call."""
+        self.is_model_requested = False
+        self.outages: dict[str, tuple[float, UnavailableError]] = {}
+        """By activity: when it began to fail, and its last error."""
+        self.error: BaseException | None = None
+        self.condition = threading.Condition()
+        self._observer = observer
+        self._changed = asyncio.Event()
+        self._record_lock = asyncio.Lock()
+
+    def notify_change(self) -> None:
+        self._changed.set()
+        self._changed = asyncio.Event()
+        with self.condition:
+            self.condition.notify_all()
+
+    async def wait_until(self, predicate: Callable[[], object]) -> None:
+        while not predicate():
+            await self._changed.wait()
+
+    def emit_event(self, event: Event) -> None:
+        fields = msgspec.to_builtins(event)
+        logger.log(logging.INFO if "update_id" in fields else logging.DEBUG, fields["event"], extra=fields)
+        if self._observer is not None:
+            self._observer(event)
+
+    async def save_record(self, **changes: object) -> None:
+        """Make the client's witness durable."""
+        async with self._record_lock:
+            record = msgspec.structs.replace(self.directory.record, witness=self.client.witness, **changes)
+            if record != self.directory.record:
+                await asyncio.to_thread(self.directory.save_record, record)
+
+    async def call_store(self, activity: str, operation: Callable[[], Awaitable[T]]) -> T:
+        """Repeat `operation` for as long as the store is unavailable, and record the outage meanwhile."""
+
+        async def attempt() -> T:
+            try:
+                return await operation()
+            except UnavailableError as error:
+                if activity not in self.outages:
+                    logger.warning(
+                        "the store is unavailable; retrying", extra={"activity": activity, "error": str(error)}
+                    )
+                start_time = self.outages.get(activity, (time.monotonic() - self.client.timeout,))[0]
+                self.outages = {**self.outages, activity: (start_time, error)}
+                self.notify_change()
+                raise
+
+        try:
+            return await retry_operation(attempt)
+        finally:
+            self.clear_outage(activity)
+
+    def clear_outage(self, activity: str) -> None:
+        if activity in self.outages:
+            self.outages = {name: outage for name, outage in self.outages.items() if name != activity}

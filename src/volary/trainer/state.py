@@ -1,0 +1,178 @@
+"""The trainer's state directory. Each file is replaced atomically, so a crash leaves its old or its new content."""
+
+import fcntl
+import logging
+import os
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from volary.client.download import LocalModel, Position
+from volary.codec.layout import FloatArray, Layout
+from volary.files import TEMPORARY_SUFFIX, create_directory, sync_directory, write_file_atomically
+from volary.protocol.chain import Genesis
+from volary.protocol.encoding import compute_hash, decode_object, encode_object
+from volary.protocol.errors import InputError, IntegrityError
+from volary.protocol.messages import Witness
+from volary.protocol.roster import Signed
+from volary.protocol.update import UpdateHeader, compute_update_id, decode_envelope, encode_envelope
+
+logger = logging.getLogger(__name__)
+
+ACKNOWLEDGEMENTS_FILE_NAME = "acknowledgements.jsonl"
+
+_HEADER_SIZE = 256
+_HEADER_VALUE_COUNT = _HEADER_SIZE // 4
+
+
+class TrainerRecord(msgspec.Struct, frozen=True):
+    member_id: str
+    genesis_hash: str | None = None
+    witness: Witness = Witness()
+    replica_urls: tuple[str, ...] = ()
+    """From the newest roster, so that a restart finds the store after the configured replicas were replaced."""
+
+
+@dataclass(frozen=True, slots=True)
+class Update:
+    update_id: str
+    header: UpdateHeader
+    payload: bytes
+
+
+def create_update(trainer: str, sequence: int, base_version: int, payload: bytes) -> Update:
+    header = UpdateHeader(trainer, sequence, base_version, compute_hash(payload))
+    return Update(compute_update_id(header), header, payload)
+
+
+class _VectorHeader(msgspec.Struct, frozen=True):
+    values_hash: str
+    position: Position | None
+
+
+class VectorFile:
+    """A float32 vector that shares one buffer with its file header, so that saving it makes no copy."""
+
+    def __init__(self, path: Path, size: int) -> None:
+        self.path = path
+        self._buffer = np.zeros(_HEADER_VALUE_COUNT + size, "<f4")
+        self.values: FloatArray = self._buffer[_HEADER_VALUE_COUNT:]
+        self._bytes = self._buffer.data.cast("B")
+
+    def load_values(self) -> _VectorHeader | None:
+        """Return None, and leave zeros, if the file is absent or damaged: its content can be recomputed."""
+        try:
+            with self.path.open("rb") as file:
+                file.readinto(self._bytes)
+            header = decode_object(self._bytes[1 : 1 + self._bytes[0]], _VectorHeader)
+            if header.values_hash != compute_hash(self._bytes[_HEADER_SIZE:]):
+                raise IntegrityError("the values do not match their hash")
+        except FileNotFoundError:
+            return None
+        except IntegrityError as error:
+            logger.warning("ignoring a damaged file", extra={"path": self.path, "error": str(error)})
+            self.values.fill(0)
+            return None
+        return header
+
+    def save_values(self, position: Position | None = None) -> None:
+        header = encode_object(_VectorHeader(compute_hash(self._bytes[_HEADER_SIZE:]), position))
+        self._bytes[: 1 + len(header)] = bytes([len(header)]) + header
+        write_file_atomically(self.path, self._bytes)
+
+
+class StateDirectory:
+    """Locked from construction until `close`."""
+
+    def __init__(self, path: Path, member_id: str) -> None:
+        self.path = path
+        try:
+            create_directory(path)
+            self._lock_descriptor = os.open(path / "lock", os.O_CREAT | os.O_RDWR, 0o600)
+        except OSError as error:
+            raise InputError(f"state_directory {path}: {error}") from error
+        try:
+            self._acquire_lock()
+            self.record = self._load_record(member_id)
+        except BaseException:
+            self.close()
+            raise
+
+    def close(self) -> None:
+        os.close(self._lock_descriptor)
+
+    def save_record(self, record: TrainerRecord) -> None:
+        if record != self.record:
+            write_file_atomically(self.path / "record", encode_object(record))
+            self.record = record
+
+    def append_acknowledgement(self, acknowledgement: Signed) -> None:
+        """Append one line to the log that `volary audit` checks, after ending a line that a crash cut short."""
+        with open(self.path / ACKNOWLEDGEMENTS_FILE_NAME, "a+b") as file:
+            is_torn = file.tell() > 0 and os.pread(file.fileno(), 1, file.tell() - 1) != b"\n"
+            if is_torn:
+                file.seek(0)
+                file.truncate(file.read().rfind(b"\n") + 1)
+            file.write(msgspec.json.encode(acknowledgement) + b"\n")
+            file.flush()
+            os.fsync(file.fileno())
+
+    def load_outbox(self) -> Update | None:
+        path = self.path / "outbox"
+        try:
+            header, payload = decode_envelope(path.read_bytes())
+            if compute_hash(payload) != header.payload_hash:
+                raise IntegrityError("the payload does not match its hash")
+        except FileNotFoundError:
+            return None
+        except IntegrityError as error:
+            logger.warning("ignoring a damaged file", extra={"path": path, "error": str(error)})
+            return None
+        return Update(compute_update_id(header), header, bytes(payload))
+
+    def save_outbox(self, update: Update) -> None:
+        write_file_atomically(self.path / "outbox", encode_envelope(update.header, update.payload))
+
+    def clear_outbox(self) -> None:
+        self._remove_file("outbox")
+
+    def load_model(self, genesis: Genesis) -> tuple[LocalModel, VectorFile, bool]:
+        """Return the checkpoint, its file, and whether it was found."""
+        file = VectorFile(self.path / "model", Layout(genesis.tensor_shapes).size)
+        header = file.load_values()
+        return LocalModel(genesis, file.values, header.position if header else None), file, header is not None
+
+    def take_residual(self, size: int) -> VectorFile:
+        """Load the residual and delete its file, so that a later crash cannot count it twice."""
+        file = VectorFile(self.path / "residual", size)
+        if file.load_values() is not None:
+            self._remove_file("residual")
+        return file
+
+    def _remove_file(self, name: str) -> None:
+        (self.path / name).unlink(missing_ok=True)
+        sync_directory(self.path)
+
+    def _acquire_lock(self) -> None:
+        """Lock the directory, and delete the temporary files of a crashed process."""
+        try:
+            fcntl.flock(self._lock_descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError as error:
+            raise InputError(f"state_directory {self.path} is in use by another trainer") from error
+        for name in ("record", "outbox", "model", "residual"):
+            for path in self.path.glob(f"{name}.*{TEMPORARY_SUFFIX}"):
+                path.unlink()
+
+    def _load_record(self, member_id: str) -> TrainerRecord:
+        path = self.path / "record"
+        try:
+            record = decode_object(path.read_bytes(), TrainerRecord)
+        except FileNotFoundError:
+            return TrainerRecord(member_id)
+        except (OSError, IntegrityError) as error:
+            raise InputError(f"{path}: {error}; delete the file to start without the last signed head") from error
+        if record.member_id != member_id:
+            raise InputError(f"state_directory {self.path} belongs to {record.member_id}, not to {member_id}")
+        return record
