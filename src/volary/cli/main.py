@@ -9,6 +9,7 @@ from volary.protocol.errors import VolaryError
 
 COMMAND_MODULES = {
     "aggregate": "aggregate",
+    "etcd": "etcd",
     "evaluate": "scoring",
     "score": "scoring",
     "store": "store",
