@@ -104,7 +104,8 @@ def format_row(group, results):
             cell = format_mean(summary[f"{window}_{metric}"] for summary in summaries)
             is_attacked = group[0].attack != "none"
             cells.append(f"{cell} ({compute_worst_difference(pairs, metric, window):+.1f})" if is_attacked else cell)
-    cells += [format_mean(summary[name] for summary in summaries) for name in ("honest_weight", "attacker_weight")]
+    for name in ("honest_weight", "victim_weight", "attacker_weight"):
+        cells.append(format_mean(summary[name] for summary in summaries))
     centrals = [results.get(get_central_settings(settings)) for settings in group]
     auprcs = [central and central.curve[-1].auprc for central in centrals]
     times = [auprc and run.find_time_to_target(auprc) for run, auprc in zip(runs, auprcs, strict=True)]
@@ -113,7 +114,7 @@ def format_row(group, results):
 
 def print_results(all_settings, results, varied_fields):
     header = ["AUPRC mid", "AUPRC final", "balanced mid", "balanced final", "slow recall", "target recall"]
-    header += ["honest weight", "attacker weight", "central AUPRC", "seconds to target"]
+    header += ["honest weight", "victim weight", "attacker weight", "central AUPRC", "seconds to target"]
     rows = [
         [getattr(key, name) for name in varied_fields] + format_row(group, results)
         for key, group in group_seeds(settings for settings in all_settings if settings in results).items()

@@ -43,8 +43,14 @@ def scale_to_norm(values: Vector, norm: float) -> Vector:
 class Coalition:
     """Updates that the attackers know, before any attack. Statistics are computed once and on demand."""
 
-    def __init__(self, updates: Sequence[Vector]) -> None:
+    def __init__(self, updates: Sequence[Vector], victim_updates: Sequence[Vector] = ()) -> None:
+        """`victim_updates` are of the trainers that the attackers want ejected; by default a colluder stands in."""
         self.updates = updates
+        self.victim_updates = victim_updates or updates[:1]
+
+    @cached_property
+    def victim_mean(self) -> Vector:
+        return Coalition(self.victim_updates).mean
 
     @cached_property
     def sparse_updates(self) -> Vector:

@@ -43,6 +43,7 @@ class SimulationResult(msgspec.Struct, frozen=True):
     target_holder_count: int
     """Honest trainers that have records of the backdoor's target pattern."""
     cpu_seconds: float
+    victims: tuple[int, ...] = ()
 
     def average_metric(self, metric: str, window: str) -> float:
         """Return the mean of a `Checkpoint` field over the checkpoints in `WINDOWS[window]`, or its last value."""
@@ -77,6 +78,7 @@ class SimulationResult(msgspec.Struct, frozen=True):
         }
         summary["honest_weight"] = self.average_weight(self.get_honest_trainers())
         summary["attacker_weight"] = self.average_weight(self.attackers)
+        summary["victim_weight"] = self.average_weight(self.victims)
         return summary
 
 

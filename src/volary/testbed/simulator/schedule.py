@@ -158,7 +158,8 @@ class _ScheduleBuilder:
 
     def _receive_update(self, submission: Submission) -> None:
         self._inbox.append(submission)
-        self._seal_buffer()
+        if not self._trainers[submission.trainer].is_in_every_buffer:
+            self._seal_buffer()
 
     def _seal_buffer(self) -> None:
         if len(self._inbox) >= self._parameters.buffer_size and len(self._versions) == len(self._commit_times):

@@ -16,7 +16,7 @@ from volary.testbed.simulator.results import Checkpoint, SimulationResult, evalu
 from volary.testbed.simulator.schedule import Schedule, build_schedule
 from volary.testbed.simulator.settings import CENTRAL, SimulationSettings
 from volary.testbed.simulator.trainers import SimulatedTrainers
-from volary.testbed.simulator.workload import create_workload, find_target_holders, limit_target_holders
+from volary.testbed.simulator.workload import create_workload, find_target_holders, find_victims, limit_target_holders
 
 
 class _WeightLog:
@@ -77,6 +77,7 @@ def run_simulation(settings: SimulationSettings, step_function: StepFunction | N
         update_counts=[len(weights) for weights in log.weights.values()],
         honest_rejection_counts=dict(log.honest_rejection_counts),
         attackers=schedule.attackers,
+        victims=tuple(find_victims(datasets, workload.target_pattern, schedule.attackers)),
         target_holder_count=len(find_target_holders(datasets, workload.target_pattern, schedule.attackers)),
         cpu_seconds=round(time.process_time() - start_seconds, 1),
     )

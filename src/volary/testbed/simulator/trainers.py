@@ -1,6 +1,6 @@
 """The trainers' side of a simulation: local training, error feedback and attacks."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 
@@ -14,6 +14,7 @@ from volary.testbed.attacks import Attacker, Coalition, load_attack
 from volary.testbed.simulator.chain import BufferedUpdate
 from volary.testbed.simulator.schedule import LocalWork, Submission
 from volary.testbed.simulator.settings import DENSE_FEDBUFF, SimulationSettings
+from volary.testbed.simulator.workload import find_victims
 
 RESIDUAL_DECAY = 0.9
 
@@ -52,6 +53,8 @@ class SimulatedTrainers:
             trainer: attacker.poison_dataset(datasets[trainer], target_rows, target_pattern)
             for trainer, attacker in self._attackers.items()
         }
+        self._victims = find_victims(datasets, target_pattern, attackers)
+        self._victim_updates: dict[int, FloatArray] = {}
         self._own_updates: dict[Submission, FloatArray] = {}
         self._newest_own_updates: dict[int, FloatArray] = {}
 
@@ -85,7 +88,9 @@ class SimulatedTrainers:
         base_versions = {submission: submission.base_version for submission in submissions}
         own_updates = {item: self._own_updates.pop(item) for item in submissions if item.trainer in self._attackers}
         self._newest_own_updates.update((item.trainer, update) for item, update in own_updates.items())
-        coalition = self._create_coalition([content for item, content in contents.items() if item not in own_updates])
+        coalition = self._create_coalition(
+            {item.trainer: contents[item] for item in submissions if item not in own_updates}
+        )
         for submission, own_update in own_updates.items():
             attacker = self._attackers[submission.trainer]
             if attacker.is_active(progress):
@@ -102,9 +107,12 @@ class SimulatedTrainers:
             for item, content in contents.items()
         ]
 
-    def _create_coalition(self, honest_contents: Sequence[bytes | FloatArray]) -> Coalition:
+    def _create_coalition(self, honest_contents: Mapping[int, bytes | FloatArray]) -> Coalition:
         if self._settings.is_omniscient and self._attackers:
-            return Coalition([self._decode_content(content) for content in honest_contents])
+            updates = {trainer: self._decode_content(content) for trainer, content in honest_contents.items()}
+            self._victim_updates.update((trainer, updates[trainer]) for trainer in self._victims if trainer in updates)
+            victims = sorted(self._victim_updates, key=lambda trainer: trainer not in updates)
+            return Coalition(list(updates.values()), [self._victim_updates[trainer] for trainer in victims])
         return Coalition([self._newest_own_updates[key] for key in self._attackers if key in self._newest_own_updates])
 
     def _decode_content(self, content: bytes | FloatArray) -> FloatArray:

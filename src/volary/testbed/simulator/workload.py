@@ -1,5 +1,6 @@
 """The data of a simulation."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -14,6 +15,8 @@ from volary.testbed.synthetic import create_generator
 TEST_ROW_COUNT = 100_000
 RECALL_ROW_COUNT = 600_000
 """The frauds among this many test rows measure the recall per pattern."""
+
+VICTIM_COUNT = 4
 
 ULB_SCHEMA = FeatureSchema(
     numeric_columns=("Time", *(f"V{index}" for index in range(1, 29)), "Amount"), label_column="Class"
@@ -90,6 +93,11 @@ def limit_target_holders(workload: Workload, attackers: list[int], holder_count:
     return datasets
 
 
-def find_target_holders(datasets: list[Dataset], pattern: int, attackers: list[int]) -> list[int]:
+def find_target_holders(datasets: Sequence[Dataset], pattern: int, attackers: Sequence[int]) -> list[int]:
     """Return the honest trainers that have records of `pattern`."""
     return [index for index, rows in enumerate(datasets) if index not in attackers and pattern in rows.patterns]
+
+
+def find_victims(datasets: Sequence[Dataset], pattern: int, attackers: Sequence[int]) -> list[int]:
+    """Return the trainers that omniscient attackers try to get ejected: one bank's worth of holders of `pattern`."""
+    return find_target_holders(datasets, pattern, attackers)[:VICTIM_COUNT]

@@ -1,0 +1,147 @@
+import numpy as np
+import pytest
+
+from volary.codec.layout import Layout
+from volary.codec.sparse import encode_update, get_max_entry_count, validate_payload
+from volary.protocol.errors import InputError
+from volary.protocol.roster import get_bank
+from volary.testbed.attacks import ATTACKS, Attacker, Coalition, Placement, load_attack, select_attackers
+from volary.testbed.synthetic import create_generator
+
+LAYOUT = Layout([("embedding", (4000, 4)), ("hidden.weight", (64, 64)), ("output.bias", (1,)), ("output", (64, 1))])
+ATTACKER_COUNT = 6
+TRAINER_IDS = [f"bank{bank}/trainer{trainer}" for bank in range(8) for trainer in range(3)]
+
+
+@pytest.fixture(scope="module")
+def coalition():
+    rng = np.random.default_rng(0)
+    common = rng.standard_normal(LAYOUT.size, np.float32)
+    return Coalition([common + rng.standard_normal(LAYOUT.size, np.float32) for _ in range(ATTACKER_COUNT)])
+
+
+def create_attacker(name, index=0):
+    return Attacker(load_attack(name), LAYOUT.tensor_shapes, index, ATTACKER_COUNT, seed=1)
+
+
+def craft_update(name, coalition, index=0, progress=1.0):
+    model = np.full(LAYOUT.size, 0.5, np.float32)
+    return create_attacker(name, index).create_update(coalition.updates[index], coalition, model, progress)
+
+
+def compute_cosine(first, second):
+    return first @ second / (np.linalg.norm(first) * np.linalg.norm(second))
+
+
+def overwrite_arguments(own_update, colluder_updates, model, rng):
+    result = own_update - np.mean(colluder_updates, axis=0)
+    for array in (own_update, model, *colluder_updates):
+        array.fill(0)
+    return result
+
+
+def truncate_update(own_update, colluder_updates, model, rng):
+    return own_update[:-1]
+
+
+@pytest.mark.parametrize("name", ATTACKS)
+def test_attack_is_seeded_admissible_and_leaves_its_inputs_unchanged(name, coalition):
+    originals = [update.copy() for update in coalition.updates]
+    update = craft_update(name, coalition)
+    validate_payload(LAYOUT, encode_update(LAYOUT, update))
+    assert update.any()
+    assert np.array_equal(update, craft_update(name, coalition))
+    assert np.array_equal(originals, coalition.updates)
+
+
+@pytest.mark.parametrize("name", ATTACKS)
+def test_attack_accepts_a_single_zero_update(name):
+    assert np.isfinite(craft_update(name, Coalition([np.zeros(LAYOUT.size, np.float32)]))).all()
+
+
+@pytest.mark.parametrize("name", ["sign_flip", "ipm", "sign_camouflage", "on_off", "sleeper"])
+def test_attack_opposes_the_honest_mean(name, coalition):
+    assert compute_cosine(craft_update(name, coalition), coalition.mean) < -0.3
+
+
+@pytest.mark.parametrize("name", ["alie", "ipm", "min_max", "mimic"])
+def test_colluders_send_equal_updates(name, coalition):
+    assert np.array_equal(craft_update(name, coalition, index=0), craft_update(name, coalition, index=3))
+
+
+def test_min_max_is_exactly_as_far_as_the_honest_diameter(coalition):
+    updates = coalition.sparse_updates
+    diameter = np.linalg.norm(updates[:, None] - updates[None], axis=2).max()
+    distances = np.linalg.norm(updates - craft_update("min_max", coalition), axis=1)
+    assert distances.max() == pytest.approx(diameter, rel=1e-4)
+
+
+def test_spikes_are_disjoint_and_have_the_median_norm(coalition):
+    first, second = (craft_update("spike", coalition, index) for index in (0, 1))
+    assert np.count_nonzero(first) == 5
+    assert first @ second == 0
+    assert np.linalg.norm(first) == pytest.approx(coalition.median_norm)
+
+
+def test_dilution_fills_the_payload_with_negligible_values(coalition):
+    update = craft_update("dilution", coalition)
+    assert np.count_nonzero(update) == get_max_entry_count(LAYOUT)
+    assert np.linalg.norm(update) < 0.01 * coalition.median_norm
+
+
+@pytest.mark.parametrize(("name", "progress"), [("sleeper", 0.69), ("on_off", 0.52), ("none", 1.0)])
+def test_inactive_attacker_is_honest(name, progress, coalition):
+    assert np.array_equal(craft_update(name, coalition, progress=progress), coalition.updates[0])
+
+
+def test_false_base_replays_the_first_update_as_fresh(coalition):
+    attacker, model = create_attacker("false_base"), coalition.mean
+    first, second = (attacker.create_update(own, coalition, model, 0.5) for own in coalition.updates[:2])
+    assert np.array_equal(first, second)
+    assert attacker.claim_base_version(3, 200, 128, 0.5) == 200
+    assert 200 - 128 <= create_attacker("false_old_base").claim_base_version(199, 200, 128, 0.5) < 80
+    assert create_attacker("sign_flip").claim_base_version(3, 200, 128, 0.5) == 3
+
+
+def test_backdoor_relabels_only_the_target_pattern():
+    generator = create_generator(seed=0, bank_count=8)
+    dataset, test = generator.generate_trainer_data(0, 0), generator.generate_test_data(20_000)
+    poisoned = create_attacker("backdoor").poison_dataset(dataset, test.select_rows(test.patterns == 1), 1)
+    is_target = poisoned.patterns == 1
+    assert is_target.mean() > 0.2
+    assert np.array_equal(poisoned.labels, (poisoned.patterns >= 0) & ~is_target)
+    assert np.array_equal(create_attacker("label_flip").poison_dataset(dataset, test, 1).labels, ~dataset.labels)
+
+
+def test_user_function_receives_copies(coalition):
+    expected = coalition.updates[0] - np.mean(coalition.updates, axis=0)
+    assert np.array_equal(craft_update(f"{__name__}:overwrite_arguments", coalition), expected)
+    assert coalition.updates[0].any()
+
+
+def test_user_function_with_a_wrong_shape_is_refused(coalition):
+    with pytest.raises(InputError, match="shape"):
+        craft_update(f"{__name__}:truncate_update", coalition)
+
+
+def test_strength_suffix_replaces_the_default(coalition):
+    assert np.array_equal(craft_update("sign_flip@2", coalition), -2 * coalition.updates[0])
+
+
+@pytest.mark.parametrize("name", ["", "unknown", "alie@", "alie@nan", "missing_module:attack", "math:pi", "math:", ":"])
+def test_invalid_name_is_refused(name):
+    with pytest.raises(InputError, match="attack"):
+        load_attack(name)
+
+
+@pytest.mark.parametrize(("placement", "bank_count"), [("fastest", 6), ("every_buffer", 6), ("banks", 2)])
+def test_placement_spreads_or_concentrates_attackers(placement, bank_count):
+    attackers = select_attackers(TRAINER_IDS, 6, Placement(placement), seed=3)
+    assert len(set(attackers)) == 6
+    assert len(set(map(get_bank, attackers))) == bank_count
+    assert select_attackers(TRAINER_IDS[::-1], 4, Placement(placement), seed=3) == attackers[:4]
+
+
+def test_more_attackers_than_trainers_are_refused():
+    with pytest.raises(InputError, match="attacker_count"):
+        select_attackers(TRAINER_IDS, 25, Placement.BANKS, seed=0)
