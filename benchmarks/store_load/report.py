@@ -50,7 +50,7 @@ async def read_metrics(run):
         for family in text_string_to_metric_families(text):
             for sample in family.samples:
                 totals[(sample.name, *sample.labels.values())] += sample.value
-    await transport.close()
+    await transport.aclose()
     return totals
 
 
