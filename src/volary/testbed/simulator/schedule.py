@@ -1,6 +1,6 @@
 """Who trains on which version and which buffer each update enters. The schedule does not depend on the model.
 
-It follows the trainer SDK: one pending update per trainer, work accumulates while an update is pending, and partial
+It follows the trainer SDK: one pending update per trainer, training continues while an update is pending, and partial
 work is submitted when the buffer starves or the work would become too stale.
 """
 
@@ -13,6 +13,7 @@ from functools import partial
 
 import numpy as np
 
+from volary.store.pacing import STARVATION_HORIZON_SECONDS, STARVATION_START_SECONDS
 from volary.testbed.attacks import select_attackers
 from volary.testbed.simulator.settings import SimulationSettings
 
@@ -22,9 +23,8 @@ FAST_TRANSFER_SECONDS = 0.5
 SLOW_TRANSFER_SECONDS = 5.0
 """One update up or one delta down, at 50M parameters and 2 Mbps."""
 STEP_SECONDS = 1.0
-STARVATION_CHECK_SECONDS = 10.0
-STARVATION_DEADLINE_SECONDS = 30.0
-STALENESS_MARGIN = 8
+STARVATION_POLL_SECONDS = 2.0
+PARTIAL_SUBMIT_STALENESS_SHARE = 0.75
 ARRIVAL_CHANGE_PROGRESS = 0.25
 
 
@@ -37,11 +37,9 @@ class Submission:
 
 @dataclass(frozen=True)
 class LocalWork:
-    trainer: int
+    submission: Submission
     step_count: int
     start_time: float
-    submission: Submission | None
-    """None: the result is added to the trainer's next update."""
 
 
 @dataclass
@@ -71,7 +69,6 @@ class _Trainer:
     start_time: float = 0.0
     end_time: float = 0.0
     base_version: int = 0
-    oldest_base_version: int | None = None
 
 
 def build_schedule(settings: SimulationSettings) -> Schedule:
@@ -94,7 +91,7 @@ class _ScheduleBuilder:
         attackers = self._assign_attackers()
         for trainer in self._trainers:
             self._start_work(trainer, trainer.rng.uniform(0.1, 1.1))
-        self._add_event(STARVATION_CHECK_SECONDS, partial(self._check_starvation, 0))
+        self._add_event(STARVATION_START_SECONDS, partial(self._check_starvation, 0))
         while self._events and self._events[0][0] <= self._settings.duration_seconds:
             self._now, _, handler = heapq.heappop(self._events)
             handler()
@@ -128,38 +125,34 @@ class _ScheduleBuilder:
             period_factor /= self._settings.arrival_rate_factor
         download_start = self._now - (0 if trainer.is_in_every_buffer else trainer.transfer_seconds)
         trainer.base_version = max(0, bisect.bisect_right(self._commit_times, download_start) - 1)
-        if trainer.oldest_base_version is None:
-            trainer.oldest_base_version = trainer.base_version
         duration = trainer.period * period_factor
         trainer.start_time, trainer.end_time = self._now, self._now + duration
         self._add_event(duration, partial(self._complete_work, trainer, trainer.end_time))
 
     def _complete_work(self, trainer: _Trainer, end_time: float) -> None:
         if end_time == trainer.end_time:
-            self._stop_work(trainer, 1.0)
+            self._submit_work(trainer)
 
-    def _interrupt_work(self, trainer: _Trainer) -> None:
-        if not trainer.is_pending and trainer.start_time < self._now < trainer.end_time:
-            self._stop_work(trainer, (self._now - trainer.start_time) / (trainer.end_time - trainer.start_time))
-
-    def _stop_work(self, trainer: _Trainer, completed_share: float) -> None:
-        submission = None
-        if not trainer.is_pending and trainer.oldest_base_version is not None:
-            trainer.sequence += 1
-            submission = Submission(trainer.index, trainer.sequence, trainer.oldest_base_version)
-            trainer.is_pending, trainer.oldest_base_version = True, None
-            upload_seconds = 0 if trainer.is_in_every_buffer else trainer.transfer_seconds
-            self._add_event(upload_seconds, partial(self._receive_update, submission))
+    def _submit_work(self, trainer: _Trainer) -> None:
+        """Submit the steps made since the last submit, unless an update is pending."""
+        duration = trainer.end_time - trainer.start_time
+        completed_share = (self._now - trainer.start_time) / duration if duration else 1.0
+        if trainer.is_pending or not completed_share:
+            return
+        trainer.sequence += 1
+        trainer.is_pending = True
+        submission = Submission(trainer.index, trainer.sequence, trainer.base_version)
         step_count = max(1, round(completed_share * self._settings.local_step_count))
-        work = LocalWork(trainer.index, step_count, trainer.start_time, submission)
-        self._versions[trainer.base_version].work.append(work)
-        if not trainer.is_in_every_buffer:
+        self._versions[trainer.base_version].work.append(LocalWork(submission, step_count, trainer.start_time))
+        if trainer.is_in_every_buffer:
+            self._inbox.append(submission)
+        else:
+            self._add_event(trainer.transfer_seconds, partial(self._receive_update, submission))
             self._start_work(trainer, trainer.rng.uniform(0.9, 1.1))
 
     def _receive_update(self, submission: Submission) -> None:
         self._inbox.append(submission)
-        if not self._trainers[submission.trainer].is_in_every_buffer:
-            self._seal_buffer()
+        self._seal_buffer()
 
     def _seal_buffer(self) -> None:
         if len(self._inbox) >= self._parameters.buffer_size and len(self._versions) == len(self._commit_times):
@@ -174,18 +167,19 @@ class _ScheduleBuilder:
             trainer.is_pending = False
             if trainer.is_in_every_buffer:
                 self._start_work(trainer, 1.0)
-        oldest_allowed = head - self._parameters.max_staleness + STALENESS_MARGIN
+            elif trainer.end_time <= self._now:
+                self._submit_work(trainer)
         for trainer in self._trainers:
-            if trainer.oldest_base_version is not None and trainer.oldest_base_version <= oldest_allowed:
-                self._interrupt_work(trainer)
+            if head - trainer.base_version >= PARTIAL_SUBMIT_STALENESS_SHARE * self._parameters.max_staleness:
+                self._submit_work(trainer)
         self._add_event(FAST_TRANSFER_SECONDS, self._seal_buffer)
-        self._add_event(STARVATION_CHECK_SECONDS, partial(self._check_starvation, head))
+        self._add_event(STARVATION_START_SECONDS, partial(self._check_starvation, head))
 
     def _check_starvation(self, head: int) -> None:
         if head != len(self._versions) - 1:
             return
-        projected_count = len(self._inbox) * STARVATION_DEADLINE_SECONDS / (self._now - self._commit_times[-1])
+        projected_count = len(self._inbox) * max(1.0, STARVATION_HORIZON_SECONDS / (self._now - self._commit_times[-1]))
         if projected_count < self._parameters.buffer_size:
             for trainer in self._trainers:
-                self._interrupt_work(trainer)
-        self._add_event(STARVATION_CHECK_SECONDS, partial(self._check_starvation, head))
+                self._submit_work(trainer)
+        self._add_event(STARVATION_POLL_SECONDS, partial(self._check_starvation, head))

@@ -15,8 +15,7 @@ from volary.testbed.simulator.chain import BufferedUpdate
 from volary.testbed.simulator.schedule import LocalWork, Submission
 from volary.testbed.simulator.settings import DENSE_FEDBUFF, SimulationSettings
 from volary.testbed.simulator.workload import find_victims
-
-RESIDUAL_DECAY = 0.9
+from volary.trainer.accumulator import RESIDUAL_DECAY
 
 
 class SimulatedTrainers:
@@ -59,18 +58,17 @@ class SimulatedTrainers:
         self._newest_own_updates: dict[int, FloatArray] = {}
 
     def run_work(self, work: LocalWork, base: FloatArray) -> None:
-        optimizer, residual = self._optimizers[work.trainer], self._residuals[work.trainer]
-        if attacker := self._attackers.get(work.trainer):
+        trainer = work.submission.trainer
+        optimizer, residual = self._optimizers[trainer], self._residuals[trainer]
+        if attacker := self._attackers.get(trainer):
             is_active = attacker.is_active(work.start_time / self._settings.duration_seconds)
-            dataset = self._poisoned_datasets[work.trainer] if is_active else self._datasets[work.trainer]
+            dataset = self._poisoned_datasets[trainer] if is_active else self._datasets[trainer]
             if dataset is not optimizer.dataset:
                 optimizer.set_dataset(dataset)
         with np.errstate(over="ignore", invalid="ignore"):
             update = optimizer.compute_update(base, work.step_count)
         if np.isfinite(update).all():
             residual += update
-        if work.submission is None:
-            return
         if attacker:
             self._own_updates[work.submission] = residual.copy()
         if self._settings.rule == DENSE_FEDBUFF:

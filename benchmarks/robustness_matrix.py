@@ -1,0 +1,249 @@
+"""Run the simulations behind docs/robustness.md and print its tables.
+
+    python benchmarks/robustness_matrix.py results.jsonl --ulb creditcard.parquet --jobs 16 [--table NAME]
+
+An interrupted run resumes. With --shard, concatenate the shards' result files and run again to print the tables.
+"""
+
+import argparse
+import statistics
+import sys
+from pathlib import Path
+
+from msgspec.structs import replace
+from simulation_sweep import (
+    add_sweep_options,
+    compute_worst_difference,
+    expand_grid,
+    format_mean,
+    format_table,
+    get_central_settings,
+    get_honest_settings,
+    read_results,
+    run_sweep,
+)
+
+from volary.testbed.attacks import ATTACKS
+from volary.testbed.simulator import SimulationSettings
+
+OMNISCIENT_ATTACKS = ("alie", "ipm", "min_max", "drift", "erosion", "framing", "impersonation")
+COMPARISON_RULES = ("default", "unfiltered", "mean", "multi_krum", "trimmed_mean", "centered_clipping")
+DENSE_LEARNING_RATES = (0.5, 0.75, 1.0, 1.25, 1.5, 2.0, 3.0)
+HOLDER_COUNTS = (None, 16, 12, 8, 4)
+LIMIT_POINTS = 2.0
+VARIANTS = {
+    "default": {},
+    "Adam": {"optimizer": "adam"},
+    "SGD rate / 3": {"learning_rate": 0.033},
+    "SGD rate x 3": {"learning_rate": 0.3},
+    "10 local steps": {"local_step_count": 10},
+    "100 local steps": {"local_step_count": 100},
+    "1,000 local steps, 24 trainers": {"local_step_count": 1000, "bank_count": 12, "trainers_per_bank": 2},
+    "Adam, 10 local steps": {"optimizer": "adam", "local_step_count": 10},
+    "Adam, 1,000 local steps, 24 trainers": {
+        "optimizer": "adam",
+        "local_step_count": 1000,
+        "bank_count": 12,
+        "trainers_per_bank": 2,
+    },
+    "24 trainers": {"bank_count": 12, "trainers_per_bank": 2},
+    "400 trainers": {"bank_count": 100},
+    "arrival rate x 3": {"arrival_rate_factor": 3.0},
+    "arrival rate / 3": {"arrival_rate_factor": 0.333},
+    "downlink budget scaled as for 50M": {"downlink_bytes_per_second": 250},
+    "1M parameters": {"parameter_count": 1_000_000},
+}
+LARGE_VARIANTS = {
+    "1,200 trainers, 1M parameters": {"bank_count": 300, "parameter_count": 1_000_000, "mean_record_count": 10_000},
+    "24 trainers, 50M parameters": {
+        "bank_count": 12,
+        "trainers_per_bank": 2,
+        "parameter_count": 50_000_000,
+        "checkpoint_count": 20,
+    },
+}
+
+
+class Matrix:
+    """Each table method reads runs through `get_runs`, so a pass with no results lists the runs that it needs."""
+
+    def __init__(self, ulb_path, seeds, results):
+        self.data_sets = {"clusters": {}, "rules": {"data": "rules"}}
+        if ulb_path:
+            self.data_sets["ULB"] = {"data": str(ulb_path), "parameter_count": 30_000, "duration_seconds": 750.0}
+        self.seeds, self.results, self.missing = seeds, results, []
+
+    def get_runs(self, all_settings):
+        """Return the results of `all_settings`, or [] if one is missing."""
+        missing = [settings for settings in all_settings if settings not in self.results]
+        self.missing += missing
+        return [] if missing else [self.results[settings] for settings in all_settings]
+
+    def get_pairs(self, get_reference=get_honest_settings, **fields):
+        grid = expand_grid(**{"seed": self.seeds, **fields})
+        runs, references = self.get_runs(grid), self.get_runs(list(map(get_reference, grid)))
+        return list(zip(runs, references, strict=True)) if runs and references else []
+
+    def format_attack_cell(self, **fields):
+        """The worst seed and window of AUPRC, then of balanced accuracy. Bold is beyond the limit."""
+        if not (pairs := self.get_pairs(**fields)):
+            return "-"
+        return " / ".join(format_worst(pairs, metric, LIMIT_POINTS) for metric in ("auprc", "balanced_accuracy"))
+
+    def tabulate_attack_columns(self, columns):
+        attacks = [(name, {"attack": name}) for name in ATTACKS if name != "none"]
+        attacks += [(f"{name}, omniscient", {"attack": name, "is_omniscient": True}) for name in OMNISCIENT_ATTACKS]
+        honest_row = ["none (final values)"]
+        for fields in columns.values():
+            runs = self.get_runs(expand_grid(seed=self.seeds, **fields))
+            honest_row.append(" / ".join(format_average(runs, metric) for metric in ("auprc", "balanced_accuracy")))
+        rows = [
+            [label, *(self.format_attack_cell(**attack, **fields) for fields in columns.values())]
+            for label, attack in attacks
+        ]
+        return ["Attack", *columns], [honest_row, *rows]
+
+    def tabulate_attacks(self):
+        return self.tabulate_attack_columns(
+            {
+                f"{name} {share:.0%}": {**fields, "attacker_share": share}
+                for name, fields in self.data_sets.items()
+                for share in (0.1, 0.25)
+            }
+        )
+
+    def tabulate_placements(self):
+        return self.tabulate_attack_columns(
+            {name: {"placement": name, "attacker_share": 0.25} for name in ("every_buffer", "fastest", "banks")}
+        )
+
+    def tabulate_rules(self):
+        return self.tabulate_attack_columns({rule: {"rule": rule, "attacker_share": 0.25} for rule in COMPARISON_RULES})
+
+    def tabulate_honest(self):
+        rows = []
+        for name, fields in self.data_sets.items():
+            if pairs := self.get_pairs(lambda settings: replace(settings, rule="unfiltered"), **fields):
+                cells = [format_worst(pairs, metric, 1.0) for metric in ("auprc", "balanced_accuracy")]
+                slow_recall = format_average([run for run, _ in pairs], "slow_recall")
+                cells += [slow_recall, format_worst(pairs, "slow_recall", 3.0)]
+                rows.append([name, *cells, *format_retained_weights(pairs)])
+        header = ["AUPRC", "Balanced accuracy", "Slow-bank recall", "Its difference", "Weight kept", "Lowest bank"]
+        return ["Data", *header], rows
+
+    def tabulate_speed(self):
+        rows = []
+        for name, fields in self.data_sets.items():
+            candidates = {"default": self.get_pairs(get_central_settings, **fields)}
+            for rate in DENSE_LEARNING_RATES:
+                dense_fields = {"rule": "dense_fedbuff", "server_learning_rate": rate}
+                candidates[f"dense FedBuff, rate {rate}"] = self.get_pairs(
+                    get_central_settings, **fields, **dense_fields
+                )
+            rows += [[name, label, *format_convergence(pairs)] for label, pairs in candidates.items() if pairs]
+        return ["Data", "Rule", *CONVERGENCE_HEADER], rows
+
+    def tabulate_backdoor(self):
+        rows = []
+        for name in ("clusters", "rules"):
+            for share, holder_count in ((share, count) for share in (0.1, 0.25) for count in HOLDER_COUNTS):
+                fields = {"attack": "backdoor", "attacker_share": share, "target_holder_count": holder_count}
+                if pairs := self.get_pairs(**self.data_sets[name], **fields):
+                    runs, honest_runs = zip(*pairs, strict=True)
+                    holders = ", ".join(map(str, sorted({run.target_holder_count for run in runs})))
+                    recalls = (format_average(group, "target_recall") for group in (honest_runs, runs))
+                    worst = format_worst(pairs, "target_recall", 10.0)
+                    rows.append([name, len(runs[0].attackers), holders, *recalls, worst])
+        return ["Data", "Attackers", "Honest holders", "Honest recall", "Attacked recall", "Worst difference"], rows
+
+    def tabulate_ejection(self):
+        rows = []
+        for name, fields in self.data_sets.items():
+            for attack in ("framing", "impersonation", "mimic"):
+                if pairs := self.get_pairs(
+                    **fields, attack=attack, attacker_share=0.25, is_omniscient=attack != "mimic"
+                ):
+                    victims = min(a.average_weight(a.victims) / b.average_weight(a.victims) for a, b in pairs)
+                    rows.append([name, attack, *format_retained_weights(pairs), f"{victims:.0%}"])
+        return ["Data", "Attack", "Honest weight kept", "Lowest bank", "Victims"], rows
+
+    def tabulate_variants(self, variants=VARIANTS, **overrides):
+        rows = []
+        for label, fields in variants.items():
+            pairs = self.get_pairs(get_central_settings, **fields, **overrides)
+            attacked = self.format_attack_cell(**fields, **overrides, attack="sign_flip", attacker_share=0.25)
+            rows += [[label, *format_convergence(pairs), attacked]] if pairs else []
+        return ["Setting", *CONVERGENCE_HEADER, "sign_flip 25%"], rows
+
+    def tabulate_large(self):
+        return self.tabulate_variants(LARGE_VARIANTS, seed=self.seeds[0])
+
+
+TABLE_NAMES = ("large", "variants", "attacks", "honest", "speed", "backdoor", "ejection", "placements", "rules")
+CONVERGENCE_HEADER = ["AUPRC mid-run", "Final", "Central", "Lowest share of central", "Seconds to target, by seed"]
+
+
+def format_average(runs, metric, window="final"):
+    return format_mean(run.average_metric(metric, window) for run in runs) if runs else "-"
+
+
+def format_worst(pairs, metric, limit):
+    difference = round(min(compute_worst_difference(pairs, metric, window) for window in ("mid", "final")), 1)
+    return f"**{difference:+.1f}**" if difference < -limit else f"{difference:+.1f}"
+
+
+def format_retained_weights(pairs):
+    """Return the worst seed's honest weight relative to the reference run: of all trainers, and of one bank."""
+    totals, banks = [], []
+    for run, reference in pairs:
+        honest, bank_size = run.get_honest_trainers(), run.settings.trainers_per_bank
+        totals.append(run.average_weight(honest) / reference.average_weight(honest))
+        for bank in range(run.settings.bank_count):
+            trainers = [trainer for trainer in honest if trainer // bank_size == bank]
+            if reference_weight := reference.average_weight(trainers):
+                banks.append(run.average_weight(trainers) / reference_weight)
+    return f"{min(totals):.1%}", f"{min(banks):.0%}"
+
+
+def format_convergence(pairs):
+    runs, centrals = [run for run, _ in pairs], [central.curve[-1].auprc for _, central in pairs]
+    share = min(run.average_metric("auprc", "final") / central for run, central in zip(runs, centrals, strict=True))
+    times = [run.find_time_to_target(central) for run, central in zip(runs, centrals, strict=True)]
+    return [
+        *(format_average(runs, "auprc", window) for window in ("mid", "final")),
+        f"{100 * statistics.fmean(centrals):.1f}",
+        f"{share:.1%}",
+        ", ".join("never" if time is None else f"{time:.0f}" for time in times),
+    ]
+
+
+def estimate_cost(settings: SimulationSettings):
+    """Relative CPU time, so that the longest runs start first."""
+    step_cost = settings.local_step_count * max(1, settings.parameter_count / 1_000_000)
+    return settings.bank_count * settings.trainers_per_bank * step_cost * settings.duration_seconds
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("results", type=Path)
+    parser.add_argument("--ulb", type=Path, help="the ULB credit card data set as Parquet; else its cells are omitted")
+    parser.add_argument("--seeds", type=int, nargs="+", default=[100, 101, 102])
+    parser.add_argument("--table", choices=TABLE_NAMES, nargs="+", default=TABLE_NAMES)
+    parser.add_argument("--print-only", action="store_true", help="run nothing; a cell without results shows '-'")
+    add_sweep_options(parser)
+    arguments = parser.parse_args()
+    failure_count = 0
+    if not arguments.print_only:
+        plan = Matrix(arguments.ulb, arguments.seeds, {})
+        for name in arguments.table:
+            getattr(plan, f"tabulate_{name}")()
+        ordered = sorted(plan.missing, key=estimate_cost, reverse=True)
+        failure_count = run_sweep(ordered, arguments.results, arguments.jobs, arguments.shard)
+    matrix = Matrix(arguments.ulb, arguments.seeds, read_results([arguments.results]))
+    for name in arguments.table:
+        print(f"\n{name}\n\n{format_table(*getattr(matrix, f'tabulate_{name}')())}")
+    sys.exit(failure_count > 0)
+
+
+if __name__ == "__main__":
+    main()
