@@ -39,11 +39,11 @@ class Statistics(NamedTuple):
 class Sketches(NamedTuple):
     """Count sketches: update k is rows[k] * units[k], and dot products of sketches estimate those of the updates.
 
-    Rows hold integers with a norm of at most 2**12, so a float32 product of rows is exact in any summation order.
+    Rows hold integers with a norm below 2**15, so products of rows are exact in int32 or float64.
     Units are powers of two. A cosine has a standard error of about width**-0.5.
     """
 
-    rows: FloatArray
+    rows: NDArray[np.int16]
     units: Table
 
     def select_rows(self, indices: NDArray[np.intp]) -> "Sketches":
@@ -51,11 +51,12 @@ class Sketches(NamedTuple):
 
     def compute_products(self, other: "Sketches") -> Table:
         """Return the dot product of each update of `self` with each update of `other`."""
-        products: Table = (self.rows @ other.rows.T) * np.outer(self.units, other.units)
-        return products + 0.0  # BLAS implementations differ in the sign of a zero sum.
+        products = np.empty((len(self.rows), len(other.rows)), np.int32)
+        _native.multiply_rows(self.rows, other.rows, self.rows.shape[1], products)
+        return products * np.outer(self.units, other.units)
 
     def compute_squared_norms(self) -> Table:
-        squared_norms: Table = np.vecdot(self.rows, self.rows) * np.square(self.units)
+        squared_norms: Table = np.einsum("ij,ij->i", self.rows, self.rows, dtype=np.int32) * np.square(self.units)
         return squared_norms
 
 
@@ -99,7 +100,7 @@ class UpdateBatch:
         exponents = np.frexp(np.cumsum(bounds, axis=1)[:, -1] + 1 / _MAX_FACTOR)[1] - _SKETCH_SUM_EXPONENT
         transforms = self._stack_transforms(np.ldexp(scales, -exponents[:, None]), limits)
         keys = np.frombuffer(blake3(seed).digest(8), "<u4").tolist()
-        rows, units = np.empty((2, self.update_count, width), np.float32), np.empty((2, self.update_count))
+        rows, units = np.empty((2, self.update_count, width), np.int16), np.empty((2, self.update_count))
         self._run_kernel(_native.sketch_updates, self.update_count, transforms, *keys, width, rows, units)
         return Sketches(rows[0], np.ldexp(units[0], exponents)), Sketches(rows[1], units[1])
 

@@ -12,6 +12,7 @@ from volary.protocol.encoding import Buffer
 
 _Floats: TypeAlias = NDArray[np.float32]
 _Indices: TypeAlias = NDArray[np.uint32]
+_Rows: TypeAlias = NDArray[np.int16]
 _Table: TypeAlias = NDArray[np.float64]
 _Batch: TypeAlias = tuple[_Indices, _Indices, int, tuple[Buffer, ...], _Indices, int, int]
 """(block_offsets, block_tensors, tensor_count, payloads, positions, start, stop); see native/batch.h."""
@@ -54,7 +55,9 @@ def measure_updates(batch: _Batch, transforms: _Table, statistics: _Table, /) ->
     """Add the statistics of the clipped, unscaled values of each tensor whose scale is positive."""
 
 def sketch_updates(
-    batch: _Batch, transforms: _Table, column_key: int, sign_key: int, width: int, rows: _Floats, units: _Table, /
+    batch: _Batch, transforms: _Table, column_key: int, sign_key: int, width: int, rows: _Rows, units: _Table, /
 ) -> None: ...
 def merge_updates(batch: _Batch, transforms: _Table, floors: _Table, merged: _Floats, /) -> None:
     """Merge blocks start to stop of all updates."""
+
+def multiply_rows(left: _Rows, right: _Rows, width: int, products: NDArray[np.int32], /) -> None: ...

@@ -3,10 +3,10 @@
 #include <math.h>
 #include <stdlib.h>
 
-/* By the Cauchy-Schwarz inequality, every partial sum of a dot product of two integer rows with norms up to 2^12 is
- * exact in float32. Rounding adds at most sqrt(MAX_SKETCH_WIDTH) / 2 to a norm. */
-#define MAX_SKETCH_NORM (4096 - 128)
-enum { CACHE_LINE_SIZE = 64, MAX_PREFETCH_SIZE = 2048 };
+/* By the Cauchy-Schwarz inequality, every partial sum of a dot product of two rows with norms below 2^15 fits
+ * in 32 bits. Rounding adds at most sqrt(MAX_SKETCH_WIDTH) / 2 to a norm. */
+#define MAX_SKETCH_NORM (INT16_MAX - 129)
+enum { MAX_PREFETCH_SIZE = 2048 };
 
 INLINE uint64_t pack_pair(int32_t low, int32_t high) { return (uint64_t)(int64_t)low + ((uint64_t)high << 32); }
 INLINE int32_t get_low(uint64_t pair) { return (int32_t)pair; }
@@ -133,17 +133,17 @@ INLINE void sketch_block(Workspace *workspace, size_t count, uint32_t first_inde
     scatter_terms(workspace, count);
 }
 
-/* Write one half of `sums` as integers with a norm of at most 2^12, and return their unit, a power of two. */
-INLINE double write_sketch(const uint64_t *sums, size_t width, bool is_high, float *row) {
+/* Write one half of `sums` as integers with a norm below 2^15, and return their unit, a power of two. */
+INLINE double write_sketch(const uint64_t *sums, size_t width, bool is_high, int16_t *row) {
     uint64_t squares = 0;
     for (size_t i = 0; i < width; i++) {
         int64_t sum = is_high ? get_high(sums[i]) : get_low(sums[i]);
         squares += (uint64_t)(sum * sum);
-        row[i] = (float)(int32_t)sum;
     }
     double unit = squares ? round_up_to_power(sqrt((double)squares) / MAX_SKETCH_NORM) : 1;
     float factor = (float)(1 / unit), rounder = 0x1.8p23f;
-    for (size_t i = 0; i < width; i++) row[i] = row[i] * factor + rounder - rounder;
+    for (size_t i = 0; i < width; i++)
+        row[i] = (int16_t)((float)(is_high ? get_high(sums[i]) : get_low(sums[i])) * factor + rounder - rounder);
     return unit;
 }
 

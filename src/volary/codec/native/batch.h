@@ -40,7 +40,7 @@ typedef struct {
 typedef struct {
     uint32_t keys[2];
     size_t width;
-    float *rows;   /* [2][update][width]: values, then signs */
+    int16_t *rows; /* [2][update][width]: values, then signs */
     double *units; /* [2][update] */
 } Sketches;
 
@@ -49,5 +49,7 @@ void measure_updates(Batch batch, Workspace *workspace, const Transform *transfo
 void sketch_updates(Batch batch, Workspace *workspace, const Transform *transforms, Sketches sketches);
 Status merge_updates(Batch batch, Workspace *workspace, const Transform *transforms, const double *floors,
                      float *merged);
+void multiply_rows(const int16_t *left, size_t left_count, const int16_t *right, size_t right_count, size_t width,
+                   int32_t *products);
 
 #endif

@@ -87,7 +87,7 @@ PyObject *call_sketch_updates(PyObject *module, PyObject *arguments) {
     size_t row_count = 2 * bound.batch.update_count;
     REQUIRE(bound.batch.stop <= bound.batch.update_count && LENGTH(transforms, Transform) == bound.table_size);
     REQUIRE(width > 0 && width <= MAX_SKETCH_WIDTH && (width & (width - 1)) == 0);
-    REQUIRE(LENGTH(rows, float) == row_count * width && LENGTH(units, double) == row_count);
+    REQUIRE(LENGTH(rows, int16_t) == row_count * width && LENGTH(units, double) == row_count);
     Sketches sketches = {{column_key, sign_key}, width, rows.buf, units.buf};
     RUN_WITH_SCRATCH(Workspace, sketch_updates(bound.batch, scratch, transforms.buf, sketches));
     Py_RETURN_NONE;
@@ -104,5 +104,20 @@ PyObject *call_merge_updates(PyObject *module, PyObject *arguments) {
     Status status;
     RUN_WITH_SCRATCH(Workspace, status = merge_updates(bound.batch, scratch, transforms.buf, floors.buf, merged.buf));
     if (status) return PyErr_NoMemory();
+    Py_RETURN_NONE;
+}
+
+PyObject *call_multiply_rows(PyObject *module, PyObject *arguments) {
+    BUFFER(left);
+    BUFFER(right);
+    BUFFER(products);
+    unsigned int width;
+    if (!PyArg_ParseTuple(arguments, "y*y*Iw*", &left, &right, &width, &products)) return NULL;
+    REQUIRE(width > 0);
+    size_t left_count = LENGTH(left, int16_t) / width, right_count = LENGTH(right, int16_t) / width;
+    REQUIRE(LENGTH(products, int32_t) == left_count * right_count);
+    Py_BEGIN_ALLOW_THREADS;
+    multiply_rows(left.buf, left_count, right.buf, right_count, width, products.buf);
+    Py_END_ALLOW_THREADS;
     Py_RETURN_NONE;
 }

@@ -14,7 +14,7 @@
 /* Run `statement` without the GIL, with uninitialized memory for one `type` in `scratch`. */
 #define RUN_WITH_SCRATCH(type, statement)                                                                              \
     do {                                                                                                               \
-        type *scratch = malloc(sizeof(type));                                                                          \
+        type *scratch = aligned_alloc(_Alignof(type), sizeof(type));                                                   \
         if (!scratch) return PyErr_NoMemory();                                                                         \
         Py_BEGIN_ALLOW_THREADS statement;                                                                              \
         free(scratch);                                                                                                 \
@@ -45,5 +45,6 @@ PyObject *call_scan_updates(PyObject *module, PyObject *arguments);
 PyObject *call_measure_updates(PyObject *module, PyObject *arguments);
 PyObject *call_sketch_updates(PyObject *module, PyObject *arguments);
 PyObject *call_merge_updates(PyObject *module, PyObject *arguments);
+PyObject *call_multiply_rows(PyObject *module, PyObject *arguments);
 
 #endif

@@ -106,7 +106,8 @@ static PyObject *call_encode_body(PyObject *module, PyObject *arguments) {
     REQUIRE(is_block_layout(offsets) && indices.len == values.len && width >= 2 && width <= MAX_VALUE_WIDTH);
     BlockLayout layout = get_block_layout(offsets);
     size_t count = LENGTH(values, float), size = 0;
-    Entries *entries = malloc(sizeof(Entries) + get_max_body_size(count, layout.count));
+    size_t line_count = (sizeof(Entries) + get_max_body_size(count, layout.count)) / CACHE_LINE_SIZE + 1;
+    Entries *entries = aligned_alloc(CACHE_LINE_SIZE, line_count * CACHE_LINE_SIZE);
     if (!entries) return PyErr_NoMemory();
     uint8_t *output = (uint8_t *)(entries + 1);
     Status status;
@@ -131,6 +132,7 @@ static PyMethodDef methods[] = {
     {"measure_updates", call_measure_updates, METH_VARARGS, NULL},
     {"sketch_updates", call_sketch_updates, METH_VARARGS, NULL},
     {"merge_updates", call_merge_updates, METH_VARARGS, NULL},
+    {"multiply_rows", call_multiply_rows, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };
 
