@@ -9,10 +9,16 @@ from volary.protocol.errors import VolaryError
 
 COMMAND_MODULES = {
     "aggregate": "aggregate",
+    "consortium": "consortium",
+    **dict.fromkeys(("status", "outcome", "dashboard", "audit"), "inspection"),
+    **dict.fromkeys(("export", "pin", "unpin"), "versions"),
+    "demo": "testbed",
     "etcd": "etcd",
     "evaluate": "scoring",
     "score": "scoring",
     "store": "store",
+    "train": "train",
+    "testbed": "testbed",
 }
 """Command name to the module in `volary.cli` whose `register_commands(app)` adds it."""
 

@@ -1,0 +1,55 @@
+"""Arguments and helpers that the operator commands share."""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable, Iterator
+from pathlib import Path
+from typing import Annotated, TypeVar
+
+import msgspec
+import typer
+from rich.console import Console
+from rich.table import Table
+from rich.text import Text
+
+from volary.client.store_client import StoreClient
+from volary.operations.node_files import load_client_config
+from volary.protocol.errors import InputError
+
+T = TypeVar("T")
+
+DEFAULT_TIMEOUT_SECONDS = 15.0
+
+NodeConfigArgument = Annotated[Path, typer.Argument(metavar="CONFIG", help="The TOML file of a member of any role.")]
+AdminConfigArgument = Annotated[Path, typer.Argument(metavar="CONFIG", help="The TOML file of an admin.")]
+JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
+TimeoutOption = Annotated[float, typer.Option(min=0, help="Seconds to keep retrying while the store does not answer.")]
+
+
+@contextlib.contextmanager
+def report_system_errors() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise InputError(str(error)) from error
+
+
+def run_with_client(config_path: Path, timeout: float, operation: Callable[[StoreClient], Awaitable[T]]) -> T:
+    async def run_operation() -> T:
+        async with StoreClient(load_client_config(config_path), timeout) as client:
+            return await operation(client)
+
+    with report_system_errors():
+        return asyncio.run(run_operation())
+
+
+def print_json(value: object) -> None:
+    typer.echo(msgspec.json.format(msgspec.json.encode(value)))
+
+
+def print_table(headers: list[str], rows: list[list[object]]) -> None:
+    """Cells are plain text, never markup, and are not wrapped. None prints as a dash."""
+    table = Table(*headers, box=None, pad_edge=False)
+    for row in rows:
+        table.add_row(*(Text("-" if cell is None else str(cell)) for cell in row))
+    Console(width=1000).print(table)

@@ -1,0 +1,244 @@
+"""`volary consortium`: creation and membership."""
+
+from collections.abc import Callable
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+from msgspec.structs import replace
+
+from volary.aggregation.step import RULE_NAMES
+from volary.cli.common import (
+    DEFAULT_TIMEOUT_SECONDS,
+    AdminConfigArgument,
+    JsonOption,
+    NodeConfigArgument,
+    TimeoutOption,
+    print_json,
+    print_table,
+    report_system_errors,
+    run_with_client,
+)
+from volary.fraud.model import DEFAULT_PARAMETER_COUNT
+from volary.fraud.model_files import create_initial_model
+from volary.identity.certificates import DEFAULT_VALIDITY_DAYS
+from volary.identity.roster import (
+    BUFFER_SIZE_PER_BYZANTINE_TRAINER,
+    derive_parameters,
+    revoke_members,
+    revoke_old_certificates,
+)
+from volary.identity.signatures import Signer
+from volary.operations.administration import Enrollment, Grant, change_roster
+from volary.operations.creation import ReplicaRequest, create_consortium
+from volary.operations.model_files import InitialModel, load_initial_model
+from volary.operations.node_files import get_request_path, load_client_config, write_signing_request
+from volary.protocol.errors import InputError
+from volary.protocol.roster import Role, Roster, get_bank
+
+EMBEDDED_URL = "https://127.0.0.1:7443"
+
+RequestsArgument = Annotated[list[Path], typer.Argument(metavar="REQUEST.csr...", help="Signing requests.")]
+BankOption = Annotated[str, typer.Option(help="The bank that sent the requests. A request of another bank is refused.")]
+RoleOption = Annotated[Role, typer.Option(help="The role of every requested member.")]
+ValidityOption = Annotated[int, typer.Option(min=1, max=3650, help="Days until the certificates expire.")]
+
+commands = typer.Typer(no_args_is_help=True, help="Create a consortium and manage its members.")
+
+
+def register_commands(app: typer.Typer) -> None:
+    app.add_typer(commands, name="consortium")
+
+
+@commands.command("request")
+def request_membership(
+    member_ids: Annotated[list[str], typer.Argument(metavar="BANK/NAME...")],
+    output_directory: Annotated[Path | None, typer.Option(help="Default: ./BANK")] = None,
+) -> None:
+    """At a bank: generate a private key, NAME.key, and a signing request for an admin, NAME.csr."""
+    paths = {get_request_path(output_directory or Path(get_bank(member)), member): member for member in member_ids}
+    if len(paths) < len(member_ids):
+        raise InputError("two member IDs have the same NAME, so their files would overwrite each other")
+    with report_system_errors():
+        for path, member_id in paths.items():
+            write_signing_request(path, member_id)
+            typer.echo(f"Wrote {path} for the admin, and {path.with_suffix('.key')}, which stays here.")
+
+
+@commands.command("create")
+def create_consortium_directory(
+    directory: Annotated[Path, typer.Argument(help="A new directory for the authority, the admin and version 0.")],
+    model: Annotated[Path | None, typer.Option(help="Your own initial model, as safetensors.")] = None,
+    schema: Annotated[Path | None, typer.Option(help="A feature schema (TOML) for the reference model.")] = None,
+    parameter_count: Annotated[int, typer.Option(help="Size of the reference model.")] = DEFAULT_PARAMETER_COUNT,
+    seed: Annotated[int, typer.Option(help="Seed of the reference model's initial weights.")] = 0,
+    replica: Annotated[
+        list[str] | None,
+        typer.Option(metavar="REQUEST.csr,URL,PEER_URL", help="A replica on etcd. Repeat it for each of 3 or 5."),
+    ] = None,
+    embedded_url: Annotated[
+        str | None,
+        typer.Option(help=f"Without --replica: URL of the embedded replica. Default: {EMBEDDED_URL}"),
+    ] = None,
+) -> None:
+    """Create a consortium, and the files of its admin and replicas."""
+    if replica and embedded_url:
+        raise InputError("--replica and --embedded-url exclude each other")
+    if model is not None and schema is None:
+        initial_model = load_initial_model(model)
+    elif schema is not None and model is None:
+        initial_model = InitialModel(*create_initial_model(schema, seed, parameter_count))
+    else:
+        raise InputError("pass exactly one of --model and --schema")
+    replicas = [_parse_replica(text) for text in replica or ()] or [ReplicaRequest(None, embedded_url or EMBEDDED_URL)]
+    with report_system_errors():
+        admin_path, *replica_paths = create_consortium(directory, initial_model, replicas, derive_parameters(0))
+    if initial_model.skipped_names:
+        typer.echo(f"Integer tensors stay local to each trainer: {', '.join(map(repr, initial_model.skipped_names))}")
+    typer.echo(f"Created {directory}. The admin's configuration is {admin_path}. Start each replica with:")
+    for path in replica_paths:
+        typer.echo(f"  volary store init {path} && volary store run {path}")
+
+
+@commands.command("add")
+def add_applicants(
+    config: AdminConfigArgument,
+    requests: RequestsArgument,
+    bank: BankOption,
+    role: RoleOption = Role.TRAINER,
+    url: Annotated[str | None, typer.Option(help="A replica's HTTPS API, https://HOST:PORT.")] = None,
+    peer_url: Annotated[str | None, typer.Option(help="A replica's etcd peer port, https://HOST:PORT.")] = None,
+    validity_days: ValidityOption = DEFAULT_VALIDITY_DAYS,
+    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+) -> None:
+    """Add members. Writes NAME.crt, NAME.toml and authority.crt beside each request."""
+    enrollment = _load_enrollment(config, requests, Grant(bank, role, url, peer_url, validity_days))
+    _enroll_applicants(config, timeout, enrollment, enrollment.add_applicants)
+
+
+@commands.command("renew")
+def renew_certificates(
+    config: AdminConfigArgument,
+    requests: RequestsArgument,
+    bank: BankOption,
+    role: RoleOption = Role.TRAINER,
+    validity_days: ValidityOption = DEFAULT_VALIDITY_DAYS,
+    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+) -> None:
+    """Issue new certificates to members. The previous one is accepted until `revoke --old-certificates`."""
+    enrollment = _load_enrollment(config, requests, Grant(bank, role, validity_days=validity_days))
+    _enroll_applicants(config, timeout, enrollment, enrollment.renew_applicants)
+
+
+@commands.command("revoke")
+def revoke_access(
+    config: AdminConfigArgument,
+    targets: Annotated[list[str], typer.Argument(metavar="BANK[/NAME]...", help="Members, or whole banks.")],
+    old_certificates: Annotated[
+        bool, typer.Option("--old-certificates", help="Keep the members; revoke only certificates that were renewed.")
+    ] = False,
+    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+) -> None:
+    """Remove members and close their connections. Their pending updates are rejected as `revoked`."""
+    revoke = revoke_old_certificates if old_certificates else revoke_members
+    _apply_edit(config, timeout, lambda roster: revoke(roster, _resolve_targets(roster, targets)))
+
+
+@commands.command("set")
+def set_parameters(
+    config: AdminConfigArgument,
+    buffer_size: Annotated[int | None, typer.Option("--buffer-size", "-K", help="Updates per version.")] = None,
+    max_byzantine_count: Annotated[
+        int | None,
+        typer.Option("--max-byzantine-count", "-f", help="Poisoned updates to withstand. Without -K, K becomes 4f."),
+    ] = None,
+    max_staleness: Annotated[int | None, typer.Option("--max-staleness", "-S", help="In versions.")] = None,
+    rule: Annotated[str | None, typer.Option(help=f"One of: {', '.join(RULE_NAMES)}.")] = None,
+    downlink_bytes_per_second: Annotated[int | None, typer.Option(help="The byte rate of deltas.")] = None,
+    max_trainers_per_bank: Annotated[int | None, typer.Option()] = None,
+    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+) -> None:
+    """Change parameters. They apply from the next seal."""
+    if rule is not None and rule not in RULE_NAMES:
+        raise InputError(f"--rule is {rule!r}, expected one of {', '.join(RULE_NAMES)}")
+    if buffer_size is None and max_byzantine_count:
+        buffer_size = BUFFER_SIZE_PER_BYZANTINE_TRAINER * max_byzantine_count
+    options = {
+        "buffer_size": buffer_size,
+        "max_byzantine_count": max_byzantine_count,
+        "max_staleness": max_staleness,
+        "rule": rule,
+        "downlink_bytes_per_second": downlink_bytes_per_second,
+        "max_trainers_per_bank": max_trainers_per_bank,
+    }
+    changes = {name: value for name, value in options.items() if value is not None}
+    if not changes:
+        raise InputError("pass at least one parameter to change")
+    _apply_edit(config, timeout, lambda roster: replace(roster, parameters=replace(roster.parameters, **changes)))
+
+
+@commands.command("show")
+def show_roster(
+    config: NodeConfigArgument, json: JsonOption = False, timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS
+) -> None:
+    """List the members and parameters."""
+    roster, _ = run_with_client(config, timeout, lambda client: client.get_roster())
+    if json:
+        print_json(roster)
+        return
+    print_table(["Parameter", "Value"], [list(item) for item in msgspec.structs.asdict(roster.parameters).items()])
+    typer.echo()
+    print_table(
+        ["Member", "Role", "Certificates", "URL"],
+        [[key, member.role, len(member.fingerprints), member.url] for key, member in sorted(roster.members.items())],
+    )
+    typer.echo()
+    _print_summary(roster)
+
+
+def _parse_replica(text: str) -> ReplicaRequest:
+    parts = text.rsplit(",", 2)
+    if len(parts) != 3:
+        raise InputError(f"--replica is {text!r}, expected REQUEST.csr,https://HOST:PORT,https://HOST:PEER_PORT")
+    return ReplicaRequest(Path(parts[0]), parts[1], parts[2])
+
+
+def _resolve_targets(roster: Roster, targets: list[str]) -> set[str]:
+    member_ids = set()
+    for target in targets:
+        matches = {member_id for member_id in roster.members if target in (member_id, get_bank(member_id))}
+        if not matches:
+            raise InputError(f"{target!r} is neither a member nor a bank of the roster")
+        member_ids |= matches
+    return member_ids
+
+
+def _load_enrollment(config: Path, requests: list[Path], grant: Grant) -> Enrollment:
+    return Enrollment(load_client_config(config).credentials.authority_certificate.parent, requests, grant)
+
+
+def _enroll_applicants(config: Path, timeout: float, enrollment: Enrollment, edit: Callable[[Roster], Roster]) -> None:
+    roster = _apply_edit(config, timeout, edit)
+    with report_system_errors():
+        enrollment.write_files(roster)
+    for member_id, applicant in enrollment.applicants.items():
+        paths = f"{applicant.get_path('.crt')}, {applicant.get_path('.toml')}"
+        typer.echo(f"{member_id} ({roster.members[member_id].role}): {paths}")
+
+
+def _apply_edit(config: Path, timeout: float, edit: Callable[[Roster], Roster]) -> Roster:
+    signer = Signer(load_client_config(config).credentials)
+    roster = run_with_client(config, timeout, lambda client: change_roster(client, signer, edit))
+    _print_summary(roster)
+    return roster
+
+
+def _print_summary(roster: Roster) -> None:
+    parameters, trainer_count = roster.parameters, len(roster.select_members(Role.TRAINER))
+    typer.echo(
+        f"Roster {roster.number}: {trainer_count} trainers, K = {parameters.buffer_size}, "
+        f"f = {parameters.max_byzantine_count}, S = {parameters.max_staleness}."
+    )
+    if trainer_count < parameters.buffer_size:
+        typer.echo("No version can commit until there are K trainers: add trainers, or lower K and f.")

@@ -1,0 +1,185 @@
+"""`volary status`, `outcome`, `dashboard` and `audit`: read-only views of the store."""
+
+import asyncio
+import contextlib
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+from rich.console import Console
+
+from volary.cli.common import (
+    DEFAULT_TIMEOUT_SECONDS,
+    JsonOption,
+    NodeConfigArgument,
+    TimeoutOption,
+    print_json,
+    print_table,
+    run_with_client,
+)
+from volary.client.store_client import POLL_SECONDS, StoreClient
+from volary.identity.signatures import Signer
+from volary.operations.audit import AuditReport, AuditScope, audit_store
+from volary.operations.node_files import load_client_config, read_state_directory
+from volary.operations.viewer import serve_viewer
+from volary.protocol.encoding import Hash
+from volary.protocol.errors import InputError
+from volary.protocol.messages import Outcome, Status, UpdateState
+from volary.protocol.roster import Role
+
+
+def register_commands(app: typer.Typer) -> None:
+    app.command("status")(show_status)
+    app.command("outcome")(show_outcome)
+    app.command("dashboard")(serve_dashboard)
+    app.command("audit")(run_audit)
+
+
+def show_status(
+    config: NodeConfigArgument,
+    wait_for_version: Annotated[int | None, typer.Option(min=0, help="First wait until this version exists.")] = None,
+    json: JsonOption = False,
+    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+) -> None:
+    """Show the head, the buffer's fill, replica health, and what the next version waits for."""
+
+    async def get_status(client: StoreClient) -> Status:
+        version = -1
+        while wait_for_version is not None and version < wait_for_version:
+            version = (await client.poll_head(version, POLL_SECONDS)).head.version
+        return await client.get_status()
+
+    status = run_with_client(config, timeout, get_status)
+    if json:
+        print_json(status)
+    else:
+        _print_status(status)
+
+
+def show_outcome(
+    config: NodeConfigArgument,
+    update_id: Annotated[str, typer.Argument(metavar="ID")],
+    json: JsonOption = False,
+    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+) -> None:
+    """Show what became of an update. Exits with 1 if the store never acknowledged it."""
+    try:
+        msgspec.convert(update_id, Hash)
+    except msgspec.ValidationError:
+        raise InputError(f"update ID {update_id!r} is not 64 lowercase hexadecimal digits") from None
+    outcome = run_with_client(config, timeout, lambda client: client.get_outcome(update_id))
+    if json:
+        print_json(outcome)
+    else:
+        typer.echo(_describe_outcome(outcome))
+    raise typer.Exit(int(outcome.state is UpdateState.UNKNOWN))
+
+
+def serve_dashboard(
+    config: NodeConfigArgument,
+    port: Annotated[int, typer.Option(min=0, max=65535, help="The loopback port. 0: any free one.")] = 0,
+) -> None:
+    """Print a loopback URL at which a browser sees the dashboard, and serve it until Ctrl-C."""
+
+    async def serve_forever(client: StoreClient) -> None:
+        async with serve_viewer(client, port) as url:
+            typer.echo(url)
+            await asyncio.Event().wait()
+
+    with contextlib.suppress(KeyboardInterrupt):
+        run_with_client(config, 0, serve_forever)
+
+
+def run_audit(
+    config: NodeConfigArgument,
+    recompute: Annotated[
+        list[int] | None,
+        typer.Option(min=1, metavar="VERSION", help="Recompute this version; repeatable. Default: all retained ones."),
+    ] = None,
+    state_directory: Annotated[
+        list[Path] | None,
+        typer.Option(help="Check this trainer's acknowledgements; repeatable. Default: CONFIG's, for a trainer."),
+    ] = None,
+    json: JsonOption = False,
+    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+) -> None:
+    """Verify the chain from version 0, recompute versions, and check acknowledgements. Exits with 1 on a finding."""
+    role = Signer(load_client_config(config).credentials).identity.role
+    can_read_updates = role in (Role.REPLICA, Role.AGGREGATOR)
+    if recompute and not can_read_updates:
+        raise InputError(f"--recompute reads updates, which needs role replica or aggregator; {config} has role {role}")
+    if not state_directory and role is Role.TRAINER:
+        state_directory = [path for path in [read_state_directory(config)] if path is not None and path.exists()]
+    scope = AuditScope(
+        recomputed_versions=recompute or (None if can_read_updates else ()),
+        state_directories=state_directory or (),
+    )
+    with Console(stderr=True).status("Auditing") as spinner:
+
+        def report_progress(completed_count: int, total_count: int) -> None:
+            spinner.update(f"Auditing: {completed_count} of {total_count} versions")
+
+        report = run_with_client(config, timeout, lambda client: audit_store(client, scope, report_progress))
+    if json:
+        print_json(report)
+    else:
+        _print_report(report, can_read_updates)
+    raise typer.Exit(int(bool(report.findings)))
+
+
+def _print_status(status: Status) -> None:
+    lines = {"Answered by": status.replica}
+    if (head := status.head) is not None:
+        age = "" if status.seconds_since_commit is None else f", {status.seconds_since_commit:.0f} s old"
+        lines["Head"] = f"version {head.version}, hash {head.hash[:16]}, epoch {head.epoch}{age}"
+    if (parameters := status.parameters) is not None:
+        lines["Buffer"] = f"{status.pending_count} of K = {parameters.buffer_size} updates"
+        lines["Roster"] = (
+            f"{status.trainer_count} trainers, f = {parameters.max_byzantine_count}, "
+            f"S = {parameters.max_staleness}, rule {parameters.rule}"
+        )
+    lines["Waiting for"] = f"{status.waiting_for}: {status.explanation}"
+    lines["Pinned"] = ", ".join(map(str, status.pinned_versions))
+    lines["Bad proposals"] = ", ".join(f"{name} ({count})" for name, count in status.refused_proposals.items())
+    for label, text in lines.items():
+        if text:
+            typer.echo(f"{label:<15}{text}")
+    typer.echo()
+    rows: list[list[object]] = [
+        [
+            replica.member_id,
+            replica.url,
+            replica.state + (" (leader)" if replica.is_metadata_leader else ""),
+            replica.head_version,
+            None if replica.free_disk_bytes is None else f"{replica.free_disk_bytes / 1e9:.1f} GB",
+        ]
+        for replica in status.replicas
+    ]
+    print_table(["Replica", "URL", "State", "Head", "Free disk"], rows)
+
+
+def _describe_outcome(outcome: Outcome) -> str:
+    match outcome.state:
+        case UpdateState.MERGED:
+            return f"merged into version {outcome.version} with weight {outcome.weight:.3g}, from {outcome.trainer}"
+        case UpdateState.REJECTED:
+            return f"rejected in version {outcome.version} with reason {outcome.reason}, from {outcome.trainer}"
+        case UpdateState.PENDING:
+            remark = "; no reachable replica holds its payload" if outcome.is_payload_missing else ""
+            return f"pending, from {outcome.trainer}{remark}"
+        case UpdateState.UNKNOWN:
+            return "unknown: the store holds no update with this ID"
+
+
+def _print_report(report: AuditReport, can_read_updates: bool) -> None:
+    typer.echo(f"Chain             versions 0 to {report.head_version}, head {report.head_hash}")
+    typer.echo(f"Rosters           {report.roster_count}")
+    typer.echo(f"Outcomes          {report.merged_count} merged, {report.rejected_count} rejected")
+    remark = "" if can_read_updates else " (recomputation needs role replica or aggregator)"
+    typer.echo(f"Recomputed        {len(report.recomputed_versions)} versions{remark}")
+    typer.echo(f"Acknowledgements  {report.acknowledgement_count} checked, {report.pending_count} pending")
+    for finding in report.findings:
+        location = "" if finding.version is None else f" in version {finding.version}"
+        typer.echo(f"{finding.code}{location}: {finding.message}")
+    typer.echo(f"Audit failed: {len(report.findings)} findings." if report.findings else "Audit passed.")

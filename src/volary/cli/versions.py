@@ -1,0 +1,61 @@
+"""`volary export`, `pin` and `unpin`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from volary.cli.common import (
+    DEFAULT_TIMEOUT_SECONDS,
+    AdminConfigArgument,
+    NodeConfigArgument,
+    TimeoutOption,
+    report_system_errors,
+    run_with_client,
+)
+from volary.client.download import download_version
+from volary.client.progress import show_progress
+from volary.operations.model_files import write_version
+from volary.protocol.errors import InputError
+
+VersionArgument = Annotated[int, typer.Argument(min=0)]
+
+
+def register_commands(app: typer.Typer) -> None:
+    app.command("export")(export_version)
+    app.command("pin")(pin_version)
+    app.command("unpin")(unpin_version)
+
+
+def export_version(
+    config: NodeConfigArgument,
+    output: Annotated[Path, typer.Argument(help="The safetensors file to write.")],
+    version: Annotated[int | None, typer.Option(min=0, help="Default: the head.")] = None,
+    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+) -> None:
+    """Download a retained version, verify it, and write it as safetensors."""
+    if output.is_dir() or not output.parent.is_dir():
+        raise InputError(f"{output} must name a file in an existing directory")
+    with show_progress("Downloading") as report_progress:
+        manifest, genesis, model = run_with_client(
+            config, timeout, lambda client: download_version(client, version, on_progress=report_progress)
+        )
+    with report_system_errors():
+        write_version(output, manifest, genesis, model)
+    typer.echo(f"Wrote version {manifest.version} to {output}.")
+
+
+def pin_version(
+    config: AdminConfigArgument, version: VersionArgument, timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS
+) -> None:
+    """Keep a version exportable regardless of retention."""
+    run_with_client(config, timeout, lambda client: client.pin_version(version))
+    typer.echo(f"Pinned version {version}.")
+
+
+def unpin_version(
+    config: AdminConfigArgument, version: VersionArgument, timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS
+) -> None:
+    """Let retention delete a pinned version."""
+    run_with_client(config, timeout, lambda client: client.unpin_version(version))
+    typer.echo(f"Unpinned version {version}.")

@@ -1,0 +1,1 @@
+"""What operators do: enrollment, roster changes, export and audit."""

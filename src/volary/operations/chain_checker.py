@@ -1,0 +1,128 @@
+"""Checks promises 1 to 3 on a chain, one version at a time. It trusts nothing that it is given."""
+
+import sqlite3
+from collections import Counter
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+from enum import StrEnum
+
+from volary.protocol.admission import get_rejection_reason
+from volary.protocol.chain import Manifest, Seal, VersionRecord
+from volary.protocol.encoding import compute_hash, decode_object
+from volary.protocol.messages import Acknowledgement
+from volary.protocol.roster import Roster
+from volary.protocol.update import BufferEntry
+
+_ADMISSION_REASONS = ("stale", "revoked")
+
+
+class FindingCode(StrEnum):
+    CHAIN_BROKEN = "chain_broken"
+    ROSTER_INVALID = "roster_invalid"
+    SEAL_INVALID = "seal_invalid"
+    DUPLICATE_OUTCOME = "duplicate_outcome"
+    DUPLICATE_TRAINER = "duplicate_trainer"
+    INADMISSIBLE_MERGE = "inadmissible_merge"
+    INVALID_OUTCOME = "invalid_outcome"
+    BUFFER_TOO_SMALL = "buffer_too_small"
+    WRONG_VERSION = "wrong_version"
+    UPDATE_LOST = "update_lost"
+
+
+@dataclass(frozen=True)
+class Finding:
+    code: FindingCode
+    version: int | None
+    message: str
+
+
+def list_entries(record: VersionRecord) -> list[BufferEntry]:
+    merged = [BufferEntry(update.update_id, update.trainer, update.base_version) for update in record.merged]
+    return merged + [BufferEntry(update.update_id, update.trainer, update.base_version) for update in record.rejected]
+
+
+class ChainChecker:
+    """Call `check_version` from version 0 upward. Update IDs go to a temporary database, so memory stays bounded."""
+
+    def __init__(self) -> None:
+        self.head_hash: str | None = None
+        self._parent: Manifest | None = None
+        self._roster_number = 0
+        self._database = sqlite3.connect("")
+        self._database.execute(
+            "CREATE TABLE outcomes (id TEXT PRIMARY KEY, trainer TEXT, base INTEGER, version INTEGER) WITHOUT ROWID"
+        )
+
+    def close(self) -> None:
+        self._database.close()
+
+    def check_version(self, encoded: bytes, record: VersionRecord, rosters: Mapping[str, Roster]) -> list[Finding]:
+        """`record` has the hash that the manifest `encoded` names. `rosters` holds its seal's roster, if authorized."""
+        manifest = decode_object(encoded, Manifest)
+        problems = [*self._check_link(manifest, record), *self._index_outcomes(manifest.version, record)]
+        if (seal := manifest.seal) is not None:
+            if (roster := rosters.get(seal.roster_hash)) is None:
+                problems.append((FindingCode.ROSTER_INVALID, f"roster {seal.roster_hash} is not in the roster chain"))
+            else:
+                problems += [*self._check_seal(seal, roster), *_check_record(seal, roster, record)]
+                self._roster_number = roster.number
+        self._parent, self.head_hash = manifest, compute_hash(encoded)
+        return [Finding(code, manifest.version, message) for code, message in problems]
+
+    def has_outcome(self, acknowledgement: Acknowledgement) -> bool:
+        """Return whether a checked version lists the update with the acknowledged trainer and base version."""
+        key = (acknowledgement.update_id, acknowledgement.trainer, acknowledgement.base_version)
+        query = "SELECT 1 FROM outcomes WHERE id = ? AND trainer = ? AND base = ?"
+        return self._database.execute(query, key).fetchone() is not None
+
+    def _check_link(self, manifest: Manifest, record: VersionRecord) -> Iterator[tuple[FindingCode, str]]:
+        parent, seal = self._parent, manifest.seal
+        expected_version = 0 if parent is None else parent.version + 1
+        if (manifest.version, manifest.parent) != (expected_version, self.head_hash):
+            yield FindingCode.CHAIN_BROKEN, f"expected version {expected_version} with parent {self.head_hash}"
+        if parent is None:
+            if seal is not None or record.merged or record.rejected:
+                yield FindingCode.CHAIN_BROKEN, "the first version has a seal or lists updates"
+            return
+        if manifest.genesis_hash != parent.genesis_hash:
+            yield FindingCode.CHAIN_BROKEN, "genesis_hash differs from the parent's"
+        if seal is None or seal.version != manifest.version or manifest.delta_hash is None:
+            yield FindingCode.SEAL_INVALID, "the seal or the delta is missing, or the seal names another version"
+
+    def _check_seal(self, seal: Seal, roster: Roster) -> Iterator[tuple[FindingCode, str]]:
+        if roster.number < self._roster_number:
+            yield FindingCode.ROSTER_INVALID, f"roster {roster.number} is used after roster {self._roster_number}"
+        for name in ("buffer_size", "max_byzantine_count", "max_staleness", "rule"):
+            sealed, authorized = getattr(seal, name), getattr(roster.parameters, name)
+            if sealed != authorized:
+                yield FindingCode.SEAL_INVALID, f"{name} is {sealed}, but roster {roster.number} sets {authorized}"
+
+    def _index_outcomes(self, version: int, record: VersionRecord) -> Iterator[tuple[FindingCode, str]]:
+        for entry in list_entries(record):
+            row = (entry.update_id, entry.trainer, entry.base_version, version)
+            if not self._database.execute("INSERT OR IGNORE INTO outcomes VALUES (?, ?, ?, ?)", row).rowcount:
+                (first,) = self._database.execute("SELECT version FROM outcomes WHERE id = ?", row[:1]).fetchone()
+                yield FindingCode.DUPLICATE_OUTCOME, f"update {entry.update_id} has an outcome in version {first} too"
+
+
+def _check_record(seal: Seal, roster: Roster, record: VersionRecord) -> Iterator[tuple[FindingCode, str]]:
+    entries = list_entries(record)
+    for trainer, count in Counter(entry.trainer for entry in entries).items():
+        if count > 1:
+            yield FindingCode.DUPLICATE_TRAINER, f"trainer {trainer} has {count} updates in one version"
+    reasons = {
+        entry.update_id: get_rejection_reason(entry, seal.version - 1, roster.parameters.max_staleness, roster)
+        for entry in entries
+    }
+    for merged in record.merged:
+        if reason := reasons[merged.update_id]:
+            yield FindingCode.INADMISSIBLE_MERGE, f"update {merged.update_id} is merged although it is {reason}"
+        if not 0 < merged.weight <= 1:
+            yield FindingCode.INVALID_OUTCOME, f"update {merged.update_id} is merged with weight {merged.weight}"
+    for rejected in record.rejected:
+        is_false_reason = rejected.reason in _ADMISSION_REASONS and rejected.reason != reasons[rejected.update_id]
+        if not rejected.reason or is_false_reason:
+            yield FindingCode.INVALID_OUTCOME, f"update {rejected.update_id} has false reason {rejected.reason!r}"
+    admissible_count = sum(reason is None for reason in reasons.values())
+    if record.merged and admissible_count < seal.buffer_size:
+        yield FindingCode.BUFFER_TOO_SMALL, f"the buffer has {admissible_count} updates, K is {seal.buffer_size}"

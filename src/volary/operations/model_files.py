@@ -1,0 +1,72 @@
+"""Models as safetensors files: the initial model of a consortium, and exported versions."""
+
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import safetensors
+import safetensors.numpy
+from numpy.typing import NDArray
+
+from volary.codec.layout import FloatArray, Layout
+from volary.files import write_file_atomically
+from volary.fraud.model_files import APPLICATION_KEY, VERSION_KEY
+from volary.protocol.chain import Genesis, Manifest
+from volary.protocol.encoding import compute_hash, encode_object
+from volary.protocol.errors import InputError
+
+EXPORT_FORMAT_VERSION = 1
+
+_FLOAT_TYPES = {"F16": "<f2", "F32": "<f4", "F64": "<f8"}
+_INTEGER_TYPE_PREFIXES = ("I", "U", "BOOL")
+
+
+@dataclass(frozen=True)
+class InitialModel:
+    tensors: dict[str, FloatArray]
+    application: bytes = b""
+    skipped_names: list[str] = field(default_factory=list)
+    """Integer and boolean tensors of the file. They are not trained, so each trainer keeps its own."""
+
+
+def load_initial_model(path: Path) -> InitialModel:
+    """Read the floating-point tensors of a safetensors file as float32, in the order of their names."""
+    try:
+        with safetensors.safe_open(path, "numpy") as file:
+            application = (file.metadata() or {}).get(APPLICATION_KEY, "")
+        entries = dict(safetensors.deserialize(path.read_bytes()))  # type: ignore[no-untyped-call]
+    except (OSError, safetensors.SafetensorError) as error:
+        raise InputError(f"{path}: cannot read it as safetensors: {error}") from error
+    skipped_names = sorted(name for name, entry in entries.items() if entry["dtype"].startswith(_INTEGER_TYPE_PREFIXES))
+    tensors = {name: _decode_tensor(name, entries[name]) for name in sorted(entries.keys() - skipped_names)}
+    if not tensors:
+        raise InputError(f"{path} holds no floating-point tensor")
+    return InitialModel(tensors, application.encode(), skipped_names)
+
+
+def write_version(path: Path, manifest: Manifest, genesis: Genesis, model: FloatArray) -> None:
+    try:
+        application = genesis.application.decode()
+    except UnicodeDecodeError as error:
+        raise InputError(f"the consortium's `application` is not UTF-8 text: {error}") from error
+    metadata = {
+        "format_version": str(EXPORT_FORMAT_VERSION),
+        "consortium": genesis.name,
+        VERSION_KEY: str(manifest.version),
+        "hash": compute_hash(encode_object(manifest)),
+        APPLICATION_KEY: application,
+    }
+    write_file_atomically(path, safetensors.numpy.save(Layout(genesis.tensor_shapes).split(model), metadata))
+
+
+def _decode_tensor(name: str, entry: dict[str, Any]) -> FloatArray:
+    values: NDArray[Any]
+    if entry["dtype"] == "BF16":
+        values = (np.frombuffer(entry["data"], "<u2").astype(np.uint32) << 16).view(np.float32)
+    elif entry["dtype"] in _FLOAT_TYPES:
+        values = np.frombuffer(entry["data"], _FLOAT_TYPES[entry["dtype"]])
+    else:
+        raise InputError(f"tensor {name!r} has type {entry['dtype']}, expected F16, BF16, F32, F64 or an integer type")
+    with np.errstate(over="ignore"):
+        return values.astype(np.float32, copy=False).reshape(entry["shape"])

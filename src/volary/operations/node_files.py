@@ -1,0 +1,141 @@
+"""A node's files. They share a directory and a stem: STEM.key, STEM.csr, STEM.crt and STEM.toml."""
+
+import shutil
+from dataclasses import dataclass
+from pathlib import Path
+
+from volary.configuration import ClientConfig, Credentials, Section, load_config, save_config
+from volary.files import create_directory, write_file_atomically
+from volary.identity.certificates import (
+    Authority,
+    PublicKey,
+    create_private_key,
+    create_signing_request,
+    parse_member_id,
+    read_signing_request,
+)
+from volary.identity.pem import AUTHORITY_CERTIFICATE_NAME, encode_pem, load_certificate, load_signing_request
+from volary.identity.roster import parse_url
+from volary.protocol.errors import InputError
+from volary.protocol.roster import Member, Role, Roster
+from volary.store.config import EtcdConfig, StoreConfig
+from volary.trainer.config import TrainerConfig
+
+GENESIS_DIRECTORY_NAME = "genesis"
+PUBLIC_FILE_MODE = 0o644
+
+
+@dataclass(frozen=True)
+class Applicant:
+    """A verified signing request."""
+
+    path: Path
+    member_id: str
+    public_key: PublicKey
+
+    def get_path(self, suffix: str) -> Path:
+        return self.path.with_suffix(suffix)
+
+
+class _NodeConfig(Section, frozen=True, kw_only=True, forbid_unknown_fields=False):
+    credentials: Credentials
+    data_directory: Path | None = None
+    state_directory: Path | None = None
+    replica_urls: tuple[str, ...] = ()
+
+
+def load_client_config(path: Path) -> ClientConfig:
+    """Read the credentials and the store's addresses from the configuration file of a node of any role."""
+    node = load_config(path, _NodeConfig)
+    if node.data_directory is not None:
+        store = load_config(path, StoreConfig)
+        host = {"0.0.0.0": "127.0.0.1", "::": "localhost"}.get(store.listen_host, store.listen_host)
+        url = f"https://[{host}]:{store.listen_port}" if ":" in host else f"https://{host}:{store.listen_port}"
+        return ClientConfig(credentials=store.credentials, replica_urls=(url,))
+    if not node.replica_urls:
+        raise InputError(f"{path}: `replica_urls` is missing or empty")
+    return ClientConfig(credentials=node.credentials, replica_urls=node.replica_urls)
+
+
+def read_state_directory(path: Path) -> Path | None:
+    return load_config(path, _NodeConfig).state_directory
+
+
+def get_request_path(directory: Path, member_id: str) -> Path:
+    """Return the path of a new signing request, or raise InputError if a private key would be overwritten."""
+    path = directory / f"{parse_member_id(member_id)[1]}.csr"
+    if path.with_suffix(".crt").name == AUTHORITY_CERTIFICATE_NAME:
+        raise InputError(f"member ID {member_id}: the name is reserved for {AUTHORITY_CERTIFICATE_NAME}")
+    if path.with_suffix(".key").exists():
+        raise InputError(f"{path.with_suffix('.key')} exists and is never overwritten; choose another directory")
+    return path
+
+
+def write_signing_request(path: Path, member_id: str) -> None:
+    """Generate a private key beside `path`, and write its signing request to `path`."""
+    private_key = create_private_key()
+    create_directory(path.parent)
+    write_file_atomically(path, encode_pem(create_signing_request(private_key, member_id)), PUBLIC_FILE_MODE)
+    write_file_atomically(path.with_suffix(".key"), encode_pem(private_key))
+
+
+def load_applicant(path: Path, authority: Authority) -> Applicant:
+    """Verify the request at `path`, and that the files to be written beside it replace no other consortium's."""
+    if path.suffix != ".csr" or path.with_suffix(".crt").name == AUTHORITY_CERTIFICATE_NAME:
+        raise InputError(f"{path}: a signing request's file name must end in .csr and must not be authority.csr")
+    authority_path = path.with_name(AUTHORITY_CERTIFICATE_NAME)
+    if authority_path.exists() and load_certificate(authority_path) != authority.certificate:
+        raise InputError(f"{authority_path} belongs to another consortium; move {path.name} to another directory")
+    request = load_signing_request(path)
+    try:
+        return Applicant(path, *read_signing_request(request))
+    except InputError as error:
+        raise InputError(f"{path}: {error}") from error
+
+
+def write_node_files(applicant: Applicant, roster: Roster, authority: Authority, genesis_directory: Path) -> None:
+    """Write what a node needs besides its key and certificate. An existing configuration file is kept."""
+    member, directory = roster.members[applicant.member_id], applicant.path.parent
+    write_file_atomically(directory / AUTHORITY_CERTIFICATE_NAME, encode_pem(authority.certificate), PUBLIC_FILE_MODE)
+    if member.role is Role.REPLICA and directory.resolve() != genesis_directory.parent.resolve():
+        shutil.copytree(genesis_directory, directory / GENESIS_DIRECTORY_NAME, dirs_exist_ok=True)
+    if not applicant.get_path(".toml").exists():
+        save_config(applicant.get_path(".toml"), _create_node_config(applicant.path.stem, member, roster))
+
+
+def _create_node_config(stem: str, member: Member, roster: Roster) -> Section:
+    credentials = Credentials(
+        authority_certificate=Path(AUTHORITY_CERTIFICATE_NAME),
+        certificate=Path(f"{stem}.crt"),
+        private_key=Path(f"{stem}.key"),
+    )
+    urls = tuple(str(replica.url) for replica in roster.select_members(Role.REPLICA).values())
+    if member.role is Role.REPLICA:
+        seed_urls = tuple(url for url in urls if url != member.url and roster.number > 0)
+        return _create_store_config(credentials, Path(f"{stem}-data"), member, seed_urls)
+    if member.role is Role.TRAINER:
+        return TrainerConfig(credentials=credentials, replica_urls=urls, state_directory=Path(f"{stem}-state"))
+    return ClientConfig(credentials=credentials, replica_urls=urls)
+
+
+def _create_store_config(
+    credentials: Credentials, data_directory: Path, member: Member, seed_urls: tuple[str, ...]
+) -> StoreConfig:
+    """A replica with a loopback URL listens on loopback only. etcd's client port is the one below its peer port."""
+    host, port = parse_url(str(member.url))
+    listen_host = "127.0.0.1" if host in ("127.0.0.1", "localhost") else "0.0.0.0"
+    etcd = None
+    if member.peer_url is not None:
+        peer_port = parse_url(member.peer_url)[1]
+        etcd = EtcdConfig(
+            listen_client_url=f"https://127.0.0.1:{peer_port - 1}", listen_peer_url=f"https://{listen_host}:{peer_port}"
+        )
+    return StoreConfig(
+        credentials=credentials,
+        data_directory=data_directory,
+        genesis_directory=Path(GENESIS_DIRECTORY_NAME),
+        listen_host=listen_host,
+        listen_port=port,
+        etcd=etcd,
+        seed_urls=seed_urls,
+    )

@@ -1,0 +1,32 @@
+"""The dashboard on a loopback port, for a browser that holds no certificate and does not trust the authority."""
+
+import contextlib
+import secrets
+from collections.abc import AsyncIterator
+
+from aiohttp import web
+
+from volary.client.store_client import StoreClient
+from volary.protocol.errors import VolaryError
+from volary.store.dashboard.routes import add_page_routes
+
+
+@contextlib.asynccontextmanager
+async def serve_viewer(client: StoreClient, port: int) -> AsyncIterator[str]:
+    """Yield the page's URL. Its random path keeps out other users of the machine and pages of other sites."""
+
+    async def get_document() -> bytes:
+        try:
+            return await client.get_dashboard()
+        except VolaryError as error:
+            raise web.HTTPBadGateway(text=str(error)) from error
+
+    app, prefix = web.Application(), f"/{secrets.token_urlsafe(16)}"
+    add_page_routes(app, get_document, prefix)
+    runner = web.AppRunner(app, access_log=None, shutdown_timeout=1.0)
+    await runner.setup()
+    try:
+        await web.TCPSite(runner, "127.0.0.1", port).start()
+        yield f"http://127.0.0.1:{runner.addresses[0][1]}{prefix}/"
+    finally:
+        await runner.cleanup()

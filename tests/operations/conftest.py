@@ -1,0 +1,29 @@
+import pytest
+from typer.testing import CliRunner
+
+from tests.support.cluster import run_cluster
+from volary.cli.main import create_app
+from volary.configuration import save_config
+
+
+@pytest.fixture
+def run_volary(tmp_path, monkeypatch):
+    """Return a function that runs a command line in `tmp_path` and returns its output. Errors propagate."""
+    monkeypatch.chdir(tmp_path)
+
+    def run_command(command_line, exit_code=0):
+        arguments = command_line.split()
+        result = CliRunner().invoke(create_app(arguments[0]), arguments, catch_exceptions=False)
+        assert result.exit_code == exit_code, result.output
+        return result.stdout
+
+    return run_command
+
+
+@pytest.fixture
+def cluster(tmp_path, request):
+    """A running store. `admin.toml`, `aggregator.toml` and `observer.toml` in `tmp_path` connect to it."""
+    with run_cluster(tmp_path / "cluster", **getattr(request, "param", {})) as running:
+        for member_id in (running.admin_id, "operator/aggregator", "operator/observer"):
+            save_config(tmp_path / f"{member_id.partition('/')[2]}.toml", running.get_client_config(member_id))
+        yield running
