@@ -14,9 +14,8 @@ _MISSING_CATEGORIES = ("", "null", "nan", "n/a", "#n/a", "\\n")
 _MISSING_NUMBERS = (*_MISSING_CATEGORIES, "na", "none")
 _BOOLEANS = {"true": "1", "false": "0"}
 _LABELS = {"1": True, "yes": True, "0": False, "no": False}
-_SPACES = "\\s\u00a0\u202f"
-_CURRENCY = f"[{_SPACES}]*[$€£¥][{_SPACES}]*"
-_GROUP_MARKS = {".": f"[,'\u2019{_SPACES}]", ",": f"[.'\u2019{_SPACES}]"}
+_CURRENCY = " *[$€£¥] *"
+_GROUP_MARKS = {".": "[,'\u2019 ]", ",": "[.'\u2019 ]"}
 _NUMBER_PATTERNS = {
     mark: rf"^[+-]?((\d+|[1-9]\d{{0,2}}({group_mark}\d{{3}})+)(\{mark}\d*)?|\{mark}\d+)(e[+-]?\d+)?$"
     for mark, group_mark in _GROUP_MARKS.items()
@@ -63,8 +62,8 @@ def cast_values(values: pa.Array, data_type: pa.DataType) -> pa.Array:
 
 
 def normalize_text(values: pa.Array, missing_texts: tuple[str, ...]) -> pa.Array:
-    """Return trimmed lower-case text, with null for `missing_texts`."""
-    texts = pc.utf8_lower(pc.utf8_trim_whitespace(cast_values(values, pa.string())))
+    """Return trimmed lower-case text in Unicode form NFKD, with null for `missing_texts`."""
+    texts = pc.utf8_lower(pc.utf8_trim_whitespace(pc.utf8_normalize(cast_values(values, pa.string()), "NFKD")))
     return pc.if_else(pc.is_in(texts, pa.array(missing_texts)), None, texts)
 
 

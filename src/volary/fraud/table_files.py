@@ -63,6 +63,8 @@ class TableFile:
         """None for a Parquet file."""
         self._header_row = 0
         self._invalid_row_message: str | None = None
+        self._skipped_rows: list[int] = []
+        """For each skipped row, the number that the next row would have if skipped rows were not counted."""
         with self._translate_errors():
             with path.open("rb") as file:
                 magic = file.read(len(_PARQUET_MAGIC))
@@ -132,6 +134,7 @@ class TableFile:
 
     def _read_csv(self, indices: dict[str, int]) -> Iterator[RawBatch]:
         names = [str(index) for index in range(len(self.column_names))]
+        self._skipped_rows.clear()
         reader = pyarrow.csv.open_csv(
             self.path,
             pyarrow.csv.ReadOptions(
@@ -155,10 +158,14 @@ class TableFile:
                 is_record = reduce(pc.or_, (pc.not_equal(column, "") for column in batch.columns))
                 rows = np.flatnonzero(is_record.to_numpy(zero_copy_only=False))
                 records = batch if len(rows) == len(batch) else batch.take(rows)
-                yield RawBatch({column: records[index] for column, index in indices.items()}, first_row + rows)
+                row_numbers = first_row + rows + np.searchsorted(self._skipped_rows, first_row + rows, "right")
+                yield RawBatch({column: records[index] for column, index in indices.items()}, row_numbers)
                 first_row += len(batch)
 
     def _record_invalid_row(self, row: Any) -> str:
+        if not row.text.strip(f" \t{self.delimiter}"):
+            self._skipped_rows.append(row.number - len(self._skipped_rows))
+            return "skip"
         self._invalid_row_message = (
             f"row {row.number} has {row.actual_columns} fields, the header has {row.expected_columns}"
         )
