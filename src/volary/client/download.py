@@ -14,6 +14,7 @@ from volary.client.store_client import ForkError, StoreClient, VerifiedHead
 from volary.codec.layout import FloatArray, Layout
 from volary.codec.snapshot import describe_snapshot, split_chunks
 from volary.codec.sparse import apply_delta
+from volary.concurrency import cancel_tasks
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Genesis, Manifest, Snapshot
 from volary.protocol.encoding import compute_hash, decode_object
@@ -151,9 +152,7 @@ async def _prefetch_blobs(blobs: Sequence[tuple[BlobKind, str, int]], fetch_blob
             yield await tasks[0]
             tasks.popleft()
     finally:
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
+        await cancel_tasks(tasks)
 
 
 async def fetch_genesis(client: StoreClient, head: VerifiedHead | None = None) -> Genesis:

@@ -12,6 +12,7 @@ import msgspec
 from aiohttp import web
 
 from volary.client.store_client import StoreClient
+from volary.concurrency import Notifier, cancel_tasks
 from volary.configuration import Credentials
 from volary.identity.certificates import read_identity
 from volary.identity.tls import create_server_context
@@ -74,10 +75,7 @@ class BlobCache:
         return download.task.result()
 
     async def aclose(self) -> None:
-        tasks = [download.task for download in self._downloads.values()]
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
+        await cancel_tasks(download.task for download in self._downloads.values())
 
     def _start_download(self, kind: BlobKind, name: str) -> _Download:
         def remove_download(task: asyncio.Task[bytes]) -> None:
@@ -109,22 +107,20 @@ class UploadLease:
         self._holder: str | None = None
         self._expiry_time = 0.0
         self._last_request_times: dict[str, float] = {}
-        self._released = asyncio.Event()
+        self._released = Notifier()
 
     async def acquire_lease(self, member_id: str) -> None:
         """Raise RefusalError(`rate_limited`) after HOLD_SECONDS. A trainer that asks again keeps its queue position."""
         self._last_request_times[member_id] = time.monotonic()
         if not self._grant_if_next(member_id):
-            with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._released.wait(), HOLD_SECONDS)
+            await self._released.wait(HOLD_SECONDS)
             if not self._grant_if_next(member_id):
                 raise RefusalError(Reason.RATE_LIMITED, f"the upload lease is held by {self._holder}")
 
     def release_lease(self, member_id: str) -> None:
         if self._holder == member_id:
             self._holder, self._expiry_time = None, 0.0
-            self._released.set()
-            self._released = asyncio.Event()
+            self._released.notify_all()
 
     def _grant_if_next(self, member_id: str) -> bool:
         now = time.monotonic()

@@ -224,6 +224,10 @@ class StoreClient:
     async def get_status(self) -> Status:
         return await self._call_json(Request("GET", "/v1/status", wait_seconds=1.0), Status)
 
+    async def get_dashboard(self) -> bytes:
+        """Return the JSON document behind the dashboard."""
+        return await self._call(Request("GET", "/v1/dashboard", wait_seconds=1.0))
+
     async def present_witness(self, witness: Witness | None = None) -> None:
         """Send `witness`, by default this client's own. The store halts if it has lost the head or the update."""
         await self._call(Request("POST", "/v1/witness", msgspec.json.encode(witness or self.witness)))

@@ -82,9 +82,9 @@ class UpdateSender:
         elif error.reason in (Reason.UPDATE_PENDING, Reason.SEQUENCE_MISMATCH):
             await shared.wait_until(lambda: shared.head.head.version > head_version)
         elif error.reason in _BASE_REASONS:
-            await self._clear_outbox(update, is_work_restored=True)
+            self._clear_outbox(update, is_work_restored=True)
         elif error.reason in _PAYLOAD_REASONS:
-            await self._clear_outbox(update, is_work_restored=False)
+            self._clear_outbox(update, is_work_restored=False)
             if not self._has_custom_encoder:
                 raise error
         else:
@@ -127,11 +127,11 @@ class UpdateSender:
             OutcomeEvent(update.update_id, outcome.state, outcome.version, outcome.weight, outcome.reason)
         )
         await shared.wait_until(lambda: shared.head.head.version >= (outcome.version or 0))
-        await self._clear_outbox(update, outcome.reason in _RESTORED_REJECTIONS, outcome)
+        self._clear_outbox(update, outcome.reason in _RESTORED_REJECTIONS, outcome)
 
-    async def _clear_outbox(self, update: Update, is_work_restored: bool, outcome: Outcome | None = None) -> None:
+    def _clear_outbox(self, update: Update, is_work_restored: bool, outcome: Outcome | None = None) -> None:
         shared = self._shared
-        await asyncio.to_thread(shared.directory.clear_outbox)
+        shared.directory.clear_outbox()
         shared.last_outcome = outcome
         if is_work_restored and not self._has_custom_encoder:
             shared.unmerged_payloads.append(update.payload)

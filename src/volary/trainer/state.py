@@ -136,7 +136,8 @@ class StateDirectory:
         write_file_atomically(self.path / "outbox", encode_envelope(update.header, update.payload))
 
     def clear_outbox(self) -> None:
-        self._remove_file("outbox")
+        """No fsync: an entry that reappears is sent again, and the store matches it by ID."""
+        (self.path / "outbox").unlink(missing_ok=True)
 
     def load_model(self, genesis: Genesis) -> tuple[LocalModel, VectorFile, bool]:
         """Return the checkpoint, its file, and whether it was found."""
@@ -148,12 +149,9 @@ class StateDirectory:
         """Load the residual and delete its file, so that a later crash cannot count it twice."""
         file = VectorFile(self.path / "residual", size)
         if file.load_values() is not None:
-            self._remove_file("residual")
+            file.path.unlink()
+            sync_directory(self.path)
         return file
-
-    def _remove_file(self, name: str) -> None:
-        (self.path / name).unlink(missing_ok=True)
-        sync_directory(self.path)
 
     def _acquire_lock(self) -> None:
         """Lock the directory, and delete the temporary files of a crashed process."""

@@ -121,7 +121,7 @@ class Trainer:
         """Return whether to submit now, however little work there is. Cheap enough to call after every batch.
 
         True when the store lacks updates for the next version, when the work is about to become too stale, and when
-        a deferred `submit` can proceed.
+        a deferred `submit` can proceed and load a version that includes the previous update.
         """
         session = self._session
         session.raise_background_error()
@@ -130,7 +130,11 @@ class Trainer:
         head = session.shared.head
         max_staleness = head.response.parameters.max_staleness
         is_almost_stale = head.head.version - self._base_version >= max(1, max_staleness - max(2, max_staleness // 4))
-        return head.response.is_starving or is_almost_stale or self._has_deferred_work
+        if head.response.is_starving or is_almost_stale:
+            return True
+        position, outcome = session.model.position, session.shared.last_outcome
+        outcome_version = (outcome.version or 0) if outcome else 0
+        return self._has_deferred_work and position is not None and position.version >= outcome_version
 
     def wait_for_signal(self, timeout: float) -> bool:
         """Sleep until `should_submit()`, for at most `timeout` seconds, and return its value."""
