@@ -52,6 +52,9 @@ class Site:
         return [_find_program("nsenter"), f"--net={self.namespace_path}", *command]
 
 
+LOOPBACK = Site("127.0.0.1")
+
+
 @dataclass(frozen=True)
 class Traffic:
     """Bytes that crossed a site's link, with packet headers."""
@@ -65,7 +68,7 @@ class Network(contextlib.ExitStack):
 
     def __init__(self, site_names: Iterable[str]) -> None:
         super().__init__()
-        self.sites = dict.fromkeys(site_names, Site("127.0.0.1"))
+        self.sites = dict.fromkeys(site_names, LOOPBACK)
 
     def reserve_port(self) -> int:
         """Return a port that stays reserved until the network is closed, also while its server restarts.
@@ -74,7 +77,7 @@ class Network(contextlib.ExitStack):
         """
         reservation = self.enter_context(socket.socket())
         reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        reservation.bind(("127.0.0.1", 0))
+        reservation.bind((LOOPBACK.address, 0))
         return int(reservation.getsockname()[1])
 
     def read_traffic(self) -> dict[str, Traffic]:

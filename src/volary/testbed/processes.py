@@ -8,6 +8,7 @@ import signal
 import socket
 import sys
 from collections.abc import AsyncIterator, Sequence
+from typing import Any
 
 import msgspec
 
@@ -60,7 +61,8 @@ class ProcessPool:
         handle = next(self._handles)
         process = self._processes[handle] = Process(handle, self._writer)
         self._writer.write(msgspec.json.encode(SpawnRequest(handle, spec)) + b"\n")
-        await asyncio.wait([process.process_id, process.exit_event], return_when=asyncio.FIRST_COMPLETED)
+        futures: list[asyncio.Future[Any]] = [process.process_id, process.exit_event]
+        await asyncio.wait(futures, return_when=asyncio.FIRST_COMPLETED)
         return process
 
     async def dispatch_events(self, reader: asyncio.StreamReader) -> None:
@@ -83,8 +85,8 @@ async def open_process_pool(preloaded_modules: Sequence[str] = ()) -> AsyncItera
     client_socket, server_socket = socket.socketpair()
     with server_socket:
         server = await asyncio.create_subprocess_exec(
-            *(sys.executable, "-m", "volary.testbed.process_server", *preloaded_modules),
-            stdin=server_socket,
+            *(sys.executable, "-P", "-m", "volary.testbed.process_server", *preloaded_modules),
+            stdin=server_socket.fileno(),
             env=os.environ | _NODE_ENVIRONMENT,
             start_new_session=True,
         )

@@ -1,0 +1,97 @@
+"""`volary testbed run` and `volary demo`."""
+
+import os
+import shutil
+import signal
+import sys
+import time
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from msgspec.structs import replace
+
+from volary.configuration import load_config
+from volary.protocol.errors import InputError
+from volary.testbed.display import create_console, print_summary
+from volary.testbed.network import enter_private_network
+from volary.testbed.runner import RunOptions, run_scenario
+from volary.testbed.scenario import DEMO_SCENARIO_PATH, Scenario
+
+OutputDirectory = Annotated[
+    Path | None, typer.Option(help="Replaces an earlier run's files there.", show_default="runs/<name>-<time>")
+]
+Seed = Annotated[int | None, typer.Option(min=0, max=2**53, help="Replaces the scenario's seed.")]
+
+
+def register_commands(app: typer.Typer) -> None:
+    testbed = typer.Typer(no_args_is_help=True, help="Run a whole consortium on this machine.")
+    testbed.command("run")(run_testbed)
+    app.add_typer(testbed, name="testbed")
+    app.command("demo")(run_demo)
+
+
+def run_testbed(
+    scenario_path: Annotated[Path, typer.Argument(metavar="SCENARIO.toml")],
+    output_directory: OutputDirectory = None,
+    seed: Seed = None,
+    data_directory: Annotated[
+        Path | None, typer.Option(help="<bank>/<trainer>.parquet files, which define the roster, and test.parquet.")
+    ] = None,
+    attack: Annotated[
+        str | None, typer.Option(metavar="none|NAME|module:function", help="Replaces the scenario's attack.")
+    ] = None,
+    keep_state: Annotated[bool, typer.Option("--keep-state", help="Keep the nodes' keys and data in state/.")] = False,
+) -> None:
+    """Run a scenario with every node as its own process. Exits with code 1 if a promise was broken."""
+    scenario = _load_scenario(scenario_path, seed)
+    if attack is not None:
+        scenario = replace(scenario, attack=replace(scenario.attack, name=attack))
+    if scenario.store.backend == "etcd" and shutil.which("etcd") is None:
+        raise InputError(
+            f"{scenario_path} needs etcd on PATH: install it, or run `make setup` and add .tools/bin to PATH,"
+            ' or set `store.backend = "embedded"` and `store.replica_count = 1`'
+        )
+    if scenario.links is not None:
+        enter_private_network()
+    if ":" in scenario.attack.name:
+        _add_import_directory(os.getcwd())
+    output_directory = output_directory or _name_output_directory(scenario_path)
+    _run(scenario, RunOptions(output_directory=output_directory, data_directory=data_directory, keep_state=keep_state))
+
+
+def run_demo(output_directory: OutputDirectory = None, seed: Seed = None) -> None:
+    """Train a fraud model on a local cluster for about 2 minutes, with poisoners and a replica crash."""
+    scenario = _load_scenario(DEMO_SCENARIO_PATH, seed)
+    if shutil.which("etcd") is None:
+        typer.echo("etcd is not on PATH: the demo runs on the embedded one-replica store, and kills no replica.")
+        scenario = replace(scenario, store=replace(scenario.store, backend="embedded", replica_count=1), faults=())
+    _run(scenario, RunOptions(output_directory=output_directory or _name_output_directory(DEMO_SCENARIO_PATH)))
+
+
+def _load_scenario(path: Path, seed: int | None) -> Scenario:
+    scenario = load_config(path, Scenario)
+    return scenario if seed is None else replace(scenario, seed=seed)
+
+
+def _add_import_directory(directory: str) -> None:
+    """Let this process and the attackers import a user's attack from `directory`."""
+    sys.path.append(directory)
+    os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [os.environ.get("PYTHONPATH"), directory]))
+
+
+def _name_output_directory(scenario_path: Path) -> Path:
+    return Path("runs") / f"{scenario_path.stem}-{time.strftime('%Y%m%d-%H%M%S')}"
+
+
+def _run(scenario: Scenario, options: RunOptions) -> None:
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    for signal_number in (signal.SIGTERM, signal.SIGHUP):
+        if signal.getsignal(signal_number) is signal.SIG_DFL:
+            signal.signal(signal_number, lambda *_: signal.raise_signal(signal.SIGINT))
+    console = create_console()
+    report = run_scenario(scenario, options, console)
+    print_summary(console, report)
+    console.print(f"Report, history, model and plot: {options.output_directory}", soft_wrap=True)
+    if report.has_failed:
+        raise typer.Exit(1)

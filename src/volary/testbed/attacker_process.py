@@ -1,0 +1,71 @@
+"""What makes a trainer process an attacker: poisoned data, updates shared with colluders, and a crafted payload."""
+
+import time
+from pathlib import Path
+
+import numpy as np
+
+from volary.codec.layout import FloatArray
+from volary.codec.sparse import encode_update, encode_with_feedback
+from volary.fraud.dataset import NO_PATTERN
+from volary.fraud.optimizer import LocalOptimizer
+from volary.testbed.attacks import Attacker, Coalition, load_attack
+from volary.testbed.output import RunPaths
+from volary.testbed.plan import AttackPlan, TrainerPlan
+from volary.testbed.workload import map_dataset
+from volary.trainer.accumulator import UpdateDraft
+
+
+class CoalitionFiles:
+    """Each attacker's newest honest update, as one file that is replaced atomically."""
+
+    def __init__(self, directory: Path, plan: AttackPlan) -> None:
+        directory.mkdir(exist_ok=True)
+        group_count = -(-plan.count // plan.coalition_size)
+        self._own_path = directory / f"{plan.index}.npy"
+        self._paths = [directory / f"{index}.npy" for index in range(plan.index % group_count, plan.count, group_count)]
+
+    def exchange_update(self, own_update: FloatArray) -> Coalition:
+        temporary_path = self._own_path.with_suffix(".tmp.npy")
+        np.save(temporary_path, own_update, allow_pickle=False)
+        temporary_path.replace(self._own_path)
+        return Coalition([np.asarray(np.load(path, mmap_mode="r")) for path in self._paths if path.exists()])
+
+
+class AttackingTrainer:
+    """Takes the place of both the optimizer and the encoder of an honest trainer."""
+
+    def __init__(self, plan: TrainerPlan, attack_plan: AttackPlan, optimizer: LocalOptimizer) -> None:
+        paths = RunPaths(plan.output_directory)
+        tensor_shapes = optimizer.model.specification.tensor_shapes
+        attack = load_attack(attack_plan.name)
+        self._attacker = Attacker(attack, tensor_shapes, attack_plan.index, attack_plan.count, plan.seed)
+        self._optimizer = optimizer
+        self._coalition_files = CoalitionFiles(paths.coalitions, attack_plan)
+        self._start_time = paths.start_marker.stat().st_mtime
+        self._duration_seconds = plan.duration_seconds
+        self._honest_data = optimizer.dataset
+        target_pattern = NO_PATTERN if attack_plan.target_pattern is None else attack_plan.target_pattern
+        target_rows = map_dataset(paths.target_data)
+        self._poisoned_data = self._attacker.poison_dataset(self._honest_data, target_rows, target_pattern)
+
+    def run_steps(self, step_count: int) -> None:
+        dataset = self._poisoned_data if self._attacker.is_active(self._get_progress()) else self._honest_data
+        if dataset is not self._optimizer.dataset:
+            self._optimizer.set_dataset(dataset)
+        self._optimizer.run_steps(step_count)
+
+    def encode_draft(self, draft: UpdateDraft) -> tuple[bytes, int]:
+        """The codec has no NaN or infinity, so they are sent as zero and as its largest magnitude."""
+        progress, own_update = self._get_progress(), draft.values.copy()
+        honest_payload = encode_with_feedback(draft.layout, draft.values)
+        if not self._attacker.is_active(progress):
+            return honest_payload, draft.base_version
+        coalition = self._coalition_files.exchange_update(own_update)
+        update = np.nan_to_num(self._attacker.create_update(own_update, coalition, draft.model, progress))
+        payload = encode_update(draft.layout, update, self._attacker.attack.density)
+        versions = draft.base_version, draft.head_version, draft.max_staleness
+        return payload, self._attacker.claim_base_version(*versions, progress)
+
+    def _get_progress(self) -> float:
+        return min(1.0, (time.time() - self._start_time) / self._duration_seconds)

@@ -1,0 +1,166 @@
+"""Checks promises 1, 2, 3 and 5 against what clients sent and received. It reads no state of the store."""
+
+import bisect
+import itertools
+import math
+from collections import Counter
+from collections.abc import Iterator, Sequence
+
+import msgspec
+
+from volary.protocol.messages import UpdateState
+from volary.protocol.roster import Role
+from volary.testbed.history import AppliedEvent, NodeEvent, OutcomeEvent, ReadEvent
+from volary.testbed.record import RunRecord
+
+MAX_COMMIT_GAP_SECONDS = 60.0
+
+
+class Violation(msgspec.Struct, frozen=True):
+    promise: int
+    code: str
+    message: str
+
+
+def find_violations(record: RunRecord) -> list[Violation]:
+    checks = (
+        _check_acknowledgements,
+        _check_chain_updates,
+        _check_outcomes,
+        _check_buffer_order,
+        _check_chain_links,
+        _check_reads,
+        _check_merges,
+        _check_commit_gaps,
+    )
+    return [violation for check in checks for violation in check(record)]
+
+
+def _check_acknowledgements(record: RunRecord) -> Iterator[Violation]:
+    accounted_ids = record.entries_by_update_id.keys() | record.pending_update_ids
+    for update_id, acknowledgement in record.acknowledgements.items():
+        if update_id not in accounted_ids:
+            message = f"update {update_id} of {acknowledgement.trainer} is in no version and is not pending"
+            yield Violation(1, "update_lost", message)
+
+
+def _check_chain_updates(record: RunRecord) -> Iterator[Violation]:
+    updates = [update for entry in record.chain for update in entry.updates]
+    for update_id, count in Counter(update.update_id for update in updates).items():
+        if count > 1:
+            yield Violation(1, "update_repeated", f"update {update_id} has {count} outcomes")
+    for update in updates:
+        submit = record.submits.get(update.update_id)
+        if submit is None or submit.trainer != update.trainer:
+            yield Violation(2, "update_not_submitted", f"{update.trainer} did not submit update {update.update_id}")
+    for entry in record.chain:
+        for rejected in entry.rejected:
+            if not rejected.reason:
+                yield Violation(1, "reason_missing", f"update {rejected.update_id} is rejected without a reason")
+        for merged in entry.merged:
+            if not merged.weight > 0:
+                yield Violation(1, "weight_not_positive", f"update {merged.update_id} has weight {merged.weight}")
+
+
+def _check_outcomes(record: RunRecord) -> Iterator[Violation]:
+    merged_ids = {update.update_id for entry in record.chain for update in entry.merged}
+    for outcome in record.select_events(OutcomeEvent):
+        if outcome.state not in (UpdateState.MERGED, UpdateState.REJECTED):
+            continue
+        entry = record.entries_by_update_id.get(outcome.update_id)
+        is_merged = outcome.state is UpdateState.MERGED
+        if entry is None or entry.version != outcome.version or is_merged != (outcome.update_id in merged_ids):
+            message = f"{outcome.reader} was told: {outcome.update_id} {outcome.state} in version {outcome.version}"
+            yield Violation(1, "outcome_mismatch", message)
+
+
+def _check_buffer_order(record: RunRecord) -> Iterator[Violation]:
+    """An update that was acknowledged before another was submitted has its outcome no later than that one."""
+    submit_times = (
+        max((record.submits[u.update_id].time for u in entry.updates if u.update_id in record.submits), default=0.0)
+        for entry in record.chain
+    )
+    newest_submit_times = list(itertools.accumulate(submit_times, max))
+    for update_id, acknowledgement in record.acknowledgements.items():
+        deadline_version = bisect.bisect_right(newest_submit_times, acknowledgement.time)
+        entry = record.entries_by_update_id.get(update_id)
+        if deadline_version < len(record.chain) and (entry is None or entry.version > deadline_version):
+            message = f"version {deadline_version} holds an update submitted after {update_id} was acknowledged"
+            yield Violation(1, "update_skipped", message)
+
+
+def _check_chain_links(record: RunRecord) -> Iterator[Violation]:
+    parent_hash = None
+    for version, entry in enumerate(record.chain):
+        if entry.version != version or entry.parent != parent_hash:
+            message = f"entry {version} is version {entry.version} with parent {entry.parent}, expected {parent_hash}"
+            yield Violation(2, "chain_broken", message)
+        parent_hash = entry.hash
+
+
+def _check_reads(record: RunRecord) -> Iterator[Violation]:
+    hashes = {entry.version: entry.hash for entry in record.chain}
+    reads = list(record.select_events(ReadEvent))
+    for read in reads:
+        if (chain_hash := hashes.get(read.version)) != read.hash:
+            message = f"{read.reader} read version {read.version} as {read.hash}, the chain has {chain_hash}"
+            yield Violation(2, "fork", message)
+    yield from _check_monotonicity(reads)
+    yield from _check_monotonicity(list(record.select_events(AppliedEvent)))
+
+
+def _check_monotonicity(events: Sequence[ReadEvent | AppliedEvent]) -> Iterator[Violation]:
+    last_versions: dict[str, int] = {}
+    for event in events:
+        if event.version < (last_version := last_versions.get(event.reader, 0)):
+            yield Violation(2, "version_decreased", f"{event.reader} saw version {event.version} after {last_version}")
+        last_versions[event.reader] = event.version
+
+
+def _check_merges(record: RunRecord) -> Iterator[Violation]:
+    for entry in record.chain:
+        for trainer, count in Counter(update.trainer for update in entry.merged).items():
+            if count > 1:
+                yield Violation(3, "trainer_repeated", f"version {entry.version} merges {count} updates of {trainer}")
+        for update in entry.merged:
+            submit = record.submits.get(update.update_id)
+            if submit is not None and submit.base_version != update.base_version:
+                message = f"update {update.update_id} has base {update.base_version}, {submit.base_version} was sent"
+                yield Violation(3, "base_version_mismatch", message)
+            if not 0 <= entry.version - 1 - update.base_version <= record.start.max_staleness:
+                message = f"version {entry.version} merges update {update.update_id} with base {update.base_version}"
+                yield Violation(3, "stale_merge", message)
+
+
+def _check_commit_gaps(record: RunRecord) -> Iterator[Violation]:
+    for start_time, end_time in find_commit_gaps(record):
+        if end_time - start_time > MAX_COMMIT_GAP_SECONDS:
+            offset = start_time - record.start.time
+            yield Violation(
+                5, "commit_gap", f"nothing was merged for {end_time - start_time:.1f} s from {offset:.1f} s"
+            )
+
+
+def find_commit_gaps(record: RunRecord) -> Iterator[tuple[float, float]]:
+    """Yield the intervals with no merge in which a majority of replicas and K honest trainers were up."""
+    for start_time, end_time in _find_available_intervals(record):
+        merge_times = [time for time in record.merge_times if start_time < time < end_time]
+        yield from itertools.pairwise([start_time, *merge_times, end_time])
+
+
+def _find_available_intervals(record: RunRecord) -> Iterator[tuple[float, float]]:
+    up_nodes: dict[Role, set[str]] = {role: set() for role in Role}
+    attackers = set(record.start.attackers)
+    available_since = math.inf
+    for event in record.select_events(NodeEvent):
+        if event.time >= record.stop_time or event.node in attackers:
+            continue
+        (up_nodes[event.role].add if event.is_up else up_nodes[event.role].discard)(event.node)
+        has_majority = 2 * len(up_nodes[Role.REPLICA]) > record.start.replica_count
+        if has_majority and len(up_nodes[Role.TRAINER]) >= record.start.buffer_size:
+            available_since = min(available_since, event.time)
+        elif available_since < math.inf:
+            yield available_since, event.time
+            available_since = math.inf
+    if available_since < math.inf:
+        yield available_since, record.stop_time

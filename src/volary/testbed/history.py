@@ -1,0 +1,155 @@
+"""The formats of history.jsonl and chain.jsonl. All processes run on one machine, so their Unix times compare."""
+
+import os
+import time
+from collections.abc import Iterable
+from pathlib import Path
+from typing import TypeAlias
+
+import msgspec
+
+from volary.protocol.messages import UpdateState
+from volary.protocol.roster import Role
+
+OUTPUT_FORMAT_VERSION = 1
+
+
+class Event(msgspec.Struct, frozen=True, kw_only=True, tag_field="event"):
+    time: float = msgspec.field(default_factory=time.time)
+
+
+class StartEvent(Event, frozen=True, tag="start"):
+    """The store serves version 0 and the trainers are about to start. Durations in the report count from here."""
+
+    buffer_size: int
+    max_staleness: int
+    replica_count: int
+    attackers: tuple[str, ...] = ()
+    format_version: int = OUTPUT_FORMAT_VERSION
+
+
+class StopEvent(Event, frozen=True, tag="stop"):
+    """The scenario's duration has elapsed. Only the final outcome lookups and reads follow."""
+
+
+class NodeEvent(Event, frozen=True, tag="node"):
+    """A node was started or resumed, or was stopped, paused or cut off."""
+
+    node: str
+    role: Role
+    is_up: bool
+
+
+class FaultEvent(Event, frozen=True, tag="fault"):
+    kind: str
+    target: str
+
+
+class SubmitEvent(Event, frozen=True, tag="submit"):
+    """Written before the first byte of the update is sent."""
+
+    trainer: str
+    update_id: str
+    base_version: int
+    payload_size: int = 0
+
+
+class AckEvent(Event, frozen=True, tag="ack"):
+    trainer: str
+    update_id: str
+
+
+class RefusalEvent(Event, frozen=True, tag="refusal"):
+    trainer: str
+    update_id: str
+    reason: str
+
+
+class OutcomeEvent(Event, frozen=True, tag="outcome"):
+    """What the store told `reader` about an update."""
+
+    reader: str
+    update_id: str
+    state: UpdateState
+    version: int | None = None
+
+
+class ReadEvent(Event, frozen=True, tag="read"):
+    reader: str
+    version: int
+    hash: str
+
+
+class AppliedEvent(Event, frozen=True, tag="applied"):
+    """`reader` holds the model of `version`."""
+
+    reader: str
+    version: int
+
+
+HistoryEvent: TypeAlias = (
+    StartEvent
+    | StopEvent
+    | NodeEvent
+    | FaultEvent
+    | SubmitEvent
+    | AckEvent
+    | RefusalEvent
+    | OutcomeEvent
+    | ReadEvent
+    | AppliedEvent
+)
+
+
+class MergedEntry(msgspec.Struct, frozen=True):
+    update_id: str
+    trainer: str
+    base_version: int
+    weight: float
+
+
+class RejectedEntry(msgspec.Struct, frozen=True):
+    update_id: str
+    trainer: str
+    reason: str
+
+
+class ChainEntry(msgspec.Struct, frozen=True):
+    version: int
+    hash: str
+    parent: str | None
+    time: float
+    """When a client first saw this version or a later one."""
+    merged: tuple[MergedEntry, ...] = ()
+    rejected: tuple[RejectedEntry, ...] = ()
+
+    @property
+    def updates(self) -> tuple[MergedEntry | RejectedEntry, ...]:
+        return (*self.merged, *self.rejected)
+
+
+class HistoryWriter:
+    """Each event is one appending write, so processes share the file and SIGKILL loses no recorded event."""
+
+    def __init__(self, path: Path) -> None:
+        self._descriptor = os.open(path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o644)
+
+    def record_event(self, event: HistoryEvent) -> None:
+        os.write(self._descriptor, msgspec.json.encode(event) + b"\n")
+
+    def close(self) -> None:
+        os.close(self._descriptor)
+
+
+def read_history(path: Path) -> list[HistoryEvent]:
+    """Return the events in the order of their writes, which preserves each client's own order."""
+    events: list[HistoryEvent] = msgspec.json.Decoder(HistoryEvent).decode_lines(path.read_bytes())
+    return events
+
+
+def read_chain(path: Path) -> list[ChainEntry]:
+    return msgspec.json.Decoder(ChainEntry).decode_lines(path.read_bytes())
+
+
+def write_chain(path: Path, chain: Iterable[ChainEntry]) -> None:
+    path.write_bytes(msgspec.json.Encoder().encode_lines(chain))

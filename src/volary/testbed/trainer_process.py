@@ -1,0 +1,63 @@
+"""A trainer of the test bed: the product's SDK and training loop, with every event written to the history."""
+
+import functools
+from pathlib import Path
+
+import numpy as np
+
+from volary.configuration import load_config
+from volary.fraud.model import FraudModel, decode_specification
+from volary.fraud.optimizer import LocalOptimizer
+from volary.fraud.training import WorkSchedule, run_training
+from volary.logs import configure_logging
+from volary.testbed import history
+from volary.testbed.attacker_process import AttackingTrainer
+from volary.testbed.output import RunPaths
+from volary.testbed.plan import TrainerPlan
+from volary.testbed.workload import map_dataset
+from volary.trainer import events
+from volary.trainer.trainer import Trainer
+
+
+def run_trainer(config_path: str, plan_path: str) -> None:
+    """Train until the process is killed."""
+    configure_logging()
+    plan = load_config(Path(plan_path), TrainerPlan)
+    paths = RunPaths(plan.output_directory)
+    model = FraudModel(decode_specification(paths.specification.read_bytes()))
+    dataset = map_dataset(paths.get_dataset_directory(plan.member_id))
+    optimizer = LocalOptimizer(model, dataset, np.random.default_rng([plan.seed, plan.index]), plan.optimizer)
+    attacker = None if plan.attack is None else AttackingTrainer(plan, plan.attack, optimizer)
+    observer = functools.partial(record_trainer_event, history.HistoryWriter(paths.history), plan.member_id)
+    encoder = None if attacker is None else attacker.encode_draft
+    with Trainer(Path(config_path), model.tensors, observer=observer, encoder=encoder) as trainer:
+        if attacker is not None and plan.attack is not None and plan.attack.is_in_every_buffer:
+            _join_every_buffer(trainer, attacker, plan.step_count)
+        schedule = WorkSchedule(step_count=plan.step_count, work_period_seconds=plan.work_period_seconds)
+        run_training(trainer, attacker or optimizer, schedule)
+
+
+def _join_every_buffer(trainer: Trainer, attacker: AttackingTrainer, step_count: int) -> None:
+    while True:
+        trainer.synchronize()
+        attacker.run_steps(step_count)
+        trainer.submit()
+        trainer.flush()
+
+
+def record_trainer_event(writer: history.HistoryWriter, trainer_id: str, event: events.Event) -> None:
+    match event:
+        case events.SubmitEvent():
+            writer.record_event(
+                history.SubmitEvent(trainer_id, event.update_id, event.base_version, event.payload_size)
+            )
+        case events.AcknowledgementEvent():
+            writer.record_event(history.AckEvent(trainer_id, event.update_id))
+        case events.RefusalEvent():
+            writer.record_event(history.RefusalEvent(trainer_id, event.update_id, event.reason))
+        case events.OutcomeEvent():
+            writer.record_event(history.OutcomeEvent(trainer_id, event.update_id, event.state, event.version))
+        case events.ReadEvent():
+            writer.record_event(history.ReadEvent(trainer_id, event.version, event.hash))
+        case events.AppliedEvent():
+            writer.record_event(history.AppliedEvent(trainer_id, event.version))

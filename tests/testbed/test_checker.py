@@ -1,0 +1,125 @@
+import pytest
+from msgspec.structs import replace
+
+from volary.protocol.messages import UpdateState
+from volary.protocol.roster import Role
+from volary.testbed.checker import find_violations
+from volary.testbed.history import (
+    AckEvent,
+    AppliedEvent,
+    ChainEntry,
+    MergedEntry,
+    NodeEvent,
+    OutcomeEvent,
+    ReadEvent,
+    RejectedEntry,
+    StartEvent,
+    StopEvent,
+    SubmitEvent,
+)
+from volary.testbed.record import RunRecord
+
+
+def create_history(stop_time=50):
+    return [
+        *(NodeEvent(f"store-{index}/replica", Role.REPLICA, True, time=0) for index in range(3)),
+        StartEvent(buffer_size=2, max_staleness=0, replica_count=3, attackers=("c/1",), time=0),
+        *(NodeEvent(trainer, Role.TRAINER, True, time=0) for trainer in ("a/1", "b/1", "c/1")),
+        SubmitEvent("a/1", "a1", 0, time=1),
+        SubmitEvent("b/1", "b1", 0, time=1),
+        AckEvent("a/1", "a1", time=2),
+        AckEvent("b/1", "b1", time=2),
+        ReadEvent("a/1", 1, "h1", time=3),
+        AppliedEvent("a/1", 1, time=3),
+        OutcomeEvent("a/1", "a1", UpdateState.MERGED, 1, time=3),
+        SubmitEvent("a/1", "a2", 1, time=4),
+        AckEvent("a/1", "a2", time=5),
+        ReadEvent("a/1", 2, "h2", time=6),
+        SubmitEvent("b/1", "b2", 2, time=7),
+        AckEvent("b/1", "b2", time=8),
+        StopEvent(time=stop_time),
+        OutcomeEvent("monitor", "b2", UpdateState.PENDING, time=stop_time + 1),
+    ]
+
+
+def create_chain(**last_entry_changes):
+    last_entry = ChainEntry(2, "h2", "h1", 9, (MergedEntry("a2", "a/1", 1, 0.5),))
+    return [
+        ChainEntry(0, "h0", None, 0),
+        ChainEntry(1, "h1", "h0", 9, (MergedEntry("a1", "a/1", 0, 1.0),), (RejectedEntry("b1", "b/1", "opposed"),)),
+        replace(last_entry, **last_entry_changes),
+    ]
+
+
+def find_codes(history, chain):
+    return {violation.code for violation in find_violations(RunRecord(history, chain))}
+
+
+def test_correct_run_has_no_violation():
+    record = RunRecord(create_history(), create_chain())
+    assert find_violations(record) == []
+    assert record.pending_update_ids == ["b2"]
+    assert [entry.time for entry in record.chain] == [0, 3, 6]
+
+
+@pytest.mark.parametrize(
+    ("events", "expected_codes"),
+    [
+        ([AckEvent("c/1", "c1", time=9)], {"update_lost"}),
+        ([AckEvent("c/1", "c1", time=9), OutcomeEvent("c/1", "c1", UpdateState.PENDING, time=10)], {"update_lost"}),
+        ([OutcomeEvent("monitor", "b2", UpdateState.UNKNOWN, time=52)], {"update_lost"}),
+        ([AckEvent("c/1", "c1", time=2), OutcomeEvent("m", "c1", UpdateState.PENDING, time=52)], {"update_skipped"}),
+        ([OutcomeEvent("a/1", "a1", UpdateState.MERGED, 2, time=9)], {"outcome_mismatch"}),
+        ([OutcomeEvent("b/1", "b1", UpdateState.MERGED, 1, time=9)], {"outcome_mismatch"}),
+        ([ReadEvent("b/1", 2, "other", time=9)], {"fork"}),
+        ([ReadEvent("b/1", 3, "h3", time=9)], {"fork"}),
+        ([ReadEvent("a/1", 1, "h1", time=9)], {"version_decreased"}),
+        ([AppliedEvent("a/1", 0, time=9)], {"version_decreased"}),
+    ],
+)
+def test_violation_in_history_is_found(events, expected_codes):
+    assert find_codes([*create_history(), *events], create_chain()) == expected_codes
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_code"),
+    [
+        ({"parent": "h0"}, "chain_broken"),
+        ({"version": 3}, "chain_broken"),
+        ({"merged": ()}, "update_lost"),
+        ({"rejected": (RejectedEntry("a1", "a/1", "stale"),)}, "update_repeated"),
+        ({"rejected": (RejectedEntry("b2", "b/1", ""),)}, "reason_missing"),
+        ({"merged": (MergedEntry("a2", "a/1", 1, 0.0),)}, "weight_not_positive"),
+        ({"merged": (MergedEntry("a2", "b/1", 1, 1.0),)}, "update_not_submitted"),
+        ({"merged": (MergedEntry("a2", "a/1", 1, 1.0), MergedEntry("a3", "a/1", 1, 1.0))}, "trainer_repeated"),
+        ({"merged": (MergedEntry("a2", "a/1", 0, 1.0),)}, "base_version_mismatch"),
+        ({"merged": (MergedEntry("a2", "a/1", 0, 1.0),)}, "stale_merge"),
+        ({"merged": (MergedEntry("b2", "b/1", 2, 1.0),)}, "stale_merge"),
+    ],
+)
+def test_violation_in_chain_is_found(changes, expected_code):
+    assert expected_code in find_codes(create_history(), create_chain(**changes))
+
+
+@pytest.mark.parametrize(
+    ("stopped_nodes", "expected_codes"),
+    [
+        ([], {"commit_gap"}),
+        (["store-0/replica"], {"commit_gap"}),
+        (["c/1"], {"commit_gap"}),
+        (["store-0/replica", "store-1/replica"], set()),
+        (["a/1"], set()),
+    ],
+)
+def test_commit_gap_counts_only_with_majority_and_honest_trainers(stopped_nodes, expected_codes):
+    events = [
+        NodeEvent(node, Role.REPLICA if "replica" in node else Role.TRAINER, is_up, time=time)
+        for is_up, time in ((False, 30), (True, 45))
+        for node in stopped_nodes
+    ]
+    assert find_codes([*create_history(stop_time=100), *events], create_chain()) == expected_codes
+
+
+def test_version_without_merged_update_does_not_end_commit_gap():
+    chain = [*create_chain(), ChainEntry(3, "h3", "h2", 50, (), (RejectedEntry("b2", "b/1", "opposed"),))]
+    assert find_codes(create_history(stop_time=100), chain) == {"commit_gap"}
