@@ -5,7 +5,8 @@ import shutil
 
 import pytest
 
-from tests.support.etcd import EtcdCluster, wait_until
+from tests.support.cluster import wait_until
+from tests.support.etcd import EtcdCluster
 from volary.protocol.encoding import decode_object
 from volary.protocol.errors import InputError, UnavailableError
 from volary.store.supervisor import initialize_member

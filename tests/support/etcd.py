@@ -6,10 +6,12 @@ import dataclasses
 import os
 import shutil
 import signal
-from pathlib import Path
+import socket
 
 import numpy as np
 
+from tests.support.cluster import find_etcd, wait_until
+from volary.concurrency import cancel_tasks
 from volary.identity.pem import load_authority
 from volary.identity.provisioning import MemberSpec, provision_consortium, provision_member
 from volary.protocol.errors import UnavailableError
@@ -34,18 +36,6 @@ FAST_SETTINGS = SupervisorSettings(
     stopped_learner_timeout=0.5,
     cold_start_seconds=0.5,
 )
-
-
-def find_etcd():
-    """Return $VOLARY_TEST_ETCD, else the binary that scripts/install-etcd.sh provides, else None for PATH."""
-    path = Path(os.environ.get("VOLARY_TEST_ETCD") or Path(__file__).parents[2] / ".tools/bin/etcd")
-    return path if path.exists() else None
-
-
-async def wait_until(predicate, timeout=TIMEOUT):
-    async with asyncio.timeout(timeout):
-        while not predicate():
-            await asyncio.sleep(0.02)
 
 
 class SupervisedReplica:
@@ -191,3 +181,53 @@ class EtcdCluster(contextlib.AsyncExitStack):
         self.callback(shutil.rmtree, config.data_directory, ignore_errors=True)
         self.push_async_callback(replica.kill)
         return replica
+
+
+class DelayProxies(contextlib.AsyncExitStack):
+    """TCP proxies that add `round_trip_seconds`. Pass `add_proxy` as a cluster's `get_advertised_port`."""
+
+    def __init__(self, round_trip_seconds):
+        super().__init__()
+        self._delay = round_trip_seconds / 2
+        self._tasks = []
+        self.push_async_callback(lambda: cancel_tasks(self._tasks))
+
+    def add_proxy(self, target_port):
+        listener = self.enter_context(socket.create_server(("127.0.0.1", 0)))
+        listener.setblocking(False)
+        self._tasks.append(asyncio.create_task(self._accept_connections(listener, target_port)))
+        return listener.getsockname()[1]
+
+    async def _accept_connections(self, listener, target_port):
+        while True:
+            client, _ = await asyncio.get_running_loop().sock_accept(listener)
+            self._tasks.append(asyncio.create_task(self._forward_connection(self.enter_context(client), target_port)))
+
+    async def _forward_connection(self, client, target_port):
+        with client, socket.socket() as server, contextlib.suppress(OSError):
+            server.setblocking(False)
+            await asyncio.get_running_loop().sock_connect(server, ("127.0.0.1", target_port))
+            tasks = []
+            for source, destination in ((client, server), (server, client)):
+                destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                queue = asyncio.Queue()
+                tasks.append(asyncio.create_task(self._receive_data(source, queue)))
+                tasks.append(asyncio.create_task(self._send_data(destination, queue)))
+            try:
+                await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            finally:
+                await cancel_tasks(tasks)
+
+    async def _receive_data(self, source, queue):
+        loop = asyncio.get_running_loop()
+        while data := await loop.sock_recv(source, 65536):
+            queue.put_nowait((loop.time() + self._delay, data))
+        await queue.join()
+
+    async def _send_data(self, destination, queue):
+        loop = asyncio.get_running_loop()
+        while True:
+            due_time, data = await queue.get()
+            await asyncio.sleep(due_time - loop.time())
+            await loop.sock_sendall(destination, data)
+            queue.task_done()

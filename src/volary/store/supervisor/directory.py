@@ -111,7 +111,14 @@ class MemberDirectory:
             marker = replace(
                 marker, token_name=token_path.name, token_inode=token.st_ino, token_ctime_ns=token.st_ctime_ns
             )
-            write_file_atomically(self._marker_path, encode_object(marker))
+            try:
+                write_file_atomically(self._marker_path, encode_object(marker))
+            except OSError:
+                if self._marker_path.exists() and self._read_marker() == marker:
+                    self.marker = marker
+                else:
+                    token_path.unlink()
+                raise
             self.marker = marker
             self._delete_unused_files()
 

@@ -1,0 +1,194 @@
+"""The WAL reader and the classification of directories."""
+
+import errno
+import os
+import shutil
+import subprocess
+
+import google_crc32c
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from typer.testing import CliRunner
+
+from tests.support.etcd import EtcdCluster
+from volary.cli.main import create_app
+from volary.configuration import save_config
+from volary.protocol.errors import IntegrityError
+from volary.store.supervisor import cluster_api, wal
+from volary.store.supervisor.directory import MemberDirectory
+from volary.store.supervisor.messages import DirectoryState
+from volary.store.supervisor.wal import LogPosition, WalSummary, WriteAheadLog
+
+ETCD_ID = 2**64 - 5
+
+
+class LogWriter:
+    def __init__(self, directory):
+        directory.mkdir(parents=True, exist_ok=True)
+        self._directory = directory
+        self._crc = self._segment_count = 0
+        self.start_segment()
+
+    def start_segment(self):
+        self.path = self._directory / f"{self._segment_count:016x}-{0:016x}.wal"
+        self._segment_count += 1
+        self.append_record(wal._CRC, {})
+        self.append_record(wal._METADATA, {1: ETCD_ID})
+
+    def append_record(self, record_type, integers, payload=b""):
+        data = wal._encode_message(integers) + (
+            b"\x22" + wal._encode_varint(len(payload)) + payload if payload else b""
+        )
+        self._crc = google_crc32c.extend(self._crc, data)
+        with self.path.open("ab") as file:
+            file.write(wal._encode_frame(record_type, self._crc, data))
+
+    def append_entry(self, term, index, size=10):
+        self.append_record(wal._ENTRY, {2: term, 3: index}, b"\xab" * size)
+
+    def append_commit(self, term, index):
+        self.append_record(wal._HARD_STATE, {1: term, 3: index})
+
+
+def read_position(directory):
+    return WriteAheadLog(directory).read_summary().position
+
+
+async def test_summary_equals_what_etcd_reports_and_the_commands_use_it(tmp_path):
+    async with EtcdCluster(tmp_path, 1) as cluster:
+        (replica,) = await cluster.start()
+        await replica.put("key")
+        gateway = replica.supervisor._gateway
+        status = await gateway.call("maintenance/status", {}, dict)
+        summary = WriteAheadLog(replica.directory / "member/wal").read_summary()
+        assert summary.etcd_id == (await cluster_api.get_status(gateway)).header.member_id
+        assert summary.position == (int(status["raftTerm"]), int(status["raftIndex"]))
+        await replica.kill()
+        replica.restore_directory(replica.copy_directory())
+        save_config(tmp_path / "store.toml", replica.config)
+
+        def run_command(name, answer=None):
+            return CliRunner().invoke(create_app("etcd"), ["etcd", name, str(tmp_path / "store.toml")], input=answer)
+
+        assert run_command("trust", "n\n").exit_code == 1
+        assert run_command("inspect").output == f"state=suspect term={status['raftTerm']} index={status['raftIndex']}\n"
+        assert run_command("trust", "y\n").exit_code == 0
+        replica.start()
+        assert await replica.read_keys() == {"key"}
+
+
+def test_reader_follows_overwrites_segments_snapshots_and_purges(tmp_path):
+    writer, log = LogWriter(tmp_path), WriteAheadLog(tmp_path)
+
+    def assert_summary(term, index, commit_index):
+        expected = WalSummary(ETCD_ID, LogPosition(term, index), commit_index)
+        assert log.read_summary() == WriteAheadLog(tmp_path).read_summary() == expected
+
+    writer.append_entry(1, 9)
+    assert_summary(1, 9, 0)
+    writer.append_entry(2, 7)
+    writer.append_record(wal._SNAPSHOT, {1: 5, 2: 1})
+    writer.start_segment()
+    writer.append_commit(2, 6)
+    assert_summary(2, 7, 6)
+    writer.append_record(wal._SNAPSHOT, {1: 300, 2: 3})
+    assert_summary(3, 300, 6)
+    writer.start_segment()
+    writer.append_entry(3, 301)
+    for path in wal.list_segments(tmp_path)[:-1]:
+        path.unlink()
+    log.commit_all_entries()
+    assert_summary(3, 301, 301)
+
+
+@settings(derandomize=True, deadline=None, max_examples=150)
+@given(st.data())
+def test_torn_record_is_ignored_and_a_flipped_bit_never_gives_a_wrong_position(tmp_path_factory, data):
+    directory = tmp_path_factory.mktemp("wal")
+    writer = LogWriter(directory)
+    writer.append_entry(1, 1)
+    record_start = writer.path.stat().st_size
+    writer.append_entry(1, 2, size=2000)
+    content = writer.path.read_bytes()
+
+    writer.path.write_bytes(content[: data.draw(st.integers(record_start, len(content) - 1))])
+    assert read_position(directory) == (1, 1)
+    sector_start = 512 * data.draw(st.integers(1, 3))
+    writer.path.write_bytes(content[:sector_start] + bytes(512) + content[sector_start + 512 :] + bytes(4096))
+    assert read_position(directory) == (1, 1)
+
+    damaged = bytearray(content + bytes(4096))
+    damaged[data.draw(st.integers(record_start + 20, len(content) - 8))] ^= 1 << data.draw(st.integers(0, 7))
+    writer.path.write_bytes(damaged)
+    with pytest.raises(IntegrityError):
+        read_position(directory)
+
+
+def test_torn_record_before_the_last_segment_is_corruption(tmp_path):
+    writer = LogWriter(tmp_path)
+    writer.append_entry(1, 1)
+    os.truncate(writer.path, writer.path.stat().st_size - 1)
+    writer.start_segment()
+    with pytest.raises(IntegrityError, match="incomplete"):
+        read_position(tmp_path)
+
+
+@pytest.fixture
+def directory(tmp_path):
+    """A trusted directory at index 2, beside `backup`, which is a copy at index 1."""
+    directory = MemberDirectory(tmp_path / "etcd")
+    assert directory.inspect() is DirectoryState.EMPTY
+    directory.reset(nonce="nonce")
+    assert directory.inspect() is DirectoryState.INITIALIZED
+    writer = LogWriter(directory.wal_path)
+    for index in (1, 2):
+        shutil.copytree(directory.path, tmp_path / "backup", dirs_exist_ok=True)
+        writer.append_entry(1, index)
+        writer.append_commit(1, index)
+        directory.write_checkpoint()
+    assert directory.inspect() is DirectoryState.TRUSTED
+    return directory
+
+
+@pytest.mark.parametrize(
+    ("command", "expected_state"),
+    [
+        ("mv etcd other && cp -a other etcd", "suspect"),
+        ("rm -r etcd && mv backup etcd", "suspect"),
+        ("cp -a backup/. etcd", "suspect"),
+        ("tar -cf archive etcd && tar -xf archive", "suspect"),
+        ("cp backup/member/wal/* etcd/member/wal", "suspect"),
+        ("truncate -s -1 etcd/member/wal/*", "suspect"),
+        ("rm etcd/member/volary-token-*", "suspect"),
+        ("echo > etcd/member/volary-marker", "suspect"),
+        ("rm -r etcd/member/wal", "empty"),
+        ("mv etcd other && mv other etcd && cp -a etcd copy", "trusted"),
+    ],
+)
+def test_classification(directory, command, expected_state):
+    subprocess.run(command, shell=True, check=True, cwd=directory.path.parent)
+    assert MemberDirectory(directory.path).inspect() == expected_state
+
+
+def test_checkpoint_does_not_trust_a_directory_restored_meanwhile(directory):
+    shutil.copytree(directory.path.with_name("backup"), directory.path, dirs_exist_ok=True)
+    with pytest.raises(IntegrityError, match="replaced"):
+        directory.write_checkpoint()
+    assert directory.inspect() is DirectoryState.SUSPECT
+
+
+@pytest.mark.parametrize("failing_call_index", range(4))
+def test_directory_stays_trusted_when_any_fsync_of_a_checkpoint_fails(directory, monkeypatch, failing_call_index):
+    call_indices = iter(range(100))
+
+    def fail_once(_):
+        if next(call_indices) == failing_call_index:
+            raise OSError(errno.ENOSPC, "full")
+
+    monkeypatch.setattr(os, "fsync", fail_once)
+    with pytest.raises(OSError, match="full"):
+        directory.write_checkpoint()
+    assert MemberDirectory(directory.path).inspect() is DirectoryState.TRUSTED
+    directory.write_checkpoint()
+    assert len(list(directory.path.glob("member/volary-*"))) == 2
