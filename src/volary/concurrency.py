@@ -111,6 +111,12 @@ class Notifier:
             self._waiters.discard(waiter)
 
 
+def retrieve_exception(task: asyncio.Task[Result]) -> None:
+    """Keep asyncio from logging the error of a shielded task whose callers were all cancelled."""
+    if not task.cancelled():
+        task.exception()
+
+
 async def cancel_tasks(tasks: Iterable[asyncio.Task[Result]]) -> None:
     task_list = list(tasks)
     for task in task_list:

@@ -4,7 +4,6 @@ Invariant: nothing is deleted until the snapshot that replaces it exists on this
 """
 
 import contextlib
-import os
 
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Snapshot
@@ -103,7 +102,7 @@ class Archive:
         first_seen: dict[tuple[str, int], int] = {}
         for name in unreferenced_names:
             with contextlib.suppress(FileNotFoundError):
-                key = (name, os.stat(self._blobs.directory.get_path(BlobKind.DELTA, name)).st_mtime_ns)
+                key = (name, (self._blobs.directory.root / BlobKind.DELTA / name).stat().st_mtime_ns)
                 first_seen[key] = self._unreferenced_deltas.get(key, head_version)
         self._unreferenced_deltas = first_seen
         expired_names = [name for (name, _), version in first_seen.items() if head_version > version + 1]

@@ -108,8 +108,8 @@ class Committer:
                 self._computed = (buffer, response.result)
                 return response.result
             for kind, name in response.missing_blobs:
-                if kind is BlobKind.CHAIN:
-                    await self._read_chain_blob(name)
+                # A local read drops a corrupt payload from the index, and the next attempt fetches it.
+                await (self._blobs.read_blob if kind is BlobKind.CHAIN else self._blobs.read_locally)(kind, name)
         raise UnavailableError(f"the inputs of version {buffer.seal.version} cannot be kept on the local disk")
 
     async def _read_chain_blob(self, name: str) -> bytes:

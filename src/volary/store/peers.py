@@ -10,10 +10,11 @@ import msgspec
 
 from volary.concurrency import Batcher, cancel_tasks
 from volary.identity.certificates import REPLICA_DNS_NAME
-from volary.protocol.encoding import encode_object
-from volary.protocol.errors import UnavailableError
+from volary.identity.signatures import Verifier
+from volary.protocol.encoding import decode_object, encode_object
+from volary.protocol.errors import IntegrityError, UnavailableError
 from volary.protocol.messages import ReplicaHealth
-from volary.protocol.roster import decode_roster
+from volary.protocol.roster import Role, Roster, Signed
 from volary.store.blobs import Blob
 from volary.store.membership import Membership
 
@@ -116,13 +117,14 @@ class Peers:
         unreachable = ReplicaHealth(peer, url, "unreachable")
         self._health[peer] = msgspec.json.decode(body, type=ReplicaHealth) if body else unreachable
 
-    async def discover_roster(self, seed_urls: Sequence[str]) -> None:
+    async def discover_roster(self, seed_urls: Sequence[str], verifier: Verifier) -> None:
         """Adopt a newer roster from any replica: the saved one may name replicas that were since replaced."""
 
         async def ask_replica(url: str) -> None:
-            with contextlib.suppress(UnavailableError):
-                data = await self._request(url + "/v1/peer/roster", None, _FETCH_TIMEOUT)
-                if data and decode_roster(data).number > self._membership.roster.number:
+            with contextlib.suppress(UnavailableError, IntegrityError):
+                data = await self._request(url + "/v1/peer/roster", None, _FETCH_TIMEOUT) or b""
+                roster, _ = verifier.verify(decode_object(data, Signed), Roster, Role.ADMIN)
+                if roster.number > self._membership.roster.number:
                     self._membership.adopt_roster(data)
 
         await asyncio.gather(*map(ask_replica, {*seed_urls, *map(self._get_url, self.list_peers())}))

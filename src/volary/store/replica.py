@@ -75,7 +75,6 @@ class Replica:
         if config.etcd is None and list(self.membership.replicas) != [self.member_id]:
             raise InputError(f"without an [etcd] table, the roster's only replica must be {self.member_id}")
         directory = BlobDirectory(root / "blobs")
-        directory.prepare()
         self.peers = Peers(self.member_id, self.membership, create_client_context(config.credentials))
         self.blobs = ReplicatedBlobs(self.member_id, directory, self.membership, self.peers)
         self.supervisor: EtcdSupervisor | None = None
@@ -101,12 +100,12 @@ class Replica:
         self.archive = Archive(config.retention, ledger, chain, blobs, self.snapshots)
         self._repair = PayloadRepair(ledger, self.outcomes, blobs)
         self._collector = PayloadCollector(config.retention.update_versions, ledger, chain, self.outcomes, blobs)
-        self._step_process = StepProcess(blobs.directory.root, config.step_thread_count)
+        self._step_process = StepProcess(blobs.directory, config.step_thread_count)
         self.committer = Committer(ledger, chain, blobs, self._repair, self.pacing, self._step_process)
         self._turns = Turns(ledger, self.committer, self.list_replica_health)
 
     async def close(self) -> None:
-        for part in (self.committer, self.chain, self.ledger, self.blobs, self.peers, self._metadata):
+        for part in (self.submissions, self.committer, self.chain, self.ledger, self.blobs, self.peers, self._metadata):
             await part.close()
 
     async def run(self) -> NoReturn:
@@ -148,7 +147,7 @@ class Replica:
 
     async def _discover_roster(self) -> None:
         if not self.publisher.is_ready:
-            await self.peers.discover_roster(self.config.seed_urls)
+            await self.peers.discover_roster(self.config.seed_urls, self._verifier)
 
     async def _follow_ledger(self) -> None:
         await asyncio.sleep(max(0.0, POLL_INTERVAL - (time.monotonic() - self.ledger.refresh_time)))

@@ -6,7 +6,7 @@ import errno
 import random
 from collections.abc import Iterable
 
-from volary.concurrency import Batcher, cancel_tasks, map_concurrently
+from volary.concurrency import Batcher, cancel_tasks, map_concurrently, retrieve_exception
 from volary.protocol.blobs import BlobKind, verify_blob
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from volary.store.blobs import Blob, BlobDirectory
@@ -14,6 +14,9 @@ from volary.store.membership import Membership
 from volary.store.peers import Peers
 
 WRITE_TIMEOUT = 5.0
+_MAX_APPEND_BYTES = 8 * 2**20
+_CACHED_DELTA_COUNT = 4
+"""Every bank asks for the newest deltas."""
 
 
 class BlobMissingError(UnavailableError):
@@ -26,12 +29,20 @@ class ReplicatedBlobs:
         self._member_id = member_id
         self._membership = membership
         self._peers = peers
-        self._local_writes = Batcher(self._write_batch, concurrency=8, max_batch_size=64)
+        self._file_writes = Batcher(self._write_batch, concurrency=8, max_batch_size=1)
+        self._log_writes = Batcher(
+            self._write_batch, concurrency=1, max_batch_size=_MAX_APPEND_BYTES, get_size=lambda blob: len(blob.data)
+        )
         self._reads: dict[tuple[BlobKind, str], asyncio.Task[bytes]] = {}
+        self._cached_deltas: dict[str, bytes] = {}
 
     async def close(self) -> None:
         await cancel_tasks(self._reads.values())
-        await self._local_writes.close()
+        await self._file_writes.close()
+        await self._log_writes.close()
+
+    def _enqueue_write(self, blob: Blob) -> asyncio.Future[bool]:
+        return (self._log_writes if blob.kind is BlobKind.UPDATE else self._file_writes).enqueue(blob)
 
     async def _write_batch(self, blobs: list[Blob]) -> list[bool]:
         try:
@@ -43,7 +54,7 @@ class ReplicatedBlobs:
         return [True] * len(blobs)
 
     async def store_locally(self, *blobs: Blob) -> None:
-        if not all(await asyncio.gather(*map(self._local_writes.enqueue, blobs))):
+        if not all(await asyncio.gather(*map(self._enqueue_write, blobs))):
             raise RefusalError(Reason.DISK_FULL, f"{self._member_id} has no space left for blobs")
 
     async def store_on_majority(self, blob: Blob) -> None:
@@ -51,7 +62,7 @@ class ReplicatedBlobs:
         required_count = self._membership.majority_size
         writes = {write for peer in self._peers.list_peers() if (write := self._peers.push_blob(peer, blob))}
         if self._member_id in self._membership.replicas:
-            writes.add(self._local_writes.enqueue(blob))
+            writes.add(self._enqueue_write(blob))
         deadline = asyncio.get_running_loop().time() + WRITE_TIMEOUT
         stored_count = 0
         while stored_count < required_count:
@@ -66,10 +77,12 @@ class ReplicatedBlobs:
 
     async def read_blob(self, kind: BlobKind, name: str) -> bytes:
         """Return verified bytes from this replica or any other. Concurrent reads of one blob share the work."""
+        if kind is BlobKind.DELTA and name in self._cached_deltas:
+            return self._cached_deltas[name]
         key = (kind, name)
         if key not in self._reads:
             self._reads[key] = asyncio.create_task(self._read_or_fetch(kind, name))
-            self._reads[key].add_done_callback(lambda _: self._finish_read(key))
+            self._reads[key].add_done_callback(lambda _: retrieve_exception(self._reads.pop(key)))
         return await asyncio.shield(self._reads[key])
 
     async def repair_blobs(self, kind: BlobKind, names: Iterable[str]) -> None:
@@ -78,7 +91,7 @@ class ReplicatedBlobs:
 
         async def repair_blob(name: str) -> None:
             try:
-                await self.read_blob(kind, name)
+                await self._read_or_fetch(kind, name)
             except UnavailableError as error:
                 errors.append(error)
 
@@ -92,16 +105,13 @@ class ReplicatedBlobs:
     async def delete_locally(self, kind: BlobKind, names: Iterable[str]) -> None:
         await asyncio.to_thread(self.directory.delete_blobs, kind, names)
 
-    def _finish_read(self, key: tuple[BlobKind, str]) -> None:
-        task = self._reads.pop(key)
-        if not task.cancelled():
-            task.exception()  # Marks it as retrieved when every reader was cancelled.
-
     async def _read_or_fetch(self, kind: BlobKind, name: str) -> bytes:
         data = await self.read_locally(kind, name)
         if data is None:
             data = await self._fetch_from_peers(kind, name)
-            await self._local_writes.enqueue(Blob(kind, name, memoryview(data)))
+            await self._enqueue_write(Blob(kind, name, memoryview(data)))
+        if kind is BlobKind.DELTA:
+            self._cached_deltas = dict([*self._cached_deltas.items(), (name, data)][-_CACHED_DELTA_COUNT:])
         return data
 
     async def _fetch_from_peers(self, kind: BlobKind, name: str) -> bytes:

@@ -39,7 +39,8 @@ def _find_outage(replica: "Replica", replicas: Sequence[ReplicaHealth]) -> tuple
     if reachable_count < majority_size:
         return "quorum", f"{reachable_count} of {len(replicas)} replicas are reachable, {majority_size} are needed"
     if not replica.publisher.is_caught_up:
-        return "catch_up", f"{replica.member_id} is joining the other replicas and catching up"
+        cause = replica.supervisor and replica.supervisor.wait_reason
+        return "catch_up", f"{replica.member_id} is catching up" + (f": {cause}" if cause else "")
     if not replica.publisher.is_ready:
         return "quorum", f"the etcd member of {replica.member_id} has no contact with a majority"
     if reachable_count - len(full_replicas) < majority_size:

@@ -9,8 +9,6 @@ import contextlib
 import signal
 import sys
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -22,10 +20,16 @@ from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import UnavailableError
 from volary.protocol.messages import SealedBuffer
-from volary.store.blobs import BlobDirectory
+from volary.store.blobs import BlobDirectory, read_blob_file
+from volary.store.payload_log import Location, read_envelope
 
 STEP_TIMEOUT = 120.0
 _LENGTH_SIZE = 4
+
+
+class StepRequest(msgspec.Struct, frozen=True):
+    buffer: SealedBuffer
+    locations: dict[str, Location | None]
 
 
 class StepResponse(msgspec.Struct, frozen=True):
@@ -48,8 +52,9 @@ def _encode_message(value: object) -> bytes:
 class StepProcess:
     """Restarts the child whenever it fails, hangs or is interrupted in the middle of a step."""
 
-    def __init__(self, blob_root: Path, thread_count: int) -> None:
-        self._command = (sys.executable, "-m", __name__, str(blob_root), str(thread_count))
+    def __init__(self, directory: BlobDirectory, thread_count: int) -> None:
+        self._payloads = directory.payloads
+        self._command = (sys.executable, "-P", "-m", __name__, str(directory.root), str(thread_count))
         self._process: asyncio.subprocess.Process | None = None
 
     async def start(self) -> asyncio.subprocess.Process:
@@ -68,10 +73,11 @@ class StepProcess:
     async def run_step(self, buffer: SealedBuffer) -> StepResponse:
         """Not reentrant."""
         process = await self.start()
+        locations = {entry.update_id: self._payloads.find_location(entry.update_id) for entry in buffer.entries}
         assert process.stdin is not None and process.stdout is not None
         try:
             async with asyncio.timeout(STEP_TIMEOUT):
-                process.stdin.write(_encode_message(buffer))
+                process.stdin.write(_encode_message(StepRequest(buffer, locations)))
                 length = int.from_bytes(await process.stdout.readexactly(_LENGTH_SIZE), "little")
                 response = decode_object(await process.stdout.readexactly(length), StepResponse)
         except (asyncio.IncompleteReadError, OSError, RuntimeError) as error:
@@ -82,32 +88,36 @@ class StepProcess:
         return response
 
 
-def _serve_steps(directory: BlobDirectory, thread_count: int) -> None:
-    def read_slice(kind: BlobKind, names: Sequence[str]) -> list[bytes | None]:
-        return [directory.read_blob(kind, name) for name in names]
+def _run_request(root: Path, request: StepRequest, thread_count: int) -> StepResponse:
+    def read_blob(kind: BlobKind, name: str) -> bytes | None:
+        if kind is not BlobKind.UPDATE:
+            return read_blob_file(root, kind, name)
+        location = request.locations[name]
+        return read_envelope(root / kind, name, location) if location else None
 
     async def read_blobs(kind: BlobKind, names: Sequence[str]) -> list[bytes]:
-        slices = [names[start : start + 32] for start in range(0, len(names), 32)]
-        blobs = [blob for blob_slice in executor.map(partial(read_slice, kind), slices) for blob in blob_slice]
+        blobs = [read_blob(kind, name) for name in names]
         if missing := [(kind, name) for name, blob in zip(names, blobs, strict=True) if blob is None]:
             raise _MissingBlobsError(*missing)
         return [blob for blob in blobs if blob is not None]
 
-    with ThreadPoolExecutor(thread_count) as executor, asyncio.Runner() as runner:
-        while length := int.from_bytes(sys.stdin.buffer.read(_LENGTH_SIZE), "little"):
-            buffer = decode_object(sys.stdin.buffer.read(length), SealedBuffer)
-            try:
-                response = StepResponse(runner.run(compute_version(buffer, read_blobs, thread_count)))
-            except _MissingBlobsError as error:
-                response = StepResponse(missing_blobs=error.args)
-            except UnavailableError as error:
-                response = StepResponse(error=str(error))
-            sys.stdout.buffer.write(_encode_message(response))
-            sys.stdout.buffer.flush()
+    try:
+        return StepResponse(asyncio.run(compute_version(request.buffer, read_blobs, thread_count)))
+    except _MissingBlobsError as error:
+        return StepResponse(missing_blobs=error.args)
+    except UnavailableError as error:
+        return StepResponse(error=str(error))
+
+
+def _serve_steps(root: Path, thread_count: int) -> None:
+    while length := int.from_bytes(sys.stdin.buffer.read(_LENGTH_SIZE), "little"):
+        request = decode_object(sys.stdin.buffer.read(length), StepRequest)
+        sys.stdout.buffer.write(_encode_message(_run_request(root, request, thread_count)))
+        sys.stdout.buffer.flush()
 
 
 if __name__ == "__main__":
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGPIPE, signal.SIG_DFL)
     configure_logging()
-    _serve_steps(BlobDirectory(Path(sys.argv[1])), int(sys.argv[2]))
+    _serve_steps(Path(sys.argv[1]), int(sys.argv[2]))

@@ -10,6 +10,7 @@ from collections.abc import Awaitable, Callable
 
 from volary.codec.layout import Layout
 from volary.codec.sparse import get_max_payload_size, validate_payload
+from volary.concurrency import cancel_tasks, retrieve_exception
 from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import Reason, RefusalError
@@ -33,6 +34,7 @@ class Submissions:
         self._ledger = ledger
         self._outcomes = outcomes
         self._blobs = blobs
+        self._saves: dict[str, tuple[str, asyncio.Task[None]]] = {}
 
     async def submit_update(
         self, update_id: str, header: UpdateHeader, payload_size: int, receive_payload: Callable[[], Awaitable[bytes]]
@@ -46,12 +48,30 @@ class Submissions:
         self._ledger.view.check_writable()
         is_saved = self._ledger.view.find_refusal(header) is not None and await self._recheck(update_id, header)
         if not is_saved or update_id in self._outcomes.missing_since:
-            await self._store_payload(update_id, header, await receive_payload())
-        while not is_saved:
-            is_saved = await self._ledger.add_update(update_id, header) or await self._recheck(update_id, header)
+            # Shielded, or a trainer could fill the disks with unreferenced payloads by disconnecting at this point.
+            await asyncio.shield(self._start_saving(update_id, header, await receive_payload()))
         logger.info("acknowledged", extra={"update_id": update_id, "trainer": header.trainer})
         epoch = self._ledger.view.control.epoch
         return Acknowledgement(epoch, update_id, header.trainer, header.sequence, header.base_version)
+
+    def _start_saving(self, update_id: str, header: UpdateHeader, payload: bytes) -> asyncio.Task[None]:
+        """Save one payload per trainer at a time. A retry of the same update joins the attempt in progress."""
+        if header.trainer not in self._saves:
+            task = asyncio.create_task(self._save_update(update_id, header, payload))
+            task.add_done_callback(lambda _: retrieve_exception(self._saves.pop(header.trainer)[1]))
+            self._saves[header.trainer] = (update_id, task)
+        saving_id, task = self._saves[header.trainer]
+        if saving_id != update_id:
+            raise RefusalError(Reason.RATE_LIMITED, f"update {saving_id} of {header.trainer} is being saved")
+        return task
+
+    async def _save_update(self, update_id: str, header: UpdateHeader, payload: bytes) -> None:
+        await self._store_payload(update_id, header, payload)
+        while not (await self._ledger.add_update(update_id, header) or await self._recheck(update_id, header)):
+            pass
+
+    async def close(self) -> None:
+        await cancel_tasks(task for _, task in self._saves.values())
 
     async def _recheck(self, update_id: str, header: UpdateHeader) -> bool:
         """Return whether the update is already saved, or raise the refusal that holds at the current revision."""

@@ -183,7 +183,7 @@ class MemberApi:
         return create_json_response(await self._replica.archive.find_base_snapshot(version))
 
     async def _get_roster(self, request: web.Request) -> web.Response:
-        view = await self._replica.ledger.refresh(barrier=False)
+        view = await self._replica.ledger.refresh()
         data = await self._replica.blobs.read_blob(BlobKind.CHAIN, view.roster_hash)
         return create_json_response(decode_object(data, Signed))
 

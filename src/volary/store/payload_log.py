@@ -1,0 +1,161 @@
+"""Update envelopes in append-only segment files, so that one write and one fsync cover a whole batch.
+
+A record is a header (format version, update ID, length, CRC-32 of those three) followed by the envelope. Payloads
+expire in roughly the order of their arrival, so a segment is deleted when its last record is, and never compacted.
+
+Invariant: a record is in the index only after it was fsynced, or found at start; every read verifies its hash.
+"""
+
+import contextlib
+import itertools
+import logging
+import os
+import struct
+import threading
+import zlib
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
+from pathlib import Path
+
+import msgspec
+
+from volary.files import sync_directory
+from volary.protocol.blobs import BlobKind, verify_blob
+from volary.protocol.encoding import FORMAT_VERSION, Buffer
+from volary.protocol.errors import IntegrityError
+
+SEGMENT_SIZE = 16 * 2**20
+
+_FIELDS = struct.Struct("<B32sI")
+_CHECKSUM = struct.Struct("<I")
+_HEADER_SIZE = _FIELDS.size + _CHECKSUM.size
+
+logger = logging.getLogger(__name__)
+
+
+class Location(msgspec.Struct, frozen=True, array_like=True):
+    segment: int
+    offset: int
+    size: int
+
+
+def read_envelope(directory: Path, update_id: str, location: Location) -> bytes | None:
+    """Return verified bytes, or None if they are gone or corrupt."""
+    try:
+        with open(f"{directory}/{location.segment}.log", "rb", buffering=0) as file:
+            data = os.pread(file.fileno(), location.size, location.offset)
+        verify_blob(BlobKind.UPDATE, update_id, data)
+    except (FileNotFoundError, IntegrityError):
+        return None
+    return data
+
+
+class PayloadLog:
+    """Thread-safe. Appends are serialized; lookups never wait for the disk."""
+
+    def __init__(self, directory: Path, segment_size: int = SEGMENT_SIZE) -> None:
+        self.directory = directory
+        self._segment_size = segment_size
+        self._locations: dict[str, Location] = {}
+        self._record_counts: Counter[int] = Counter()
+        self._index_lock = threading.Lock()
+        self._append_lock = threading.Lock()
+        segments = sorted(int(path.stem) for path in directory.glob("[0-9]*.log"))
+        for segment in segments:
+            self._add_locations(segment, self._scan_segment(segment))
+        # An existing segment may end in a torn record, so none is appended to.
+        self._segment_numbers = itertools.count(max(segments, default=0) + 1)
+        self._active_segment: int | None = None
+
+    def _get_path(self, segment: int) -> Path:
+        return self.directory / f"{segment}.log"
+
+    def _scan_segment(self, segment: int) -> Iterator[tuple[str, Location]]:
+        """Stop at the first damaged header: repair fetches the records after it from the other replicas."""
+        with self._get_path(segment).open("rb", buffering=0) as file:
+            offset, file_size = _HEADER_SIZE, os.fstat(file.fileno()).st_size
+            while offset <= file_size:
+                header = os.pread(file.fileno(), _HEADER_SIZE, offset - _HEADER_SIZE)
+                _, update_id, size = _FIELDS.unpack_from(header)
+                if header != _encode_header(update_id, size) or offset + size > file_size:
+                    return
+                yield update_id.hex(), Location(segment, offset, size)
+                offset += size + _HEADER_SIZE
+
+    def append_envelopes(self, envelopes: Sequence[tuple[str, Buffer]]) -> None:
+        parts = [(_encode_header(bytes.fromhex(name), len(data)), data) for name, data in envelopes]
+        with self._append_lock:
+            if self._active_segment is None or not self._get_path(self._active_segment).exists():
+                self._active_segment = next(self._segment_numbers)
+            segment, is_reusable = self._active_segment, False
+            locations: list[tuple[str, Location]] = []
+            try:
+                offset = self._write_durably(segment, b"".join(itertools.chain.from_iterable(parts)))
+                for name, data in envelopes:
+                    locations.append((name, Location(segment, offset + _HEADER_SIZE, len(data))))
+                    offset += _HEADER_SIZE + len(data)
+                is_reusable = offset < self._segment_size
+            finally:
+                self._add_locations(segment, locations)
+                self._active_segment = segment if is_reusable else None
+
+    def _write_durably(self, segment: int, data: bytes) -> int:
+        with self._get_path(segment).open("ab") as file:
+            offset = file.tell()
+            file.write(data)
+            file.flush()
+            os.fdatasync(file.fileno())
+        if offset == 0:
+            sync_directory(self.directory)
+        return offset
+
+    def _add_locations(self, segment: int, locations: Iterable[tuple[str, Location]]) -> None:
+        with self._index_lock:
+            self._record_counts[segment] += 0
+            for update_id, location in locations:
+                self._remove_location(update_id)
+                self._locations[update_id] = location
+                self._record_counts[segment] += 1
+
+    def _remove_location(self, update_id: str) -> None:
+        if (location := self._locations.pop(update_id, None)) is not None:
+            self._record_counts[location.segment] -= 1
+
+    def find_location(self, update_id: str) -> Location | None:
+        with self._index_lock:
+            return self._locations.get(update_id)
+
+    def list_update_ids(self) -> set[str]:
+        with self._index_lock:
+            return set(self._locations)
+
+    def read_envelope(self, update_id: str) -> bytes | None:
+        """A corrupt record is dropped from the index, so that repair sees it as missing."""
+        location = self.find_location(update_id)
+        data = read_envelope(self.directory, update_id, location) if location else None
+        if location is not None and data is None:
+            with self._index_lock:
+                if self._locations.get(update_id) is location:
+                    logger.warning("dropped a corrupt payload", extra={"update_id": update_id})
+                    self._remove_location(update_id)
+        return data
+
+    def delete_envelopes(self, update_ids: Iterable[str]) -> None:
+        with self._index_lock:
+            for update_id in update_ids:
+                self._remove_location(update_id)
+            empty_segments = [
+                segment
+                for segment, record_count in self._record_counts.items()
+                if record_count == 0 and segment != self._active_segment
+            ]
+            for segment in empty_segments:
+                del self._record_counts[segment]
+        for segment in empty_segments:
+            with contextlib.suppress(FileNotFoundError):
+                self._get_path(segment).unlink()
+
+
+def _encode_header(update_id: bytes, size: int) -> bytes:
+    fields = _FIELDS.pack(FORMAT_VERSION, update_id, size)
+    return fields + _CHECKSUM.pack(zlib.crc32(fields))
