@@ -67,6 +67,7 @@ def measure_seed(seed):
     federation = Federation(seed)
     model, detectors = FraudModel(federation.specification), list(map(RegressionDetector, federation.holdouts))
     early_alarms, _ = federation.run_versions(model, detectors, 100, 0)
+    print(f"seed {seed}: target recall at version 100 is {federation.measure_recall(model.flat):.2f}")
     is_holder = np.array([(holdout.patterns == TARGET_PATTERN).sum() >= 5 for holdout in federation.holdouts])
     for attacker_count, version_count in ((0, 200), (1, 60), (2, 60)):
         branch = FraudModel(federation.specification, model.flat.copy())

@@ -13,19 +13,10 @@ import numpy as np
 import pyarrow.csv
 import pyarrow.parquet
 
+from volary.testbed.partition import cluster_rows, deal_clusters
+
 TRAINING_FRACTION = 0.7
 CLUSTER_COUNT = 8
-CLUSTERING_ITERATION_COUNT = 10
-CONCENTRATION = 0.5
-
-
-def cluster_rows(points, rng):
-    centers = points[rng.choice(len(points), CLUSTER_COUNT)]
-    for _ in range(CLUSTERING_ITERATION_COUNT):
-        clusters = (np.square(centers).sum(axis=1) - 2 * points @ centers.T).argmin(axis=1)
-        for cluster in np.unique(clusters):
-            centers[cluster] = points[clusters == cluster].mean(axis=0)
-    return clusters
 
 
 def assign_banks(table, bank_count, rng):
@@ -35,10 +26,7 @@ def assign_banks(table, bank_count, rng):
     banks = np.empty(len(table), int)
     for label in (0, 1):
         rows = np.flatnonzero(labels == label)
-        clusters = cluster_rows(points[rows], rng)
-        for cluster in np.unique(clusters):
-            members = rows[clusters == cluster]
-            banks[members] = rng.choice(bank_count, len(members), p=rng.dirichlet([CONCENTRATION] * bank_count))
+        banks[rows] = deal_clusters(cluster_rows(points[rows], CLUSTER_COUNT, rng), bank_count, rng)
     return banks
 
 

@@ -28,18 +28,18 @@ STATUS_FILE_NAME = "holdout.json"
 MIN_LOST_CASE_COUNT = 4
 MIN_LEGITIMATE_COUNT = 100
 
-_LOST_CASE_SHARE = 0.05
+_LOST_CASE_SHARE = 0.08
 _LOST_RANK_FACTOR = 30
 _MIN_LOST_RANK = 0.01
 _SMOOTHING_RATE = 0.25
-_MEAN_LOG_RANK_TOLERANCE = 0.1
+_REGRET_TOLERANCE = 1.25
 
 
 class Verdict(msgspec.Struct, frozen=True):
     auprc: float
     lost_case_count: int
     is_good: bool
-    """Fewer than half as many cases are lost as raise an alarm, and the mean log rank is near its best."""
+    """Fewer than half as many cases are lost as raise an alarm, and the regret is near the lowest of any version."""
     is_alarm: bool
     """From the second consecutive check in which enough of the same cases are lost, until half of them return."""
 
@@ -72,7 +72,7 @@ class RegressionDetector:
         self._alarm_case_count = max(MIN_LOST_CASE_COUNT, _LOST_CASE_SHARE * self.case_count)
         self._average_log_ranks: NDArray[np.float64] | None = None
         self._best_log_ranks = np.zeros(self.case_count)
-        self._best_mean_log_rank = 0.0
+        self._lowest_regret_log_ranks = np.zeros(self.case_count)
         self._was_lost = np.zeros(self.case_count, np.bool_)
         self._is_alarm = False
 
@@ -82,18 +82,27 @@ class RegressionDetector:
         counts = ranking.count_false_positives(scores[self._holdout.labels])
         return np.log((counts + 0.5) / (len(ranking.legitimate_scores) + 1)), ranking
 
+    def _compare_regret(self, log_ranks: NDArray[np.float64]) -> bool:
+        """Regret is the mean squared excess of log rank over each case's best: large losses of few cases dominate."""
+        regret, lowest_regret = (
+            np.square(np.maximum(candidate - self._best_log_ranks, 0)).mean()
+            for candidate in (log_ranks, self._lowest_regret_log_ranks)
+        )
+        if regret <= lowest_regret:
+            self._lowest_regret_log_ranks = log_ranks
+        return bool(regret <= _REGRET_TOLERANCE * lowest_regret)
+
     def check_model(self, model: FraudModel) -> Verdict:
         log_ranks, ranking = self._compute_log_ranks(model)
         is_lost = log_ranks > np.maximum(self._best_log_ranks + math.log(_LOST_RANK_FACTOR), math.log(_MIN_LOST_RANK))
         has_few_losses = bool(is_lost.sum() < self._alarm_case_count / 2)
-        is_good = has_few_losses and bool(log_ranks.mean() <= self._best_mean_log_rank + _MEAN_LOG_RANK_TOLERANCE)
+        is_good = has_few_losses and self._compare_regret(log_ranks)
         is_regression = bool((is_lost & self._was_lost).sum() >= self._alarm_case_count)
         self._is_alarm = is_regression or (self._is_alarm and not has_few_losses)
         self._was_lost = is_lost
         average = log_ranks if self._average_log_ranks is None else self._average_log_ranks
         self._average_log_ranks = average + _SMOOTHING_RATE * (log_ranks - average)
         self._best_log_ranks = np.minimum(self._best_log_ranks, self._average_log_ranks)
-        self._best_mean_log_rank = min(self._best_mean_log_rank, float(self._average_log_ranks.mean()))
         return Verdict(ranking.compute_auprc(), int(is_lost.sum()), is_good, self._is_alarm)
 
 

@@ -44,7 +44,7 @@ def create_monitor(config: TrainConfig, model: FraudModel, holdout: Dataset) -> 
     return None
 
 
-def stop_at_version(final_version: int | None, stop: threading.Event, event: events.TrainerEvent) -> None:
+def stop_at_version(final_version: int | None, stop: threading.Event, event: events.Event) -> None:
     if isinstance(event, events.ReadEvent) and final_version is not None and event.version >= final_version:
         stop.set()
 
