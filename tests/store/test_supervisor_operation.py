@@ -100,6 +100,20 @@ async def test_replica_is_replaced_and_an_old_roster_removes_nobody(tmp_path):
         assert {member.peer_url for member in await first.list_members()} == expected_urls
 
 
+async def test_replaced_voter_is_removed_before_its_successor_votes(tmp_path):
+    async with EtcdCluster(tmp_path, removal_delay=600) as cluster:
+        first, second, third = await cluster.start()
+        await third.kill()
+        del cluster.roster[third.member_id]
+        await first.put("saved")
+        await second.read_keys()
+        successor = cluster.add_replica()
+        successor.start()
+        await successor.wait_until_voter()
+        await first.kill()
+        assert await successor.read_keys() == {"saved"}
+
+
 async def test_space_alarm_is_disarmed_and_the_file_shrinks(tmp_path):
     """The writes are plain puts, because etcd does not count a nested transaction against its quota."""
     quota_bytes = 4 * 2**20

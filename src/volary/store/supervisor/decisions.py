@@ -155,6 +155,10 @@ def may_remove_member(member: EtcdMember, members: Sequence[EtcdMember], reports
 
 
 def should_defragment(size: int, used_size: int, has_space_alarm: bool, settings: SupervisorSettings) -> bool:
-    """etcd reuses free pages, so only a file that is mostly free is worth the pause."""
-    free_size = size - used_size
-    return free_size > used_size and (has_space_alarm or free_size >= settings.min_defragment_bytes)
+    """etcd reuses free pages, so only a file that is mostly free is worth the pause.
+
+    Under an alarm `used_size` is outdated: it counts compacted pages until the next write.
+    """
+    if has_space_alarm and size >= settings.quota_bytes // 2:
+        return True
+    return size - used_size >= max(used_size, settings.min_defragment_bytes)

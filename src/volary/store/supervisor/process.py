@@ -29,7 +29,7 @@ _PR_SET_PDEATHSIG = 1
 _STOP_TIMEOUT = 2.0
 _MAX_THREAD_COUNT = 4
 _MAX_LINE_BYTES = 2**24
-_WARNING_PREFIX = '{"level":"warn"'
+_WARNING_PREFIXES = ('{"level":"warn"', "WARNING: ")
 
 
 @dataclass(frozen=True)
@@ -125,7 +125,7 @@ class EtcdProcess:
         causes: set[ExitCause | None] = set()
         async for raw_line in self._process.stderr:
             line = raw_line.decode(errors="replace").rstrip()
-            is_warning = line.startswith(_WARNING_PREFIX)
+            is_warning = line.startswith(_WARNING_PREFIXES)
             logger.log(logging.DEBUG if is_warning else logging.WARNING, "etcd output", extra={"line": line})
             cause = classify_log_line(line)
             if cause is not ExitCause.EXTERNAL or not is_warning:

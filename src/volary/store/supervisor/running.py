@@ -13,7 +13,14 @@ from volary.store.supervisor import cluster_api
 from volary.store.supervisor.cluster_api import EtcdStatus
 from volary.store.supervisor.decisions import ExitCause, may_remove_member, should_defragment
 from volary.store.supervisor.directory import MemberDirectory
-from volary.store.supervisor.messages import EtcdMember, ListMembers, PromoteLearner, RemoveMember, Report
+from volary.store.supervisor.messages import (
+    EtcdMember,
+    ListMembers,
+    MembershipOperation,
+    PromoteLearner,
+    RemoveMember,
+    Report,
+)
 from volary.store.supervisor.peers import SupervisorPeers
 from volary.store.supervisor.process import EtcdProcess
 from volary.store.supervisor.settings import SupervisorSettings
@@ -73,6 +80,14 @@ class RunningMember:
             self.is_voter = False
             await cancel_tasks(tasks)
 
+    async def apply_operation(self, operation: MembershipOperation) -> tuple[EtcdMember, ...]:
+        """Apply a peer's request. A replaced voter is removed before its successor would raise the majority."""
+        if isinstance(operation, PromoteLearner):
+            for member in await cluster_api.list_members(self._gateway):
+                if not member.is_learner and member.peer_url not in self._peers.get_peer_urls().values():
+                    await self._remove_if_confirmed(member)
+        return await cluster_api.apply_operation(self._gateway, operation)
+
     async def _poll_status(self) -> ExitCause | None:
         try:
             self.status = await cluster_api.get_status(self._gateway)
@@ -124,14 +139,17 @@ class RunningMember:
             if member.peer_url not in peer_urls.values() and (self.is_leader or member.etcd_id == self._leader_id):
                 self._unlisted_since[member] = unlisted_since.get(member, now)
         overdue = [item for item, since in self._unlisted_since.items() if now - since >= self._settings.removal_delay]
-        if not overdue:
-            return
+        for member in overdue:
+            await self._remove_if_confirmed(member)
+
+    async def _remove_if_confirmed(self, member: EtcdMember) -> None:
         reports = await self._peers.collect_reports() | {self._peers.member_id: self._create_report()}
+        peer_urls = self._peers.get_peer_urls()
         reports_by_url = {peer_urls[key]: report for key, report in reports.items() if key in peer_urls}
         members = await cluster_api.apply_operation(self._gateway, ListMembers())
-        if may_remove_member(overdue[0], members, reports_by_url):
-            logger.info("removing an etcd member that the roster does not list", extra={"url": overdue[0].peer_url})
-            await cluster_api.apply_operation(self._gateway, RemoveMember(overdue[0].etcd_id))
+        if member in members and may_remove_member(member, members, reports_by_url):
+            logger.info("removing an etcd member that the roster does not list", extra={"url": member.peer_url})
+            await cluster_api.apply_operation(self._gateway, RemoveMember(member.etcd_id))
 
     async def _reclaim_space(self) -> None:
         if not self.is_voter or (status := self.status) is None:
@@ -139,7 +157,7 @@ class RunningMember:
         if should_defragment(status.db_size, status.db_size_in_use, status.has_space_alarm, self._settings):
             logger.info("defragmenting etcd", extra={"size": status.db_size, "used_size": status.db_size_in_use})
             await cluster_api.defragment_database(self._gateway)
-        elif status.has_space_alarm and self.is_leader and status.db_size < 0.75 * self._settings.quota_bytes:
+        elif status.has_space_alarm and self.is_leader:
             await cluster_api.disarm_space_alarms(self._gateway)
 
 

@@ -14,7 +14,6 @@ from volary.store.config import StoreConfig
 from volary.store.metadata.etcd import EtcdMetadataStore
 from volary.store.metadata.gateway import EtcdGateway
 from volary.store.metadata.interface import MetadataStore
-from volary.store.supervisor import cluster_api
 from volary.store.supervisor.administration import lock_directory
 from volary.store.supervisor.decisions import Action, ExitCause, collect_founder_nonces, count_failures, decide_start
 from volary.store.supervisor.directory import MemberDirectory, get_directory_path
@@ -104,9 +103,9 @@ class EtcdSupervisor:
             if not self._is_inspected:
                 raise UnavailableError("the etcd directory is being inspected")
             return Reply(report=self._create_report())
-        if not self.is_voter:
+        if self._member is None or not self._member.is_voter:
             raise UnavailableError("etcd is not a running voting member")
-        members = await cluster_api.apply_operation(self._gateway, request.operation)
+        members = await self._member.apply_operation(request.operation)
         return Reply(membership=Membership(members, self._peers.get_peer_urls().get(request.member_id)))
 
     def _create_report(self) -> Report:
