@@ -19,6 +19,8 @@ from volary.testbed.history import (
 )
 from volary.testbed.record import RunRecord
 
+RESTART = [NodeEvent("a/1", Role.TRAINER, False, time=10), NodeEvent("a/1", Role.TRAINER, True, time=11)]
+
 
 def create_history(stop_time=50):
     return [
@@ -75,6 +77,9 @@ def test_correct_run_has_no_violation():
         ([ReadEvent("b/1", 3, "h3", time=9)], {"fork"}),
         ([ReadEvent("a/1", 1, "h1", time=9)], {"version_decreased"}),
         ([AppliedEvent("a/1", 0, time=9)], {"version_decreased"}),
+        ([*RESTART, AppliedEvent("a/1", 0, time=12)], set()),
+        ([*RESTART, ReadEvent("a/1", 1, "h1", time=12)], {"version_decreased"}),
+        ([*RESTART, SubmitEvent("a/1", "a3", 0, time=12)], {"version_decreased"}),
     ],
 )
 def test_violation_in_history_is_found(events, expected_codes):

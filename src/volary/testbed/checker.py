@@ -4,13 +4,13 @@ import bisect
 import itertools
 import math
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 
 import msgspec
 
 from volary.protocol.messages import UpdateState
 from volary.protocol.roster import Role
-from volary.testbed.history import AppliedEvent, NodeEvent, OutcomeEvent, ReadEvent
+from volary.testbed.history import AppliedEvent, NodeEvent, OutcomeEvent, ReadEvent, SubmitEvent
 from volary.testbed.record import RunRecord
 
 MAX_COMMIT_GAP_SECONDS = 60.0
@@ -30,6 +30,7 @@ def find_violations(record: RunRecord) -> list[Violation]:
         _check_buffer_order,
         _check_chain_links,
         _check_reads,
+        _check_monotonicity,
         _check_merges,
         _check_commit_gaps,
     )
@@ -100,21 +101,34 @@ def _check_chain_links(record: RunRecord) -> Iterator[Violation]:
 
 def _check_reads(record: RunRecord) -> Iterator[Violation]:
     hashes = {entry.version: entry.hash for entry in record.chain}
-    reads = list(record.select_events(ReadEvent))
-    for read in reads:
+    for read in record.select_events(ReadEvent):
         if (chain_hash := hashes.get(read.version)) != read.hash:
             message = f"{read.reader} read version {read.version} as {read.hash}, the chain has {chain_hash}"
             yield Violation(2, "fork", message)
-    yield from _check_monotonicity(reads)
-    yield from _check_monotonicity(list(record.select_events(AppliedEvent)))
 
 
-def _check_monotonicity(events: Sequence[ReadEvent | AppliedEvent]) -> Iterator[Violation]:
-    last_versions: dict[str, int] = {}
-    for event in events:
-        if event.version < (last_version := last_versions.get(event.reader, 0)):
-            yield Violation(2, "version_decreased", f"{event.reader} saw version {event.version} after {last_version}")
-        last_versions[event.reader] = event.version
+def _check_monotonicity(record: RunRecord) -> Iterator[Violation]:
+    """Heads, and the versions that an honest training loop receives, never decrease, across restarts too.
+
+    The SDK's private copy resumes from its checkpoint after a restart, so it is monotonic within one process only.
+    """
+    last_versions: dict[tuple[str, str], int] = {}
+    for event in record.history:
+        match event:
+            case NodeEvent():
+                last_versions.pop((event.node, "applied"), None)
+                continue
+            case ReadEvent():
+                key, version = (event.reader, "read"), event.version
+            case AppliedEvent():
+                key, version = (event.reader, "applied"), event.version
+            case SubmitEvent() if event.trainer not in record.start.attackers:
+                key, version = (event.trainer, "trained on"), event.base_version
+            case _:
+                continue
+        if version < (last_version := last_versions.get(key, 0)):
+            yield Violation(2, "version_decreased", f"{' '.join(key)} version {version} after {last_version}")
+        last_versions[key] = version
 
 
 def _check_merges(record: RunRecord) -> Iterator[Violation]:

@@ -105,7 +105,7 @@ class Cluster:
 
     async def run_process(self, spec: ProcessSpec) -> None:
         """Run a process that is no node until it exits, and raise LaunchError if it fails."""
-        event = await (await self.pool.spawn_process(spec)).wait_for_exit()
+        event = await self.pool.spawn_process(spec).wait_for_exit()
         if event.exit_code != 0:
             raise LaunchError(describe_exit(spec, event))
 
@@ -114,10 +114,11 @@ class Cluster:
         replicas = self.select_nodes(Role.REPLICA)
         specs = (self.specify_command(node.member_id, ["store", "init", str(node.config_path)]) for node in replicas)
         await asyncio.gather(*map(self.run_process, specs))
-        await self.start_nodes(Role.REPLICA)
+        self.start_nodes(Role.REPLICA)
 
-    async def start_nodes(self, role: Role) -> None:
-        await asyncio.gather(*(node.start_process() for node in self.select_nodes(role)))
+    def start_nodes(self, role: Role) -> None:
+        for node in self.select_nodes(role):
+            node.start_process()
 
     async def kill_nodes(self, role: Role) -> None:
         await asyncio.gather(*(node.kill_process() for node in self.select_nodes(role)))

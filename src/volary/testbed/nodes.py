@@ -44,13 +44,13 @@ class Node:
         if self.is_up != was_up:
             self.history.record_event(NodeEvent(self.member_id, self.role, self.is_up))
 
-    async def start_process(self) -> None:
+    def start_process(self) -> None:
         """Does nothing if the node is running."""
         if self.process is None:
             self._is_exit_expected = False
-            self.process = await self.pool.spawn_process(self.spec)
-            self.process.exit_event.add_done_callback(self._handle_exit)
             self.set_outage("stopped", False)
+            self.process = self.pool.spawn_process(self.spec)
+            self.process.exit_event.add_done_callback(self._handle_exit)
 
     async def kill_process(self, signal_number: int = signal.SIGKILL) -> None:
         """Return once the node and its children have exited. Any signal but SIGKILL goes to the node alone."""

@@ -8,7 +8,6 @@ import signal
 import socket
 import sys
 from collections.abc import AsyncIterator, Sequence
-from typing import Any
 
 import msgspec
 
@@ -55,14 +54,13 @@ class ProcessPool:
         self._processes: dict[int, Process] = {}
         self._is_closed = False
 
-    async def spawn_process(self, spec: ProcessSpec) -> Process:
+    def spawn_process(self, spec: ProcessSpec) -> Process:
+        """Return at once. The server handles a later signal after it has started the process."""
         if self._is_closed:
             raise LaunchError(f"cannot start {spec.name}: the process server has exited")
         handle = next(self._handles)
         process = self._processes[handle] = Process(handle, self._writer)
         self._writer.write(msgspec.json.encode(SpawnRequest(handle, spec)) + b"\n")
-        futures: list[asyncio.Future[Any]] = [process.process_id, process.exit_event]
-        await asyncio.wait(futures, return_when=asyncio.FIRST_COMPLETED)
         return process
 
     async def dispatch_events(self, reader: asyncio.StreamReader) -> None:

@@ -161,7 +161,7 @@ class _Run:
 
     async def _run_cluster(self, cluster: Cluster) -> ChainMonitor:
         await cluster.start_replicas()
-        await cluster.start_nodes(Role.AGGREGATOR)
+        cluster.start_nodes(Role.AGGREGATOR)
         async with StoreClient(cluster.create_client_config(MONITOR_ID)) as client:
             monitor = ChainMonitor(client, cluster.history, self._workload.specification, self._workload.test_data)
             async with _run_in_background(monitor.follow_chain()):
@@ -189,8 +189,8 @@ class _Run:
             attackers=() if scenario.attack.name == "none" else tuple(topology.attackers),
         )
         cluster.history.record_event(self._start)
+        cluster.start_nodes(Role.TRAINER)
         async with _run_in_background(
-            cluster.start_nodes(Role.TRAINER),
             inject_faults(cluster),
             monitor.evaluate_versions(),
             show_progress(self._console, monitor, scenario.duration_seconds),

@@ -26,4 +26,5 @@ async def _kill_nodes(cluster: Cluster, fault: FaultSpec, rng: random.Random) ->
     await asyncio.gather(*(node.kill_process() for node in nodes))
     if fault.duration_seconds is not None:
         await asyncio.sleep(fault.duration_seconds)
-        await asyncio.gather(*(node.start_process() for node in nodes))
+        for node in nodes:
+            node.start_process()
