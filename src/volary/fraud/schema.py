@@ -1,5 +1,6 @@
 """The consortium-wide feature schema. Every transform is a fixed function of one value: no statistic is shared."""
 
+import re
 from collections import Counter
 from collections.abc import Iterable
 
@@ -12,6 +13,11 @@ from volary.configuration import Section
 DEFAULT_LABEL_COLUMN = "is_fraud"
 FEATURES_PER_NUMERIC_COLUMN = 3
 MISSING_CATEGORY_KEY = np.uint64(2**63)
+
+_IDENTIFIER_PATTERN = re.compile(
+    r"(.*_)?(pan|iban|ssn|(card|cc|account|acct|cardholder|customer)_?(id|no|nr|num|number|hash|token|name))"
+    r"|(credit_?)?card|account|acct|cardholder|customer"
+)
 
 
 class Scaling(Section, frozen=True, kw_only=True):
@@ -34,6 +40,8 @@ class FeatureSchema(Section, frozen=True, kw_only=True):
     timestamp_columns: tuple[str, ...] = ()
     """Numeric columns that hold timestamps. Their value is the hour of the day."""
     scaling: dict[str, Scaling] = {}  # noqa: RUF012 (msgspec copies an empty default)
+    allow_identifiers: bool = False
+    """Off because an update shows which embedding rows it changed, and so which cards or accounts a bank has seen."""
 
     def __post_init__(self) -> None:
         if not self.feature_columns:
@@ -41,6 +49,10 @@ class FeatureSchema(Section, frozen=True, kw_only=True):
         counts = Counter(map(normalize_column_name, (*self.feature_columns, self.label_column)))
         if duplicates := [name for name, count in counts.items() if count > 1]:
             raise ValueError(f"columns {duplicates} are listed more than once")
+        if not self.allow_identifiers and (identifiers := list(filter(is_identifier, self.feature_columns))):
+            raise ValueError(
+                f"columns {identifiers} identify a card or account; remove them or set `allow_identifiers`"
+            )
         if unknown := sorted({*self.scaling, *self.timestamp_columns} - set(self.numeric_columns)):
             raise ValueError(f"`scaling` or `timestamp_columns` names {unknown}, which are not in `numeric_columns`")
 
@@ -52,6 +64,12 @@ class FeatureSchema(Section, frozen=True, kw_only=True):
 def normalize_column_name(name: str) -> str:
     """Column names match regardless of case and surrounding whitespace."""
     return name.strip().casefold()
+
+
+def is_identifier(column: str) -> bool:
+    """Return whether the name `column` denotes a card, an account or its holder."""
+    words = re.sub(r"(?<=[a-z])(?=[A-Z])|[\s.-]+", "_", column.strip())
+    return bool(_IDENTIFIER_PATTERN.fullmatch(words.lower()))
 
 
 def compress_numbers(values: NDArray[np.floating]) -> NDArray[np.float32]:

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from volary.fraud import columns
 from volary.fraud.dataset import Dataset, allocate_dataset, concatenate_datasets, encode_columns
-from volary.fraud.schema import DEFAULT_LABEL_COLUMN, FeatureSchema, normalize_column_name
+from volary.fraud.schema import DEFAULT_LABEL_COLUMN, FeatureSchema, is_identifier, normalize_column_name
 from volary.fraud.table_files import CsvOptions, RawBatch, TableFile
 from volary.protocol.errors import InputError
 
@@ -21,17 +21,7 @@ logger = logging.getLogger(__name__)
 ColumnKind: TypeAlias = Literal["unsupported", "empty", "integer", "number", "timestamp", "text"]
 
 _KIND_PRECEDENCE: tuple[ColumnKind, ...] = ("empty", "integer", "number", "timestamp", "text", "unsupported")
-_IDENTIFIER_PATTERN = re.compile(
-    r"(.*_)?(pan|iban|ssn|(card|cc|account|acct|cardholder|customer)_?(id|no|nr|num|number|hash|token|name))"
-    r"|(credit_?)?card|account|acct|cardholder|customer"
-)
 _DATA_FRAME_INDEX_PATTERN = re.compile(r"|__index_level_\d+__|unnamed: \d+")
-
-
-def is_identifier(column: str) -> bool:
-    """Return whether the name `column` denotes a card, an account or its holder."""
-    words = re.sub(r"(?<=[a-z])(?=[A-Z])|[\s.-]+", "_", column.strip())
-    return bool(_IDENTIFIER_PATTERN.fullmatch(words.lower()))
 
 
 def classify_type(data_type: pa.DataType) -> ColumnKind:

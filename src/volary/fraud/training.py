@@ -1,6 +1,7 @@
-"""The reference training loop: synchronize, check the version, work, submit."""
+"""The reference training loop: work on the newest version, submit, check the version on the holdout."""
 
 import logging
+import math
 import threading
 import time
 from typing import Annotated, Protocol
@@ -16,8 +17,9 @@ from volary.trainer.trainer import Trainer
 
 logger = logging.getLogger(__name__)
 
-_SLICE_STEP_COUNT = 8
-"""Steps between two checks of `Trainer.should_submit`."""
+_SLICE_COUNT = 8
+_MAX_SLICE_STEP_COUNT = 16
+"""Bounds the steps between two checks of `Trainer.should_submit`."""
 _STOP_CHECK_SECONDS = 1.0
 
 
@@ -43,33 +45,40 @@ def run_training(
     schedule, stop = schedule or WorkSchedule(), stop or threading.Event()
     while not stop.is_set():
         try:
-            version = trainer.synchronize()
-            if monitor is not None:
-                monitor.check_version(version)
+            if trainer.version is None:
+                trainer.synchronize()
             _run_local_work(trainer, optimizer, schedule, stop)
-            _submit_work(trainer, stop)
+            # Only a completed submit leaves exactly a version in the parameters, without local work.
+            if _submit_work(trainer, stop) and monitor is not None and trainer.version is not None:
+                monitor.check_version(trainer.version)
         except UnavailableError as error:
             logger.warning("the store is unavailable; retrying", extra={"error": str(error)})
             time.sleep(_STOP_CHECK_SECONDS)
 
 
 def _run_local_work(trainer: Trainer, optimizer: Optimizer, schedule: WorkSchedule, stop: threading.Event) -> None:
-    """Return after the work period, or with partial work as soon as the SDK asks for it."""
+    """Run the steps in slices, each on the newest version. Return early, with partial work, if the SDK asks for it."""
     start_time = time.monotonic()
-    for first_step in range(0, schedule.step_count, _SLICE_STEP_COUNT):
-        end_step = min(first_step + _SLICE_STEP_COUNT, schedule.step_count)
-        optimizer.run_steps(end_step - first_step)
+    slice_step_count = min(_MAX_SLICE_STEP_COUNT, math.ceil(schedule.step_count / _SLICE_COUNT))
+    for first_step in range(0, schedule.step_count, slice_step_count):
+        end_step = min(first_step + slice_step_count, schedule.step_count)
         deadline = start_time + schedule.work_period_seconds * end_step / schedule.step_count
-        while not (trainer.should_submit() or stop.is_set()) and (timeout := deadline - time.monotonic()) > 0:
-            trainer.wait_for_signal(min(timeout, _STOP_CHECK_SECONDS))
-        if trainer.should_submit() or stop.is_set():
+        is_requested = False
+        while not (is_requested or stop.is_set()) and (timeout := deadline - time.monotonic()) > 0:
+            is_requested = trainer.wait_for_signal(min(timeout, _STOP_CHECK_SECONDS))
+        trainer.synchronize()
+        optimizer.run_steps(end_step - first_step)
+        if is_requested or trainer.should_submit() or stop.is_set():
             return
 
 
-def _submit_work(trainer: Trainer, stop: threading.Event) -> None:
-    """Idle while the previous update is pending: more steps on the same base version would overfit the local data."""
+def _submit_work(trainer: Trainer, stop: threading.Event) -> bool:
+    """Return whether an update was queued. Idle while the previous one is pending: more steps would overfit."""
     while not stop.is_set():
         is_deferred = trainer.has_pending_update
-        if trainer.submit() is not None or not is_deferred:
-            return
+        if trainer.submit() is not None:
+            return True
+        if not is_deferred:
+            break
         trainer.wait_for_signal(_STOP_CHECK_SECONDS)
+    return False

@@ -1,0 +1,170 @@
+import dataclasses
+
+import msgspec
+import numpy as np
+import pytest
+import safetensors.numpy
+
+from volary.codec.layout import Layout
+from volary.fraud.dataset import encode_columns
+from volary.fraud.metrics import evaluate_model
+from volary.fraud.model import FraudModel, decode_specification, design_model, encode_specification
+from volary.fraud.model_files import create_initial_model, load_model, save_model
+from volary.fraud.optimizer import FRAUD_FRACTION, LocalOptimizer, OptimizerConfig
+from volary.fraud.schema import FeatureSchema, Scaling, compute_text_keys, expand_numbers, hash_categories
+from volary.protocol.errors import InputError
+
+MIXED = FeatureSchema(numeric_columns=("amount",), categorical_columns=("merchant", "country"))
+NUMERIC = FeatureSchema(numeric_columns=("amount",))
+CATEGORICAL = FeatureSchema(categorical_columns=("merchant",))
+
+
+def create_dataset(schema, scale=1.0, seed=0, row_count=4000):
+    """Fraud has 3 times the amount, and uses merchants 0 to 4."""
+    rng = np.random.default_rng(seed)
+    labels = rng.random(row_count) < 0.03
+    columns = {
+        "amount": scale * rng.lognormal(0, 0.2, row_count) * np.where(labels, 3, 1),
+        "merchant": np.where(labels, rng.integers(5, size=row_count), rng.integers(5, 200, row_count)),
+        "country": rng.integers(2, size=row_count),
+        "is_fraud": labels,
+    }
+    return encode_columns(schema, columns)
+
+
+def create_optimizer(dataset, schema=MIXED, name="sgd"):
+    model = FraudModel(design_model(schema, 10_000))
+    return LocalOptimizer(model, dataset, np.random.default_rng(0), OptimizerConfig(name=name))
+
+
+@pytest.mark.parametrize("schema", [MIXED, NUMERIC, CATEGORICAL])
+@pytest.mark.parametrize("parameter_count", [30_000, 1_000_000, 50_000_000])
+def test_model_has_the_requested_size(schema, parameter_count):
+    specification = design_model(schema, parameter_count)
+    assert parameter_count <= specification.parameter_count < 1.02 * parameter_count
+    assert decode_specification(encode_specification(specification)) == specification
+
+
+@pytest.mark.parametrize("parameter_count", [0, 1000, 10**12])
+def test_impossible_size_is_refused(parameter_count):
+    with pytest.raises(InputError, match="parameter_count"):
+        design_model(MIXED, parameter_count)
+
+
+def test_version_zero_depends_only_on_the_seed_and_matches_the_codec_layout():
+    first, second, other = (FraudModel(design_model(MIXED, 10_000, seed)) for seed in (1, 1, 2))
+    assert first.flat.tobytes() == second.flat.tobytes() != other.flat.tobytes()
+    assert np.array_equal(Layout.from_tensors(first.tensors).flatten(first.tensors), first.flat)
+
+
+def test_category_hashes_never_change():
+    """Banks on different releases must select the same embedding rows."""
+    assert hash_categories("Merchant", np.array([0, -1])).tolist() == [2134453823, 2069219330]
+    assert compute_text_keys([""]).tobytes().hex() == "af1349b9f5f9a1a6"
+
+
+def test_features_are_bounded_and_distinguish_missing_from_zero():
+    values = np.array([np.nan, 0, 1e-300, -1e9, 1.7e308])
+    schema = FeatureSchema(numeric_columns=("amount",), scaling={"amount": Scaling(unit=1e-3)})
+    features = expand_numbers(encode_columns(schema, {"amount": values}).numeric)
+    assert (np.abs(features) <= 2).all()
+    assert features[:2].tolist() == [[0, 0, 1], [0, 0, 0]]
+
+
+def test_gradients_match_finite_differences():
+    dataset = create_dataset(MIXED, row_count=128)
+    optimizer = create_optimizer(dataset)
+    model = optimizer.model
+    gradient = np.zeros_like(model.flat)
+    features, rows = model.encode_inputs(dataset)
+    layers = model.split_layers(gradient[model.embedding.size :])
+    input_gradient = optimizer.compute_gradients(features, rows, dataset.labels, layers)
+    np.add.at(FraudModel(model.specification, gradient).embedding, rows, input_gradient.reshape(*rows.shape, -1))
+
+    def compute_loss(flat):
+        scores = FraudModel(model.specification, flat).compute_activations(features, rows)[-1][:, 0]
+        logits = scores + np.log(FRAUD_FRACTION / (1 - FRAUD_FRACTION))
+        return np.mean(np.logaddexp(0, logits) - dataset.labels * logits)
+
+    for name in model.tensors:
+        direction = FraudModel(model.specification, np.zeros(model.flat.size))
+        direction.tensors[name][:] = np.random.default_rng(0).normal(0, 1e-8, model.tensors[name].shape)
+        difference = compute_loss(model.flat + direction.flat) - compute_loss(model.flat - direction.flat)
+        assert difference / 2 == pytest.approx(gradient @ direction.flat, rel=1e-3), name
+
+
+@pytest.mark.parametrize("name", ["sgd", "adam"])
+@pytest.mark.parametrize(("schema", "scale"), [(MIXED, 1), (CATEGORICAL, 1), (NUMERIC, 1), (NUMERIC, 1e9)])
+def test_training_separates_imbalanced_classes_at_any_scale(name, schema, scale):
+    optimizer = create_optimizer(create_dataset(schema, scale), schema, name)
+    optimizer.run_steps(300)
+    metrics = evaluate_model(optimizer.model, create_dataset(schema, scale, seed=1))
+    assert metrics.auprc > 0.95
+    assert metrics.balanced_accuracy > 0.95
+
+
+@pytest.mark.parametrize("name", ["sgd", "adam"])
+def test_update_touches_only_embedding_rows_of_the_data(name):
+    dataset = create_dataset(MIXED, row_count=50)
+    optimizer = create_optimizer(dataset, name=name)
+    model = optimizer.model
+    update = FraudModel(model.specification, optimizer.compute_update(model.flat.copy()))
+    assert set(np.flatnonzero(update.embedding.any(axis=1))) == set(model.encode_inputs(dataset)[1].ravel())
+
+
+@pytest.mark.parametrize("label", [False, True])
+def test_data_with_one_class_trains_towards_it(label):
+    dataset = create_dataset(MIXED)
+    optimizer = create_optimizer(dataclasses.replace(dataset, labels=np.full(len(dataset), label)))
+    optimizer.run_steps(50)
+    assert ((optimizer.model.compute_scores(dataset) > 0) == label).all()
+
+
+def test_overflowing_model_gives_a_finite_update():
+    optimizer = create_optimizer(create_dataset(MIXED))
+    assert np.isfinite(optimizer.compute_update(np.full_like(optimizer.model.flat, 1e30))).all()
+
+
+def test_model_file_round_trip_from_a_toml_schema(tmp_path):
+    schema_path = tmp_path / "schema.toml"
+    schema_path.write_text('numeric_columns = ["amount"]\n[scaling.amount]\nunit = 100.0\n')
+    tensors, application = create_initial_model(schema_path, 3, 10_000)
+    save_model(tmp_path / "model.safetensors", FraudModel(decode_specification(application)), 7)
+    model, version = load_model(tmp_path / "model.safetensors")
+    assert (version, model.specification.schema.scaling["amount"].unit) == (7, 100)
+    assert all(np.array_equal(model.tensors[name], tensor) for name, tensor in tensors.items())
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ("", "numeric_columns"),
+        ('numeric_columns = ["a"]\ncategorical_columns = ["A"]', "more than once"),
+        ('numeric_columns = ["is_fraud"]', "is_fraud"),
+        ('numeric_columns = ["a"]\nscaling.b.unit = 2.0', "'b'"),
+        ('numeric_columns = ["a"]\nscaling.a.unit = 0.0', "unit"),
+        ('categorical_columns = ["card_number"]', "allow_identifiers"),
+        ('numeric = ["a"]', "`numeric`"),
+    ],
+)
+def test_invalid_schema_names_the_cause(tmp_path, text, expected):
+    (tmp_path / "schema.toml").write_text(text)
+    with pytest.raises(InputError, match=expected):
+        create_initial_model(tmp_path / "schema.toml")
+
+
+def test_foreign_model_files_are_refused(tmp_path):
+    path = tmp_path / "model.safetensors"
+    model = FraudModel(design_model(MIXED, 10_000))
+    future_specification = msgspec.structs.replace(model.specification, format_version=2)
+    for application, expected in [
+        (b"", "application"),
+        (encode_specification(future_specification), "format_version"),
+        (encode_specification(design_model(MIXED, 20_000)), "tensor embedding"),
+    ]:
+        safetensors.numpy.save_file(model.tensors, path, {"application": application.decode()})
+        with pytest.raises(InputError, match=expected):
+            load_model(path)
+    path.write_bytes(path.read_bytes()[:-1])
+    with pytest.raises(InputError, match=path.name):
+        load_model(path)

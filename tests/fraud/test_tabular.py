@@ -1,0 +1,197 @@
+import datetime
+import decimal
+import gzip
+import traceback
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet
+import pytest
+
+from volary.fraud import table_files
+from volary.fraud.dataset import encode_columns
+from volary.fraud.sampling import draw_sample
+from volary.fraud.schema import MISSING_CATEGORY_KEY, FeatureSchema, compute_text_keys, is_identifier
+from volary.fraud.table_files import CsvOptions
+from volary.fraud.tabular import infer_schema, read_dataset
+from volary.protocol.errors import InputError
+
+SCHEMA = FeatureSchema(numeric_columns=("amount",), categorical_columns=("mcc", "merchant"))
+HEADER = "amount,mcc,merchant,is_fraud\n"
+CLEAN = HEADER + "1234.5,742,café x,1\n,5411,na,0\n-0.25,,,0\n"
+EXPECTED = encode_columns(
+    SCHEMA,
+    {
+        "amount": np.array([1234.5, np.nan, -0.25]),
+        "mcc": np.array([742, 5411, MISSING_CATEGORY_KEY], np.uint64),
+        "merchant": np.append(compute_text_keys(["cafe\u0301 x", "na"]), MISSING_CATEGORY_KEY),
+        "is_fraud": np.array([True, False, False]),
+    },
+)
+TYPED_COLUMNS = {
+    "is_fraud": [True, False, False],
+    "merchant": ["café x", "NA", None],
+    "mcc": [742, 5411, None],
+    "amount": [1234.5, None, -0.25],
+}
+CSV_VARIANTS = {
+    "clean": CLEAN,
+    "byte_order_mark_and_crlf": "\ufeff" + CLEAN.replace("\n", "\r\n"),
+    "tabs": CLEAN.replace(",", "\t"),
+    "semicolons_and_decimal_commas": "sep=;\n" + CLEAN.replace(",", ";").replace(".", ",").replace("1234", "1.234"),
+    "title_and_empty_rows": 'Report\n"two\nlines",,,\n\n' + CLEAN.replace("\n", "\n\n,,,\n  \n"),
+    "header_case_and_spaces": CLEAN.replace(HEADER, " Amount , MCC,Merchant,IS_FRAUD\n"),
+    "formatted_numbers": CLEAN.replace("1234.5", '"$1,234.50"').replace("-0.25", "(0.25)").replace("\n,", "\n#N/A,"),
+    "formatted_categories": CLEAN.replace("742", "0742").replace("5411", "5411.0").replace("é x", "E\u0301\u00a0X "),
+    "boolean_labels": CLEAN.replace(",1\n", ",TRUE\n").replace(",0\n", ",FALSE\n"),
+    "other_order_and_columns": ",is_fraud,merchant,mcc,amount,\n0,1,café x,742,1234.5,\n1,0,na,5411,NaN,\n2,0,,,-.25,",
+}
+
+
+def assert_expected(dataset):
+    for actual, expected in zip(dataset.get_arrays(), EXPECTED.get_arrays(), strict=True):
+        np.testing.assert_array_equal(actual, expected)
+
+
+def write_csv(directory, text, encoding="utf-8"):
+    (directory / "data.csv").write_bytes(text.encode(encoding))
+    return directory / "data.csv"
+
+
+def write_parquet(directory, columns, name="data.parquet"):
+    pyarrow.parquet.write_table(pa.table(columns), directory / name)
+    return directory / name
+
+
+@pytest.mark.parametrize("name", CSV_VARIANTS)
+def test_csv_variant_gives_the_clean_result(tmp_path, name):
+    assert_expected(read_dataset(write_csv(tmp_path, CSV_VARIANTS[name]), SCHEMA))
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {},
+        {"mcc": [742.0, 5411.0, np.nan], "is_fraud": [1.0, 0.0, 0.0]},
+        {"mcc": ["0742", "5411", ""], "amount": ["1234.5", None, "-0.25"]},
+        {"merchant": pa.array(TYPED_COLUMNS["merchant"]).dictionary_encode()},
+        {"amount": [decimal.Decimal("1234.50"), None, decimal.Decimal("-0.25")]},
+    ],
+)
+def test_parquet_types_give_the_clean_result(tmp_path, changes):
+    assert_expected(read_dataset(write_parquet(tmp_path, TYPED_COLUMNS | changes), SCHEMA))
+
+
+def test_compressed_csv_is_read(tmp_path):
+    (tmp_path / "data.csv.gz").write_bytes(gzip.compress(CLEAN.encode()))
+    assert_expected(read_dataset(tmp_path / "data.csv.gz", SCHEMA))
+
+
+@pytest.mark.parametrize("encoding", ["cp1252", "utf-16"])
+def test_other_encoding_needs_the_option(tmp_path, encoding):
+    path = write_csv(tmp_path, CLEAN, encoding)
+    assert_expected(read_dataset(path, SCHEMA, CsvOptions(encoding=encoding)))
+    with pytest.raises(InputError, match="`encoding`"):
+        read_dataset(path, SCHEMA)
+
+
+def test_ambiguous_decimal_mark_needs_the_option(tmp_path):
+    path = write_csv(tmp_path, HEADER.replace(",", ";") + "7;1;a;0\n1.234;1;a;0\n")
+    for mark, expected in ((".", 1.234), (",", 1234)):
+        dataset = read_dataset(path, SCHEMA, CsvOptions(decimal_mark=mark))
+        assert np.sinh(dataset.numeric[1, 0]) == pytest.approx(expected, rel=1e-5)
+    with pytest.raises(InputError, match=r"'amount', row 3.*`decimal_mark`"):
+        read_dataset(path, SCHEMA)
+
+
+@pytest.mark.parametrize(
+    ("row", "expected"),
+    [
+        ("4111111111x,1,a,0", "column 'amount', row 304"),
+        ("4111111111e999,1,a,0", "column 'amount', row 304"),
+        ("inf,4111111111,a,0", "column 'amount', row 304"),
+        ('"4111111111,5",1,a,0', "column 'amount', row 304"),
+        ("1,4.111111111E+15,a,0", "column 'mcc', row 304"),
+        ("1,1,a,4111111111", "column 'is_fraud', row 304"),
+        ("4111111111,,,", "column 'is_fraud', row 304"),
+        ("1,4111111111,a", "row 304 has 3 fields"),
+    ],
+)
+def test_error_names_column_and_row_but_no_value(tmp_path, monkeypatch, row, expected):
+    monkeypatch.setattr(table_files, "_BLOCK_SIZE", 512)
+    path = write_csv(tmp_path, "Title\n" + HEADER + " \n" + "1.5,1,a,0\n\n" * 150 + row + "\n \n1.5,1,a,0\n")
+    with pytest.raises(InputError, match=expected) as caught:
+        read_dataset(path, SCHEMA)
+    assert "111111111" not in "".join(traceback.format_exception(caught.value))
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected"),
+    [
+        ({"amount": [1, 2, np.inf]}, "column 'amount', row 3"),
+        ({"is_fraud": [1, 0, None]}, "column 'is_fraud', row 3"),
+        ({"amount": [[1], [2], [3]]}, "column 'amount', row 1"),
+        ({"Amount": [1, 2, 3]}, "more than once"),
+    ],
+)
+def test_invalid_parquet_names_the_cause(tmp_path, monkeypatch, changes, expected):
+    monkeypatch.setattr(table_files, "_BATCH_ROW_COUNT", 2)
+    with pytest.raises(InputError, match=expected):
+        read_dataset(write_parquet(tmp_path, TYPED_COLUMNS | changes), SCHEMA)
+
+
+@pytest.mark.parametrize(
+    ("content", "expected"),
+    [
+        (None, "No such file"),
+        (b"", "header"),
+        (b"PK\x03\x04", "workbook"),
+        (b"PAR1 truncated", "Parquet"),
+        (b"amount,mcc,is_fraud\n1,1,1\n", r"\['merchant'\] are missing"),
+    ],
+)
+def test_unreadable_file_names_the_cause(tmp_path, content, expected):
+    if content is not None:
+        (tmp_path / "data").write_bytes(content)
+    with pytest.raises(InputError, match=expected):
+        read_dataset(tmp_path / "data", SCHEMA)
+
+
+def test_schema_is_inferred_from_types_without_identifiers(tmp_path):
+    extra_columns = {"CardNumber": [1, 2, 3], "account_id": ["a", "b", "c"], "__index_level_0__": [0, 1, 2]}
+    first = write_parquet(tmp_path, TYPED_COLUMNS | extra_columns | {"amount": [1, 2, 3]}, "first.parquet")
+    second = write_parquet(tmp_path, dict(reversed(TYPED_COLUMNS.items())), "second.parquet")
+    assert infer_schema([first, second]) == infer_schema([second, first]) == SCHEMA
+    assert infer_schema([write_csv(tmp_path, CSV_VARIANTS["semicolons_and_decimal_commas"])]) == SCHEMA
+    assert not any(map(is_identifier, ["card_type", "account_age", "company", "merchant_id", "time_span"]))
+
+
+def test_timestamp_is_the_hour_of_the_day_in_both_formats(tmp_path):
+    parquet_path = write_parquet(tmp_path, {"time": [datetime.datetime(2024, 3, 1, 22, 30), None], "is_fraud": [0, 1]})
+    for path in (parquet_path, write_csv(tmp_path, "time,is_fraud\n2024-03-01T22:30:00Z,0\n,1\n")):
+        hours = np.sinh(read_dataset(path, infer_schema([path])).numeric[:, 0])
+        np.testing.assert_allclose(hours, [22.5, np.nan], rtol=1e-5)
+
+
+def sample_sorted_stream(seed):
+    """Each record's amount is its index. The last 200 of 50,000 records are the fraud."""
+    schema = FeatureSchema(numeric_columns=("amount",))
+    indices = np.arange(50_000)
+    dataset = encode_columns(schema, {"amount": indices, "is_fraud": indices >= 49_800})
+    batches = (dataset.select_rows(slice(start, start + 7000)) for start in range(0, 50_000, 7000))
+    sample = draw_sample(batches, schema, np.random.default_rng(seed), byte_count=28_000)
+    assert sum(array.nbytes for array in sample.training.get_arrays()) <= 28_000
+    return [np.sinh(part.numeric[:, 0].astype(float)).round().astype(int) for part in (sample.training, sample.holdout)]
+
+
+def test_sample_of_a_sorted_stream_is_uniform_and_disjoint_from_the_holdout():
+    training, holdout = sample_sorted_stream(0)
+    assert len(set(training)) == len(training)
+    assert set(range(49_800, 50_000)) <= {*training, *holdout}
+    counts, _ = np.histogram(training, 10, (0, 49_799))
+    assert np.abs(counts - 300).max() < 60
+    assert len(holdout) == pytest.approx(5000, rel=0.05)
+    other_training, other_holdout = sample_sorted_stream(1)
+    assert set(other_training) != set(training)
+    assert set(other_holdout) == set(holdout)
+    assert not set(holdout) & {*training, *other_training}
