@@ -45,7 +45,9 @@ def retain_largest(indices: _Indices, values: _Floats, limit: int, /) -> int:
     """Move the `limit` largest entries to the front, in index order, and return their count."""
 
 def update_residual(residual: _Floats, parameters: _Floats, base: _Floats, decay: float, /) -> None: ...
-def encode_body(block_offsets: _Indices, indices: _Indices, values: _Floats, min_value_width: int, /) -> bytes:
+def encode_body(
+    block_offsets: _Indices, indices: _Indices, values: _Floats, min_width: int, range_width: int, /
+) -> bytes:
     """Return the blocks and the trailer."""
 
 def scan_updates(batch: _Batch, statistics: _Table, is_valid: NDArray[np.bool_], /) -> None:

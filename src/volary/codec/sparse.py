@@ -6,6 +6,7 @@ so no sequence of deltas makes a finite model non-finite.
 
 import math
 from collections.abc import Mapping
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -27,10 +28,22 @@ _EMPTY_SIZE = _HEADER_SIZE + _TRAILER_SIZE
 _BLOCK_OVERHEAD = 16
 """A block's header, and the padding of its three bit streams."""
 _BITS_PER_ENTRY = 12.5
-_MIN_VALUE_WIDTH = 3
-_DENSE_VALUE_WIDTH = 8
 _MAX_VALUE_WIDTH = 16
 _STATUS_NOT_FINITE = 2
+
+
+class _Precision(NamedTuple):
+    """Bits per value; see Precision in native/codec.h."""
+
+    min_width: int
+    range_width: int
+
+
+_NARROW_PRECISION = _Precision(3, 5)
+"""Updates of large models. A block spans 7.5 octaves, and the residual keeps smaller entries."""
+_WIDE_PRECISION = _Precision(3, 6)
+"""Deltas, which have no residual, and updates of small models. A block spans 15.5 octaves."""
+_DENSE_PRECISION = _Precision(8, 6)
 
 
 def get_max_entry_count(layout: Layout, density: float = DEFAULT_DENSITY) -> int:
@@ -79,13 +92,15 @@ def encode_delta(layout: Layout, values: ArrayLike, byte_budget: int) -> bytes:
     flat = _convert_flat(layout, values)
     if byte_budget < _EMPTY_SIZE:
         return b""
-    selection = select_largest([Segment(flat)], min(layout.size, 8 * byte_budget // (_MIN_VALUE_WIDTH + 1)))
-    delta = _encode_selection(layout, selection, _MIN_VALUE_WIDTH)
+    min_width = _WIDE_PRECISION.min_width
+    selection = select_largest([Segment(flat)], min(layout.size, 8 * byte_budget // (min_width + 1)))
+    delta = _encode_selection(layout, selection, _WIDE_PRECISION)
     if len(delta) > byte_budget:
-        return _shrink_payload(layout, selection, _MIN_VALUE_WIDTH, delta, byte_budget)
+        return _shrink_payload(layout, selection, _WIDE_PRECISION, delta, byte_budget)
     spare_width = 8 * (byte_budget - len(delta)) // max(1, len(selection.indices))
-    for value_width in range(min(_MAX_VALUE_WIDTH, _MIN_VALUE_WIDTH + spare_width + 2), _MIN_VALUE_WIDTH, -1):
-        if len(finer_delta := _encode_selection(layout, selection, value_width)) <= byte_budget:
+    for width in range(min(_MAX_VALUE_WIDTH, _WIDE_PRECISION.range_width + spare_width), min_width, -1):
+        finer_delta = _encode_selection(layout, selection, _WIDE_PRECISION._replace(min_width=width))
+        if len(finer_delta) <= byte_budget:
             return finer_delta
     return delta
 
@@ -173,21 +188,31 @@ def _split_segments(
 
 def _encode_segments(layout: Layout, segments: list[Segment], density: float) -> bytes:
     limit = get_max_entry_count(layout, density)
-    value_width = _DENSE_VALUE_WIDTH if limit == layout.size else _MIN_VALUE_WIDTH
+    if limit == layout.size:
+        precision = _DENSE_PRECISION
+    else:
+        precision = _WIDE_PRECISION if limit == MIN_ENTRY_LIMIT else _NARROW_PRECISION
     selection = select_largest(segments, limit)
-    payload = _encode_selection(layout, selection, value_width)
-    return _shrink_payload(layout, selection, value_width, payload, get_max_payload_size(layout, density))
+    payload = _encode_selection(layout, selection, precision)
+    return _shrink_payload(layout, selection, precision, payload, get_max_payload_size(layout, density))
 
 
-def _encode_selection(layout: Layout, selection: Selection, value_width: int) -> bytes:
-    body = _native.encode_body(layout.block_offsets, *selection, value_width)
+def _encode_selection(layout: Layout, selection: Selection, precision: _Precision) -> bytes:
+    body = _native.encode_body(layout.block_offsets, *selection, *precision)
     return b"".join((bytes([FORMAT_VERSION]), layout.fingerprint, body))
 
 
-def _shrink_payload(layout: Layout, selection: Selection, value_width: int, payload: bytes, byte_budget: int) -> bytes:
-    """Drop the smallest entries of `selection`, which `payload` encodes, until their encoding fits `byte_budget`."""
+def _shrink_payload(
+    layout: Layout, selection: Selection, precision: _Precision, payload: bytes, byte_budget: int
+) -> bytes:
+    """Drop the smallest entries of `selection`, which `payload` encodes, until their encoding fits `byte_budget`.
+
+    Each round aims twice as far below the budget as the last, which bounds the number of rounds for any input.
+    """
+    margin_divisor = 512
     while len(payload) > byte_budget:
         limit = len(selection.indices) * (byte_budget - _EMPTY_SIZE) // (len(payload) - _EMPTY_SIZE)
-        selection = selection.retain_largest(limit - limit // 128)
-        payload = _encode_selection(layout, selection, value_width)
+        selection = selection.retain_largest(limit - limit // margin_divisor)
+        margin_divisor = max(2, margin_divisor // 2)
+        payload = _encode_selection(layout, selection, precision)
     return payload

@@ -6,7 +6,7 @@
 /* By the Cauchy-Schwarz inequality, every partial sum of a dot product of two rows with norms below 2^15 fits
  * in 32 bits. Rounding adds at most sqrt(MAX_SKETCH_WIDTH) / 2 to a norm. */
 #define MAX_SKETCH_NORM (INT16_MAX - 129)
-enum { MAX_PREFETCH_SIZE = 2048 };
+enum { CACHE_LINE_SIZE = 64, MAX_PREFETCH_SIZE = 2048 };
 
 INLINE uint64_t pack_pair(int32_t low, int32_t high) { return (uint64_t)(int64_t)low + ((uint64_t)high << 32); }
 INLINE int32_t get_low(uint64_t pair) { return (int32_t)pair; }
@@ -87,7 +87,8 @@ DISPATCHED void scan_updates(Batch batch, Workspace *workspace, Statistics *stat
     }
 }
 
-DISPATCHED void measure_updates(Batch batch, Workspace *workspace, const Transform *transforms, Statistics *statistics) {
+DISPATCHED void measure_updates(Batch batch, Workspace *workspace, const Transform *transforms,
+                                Statistics *statistics) {
     for (size_t update = batch.start; update < batch.stop; update++)
         for (size_t index = 0; index < batch.layout.count; index++) {
             const Transform *transform = get_transform(batch, transforms, update, index);
@@ -157,7 +158,8 @@ DISPATCHED void sketch_updates(Batch batch, Workspace *workspace, const Transfor
             if (!find_block(batch, update, index, &block)) continue;
             uint32_t ceiling = get_ceiling(&block, transform);
             if (!ceiling || !decode_block(&block, &workspace->entries)) continue;
-            sketch_block(workspace, block.count, batch.layout.offsets[index], ceiling, (float)transform->scale, sketches);
+            sketch_block(workspace, block.count, batch.layout.offsets[index], ceiling, (float)transform->scale,
+                         sketches);
         }
         size_t value_row = update, sign_row = batch.update_count + update, width = sketches.width;
         sketches.units[value_row] = write_sketch(workspace->sums, width, false, sketches.rows + value_row * width);
@@ -171,7 +173,8 @@ typedef struct {
     uint32_t ceiling;
 } Contribution;
 
-/* Return how many updates contribute to the block, and in `*unit` a power of two such that no sum exceeds 2^30 units. */
+/* Return how many updates contribute to the block, and in `*unit` a power of two such that no sum exceeds 2^30 units.
+ */
 INLINE size_t find_contributions(Batch batch, size_t block_index, const Transform *transforms,
                                  Contribution *contributions, double *unit) {
     size_t count = 0;
@@ -212,7 +215,8 @@ INLINE void add_contribution(Workspace *workspace, const Contribution *contribut
 }
 
 /* Divide the sums by max(contributors, floor), and clear them for the next block. */
-INLINE void write_quotients(uint64_t *sums, size_t length, double unit, double count_unit, double floor, float *merged) {
+INLINE void write_quotients(uint64_t *sums, size_t length, double unit, double count_unit, double floor,
+                            float *merged) {
     float factor = (float)MIN(unit, 0x1p50), count_factor = (float)count_unit, min_count = (float)MAX(floor, 0x1p-20);
     for (size_t i = 0; i < length; i++) {
         float count = (float)get_high(sums[i]) * count_factor;

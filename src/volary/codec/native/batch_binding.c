@@ -25,7 +25,8 @@ static bool is_consistent(const BoundBatch *bound) {
     Batch batch = bound->batch;
     if (!is_block_layout(bound->offsets) || LENGTH(bound->block_tensors, uint32_t) != batch.layout.count) return false;
     bool is_valid = LENGTH(bound->positions, uint32_t) == batch.update_count * batch.layout.count;
-    for (size_t index = 0; index < batch.layout.count; index++) is_valid &= batch.block_tensors[index] < batch.tensor_count;
+    for (size_t index = 0; index < batch.layout.count; index++)
+        is_valid &= batch.block_tensors[index] < batch.tensor_count;
     return is_valid;
 }
 
@@ -41,8 +42,14 @@ static int convert_batch(PyObject *object, BoundBatch *bound) {
     bound->payloads = PyMem_Calloc(count, sizeof *bound->payloads);
     if (!bound->buffers || !bound->payloads) return PyErr_NoMemory(), 0;
     bound->table_size = count * tensor_count;
-    bound->batch = (Batch){get_block_layout(bound->offsets), bound->block_tensors.buf, bound->payloads,
-                           bound->positions.buf, count, tensor_count, start, stop};
+    bound->batch = (Batch){get_block_layout(bound->offsets),
+                           bound->block_tensors.buf,
+                           bound->payloads,
+                           bound->positions.buf,
+                           count,
+                           tensor_count,
+                           start,
+                           stop};
     for (size_t update = 0; update < count; update++) {
         Py_buffer *buffer = bound->buffers + update;
         if (PyObject_GetBuffer(PyTuple_GetItem(payloads, (Py_ssize_t)update), buffer, PyBUF_SIMPLE) < 0) return 0;
@@ -100,7 +107,8 @@ PyObject *call_merge_updates(PyObject *module, PyObject *arguments) {
     BUFFER(merged);
     if (!PyArg_ParseTuple(arguments, "O&y*y*w*", convert_batch, &bound, &transforms, &floors, &merged)) return NULL;
     REQUIRE(bound.batch.stop <= bound.batch.layout.count && LENGTH(transforms, Transform) == bound.table_size);
-    REQUIRE(LENGTH(floors, double) == bound.batch.tensor_count && LENGTH(merged, float) == get_model_size(bound.offsets));
+    REQUIRE(LENGTH(floors, double) == bound.batch.tensor_count &&
+            LENGTH(merged, float) == get_model_size(bound.offsets));
     Status status;
     RUN_WITH_SCRATCH(Workspace, status = merge_updates(bound.batch, scratch, transforms.buf, floors.buf, merged.buf));
     if (status) return PyErr_NoMemory();
@@ -116,8 +124,8 @@ PyObject *call_multiply_rows(PyObject *module, PyObject *arguments) {
     REQUIRE(width > 0);
     size_t left_count = LENGTH(left, int16_t) / width, right_count = LENGTH(right, int16_t) / width;
     REQUIRE(LENGTH(products, int32_t) == left_count * right_count);
-    Py_BEGIN_ALLOW_THREADS;
+    Py_BEGIN_ALLOW_THREADS
     multiply_rows(left.buf, left_count, right.buf, right_count, width, products.buf);
-    Py_END_ALLOW_THREADS;
+    Py_END_ALLOW_THREADS
     Py_RETURN_NONE;
 }

@@ -14,9 +14,10 @@
 /* Run `statement` without the GIL, with uninitialized memory for one `type` in `scratch`. */
 #define RUN_WITH_SCRATCH(type, statement)                                                                              \
     do {                                                                                                               \
-        type *scratch = aligned_alloc(_Alignof(type), sizeof(type));                                                   \
+        type *scratch = malloc(sizeof(type));                                                                          \
         if (!scratch) return PyErr_NoMemory();                                                                         \
-        Py_BEGIN_ALLOW_THREADS statement;                                                                              \
+        Py_BEGIN_ALLOW_THREADS                                                                                         \
+        statement;                                                                                                     \
         free(scratch);                                                                                                 \
         Py_END_ALLOW_THREADS                                                                                           \
     } while (0)
@@ -34,7 +35,8 @@ INLINE bool is_block_layout(Py_buffer buffer) {
     const uint32_t *offsets = buffer.buf;
     size_t length = LENGTH(buffer, uint32_t);
     bool is_valid = length >= 2 && length <= UINT16_MAX + 1;
-    for (size_t i = 1; i < length; i++) is_valid &= offsets[i] > offsets[i - 1] && offsets[i] - offsets[i - 1] <= BLOCK_SIZE;
+    for (size_t i = 1; i < length; i++)
+        is_valid &= offsets[i] > offsets[i - 1] && offsets[i] - offsets[i - 1] <= BLOCK_SIZE;
     return is_valid;
 }
 

@@ -15,12 +15,20 @@
 #error "bit-exact results need a little-endian target with strict IEEE 754 arithmetic"
 #endif
 
-/* VOLARY_PORTABLE builds only the baseline code, so that tests can compare it with the dispatched code. */
-#if defined(__x86_64__) && defined(__GLIBC__) && __GNUC__ >= 12 && !defined(VOLARY_PORTABLE)
-#define HAS_DISPATCH 1
-#define DISPATCHED __attribute__((target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")))
+/* The widest vectors, in bits, that the module may select at run time. Tests build it with each value. */
+#ifndef VECTOR_WIDTH
+#if defined(__x86_64__) && defined(__GLIBC__) && __GNUC__ >= 12
+#define VECTOR_WIDTH 512
 #else
-#define HAS_DISPATCH 0
+#define VECTOR_WIDTH 0
+#endif
+#endif
+
+#if VECTOR_WIDTH >= 512
+#define DISPATCHED __attribute__((target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")))
+#elif VECTOR_WIDTH >= 256
+#define DISPATCHED __attribute__((target_clones("arch=x86-64-v3", "default")))
+#else
 #define DISPATCHED
 #endif
 #define INLINE static inline __attribute__((always_inline))
@@ -30,12 +38,12 @@
 
 enum {
     BLOCK_SIZE = 32768,
-    CACHE_LINE_SIZE = 64,
     HEADER_SIZE = 9,
     TRAILER_SIZE = 8, /* also makes an 8-byte load at any byte of a block safe */
     BLOCK_HEADER_SIZE = 13,
     MAX_SUFFIX_WIDTH = 15,
     MAX_VALUE_WIDTH = 16,
+    MAX_RANGE_WIDTH = 6,
     TOP_SHIFT = 7,    /* low bits of a block's largest magnitude that are not stored */
     VECTOR_SLACK = 64 /* elements that a decoder may write past the last entry */
 };
@@ -67,7 +75,7 @@ typedef struct {
 } Block;
 
 typedef struct {
-    _Alignas(CACHE_LINE_SIZE) uint32_t offsets[BLOCK_SIZE + VECTOR_SLACK]; /* within the block, strictly increasing */
+    uint32_t offsets[BLOCK_SIZE + VECTOR_SLACK]; /* within the block, strictly increasing */
     float values[BLOCK_SIZE + VECTOR_SLACK];
 } Entries;
 
@@ -86,6 +94,12 @@ typedef struct {
     size_t size;
     float decay;
 } Source;
+
+/* A block gets the narrowest code, of at least `min_width` bits, whose levels are at most half an octave apart.
+ * Entries that a code of `range_width` bits could not reach from the block's largest magnitude are omitted. */
+typedef struct {
+    uint32_t min_width, range_width;
+} Precision;
 
 INLINE uint64_t load_word(const uint8_t *bytes) {
     uint64_t word;
@@ -113,8 +127,8 @@ INLINE size_t count_bytes(size_t bit_count) { return (bit_count + 7) / 8; }
 void select_decoder(void);
 Reader open_payload(const uint8_t *payload, size_t size);
 Status read_block(Reader *reader, BlockLayout layout, Block *block);
-Status decode_offsets(const Block *block, uint32_t *offsets);
-void decode_values(const Block *block, float *values);
+extern Status (*decode_offsets)(const Block *block, uint32_t *offsets);
+extern void (*decode_values)(const Block *block, float *values);
 Status read_entries(Reader *reader, BlockLayout layout, Block *block, Entries *entries);
 Status check_payload(Reader reader, BlockLayout layout, Entries *entries, uint64_t *entry_count);
 Status decode_payload(Reader reader, BlockLayout layout, Entries *entries, uint32_t *indices, float *values,
@@ -128,7 +142,7 @@ void update_residual(Source source);
 
 /* encode.c */
 size_t get_max_body_size(size_t entry_count, size_t block_count);
-Status encode_body(const uint32_t *indices, const float *values, size_t count, BlockLayout layout,
-                   uint32_t min_value_width, Entries *entries, uint8_t *output, size_t *size);
+Status encode_body(const uint32_t *indices, const float *values, size_t count, BlockLayout layout, Precision precision,
+                   Entries *entries, uint8_t *output, size_t *size);
 
 #endif

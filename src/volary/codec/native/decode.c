@@ -49,75 +49,57 @@ INLINE uint32_t load_field(const uint8_t *stream, uint32_t first_bit, uint32_t w
     return (uint32_t)(load_word(stream + first_bit / 8) >> first_bit % 8) & ((1u << width) - 1);
 }
 
-DISPATCHED static Status decode_offsets_scalar(const Block *block, uint32_t *restrict offsets) {
-    uint32_t count = 0;
-    for (uint32_t first_bit = 0; first_bit < block->prefix_bit_count; first_bit += 64) {
-        uint64_t word = load_prefix_word(block, first_bit);
-        uint32_t next_count = count + (uint32_t)__builtin_popcountll(word);
-        /* Groups of 8 make the loop count predictable. The surplus writes fall within VECTOR_SLACK. */
-        for (uint32_t *group = offsets + count; group < offsets + next_count; group += 8)
-            for (int lane = 0; lane < 8; lane++, word &= word - 1)
-                group[lane] = first_bit + 1 + (uint32_t)__builtin_ctzll(word | UINT64_C(1) << 63);
-        count = next_count;
-    }
-    if (count != block->count || offsets[count - 1] != block->prefix_bit_count) return STATUS_MALFORMED;
-
-    const uint8_t *suffixes = block->suffixes;
-    uint32_t order = block->order, bias = (1u << order) - 1, prefix_bit = 0, suffix_bit = 0, offset = UINT32_MAX;
-    for (uint32_t i = 0; i < count; i++) {
-        uint32_t width = offsets[i] - prefix_bit + order - 1;
-        if (width > MAX_SUFFIX_WIDTH) return STATUS_MALFORMED;
-        prefix_bit = offsets[i];
-        offset += load_field(suffixes, suffix_bit, width) + (1u << width) - bias;
-        suffix_bit += width;
-        offsets[i] = offset;
-    }
-    return offset < block->length ? STATUS_OK : STATUS_MALFORMED;
-}
-
-DISPATCHED static void decode_values_scalar(const Block *block, float *restrict values) {
-    const uint8_t *codes = block->codes;
-    uint32_t width = block->value_width, top = block->top, step = block->step, count = block->count;
-    uint32_t mask = (1u << width) - 1, i = 0;
-    if (width <= 8)
-        for (; i < count; i += 8) {
-            uint64_t word = load_word(codes + i / 8 * width);
-            for (uint32_t lane = 0; lane < 8; lane++, word >>= width) values[i + lane] = to_float(word & mask);
+static Status decode_offsets_scalar(const Block *block, uint32_t *restrict offsets) {
+    uint32_t count = 0, prefix_bit = 0, suffix_bit = 0, offset = UINT32_MAX;
+    Block local = *block;
+    for (uint32_t first_bit = 0; first_bit < local.prefix_bit_count; first_bit += 64)
+        for (uint64_t word = load_prefix_word(&local, first_bit); word; word &= word - 1) {
+            uint32_t last_bit = first_bit + (uint32_t)__builtin_ctzll(word),
+                     width = last_bit - prefix_bit + local.order;
+            if (width > MAX_SUFFIX_WIDTH || count == local.count) return STATUS_MALFORMED;
+            if (last_bit - count > local.prefix_bit_count - local.count) return STATUS_MALFORMED;
+            offset += load_field(local.suffixes, suffix_bit, width) + (1u << width) - (1u << local.order) + 1;
+            offsets[count++] = offset;
+            prefix_bit = last_bit + 1;
+            suffix_bit += width;
         }
-    for (; i < count; i++) values[i] = to_float(load_field(codes, i * width, width));
-    for (i = 0; i < count; i++) {
-        uint32_t code = to_bits(values[i]);
-        values[i] = to_float((top - (code >> 1) * step) | code << 31);
+    bool is_complete = count == local.count && prefix_bit == local.prefix_bit_count;
+    return is_complete && offset < local.length ? STATUS_OK : STATUS_MALFORMED;
+}
+
+static void decode_values_scalar(const Block *block, float *restrict values) {
+    for (uint32_t i = 0; i < block->count; i++) {
+        uint32_t code = load_field(block->codes, i * block->value_width, block->value_width);
+        values[i] = to_float((block->top - (code >> 1) * block->step) | code << 31);
     }
 }
 
-#if HAS_DISPATCH
+Status (*decode_offsets)(const Block *block, uint32_t *offsets) = decode_offsets_scalar;
+void (*decode_values)(const Block *block, float *values) = decode_values_scalar;
+
+#if VECTOR_WIDTH >= 256
+#include "decode_avx2.h"
+#endif
+#if VECTOR_WIDTH >= 512
 #include "decode_avx512.h"
-static bool has_avx512;
+#endif
 
 void select_decoder(void) {
-    has_avx512 = __builtin_cpu_supports("x86-64-v4") && __builtin_cpu_supports("avx512vbmi") &&
-                 __builtin_cpu_supports("avx512vbmi2");
-}
-#else
-void select_decoder(void) {}
-#endif
-
-Status decode_offsets(const Block *block, uint32_t *offsets) {
-#if HAS_DISPATCH
-    if (has_avx512) return decode_offsets_avx512(block, offsets);
-#endif
-    return decode_offsets_scalar(block, offsets);
-}
-
-void decode_values(const Block *block, float *values) {
-#if HAS_DISPATCH
-    if (has_avx512) {
-        decode_values_avx512(block, values);
+#if VECTOR_WIDTH >= 512
+    if (__builtin_cpu_supports("x86-64-v4") && __builtin_cpu_supports("avx512vbmi") &&
+        __builtin_cpu_supports("avx512vbmi2")) {
+        decode_offsets = decode_offsets_avx512;
+        decode_values = decode_values_avx512;
         return;
     }
 #endif
-    decode_values_scalar(block, values);
+#if VECTOR_WIDTH >= 256
+    if (__builtin_cpu_supports("x86-64-v3")) {
+        fill_bit_ends();
+        decode_offsets = decode_offsets_avx2;
+        decode_values = decode_values_avx2;
+    }
+#endif
 }
 
 /* `top` must occur in the block. The kernels derive their fixed-point units from it, so an inflated `top` would round
@@ -145,7 +127,8 @@ DISPATCHED Status decode_payload(Reader reader, BlockLayout layout, Entries *ent
     for (Block block; reader.position < reader.end; count -= block.count) {
         if (read_entries(&reader, layout, &block, entries) || block.count > count) return STATUS_MALFORMED;
         uint32_t first_index = layout.offsets[block.index];
-        for (size_t i = 0, block_count = block.count; i < block_count; i++) indices[i] = first_index + entries->offsets[i];
+        for (size_t i = 0, block_count = block.count; i < block_count; i++)
+            indices[i] = first_index + entries->offsets[i];
         memcpy(values, entries->values, block.count * sizeof *values);
         indices += block.count;
         values += block.count;

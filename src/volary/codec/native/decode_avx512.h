@@ -30,7 +30,7 @@ AVX512 INLINE __m512i compute_prefix_sums(__m512i lanes) {
 }
 
 /* Store the bit position after each prefix in ends[1..count]. Positions fit 16 bits: they are at most BLOCK_SIZE. */
-AVX512 INLINE uint32_t find_prefix_ends(const Block *block, uint16_t *ends) {
+AVX512 INLINE uint32_t find_prefix_ends_avx512(const Block *block, uint16_t *ends) {
     __m512i low = _mm512_set_epi16(32, 31, 30, 29, 28, 27, 26, 25, 24, 23, 22, 21, 20, 19, 18, 17, 16, 15, 14, 13, 12,
                                    11, 10, 9, 8, 7, 6, 5, 4, 3, 2, 1);
     uint32_t count = 0;
@@ -48,12 +48,13 @@ AVX512 INLINE uint32_t find_prefix_ends(const Block *block, uint16_t *ends) {
 
 AVX512 static Status decode_offsets_avx512(const Block *block, uint32_t *restrict offsets) {
     uint16_t ends[BLOCK_SIZE + VECTOR_SLACK];
-    uint32_t count = find_prefix_ends(block, ends), order = block->order;
+    uint32_t count = find_prefix_ends_avx512(block, ends), order = block->order;
     if (count != block->count || ends[count] != block->prefix_bit_count) return STATUS_MALFORMED;
 
     const uint8_t *suffixes = block->suffixes, *end = block->end + TRAILER_SIZE;
     __m512i one = _mm512_set1_epi32(1), bias = _mm512_set1_epi32((1 << order) - 1);
-    __m512i width_bias = _mm512_set1_epi32((int)order - 1), lane_bits = _mm512_mullo_epi32(get_lane_indices(), width_bias);
+    __m512i width_bias = _mm512_set1_epi32((int)order - 1),
+            lane_bits = _mm512_mullo_epi32(get_lane_indices(), width_bias);
     __m512i last_offset = _mm512_set1_epi32(-1), width_bits = _mm512_setzero_si512();
     for (uint32_t i = 0; i < count; i += 16) {
         __mmask16 active = (__mmask16)_bzhi_u32(0xffff, MIN(count - i, 16));

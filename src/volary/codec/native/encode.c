@@ -1,9 +1,7 @@
 /* Quantization and bit packing of selected entries. */
 #include "codec.h"
 
-#define MAX_RANGE (15 * OCTAVE) /* entries further below their block's largest magnitude are omitted */
-#define TARGET_STEP (OCTAVE / 2)
-#define MAX_ADAPTIVE_WIDTH 5
+#define MAX_STEP (OCTAVE / 2)
 
 typedef struct {
     uint8_t *position;
@@ -43,22 +41,25 @@ INLINE uint32_t choose_order(const uint32_t *gaps, uint32_t count, uint32_t *zer
     return best_order;
 }
 
+/* Return the ratio, in magnitude bits, that the levels of a `width`-bit code can span. */
+INLINE uint32_t get_max_range(uint32_t width) { return ((1u << (width - 1)) - 1) * MAX_STEP; }
+
 INLINE void choose_levels(Block *block, const float *values, uint32_t min_width) {
     uint32_t bottom = block->top, width = min_width;
     for (size_t i = 0; i < block->count; i++) bottom = MIN(bottom, get_magnitude(values[i]));
     uint32_t range = block->top - bottom;
-    while (width < MAX_ADAPTIVE_WIDTH && range > ((1u << (width - 1)) - 1) * TARGET_STEP) width++;
+    while (width < MAX_RANGE_WIDTH && range > get_max_range(width)) width++;
     block->value_width = width;
     block->step = range / ((1u << (width - 1)) - 1);
 }
 
-/* Fill `entries` with the gap before, and the value of, each entry that is within MAX_RANGE of the largest. */
+/* Fill `entries` with the gap before, and the value of, each entry that is within `max_range` of the largest. */
 INLINE void collect_entries(Block *block, const uint32_t *indices, const float *values, size_t count,
-                            uint32_t next_index, Entries *entries) {
+                            uint32_t next_index, uint32_t max_range, Entries *entries) {
     uint32_t largest = 0, kept_count = 0;
     for (size_t i = 0; i < count; i++) largest = MAX(largest, get_magnitude(values[i]));
     block->top = MIN(largest, MAX_MAGNITUDE) >> TOP_SHIFT << TOP_SHIFT;
-    uint32_t cutoff = block->top > MIN_MAGNITUDE + MAX_RANGE ? block->top - MAX_RANGE : MIN_MAGNITUDE;
+    uint32_t cutoff = block->top > MIN_MAGNITUDE + max_range ? block->top - max_range : MIN_MAGNITUDE;
     for (size_t i = 0; i < count; i++) {
         if (get_magnitude(values[i]) < cutoff) continue;
         entries->offsets[kept_count] = (indices[i] - next_index) % BLOCK_SIZE;
@@ -100,16 +101,17 @@ size_t get_max_body_size(size_t entry_count, size_t block_count) {
 
 /* Write the blocks and the trailer. `indices` increase strictly, and `output` holds get_max_body_size bytes. */
 DISPATCHED Status encode_body(const uint32_t *indices, const float *values, size_t count, BlockLayout layout,
-                              uint32_t min_value_width, Entries *entries, uint8_t *output, size_t *size) {
+                              Precision precision, Entries *entries, uint8_t *output, size_t *size) {
     Writer writer = {output, 0, 0};
     uint64_t entry_count = 0;
     size_t start = 0, stop = 0;
     for (Block block = {0}; block.index < layout.count; block.index++, start = stop) {
         while (stop < count && indices[stop] < layout.offsets[block.index + 1]) stop++;
         if (stop - start > BLOCK_SIZE) return STATUS_MALFORMED;
-        collect_entries(&block, indices + start, values + start, stop - start, layout.offsets[block.index], entries);
+        collect_entries(&block, indices + start, values + start, stop - start, layout.offsets[block.index],
+                        get_max_range(precision.range_width), entries);
         if (!block.count) continue;
-        choose_levels(&block, entries->values, min_value_width);
+        choose_levels(&block, entries->values, precision.min_width);
         write_block(&writer, block, entries);
         entry_count += block.count;
     }

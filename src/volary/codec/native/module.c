@@ -64,9 +64,9 @@ static PyObject *call_select_entries(PyObject *module, PyObject *arguments) {
     REQUIRE(is_source(residual, parameters, base) && indices.len == values.len && count <= LENGTH(values, float));
     Selection selection = {indices.buf, values.buf, count, LENGTH(values, float), limit, MAX(threshold, MIN_MAGNITUDE)};
     Status status;
-    Py_BEGIN_ALLOW_THREADS;
+    Py_BEGIN_ALLOW_THREADS
     status = select_entries(&selection, get_source(residual, parameters, base, decay), first_index);
-    Py_END_ALLOW_THREADS;
+    Py_END_ALLOW_THREADS
     REQUIRE(status != STATUS_NO_MEMORY);
     return Py_BuildValue("inI", status, (Py_ssize_t)selection.count, selection.threshold);
 }
@@ -78,9 +78,9 @@ static PyObject *call_retain_largest(PyObject *module, PyObject *arguments) {
     if (!PyArg_ParseTuple(arguments, "w*w*I", &indices, &values, &limit)) return NULL;
     REQUIRE(indices.len == values.len);
     Selection selection = {indices.buf, values.buf, LENGTH(values, float), LENGTH(values, float), limit, 0};
-    Py_BEGIN_ALLOW_THREADS;
+    Py_BEGIN_ALLOW_THREADS
     retain_largest(&selection);
-    Py_END_ALLOW_THREADS;
+    Py_END_ALLOW_THREADS
     return PyLong_FromSize_t(selection.count);
 }
 
@@ -91,9 +91,9 @@ static PyObject *call_update_residual(PyObject *module, PyObject *arguments) {
     float decay;
     if (!PyArg_ParseTuple(arguments, "w*y*y*f", &residual, &parameters, &base, &decay)) return NULL;
     REQUIRE(is_source(residual, parameters, base));
-    Py_BEGIN_ALLOW_THREADS;
+    Py_BEGIN_ALLOW_THREADS
     update_residual(get_source(residual, parameters, base, decay));
-    Py_END_ALLOW_THREADS;
+    Py_END_ALLOW_THREADS
     Py_RETURN_NONE;
 }
 
@@ -101,19 +101,22 @@ static PyObject *call_encode_body(PyObject *module, PyObject *arguments) {
     BUFFER(offsets);
     BUFFER(indices);
     BUFFER(values);
-    unsigned int width;
-    if (!PyArg_ParseTuple(arguments, "y*y*y*I", &offsets, &indices, &values, &width)) return NULL;
-    REQUIRE(is_block_layout(offsets) && indices.len == values.len && width >= 2 && width <= MAX_VALUE_WIDTH);
+    Precision precision;
+    if (!PyArg_ParseTuple(arguments, "y*y*y*II", &offsets, &indices, &values, &precision.min_width,
+                          &precision.range_width))
+        return NULL;
+    REQUIRE(is_block_layout(offsets) && indices.len == values.len);
+    REQUIRE(precision.min_width >= 2 && precision.min_width <= MAX_VALUE_WIDTH);
+    REQUIRE(precision.range_width >= 2 && precision.range_width <= MAX_RANGE_WIDTH);
     BlockLayout layout = get_block_layout(offsets);
     size_t count = LENGTH(values, float), size = 0;
-    size_t line_count = (sizeof(Entries) + get_max_body_size(count, layout.count)) / CACHE_LINE_SIZE + 1;
-    Entries *entries = aligned_alloc(CACHE_LINE_SIZE, line_count * CACHE_LINE_SIZE);
+    Entries *entries = malloc(sizeof(Entries) + get_max_body_size(count, layout.count));
     if (!entries) return PyErr_NoMemory();
     uint8_t *output = (uint8_t *)(entries + 1);
     Status status;
-    Py_BEGIN_ALLOW_THREADS;
-    status = encode_body(indices.buf, values.buf, count, layout, width, entries, output, &size);
-    Py_END_ALLOW_THREADS;
+    Py_BEGIN_ALLOW_THREADS
+    status = encode_body(indices.buf, values.buf, count, layout, precision, entries, output, &size);
+    Py_END_ALLOW_THREADS
     PyObject *body = status ? PyErr_Format(PyExc_ValueError, "indices do not increase within the layout")
                             : PyBytes_FromStringAndSize((char *)output, (Py_ssize_t)size);
     free(entries);

@@ -1,0 +1,62 @@
+"""Run seeded valid and corrupt input through every native function, and print a hash of all results.
+
+Usage: python -m tests.codec.fuzz_build ROUND_COUNT [LIBRARY]. LIBRARY replaces the installed extension module.
+"""
+
+import importlib.util
+import sys
+
+import numpy as np
+from blake3 import blake3
+
+
+def load_library(path):
+    specification = importlib.util.spec_from_file_location("volary.codec._native", path)
+    sys.modules[specification.name] = importlib.util.module_from_spec(specification)
+    specification.loader.exec_module(sys.modules[specification.name])
+
+
+def generate_results(seed):
+    from tests.support.codec_reference import LAYOUT, generate_payload, generate_values, mutate_payload
+    from volary.aggregation.kernels import UpdateBatch
+    from volary.codec import sparse
+    from volary.protocol.errors import IntegrityError
+
+    rng = np.random.default_rng(seed)
+    residual, parameters, base = (generate_values(LAYOUT.size, 3 * seed + i, 1 + seed % 120) for i in range(3))
+    originals = [generate_payload(LAYOUT, rng) for _ in range(10)]
+    originals.append(sparse.encode_with_feedback(LAYOUT, residual, parameters, base, 0.9))
+    originals.append(sparse.encode_delta(LAYOUT, parameters, int(rng.integers(32, 64 << seed % 13))))
+    mutants = [mutate_payload(payload, rng) for payload in originals for _ in range(20)]
+    # Unlike bytes, an array ends exactly where its allocation does, so the sanitizer detects a one-byte overread.
+    payloads = [np.frombuffer(payload, np.uint8).copy().data for payload in originals + mutants]
+    for payload in payloads:
+        try:
+            yield from sparse.decode_sparse(LAYOUT, payload)
+            sparse.apply_delta(LAYOUT, residual, payload)
+        except IntegrityError as error:
+            yield str(error).encode()
+    batch = UpdateBatch(LAYOUT, payloads, thread_count=1 + seed % 2)
+    shape = batch.statistics.entry_counts.shape
+    scales, limits, full_magnitudes = np.ldexp(
+        rng.random((3, *shape)), rng.integers(-150, 150, (3, *shape)) >> seed % 5
+    )
+    values, signs = batch.compute_sketches(b"seed", scales, limits, 1 << seed % 13)
+    merged = batch.merge(rng.random(len(payloads)), scales, limits, seed % 3, full_magnitudes)
+    yield from (residual, batch.is_valid, *batch.statistics, *batch.compute_statistics(limits), *values, *signs)
+    yield from (values.compute_products(signs.select_rows(np.arange(7))), merged)
+    yield sparse.encode_delta(LAYOUT, merged, 3000)
+
+
+def compute_digest(round_count):
+    digest = blake3()
+    for seed in range(round_count):
+        for result in generate_results(seed):
+            digest.update(result if isinstance(result, bytes) else result.tobytes())
+    return digest.hexdigest()
+
+
+if __name__ == "__main__":
+    if len(sys.argv) > 2:
+        load_library(sys.argv[2])
+    print(compute_digest(int(sys.argv[1])))
