@@ -23,7 +23,8 @@ from volary.protocol.messages import UpdateState
 from volary.protocol.roster import Parameters
 from volary.protocol.update import decode_envelope
 from volary.store import pacing
-from volary.trainer.events import AcknowledgementEvent, OutcomeEvent, ReadEvent, RefusalEvent, SubmitEvent
+from volary.trainer import accumulator
+from volary.trainer.events import AcknowledgementEvent, OutcomeEvent, RefusalEvent, SubmitEvent
 from volary.trainer.state import StateDirectory, create_update
 
 TWO_UPDATES = Parameters(buffer_size=2, max_byzantine_count=0, rule="mean")
@@ -91,6 +92,26 @@ def test_deferred_work_is_sent_once_without_overshoot(cluster):
         assert trainer.version == 1
 
 
+@pytest.mark.parametrize("max_base_copy_size", [0, 10**6])
+def test_work_is_rebased_and_declares_its_oldest_base(tmp_path, monkeypatch, max_base_copy_size):
+    monkeypatch.setattr(accumulator, "MAX_BASE_COPY_SIZE", max_base_copy_size)
+    tensors = {"weight": np.ones(500_000, np.float32)}
+    with (
+        run_cluster(tmp_path, parameters=SINGLE_UPDATE, tensors=tensors) as cluster,
+        RecordedTrainer(cluster, 1) as trainer,
+    ):
+        trainer.synchronize()
+        cluster.call(cluster.commit_versions())
+        poll_until(lambda: trainer.synchronize() == 1)
+        assert np.array_equal(trainer.flat, cluster.call(download_model(cluster)))
+        trainer.flat += 0.5
+        cluster.call(cluster.commit_versions(2))
+        poll_until(lambda: trainer.synchronize() == 3)
+        np.testing.assert_allclose(trainer.flat - cluster.call(download_model(cluster)), 0.5, atol=1e-5)
+        trainer.submit()
+        assert trainer.wait_for_events(SubmitEvent)[0].base_version == 1
+
+
 @use_parameters(TWO_UPDATES)
 def test_starvation_requests_partial_work(cluster, monkeypatch):
     monkeypatch.setattr(pacing, "STARVATION_START_SECONDS", 0.0)
@@ -114,8 +135,8 @@ def test_signal_precedes_staleness_limit_and_stale_work_is_kept(cluster, monkeyp
         cluster.call(cluster.commit_versions(2))
         assert trainer.wait_for_signal(30)
         cluster.call(cluster.commit_versions(3))
-        poll_until(lambda: trainer.select_events(ReadEvent)[-1].version == 5 and trainer.flush() is None)
-        assert trainer.version >= 3
+        poll_until(lambda: trainer.synchronize() == 5)
+        assert trainer.submit() is None
         before = trainer.flat.copy()
         trainer.submit()
         assert trainer.flush().state is UpdateState.MERGED

@@ -48,17 +48,23 @@ class LocalModel:
         self.layout = Layout(genesis.tensor_shapes)
         self.values = np.zeros(self.layout.size, np.float32) if values is None else values
         self.position = position
+        self.recent_deltas: list[bytes] | None = None
+        """Set it to [] to record the deltas from then on. It becomes None above a quarter of the model's size."""
         self.lock = threading.Lock()
 
     def write_chunk(self, index: int, data: bytes) -> None:
         with self.lock:
-            self.position = None
+            self.position = self.recent_deltas = None
             split_chunks(self.values)[index][:] = data
 
     def advance_position(self, position: Position, delta: bytes = b"") -> None:
         with self.lock:
             apply_delta(self.layout, self.values, delta)
             self.position = position
+            if self.recent_deltas is not None:
+                self.recent_deltas.append(delta)
+                if sum(map(len, self.recent_deltas)) > self.values.nbytes // 4:
+                    self.recent_deltas = None
 
 
 @dataclass(frozen=True, slots=True)

@@ -2,7 +2,7 @@
 
 import random
 import time
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Collection, Iterable
 from dataclasses import dataclass, field
 from typing import TypeVar
 
@@ -54,9 +54,10 @@ class ReplicaSet:
     def urls(self) -> tuple[str, ...]:
         return tuple(self._endpoints)
 
-    def replace_urls(self, urls: Iterable[str]) -> None:
-        normalized_urls = (url.rstrip("/") for url in urls)
-        self._endpoints = {url: self._endpoints.get(url) or Endpoint(url) for url in normalized_urls}
+    def replace_urls(self, urls: Iterable[str], fallback_urls: Collection[str] = ()) -> None:
+        self._endpoints = {url: self._endpoints.get(url) or Endpoint(url) for url in (*urls, *fallback_urls)}
+        for url, endpoint in self._endpoints.items():
+            endpoint.rank = endpoint.rank % 1 + (url in fallback_urls)
 
     def rank_endpoints(self) -> list[Endpoint]:
         now = time.monotonic()

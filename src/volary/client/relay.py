@@ -9,19 +9,18 @@ import logging
 import time
 from collections.abc import AsyncIterator
 
-from yarl import URL
-
 from volary.client.failover import Endpoint
 from volary.client.relay_server import HOLD_SECONDS, BlobCache, RelayServer
 from volary.client.store_client import StoreClient
 from volary.client.transport import Request, Transport
 from volary.configuration import Credentials, Section
 from volary.identity.certificates import get_relay_dns_name
+from volary.identity.roster import parse_url
 from volary.identity.tls import create_client_context
 from volary.protocol.blobs import BlobKind, verify_blob
 from volary.protocol.chain import rank_candidates
 from volary.protocol.encoding import PositiveCount
-from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError, VolaryError
+from volary.protocol.errors import IntegrityError, Reason, RefusalError, VolaryError
 from volary.protocol.roster import get_bank
 
 logger = logging.getLogger(__name__)
@@ -34,7 +33,7 @@ MAX_LEASE_WAIT_SECONDS = 22.0
 _INITIAL_PENALTY_SECONDS = 30.0
 _MIN_CACHE_SIZE = 4 * 2**20
 _MAX_CHAIN_BLOB_SIZE = 8 * 2**20
-_MIN_LEASED_SIZE = 2**18
+MIN_LEASED_SIZE = 2**18
 _FAST_UPLOAD_SECONDS = 0.5
 _LEASE_PATH = "/v1/upload-lease"
 
@@ -55,21 +54,21 @@ class Relay:
 
     def __init__(self, config: RelayConfig, client: StoreClient, member_id: str, model_size: int) -> None:
         for url in (config.url, *config.peer_urls):
-            _parse_address(url)
+            parse_url(url)
         self.cache = BlobCache(client, config.cache_size or max(_MIN_CACHE_SIZE, model_size // 4))
         self._config = config
         self._client = client
         self._member_id = member_id
         self._server = RelayServer(client, self.cache, get_bank(member_id))
         self._endpoints = {
-            url.rstrip("/"): Endpoint(url.rstrip("/"), initial_penalty_seconds=_INITIAL_PENALTY_SECONDS)
+            url: Endpoint(url, initial_penalty_seconds=_INITIAL_PENALTY_SECONDS)
             for url in (config.url, *config.peer_urls)
         }
         self._is_uplink_slow = True
 
     @contextlib.asynccontextmanager
     async def serve(self, credentials: Credentials) -> AsyncIterator[None]:
-        host, port = _parse_address(self._config.url)
+        host, port = parse_url(self._config.url)
         self._transport = Transport(create_client_context(credentials), get_relay_dns_name(get_bank(self._member_id)))
         async with (
             contextlib.aclosing(self._transport),
@@ -95,7 +94,7 @@ class Relay:
     async def reserve_uplink(self, size: int) -> AsyncIterator[None]:
         """Wait, for at most MAX_LEASE_WAIT_SECONDS, until no other trainer of the bank is uploading."""
         async with contextlib.AsyncExitStack() as stack:
-            if size >= _MIN_LEASED_SIZE and self._is_uplink_slow:
+            if size >= MIN_LEASED_SIZE and self._is_uplink_slow:
                 with contextlib.suppress(TimeoutError):
                     stack.push_async_callback(
                         self._release_lease, await asyncio.wait_for(self._acquire_lease(), MAX_LEASE_WAIT_SECONDS)
@@ -107,7 +106,7 @@ class Relay:
     def _rank_peers(self, key: str) -> list[Endpoint]:
         """Return the peers without a penalty that rank before this trainer."""
         urls = rank_candidates(self._endpoints, key)
-        endpoints = [self._endpoints[url] for url in urls[: urls.index(self._config.url.rstrip("/"))]]
+        endpoints = [self._endpoints[url] for url in urls[: urls.index(self._config.url)]]
         return [endpoint for endpoint in endpoints if endpoint.penalty_end <= time.monotonic()]
 
     def _get_min_rate(self) -> float:
@@ -165,11 +164,3 @@ def _record_failure(endpoint: Endpoint, error: Exception, start_time: float) -> 
     if isinstance(error, IntegrityError) or time.monotonic() - start_time > HOLD_SECONDS / 2:
         endpoint.record_failure()
     logger.info("relay failed", extra={"url": endpoint.url, "error": str(error) or "below the minimum rate"})
-
-
-def _parse_address(url: str) -> tuple[str, int]:
-    with contextlib.suppress(ValueError):
-        parsed = URL(url)
-        if parsed.scheme == "https" and parsed.host and parsed.explicit_port and parsed.path == "/":
-            return parsed.host, parsed.explicit_port
-    raise InputError(f"relay: URL is {url!r}, expected https://HOST:PORT")

@@ -8,7 +8,7 @@ from urllib.parse import quote, urlencode
 import msgspec
 
 from volary.client.failover import ReplicaSet
-from volary.client.transport import Request, Transport
+from volary.client.transport import MIN_RESUMABLE_SIZE, Request, Transport
 from volary.configuration import ClientConfig
 from volary.identity.certificates import REPLICA_DNS_NAME
 from volary.identity.signatures import Verifier
@@ -38,7 +38,6 @@ T = TypeVar("T")
 POLL_SECONDS = 5.0
 """A paused replica hides a new head for this long plus the stall timeout."""
 
-_MIN_RESUMABLE_SIZE = 2**16
 _SLOW_CALL_SECONDS = 5.0
 
 
@@ -69,7 +68,9 @@ class StoreClient:
         self.timeout = timeout
         self.witness = witness or Witness()
         self.verifier = Verifier(config.credentials.authority_certificate)
-        self.replicas = ReplicaSet(config.replica_urls)
+        self._configured_urls = {url.rstrip("/") for url in config.replica_urls}
+        self._unlisted_urls = set(self._configured_urls)
+        self.replicas = ReplicaSet(self._configured_urls)
         self.roster: Roster | None = None
         self._roster_hash: str | None = None
         self._context = create_client_context(config.credentials)
@@ -101,7 +102,7 @@ class StoreClient:
 
         async def attempt(url: str, stall_timeout: float) -> Acknowledgement:
             nonlocal held_size
-            offset = size if next(attempt_numbers) and size >= _MIN_RESUMABLE_SIZE else 0
+            offset = size if next(attempt_numbers) and size >= MIN_RESUMABLE_SIZE else 0
             await self._present_witness_if_due(url, stall_timeout)
             for _ in range(3):
                 try:
@@ -198,10 +199,16 @@ class StoreClient:
         self.roster, self._replica_fingerprints = roster, fingerprints
 
     def replace_roster_urls(self, urls: Iterable[str]) -> None:
-        """Use the replicas at `urls`. A configured URL is dropped only if an earlier roster listed it."""
-        configured_urls = set(self.replicas.urls) - set(self.roster_urls)
-        self.roster_urls = tuple(sorted(url.rstrip("/") for url in urls))
-        self.replicas.replace_urls(configured_urls.union(self.roster_urls))
+        """Use the replicas at `urls`. A configured URL is dropped only if an earlier roster listed it.
+
+        If no configured URL is a roster's, the configured ones are taken to be proxies, and are preferred.
+        """
+        self.roster_urls = tuple(sorted(urls))
+        self._unlisted_urls.difference_update(self.roster_urls)
+        if self._unlisted_urls == self._configured_urls:
+            self.replicas.replace_urls(self._unlisted_urls, fallback_urls=self.roster_urls)
+        else:
+            self.replicas.replace_urls(self._unlisted_urls.union(self.roster_urls))
 
     async def put_roster(self, signed: Signed) -> None:
         await self._call(Request("PUT", "/v1/roster", msgspec.json.encode(signed), _SLOW_CALL_SECONDS))

@@ -21,6 +21,8 @@ from volary.protocol.messages import Refusal
 
 STALL_TIMEOUT_SECONDS = 2.0
 MAX_RESPONSE_SIZE = 256 * 2**20
+MIN_RESUMABLE_SIZE = 2**16
+"""Sending a smaller request body again costs less than the round trip that resumes it."""
 
 _SAMPLES_PER_TIMEOUT = 4
 _KEEPALIVE_SECONDS = 70.0
@@ -57,6 +59,7 @@ class _Watchdog:
     def __init__(self, timeout: asyncio.Timeout, request: Request, stall_timeout: float) -> None:
         self.transport: asyncio.Transport | None = None
         self.received_size = 0
+        self.is_resumable = request.body is not None and len(request.body) >= MIN_RESUMABLE_SIZE
         self._timeout = timeout
         self._wait_seconds = request.wait_seconds
         self._interval = stall_timeout / _SAMPLES_PER_TIMEOUT
@@ -114,6 +117,11 @@ class _WatchedResponse(aiohttp.ClientResponse):
             return await super().start(connection)
         except asyncio.CancelledError:
             watchdog.abort_connection()
+            raise
+        except aiohttp.ClientConnectionError as error:
+            if watchdog.is_resumable:
+                # aiohttp would send the whole body again after this type of error.
+                raise UnavailableError(f"the upload was interrupted: {error}") from error
             raise
 
 

@@ -1,22 +1,26 @@
 """Error feedback: the local work that no update has carried yet. No I/O.
 
 One vector holds `residual - base`, where `base` is the parameters as they were last loaded. Adding the current
-parameters gives residual plus new work, so no copy of the base is kept and the model may advance meanwhile.
+parameters gives residual plus new work, so a large model needs no copy of the base.
 """
 
 import contextlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import TypeAlias
 
 import numpy as np
 
 from volary.codec.layout import FloatArray, Layout
-from volary.codec.sparse import apply_delta, encode_with_feedback
+from volary.codec.sparse import apply_delta, decode_sparse, encode_with_feedback
 from volary.protocol.errors import InputError
 from volary.trainer.parameters import ParameterAdapter
 
 RESIDUAL_DECAY = 0.9
+MAX_BASE_COPY_SIZE = 8_000_000
+"""Up to this many parameters a copy of the base is kept: deltas are nearly dense, and rebasing by it is faster."""
+
+_SAMPLE_SIZE = 4096
 
 
 @dataclass(frozen=True, slots=True)
@@ -45,8 +49,40 @@ class WorkAccumulator:
         self._parameters = parameters
         self._values = np.zeros(layout.size, np.float32) if residual is None else residual
         self._tensors = layout.split(self._values)
+        self._base = layout.split(np.zeros(layout.size, np.float32)) if layout.size <= MAX_BASE_COPY_SIZE else None
+        self._untrained_samples: dict[str, bytes] | None = None
         self._has_base = False
         self._is_intact = True
+
+    @property
+    def needs_deltas(self) -> bool:
+        """Whether `rebase_work` needs the deltas since the last load or rebase."""
+        return self._base is None
+
+    def has_work(self) -> bool:
+        """Return whether training changed a sample of the parameters since they were loaded."""
+        if self._untrained_samples is not None:
+            self._parameters.check_layout(self._layout)
+            if self._untrained_samples != self._sample_parameters():
+                self._untrained_samples = None
+        return self._untrained_samples is None
+
+    def rebase_work(self, model: FloatArray, deltas: Sequence[bytes] | None) -> bool:
+        """Add the change of the global model to the parameters, which keep their work. Return whether that was done."""
+        if not (self._has_base and self._is_intact) or (self._base is None and deltas is None):
+            return False
+        self._parameters.check_layout(self._layout)
+        had_work, self._is_intact = self.has_work(), False
+        with np.errstate(all="ignore"):
+            if self._base is not None:
+                for name, model_tensor in self._layout.split(model).items():
+                    self._rebase_tensor(name, self._base[name], model_tensor)
+            else:
+                for delta in deltas or ():
+                    self._add_delta(delta)
+        self._untrained_samples = None if had_work else self._sample_parameters()
+        self._is_intact = True
+        return True
 
     @contextlib.contextmanager
     def collect_work(self, model: FloatArray | None, decay: float = 1.0) -> Iterator[FloatArray]:
@@ -59,7 +95,7 @@ class WorkAccumulator:
         try:
             yield self._values
         except Exception:
-            self._load_model(model, 1.0)
+            self._load_model(None, 1.0)
             raise
         self._load_model(model, decay)
 
@@ -101,8 +137,37 @@ class WorkAccumulator:
                 self._parameters.write_tensor(name, model_tensors[name])
             if decay != 1:
                 tensor *= np.float32(decay)
-            tensor -= self._parameters.read_tensor(name)
+            tensor -= (loaded := self._parameters.read_tensor(name))
+            if self._base is not None:
+                self._base[name][...] = loaded
+        self._untrained_samples = self._sample_parameters()
         self._has_base = self._is_intact = True
+
+    def _rebase_tensor(self, name: str, base: FloatArray, model_tensor: FloatArray) -> None:
+        current = self._parameters.read_tensor(name)
+        work = current - base
+        self._tensors[name] += current
+        self._parameters.write_tensor(name, np.add(model_tensor, work, out=base))
+        self._tensors[name] -= (loaded := self._parameters.read_tensor(name))
+        np.subtract(loaded, work, out=base)
+
+    def _add_delta(self, delta: bytes) -> None:
+        indices, values = decode_sparse(self._layout, delta)
+        bounds = np.searchsorted(indices, np.array(self._layout.offsets, indices.dtype))
+        for (name, tensor), offset, start, stop in zip(
+            self._tensors.items(), self._layout.offsets, bounds, bounds[1:], strict=False
+        ):
+            if start < stop:
+                changed = np.subtract(indices[start:stop], offset, dtype=np.intp)
+                current = self._parameters.read_tensor(name)
+                previous = current.take(changed)
+                current.put(changed, previous + values[start:stop])
+                self._parameters.write_tensor(name, current)
+                tensor.put(changed, tensor.take(changed) + previous - self._parameters.read_tensor(name).take(changed))
+
+    def _sample_parameters(self) -> dict[str, bytes]:
+        tensors = ((name, self._parameters.read_tensor(name)) for name in self._tensors)
+        return {name: tensor.flat[:: tensor.size // _SAMPLE_SIZE | 1].tobytes() for name, tensor in tensors}
 
 
 def _check_finite(name: str, tensor: FloatArray) -> None:

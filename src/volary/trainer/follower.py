@@ -77,7 +77,7 @@ class ModelFollower:
 
     async def run(self) -> None:
         shared = self._shared
-        await shared.wait_until(lambda: shared.is_model_requested and (not self._relay or shared.client.roster))
+        await shared.wait_until(lambda: shared.is_model_requested)
         while True:
             await shared.wait_until(self._is_behind)
             await shared.call_store("download", self._advance_model)

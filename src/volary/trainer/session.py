@@ -121,6 +121,7 @@ class Session:
                 group.create_task(follow_roster(shared, relay))
                 group.create_task(self._follower.run())
                 group.create_task(UpdateSender(shared, relay, self._has_custom_encoder).run())
+                await shared.wait_until(lambda: relay is None or shared.client.roster)
                 self._is_connected = True
                 shared.notify_change()
 

@@ -31,8 +31,8 @@ class Trainer:
     """Use it from one thread, as a context manager. It changes `parameters` only inside its own calls.
 
     with volary.Trainer("trainer.toml", parameters) as trainer:
-        trainer.synchronize()
         for step, batch in enumerate(batches, 1):
+            trainer.synchronize()
             train_on_batch(parameters, batch)
             if step % 100 == 0 or trainer.should_submit():
                 trainer.submit()
@@ -65,7 +65,8 @@ class Trainer:
             stack.callback(session.stop)
             self._residual_file = directory.take_residual(session.model.layout.size)
             self._accumulator = WorkAccumulator(session.model.layout, self._parameters, self._residual_file.values)
-            self._base_version: int | None = None
+            self._version: int | None = None
+            self._base_version = 0
             self._has_deferred_work = False
             self._open_session, self._resources = session, stack.pop_all()
         return self
@@ -91,8 +92,8 @@ class Trainer:
 
     @property
     def version(self) -> int | None:
-        """The version that was last loaded into the parameters; None before the first `synchronize`."""
-        return self._base_version
+        """The version that the parameters are on; None before the first `synchronize`."""
+        return self._version
 
     @property
     def has_pending_update(self) -> bool:
@@ -100,22 +101,17 @@ class Trainer:
         return self._session.shared.outbox is not None
 
     def synchronize(self, discard_work: bool = False) -> int:
-        """Load the newest downloaded version into the parameters, and return its number.
+        """Move the parameters, with their unsubmitted work, onto the newest downloaded version; return its number.
 
-        The first call waits for the download; later calls wait only if the download is more than S/2 versions behind.
-        Work that was not submitted moves to the residual, unless `discard_work`. The parameters stay as they are if
-        there is no newer version, and while a deferred `submit` waits for the previous update.
+        Call it before every batch: it costs microseconds unless there is a new version. The first call waits for the
+        download, and later calls wait only if the download is more than S/2 versions behind the head.
+        `discard_work` drops the unsubmitted work and the residual, which leaves exactly the global model.
         """
         session = self._session
         if discard_work:
             self._accumulator.discard_work()
-            self._base_version, self._has_deferred_work = None, False
-        if self._has_deferred_work:
-            self.submit()
-        if not self._has_deferred_work:
-            self._load_version(session.shared.head.head.version if self._base_version is None else 0)
-        assert self._base_version is not None
-        return self._base_version
+            self._version, self._has_deferred_work = None, False
+        return self._load_version(session.shared.head.head.version if self._version is None else 0)
 
     def should_submit(self) -> bool:
         """Return whether to submit now, however little work there is. Cheap enough to call after every batch.
@@ -125,7 +121,7 @@ class Trainer:
         """
         session = self._session
         session.raise_background_error()
-        if self._base_version is None or session.shared.outbox is not None:
+        if self._version is None or session.shared.outbox is not None:
             return False
         head = session.shared.head
         max_staleness = head.response.parameters.max_staleness
@@ -149,16 +145,16 @@ class Trainer:
         """
         session, shared = self._session, self._session.shared
         session.raise_background_error()
-        if self._base_version is None:
+        if self._version is None:
             raise InputError("call synchronize() before the first submit(), so that training starts from a version")
         self._has_deferred_work = shared.outbox is not None
         if self._has_deferred_work:
             return None
         self._restore_unmerged_work()
         if shared.head.head.version - self._base_version > shared.head.response.parameters.max_staleness:
-            self._load_version(self._base_version + 1)
+            self._load_version(self._base_version + 1, is_exact=True)
             return None
-        payload, base_version = self._encode_work(self._base_version)
+        payload, base_version = self._encode_work()
         update = create_update(self.member_id, shared.last_sequence + 1, base_version, payload)
         try:
             shared.directory.save_outbox(update)
@@ -171,14 +167,14 @@ class Trainer:
         return update.update_id
 
     def flush(self, timeout: float | None = None) -> Outcome | None:
-        """Wait for the outcome of every `submit`, load a version that includes them, and return the last outcome.
+        """Wait for the outcome of every `submit`, load exactly the resulting version, and return the last outcome.
 
         Returns None if the last update was refused, if there was none, or if an outcome takes over `timeout` seconds.
         """
         session, shared = self._session, self._session.shared
         while session.wait_until(lambda: shared.outbox is None, timeout):
             if not self._has_deferred_work:
-                self._load_version(shared.head.head.version)
+                self._load_version(shared.head.head.version, is_exact=True)
                 return shared.last_outcome
             self.submit()
         return None
@@ -189,37 +185,48 @@ class Trainer:
             raise InputError("the trainer is not open: use it in a `with volary.Trainer(...) as trainer:` block")
         return self._open_session
 
-    def _load_version(self, min_version: int) -> None:
-        """Wait for a model of at least `min_version` that is at most S/2 behind the head, and load it if it is new."""
+    def _load_version(self, min_version: int, is_exact: bool = False) -> int:
+        """Wait for a model of at least `min_version` that is at most S/2 behind the head, and rebase onto it.
+
+        With `is_exact`, or if the deltas since the last call are gone, the work moves to the residual instead.
+        """
         session, shared, model = self._session, self._session.shared, self._session.model
 
-        def get_usable_version() -> int | None:
+        def is_model_usable() -> bool:
             head, position = shared.head, model.position
-            oldest_version = max(min_version, head.head.version - max(1, head.response.parameters.max_staleness // 2))
-            return position.version if position is not None and position.version >= oldest_version else None
+            max_lag = max(1, head.response.parameters.max_staleness // 2)
+            return position is not None and position.version >= max(min_version, head.head.version - max_lag)
 
         if not shared.is_model_requested:
             shared.is_model_requested = True
             session.notify_change()
         while True:
-            session.wait_until(lambda: get_usable_version() is not None)
+            session.wait_until(is_model_usable)
+            if not is_exact and (position := model.position) is not None and position.version == self._version:
+                return position.version
             with model.lock:
-                if (position := model.position) is not None:
-                    if self._base_version is None or position.version > self._base_version:
+                if model.position is not None:
+                    if is_exact or not self._accumulator.rebase_work(model.values, model.recent_deltas):
                         self._accumulator.load_model(model.values)
-                        self._base_version = position.version
-                    return
+                    self._record_version(model.position.version)
+                    return model.position.version
 
-    def _encode_work(self, base_version: int) -> tuple[bytes, int]:
+    def _record_version(self, version: int) -> None:
+        """Note that the parameters are on `version`. Work keeps the version on which it began as its base."""
+        self._version = version
+        self._session.model.recent_deltas = [] if self._accumulator.needs_deltas else None
+        if not self._accumulator.has_work():
+            self._base_version = version
+
+    def _encode_work(self) -> tuple[bytes, int]:
         model, head = self._session.model, self._session.shared.head
+        limits = (self._base_version, head.head.version, head.response.parameters.max_staleness)
         with model.lock:
-            is_loadable = model.position is not None and model.position.version >= base_version
-            with self._accumulator.collect_work(model.values if is_loadable else None, RESIDUAL_DECAY) as values:
-                if model.position is not None and is_loadable:
-                    self._base_version = model.position.version
-                max_staleness = head.response.parameters.max_staleness
-                draft = UpdateDraft(model.layout, values, model.values, base_version, head.head.version, max_staleness)
-                return (self._encoder or encode_draft)(draft)
+            with self._accumulator.collect_work(model.values if model.position else None, RESIDUAL_DECAY) as values:
+                encoded = (self._encoder or encode_draft)(UpdateDraft(model.layout, values, model.values, *limits))
+            if model.position is not None:
+                self._record_version(model.position.version)
+        return encoded
 
     def _restore_unmerged_work(self) -> None:
         while self._session.shared.unmerged_payloads:

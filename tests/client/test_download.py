@@ -1,0 +1,99 @@
+import contextlib
+import io
+
+import numpy as np
+import pytest
+
+from tests.support.cluster import Cluster, wait_until
+from tests.support.trainers import SINGLE_UPDATE
+from volary.client import progress
+from volary.client.download import LocalModel, Position, download_version, fetch_genesis, follow_route, plan_route
+from volary.client.store_client import ForkError
+from volary.codec.sparse import apply_delta
+from volary.protocol.blobs import BlobKind
+from volary.protocol.chain import CHUNK_VALUE_COUNT, Manifest
+from volary.protocol.encoding import compute_hash, decode_object
+from volary.protocol.errors import Reason, RefusalError
+from volary.store.config import RetentionConfig
+
+LARGE_TENSORS = {"weight": np.random.default_rng(0).standard_normal(3 * CHUNK_VALUE_COUNT + 5, np.float32)}
+
+
+@contextlib.asynccontextmanager
+async def create_chain(directory, tensors):
+    """Yield a client, the head at version 9 with a snapshot at version 8, and every version by replay."""
+    retention = RetentionConfig(snapshot_interval=8)
+    async with Cluster(directory, parameters=SINGLE_UPDATE, tensors=tensors, retention=retention) as cluster:
+        await cluster.commit_versions(9)
+        await wait_until(lambda: 8 in cluster.replicas[0].snapshots.by_version)
+        client = await cluster.connect(cluster.admin_id)
+        models = [cluster.layout.flatten(cluster.tensors)]
+        for encoded in await client.get_manifests(1, 9):
+            models.append(models[-1].copy())
+            delta = await client.get_blob(BlobKind.DELTA, decode_object(encoded, Manifest).delta_hash)
+            apply_delta(cluster.layout, models[-1], delta)
+        yield client, await client.poll_head(), models
+
+
+async def advance_model(client, model, head, max_change_count=None):
+    """Return the route that was followed."""
+    route = await plan_route(client, model, head, head.head.version)
+    async with contextlib.aclosing(
+        follow_route(model, route, lambda kind, name, _: client.get_blob(kind, name))
+    ) as sizes:
+        change_count = 0
+        async for _ in sizes:
+            if (change_count := change_count + 1) == max_change_count:
+                break
+    return route
+
+
+async def test_large_model_downloads_only_what_it_lacks(tmp_path):
+    async with create_chain(tmp_path, LARGE_TENSORS) as (client, head, models):
+        for version in (0, 3, 8, 9):
+            reports = []
+            manifest, _, values = await download_version(client, version, lambda *sizes: reports.append(sizes))  # noqa: B023
+            assert manifest.version == version
+            assert values.tobytes() == models[version].tobytes()
+            assert reports[-1][0] == reports[-1][1] >= values.nbytes
+        with pytest.raises(RefusalError) as error:
+            await download_version(client, 10)
+        assert error.value.reason is Reason.NOT_FOUND
+
+        genesis = await fetch_genesis(client)
+        seeded = LocalModel(genesis, models[0].copy())
+        route = await advance_model(client, seeded, head)
+        assert (len(route.chunks), len(route.steps)) == (0, 9)
+
+        interrupted = LocalModel(genesis)
+        await advance_model(client, interrupted, head, max_change_count=2)
+        assert interrupted.position is None
+        route = await advance_model(client, interrupted, head)
+        assert ([index for index, _, _ in route.chunks], len(route.steps)) == ([2, 3], 1)
+        for model in (seeded, interrupted):
+            assert model.values.tobytes() == models[9].tobytes()
+            assert model.position == Position(0, 9, head.head.hash)
+
+
+async def test_snapshot_replaces_larger_deltas_and_abandoned_epochs(tmp_path):
+    async with create_chain(tmp_path, None) as (client, head, models):
+        genesis = await fetch_genesis(client)
+        [encoded] = await client.get_manifests(1, 1)
+        for position in (Position(0, 1, compute_hash(encoded)), Position(-1, 8, "0" * 64)):
+            model = LocalModel(genesis, models[1].copy(), position)
+            route = await advance_model(client, model, head)
+            assert (len(route.chunks), len(route.steps)) == (1, 1)
+            assert model.values.tobytes() == models[9].tobytes()
+        with pytest.raises(ForkError):
+            await advance_model(client, LocalModel(genesis, models[1].copy(), Position(0, 1, "0" * 64)), head)
+
+
+@pytest.mark.parametrize("is_terminal", [False, True])
+def test_progress_bar_appears_only_on_a_terminal(monkeypatch, is_terminal):
+    stream = io.StringIO()
+    stream.isatty = lambda: is_terminal
+    monkeypatch.setenv("TERM", "xterm")
+    monkeypatch.setattr(progress, "_DELAY_SECONDS", 0)
+    with contextlib.redirect_stderr(stream), progress.show_progress("Downloading") as report_progress:
+        report_progress(1, 2)
+    assert ("Downloading" in stream.getvalue()) == is_terminal

@@ -1,0 +1,146 @@
+import asyncio
+import contextlib
+import itertools
+
+import numpy as np
+import pytest
+
+from tests.support.cluster import OBSERVER_ID, Cluster
+from tests.support.proxy import Proxy
+from tests.support.trainers import revoke_member
+from volary.client import relay as relay_module
+from volary.client import relay_server
+from volary.client.relay import Relay, RelayConfig
+from volary.client.store_client import StoreClient
+from volary.client.transport import Request, Transport
+from volary.configuration import ClientConfig
+from volary.identity.certificates import get_relay_dns_name
+from volary.identity.tls import create_client_context
+from volary.protocol.blobs import BlobKind
+from volary.protocol.chain import CHUNK_VALUE_COUNT, rank_candidates
+from volary.protocol.encoding import compute_hash
+from volary.protocol.errors import Reason, RefusalError
+
+CHUNK_SIZE = 4 * CHUNK_VALUE_COUNT
+TRAINER_IDS = ("alpha/one", "alpha/two", "alpha/three", "beta/one")
+
+
+class Bank:
+    """Three relays whose store connections pass through one proxy, the bank's link."""
+
+    async def start(self, cluster):
+        self.cluster = cluster
+        self.link = await cluster.enter_async_context(Proxy(cluster.urls[0]))
+        self.urls = tuple(cluster.reserve_url() for _ in range(3))
+        self.relays, self.clients, self.servers = {}, {}, {}
+        for member_id, url in zip(TRAINER_IDS, self.urls, strict=False):
+            credentials = cluster.consortium.credentials[member_id]
+            client = StoreClient(ClientConfig(credentials=credentials, replica_urls=(self.link.url,)))
+            self.clients[url] = await cluster.enter_async_context(client)
+            config = RelayConfig(url=url, peer_urls=self.urls, cache_size=2 * CHUNK_SIZE)
+            self.relays[url] = Relay(config, client, member_id, 0)
+            self.servers[url] = await cluster.enter_async_context(contextlib.AsyncExitStack())
+            await self.servers[url].enter_async_context(self.relays[url].serve(credentials))
+        await self.follow_roster()
+        self.names = (await client.get_snapshot(0)).chunk_hashes
+        return self
+
+    async def follow_roster(self):
+        for client in self.clients.values():
+            await client.follow_roster((await client.poll_head()).response.roster_hash)
+
+    async def fetch_chunk(self, name, urls):
+        blobs = await asyncio.gather(*(self.relays[url].fetch_blob(BlobKind.CHUNK, name, CHUNK_SIZE) for url in urls))
+        assert {compute_hash(blob) for blob in blobs} == {name}
+
+    def count_downloaded_chunks(self):
+        return round(self.link.byte_counts["down"] / CHUNK_SIZE)
+
+
+@pytest.fixture
+async def bank(tmp_path):
+    tensors = {"weight": np.random.default_rng(0).standard_normal(8 * CHUNK_VALUE_COUNT, np.float32)}
+    async with Cluster(tmp_path, trainer_ids=TRAINER_IDS, tensors=tensors) as cluster:
+        yield await Bank().start(cluster)
+
+
+async def test_each_blob_crosses_the_link_once(bank):
+    for name in bank.names:
+        await bank.fetch_chunk(name, bank.urls[:2])
+        await bank.fetch_chunk(name, bank.urls[2:])
+    assert bank.count_downloaded_chunks() == len(bank.names)
+    assert all(relay.cache.size <= 2 * CHUNK_SIZE for relay in bank.relays.values())
+
+
+async def test_slow_link_is_not_a_relay_failure(bank, monkeypatch):
+    monkeypatch.setattr(relay_module, "GRACE_SECONDS", 1.5)
+    bank.link.bytes_per_second = CHUNK_SIZE / 2.5
+    await bank.fetch_chunk(bank.names[0], bank.urls)
+    assert bank.count_downloaded_chunks() == 1
+
+
+@pytest.mark.parametrize("fault", ["dead", "alters", "oversizes", "withholds", "trickles", "hangs"])
+async def test_faulty_relay_is_replaced_by_the_next(bank, monkeypatch, fault):
+    monkeypatch.setattr(relay_module, "GRACE_SECONDS", 1.0)
+    faulty_url, *other_urls = rank_candidates(bank.urls, bank.names[0])
+    progress, released = itertools.count(), asyncio.Event()
+
+    async def get_blob(*_):
+        if fault in ("alters", "oversizes"):
+            return bytes(CHUNK_SIZE + (fault == "oversizes"))
+        if fault == "hangs":
+            await released.wait()
+        raise RefusalError(Reason.RATE_LIMITED, "in progress", next(progress) if fault == "trickles" else 0)
+
+    bank.relays[faulty_url].cache.get_blob = get_blob
+    if fault == "dead":
+        await bank.servers[faulty_url].aclose()
+    await bank.fetch_chunk(bank.names[0], other_urls)
+    released.set()
+    assert bank.count_downloaded_chunks() == 1
+
+
+async def test_relay_serves_only_current_trainers_of_its_bank_and_no_updates(bank):
+    async def request_blob(member_id, kind):
+        context = create_client_context(bank.cluster.consortium.credentials[member_id])
+        async with contextlib.aclosing(Transport(context, get_relay_dns_name("alpha"))) as transport:
+            try:
+                return len(
+                    await transport.send_request(bank.urls[0], Request("GET", f"/v1/blobs/{kind}/{bank.names[0]}"))
+                )
+            except RefusalError as error:
+                return error.reason
+
+    assert await request_blob("alpha/two", "chunk") == CHUNK_SIZE
+    assert await request_blob("alpha/two", "update") is Reason.ROLE_FORBIDDEN
+    assert await request_blob("beta/one", "chunk") is Reason.ROLE_FORBIDDEN
+    assert await request_blob(OBSERVER_ID, "chunk") is Reason.ROLE_FORBIDDEN
+    await revoke_member(bank.cluster, "alpha/two")
+    del bank.clients[bank.urls[1]]
+    await bank.follow_roster()
+    assert await request_blob("alpha/two", "chunk") is Reason.NOT_A_MEMBER
+
+
+async def test_uploads_take_turns(bank):
+    active_counts = [0]
+
+    async def upload(relay):
+        async with relay.reserve_uplink(2**20):
+            active_counts.append(active_counts[-1] + 1)
+            await asyncio.sleep(0.1)
+            active_counts.append(active_counts[-1] - 1)
+
+    await asyncio.gather(*map(upload, bank.relays.values()))
+    assert active_counts == [0, 1, 0, 1, 0, 1, 0]
+
+
+@pytest.mark.parametrize(
+    ("module", "name"), [(relay_server, "LEASE_SECONDS"), (relay_module, "MAX_LEASE_WAIT_SECONDS")]
+)
+async def test_unreleased_lease_does_not_block(bank, monkeypatch, module, name):
+    monkeypatch.setattr(relay_server, "LEASE_SECONDS", 600)
+    monkeypatch.setattr(relay_module, "MAX_LEASE_WAIT_SECONDS", 600)
+    monkeypatch.setattr(module, name, 0.3)
+    first, second, _ = bank.relays.values()
+    async with asyncio.timeout(60) as timeout, first.reserve_uplink(2**20), second.reserve_uplink(2**20):
+        assert not timeout.expired()

@@ -1,0 +1,206 @@
+import asyncio
+import contextlib
+import shutil
+
+import msgspec
+import numpy as np
+import pytest
+from aiohttp import web
+
+from tests.support.cluster import Cluster
+from tests.support.proxy import Proxy
+from tests.support.trainers import SINGLE_UPDATE
+from volary.client import failover
+from volary.client.store_client import ForkError, StoreClient
+from volary.configuration import ClientConfig
+from volary.identity.roster import compute_roster_hash
+from volary.identity.signatures import Signer
+from volary.identity.tls import create_server_context
+from volary.protocol.blobs import BlobKind
+from volary.protocol.chain import Manifest
+from volary.protocol.encoding import compute_hash, encode_object
+from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
+from volary.protocol.messages import Head
+from volary.protocol.roster import Member, Role
+
+LARGE_TENSORS = {"weight": np.random.default_rng(0).standard_normal(16_000_000, np.float32)}
+
+
+@pytest.fixture
+async def cluster(tmp_path):
+    async with Cluster(tmp_path, parameters=SINGLE_UPDATE) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def short_stall_timeout(monkeypatch):
+    monkeypatch.setattr(failover, "STALL_TIMEOUT_SECONDS", 0.8)
+
+
+async def connect_in_order(cluster, urls, **options):
+    """Return a client of the first trainer that prefers the replicas in the order of `urls`."""
+    config = ClientConfig(credentials=cluster.consortium.credentials[cluster.trainer_ids[0]], replica_urls=tuple(urls))
+    client = await cluster.enter_async_context(StoreClient(config, **options))
+    for endpoint in client.replicas.rank_endpoints():
+        endpoint.rank = urls.index(endpoint.url)
+    return client
+
+
+async def start_proxies(cluster, count):
+    return [await cluster.enter_async_context(Proxy(cluster.urls[0])) for _ in range(count)]
+
+
+@contextlib.asynccontextmanager
+async def serve_bodies(cluster, member_id, bodies):
+    """Answer each path from `bodies` with `member_id`'s certificate. Yields the URL and the paths requested."""
+    paths = []
+
+    async def handle_request(request):
+        paths.append(request.path)
+        return web.Response(body=bodies.get(request.path, b""))
+
+    runner, url = web.ServerRunner(web.Server(handle_request)), cluster.reserve_url()
+    await runner.setup()
+    context = create_server_context(cluster.consortium.credentials[member_id])
+    await web.TCPSite(runner, "127.0.0.1", int(url.rpartition(":")[2]), ssl_context=context).start()
+    try:
+        yield url, paths
+    finally:
+        await runner.cleanup()
+
+
+def forge_head(cluster, real, signer_id, version, parent=None, epoch=0):
+    manifest = encode_object(Manifest(version, parent, real.manifest.genesis_hash, "0" * 64))
+    signed = Signer(cluster.consortium.credentials[signer_id]).sign(Head(epoch, version, compute_hash(manifest)))
+    return msgspec.json.encode(msgspec.structs.replace(real.response, head=signed, manifest=manifest))
+
+
+def test_clients_spread_over_replicas():
+    urls = [f"https://replica{index}" for index in range(5)]
+    assert {failover.ReplicaSet(urls).rank_endpoints()[0].url for _ in range(500)} == set(urls)
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+async def test_failover_keeps_one_connection_per_replica(cluster, short_stall_timeout, fault):
+    first, second = await start_proxies(cluster, 2)
+    client = await connect_in_order(cluster, [first.url, second.url])
+    for _ in range(3):
+        await client.poll_head()
+    assert (first.connection_count, second.connection_count) == (1, 0)
+    if fault == "kill":
+        await first.kill()
+    first.is_paused = True
+    poll = asyncio.create_task(client.poll_head(0, timeout=0.5))
+    await cluster.commit_versions()
+    await poll
+    assert (await client.poll_head(0, timeout=30)).head.version == 1
+    assert (await client.submit_update(*cluster.create_update(cluster.trainer_ids[0], 2, 1))).sequence == 2
+    assert second.connection_count == 1
+
+
+async def test_slow_transfers_outlast_the_stall_timeout_and_resume(tmp_path, short_stall_timeout):
+    async with Cluster(tmp_path, tensors=LARGE_TENSORS) as cluster:
+        [proxy] = await start_proxies(cluster, 1)
+        client = await connect_in_order(cluster, [proxy.url])
+        header, payload = cluster.create_update(cluster.trainer_ids[0])
+        proxy.bytes_per_second, proxy.cut_thresholds["up"] = len(payload) / 2, 0.7 * len(payload)
+        assert (await client.submit_update(header, payload)).sequence == 1
+        assert len(payload) < proxy.byte_counts["up"] < 1.4 * len(payload)
+
+        name = (await client.get_snapshot(0)).chunk_hashes[0]
+        proxy.bytes_per_second, proxy.cut_thresholds["down"] = 2**19, 0.7 * 2**20
+        assert compute_hash(await client.get_blob(BlobKind.CHUNK, name)) == name
+        assert 2**20 < proxy.byte_counts["down"] < 1.4 * 2**20
+        assert proxy.connection_count == 3
+
+        sent_size = proxy.byte_counts["up"]
+        assert (await client.submit_update(header, payload, is_retry=True)).sequence == 1
+        assert proxy.byte_counts["up"] - sent_size < 8192
+
+
+async def test_peer_without_replica_role_receives_no_request(cluster):
+    async with serve_bodies(cluster, cluster.trainer_ids[1], {}) as (url, paths):
+        with pytest.raises(IntegrityError, match="certificate"):
+            await (await connect_in_order(cluster, [url])).poll_head()
+        assert (await (await connect_in_order(cluster, [url, *cluster.urls])).poll_head()).head.version == 0
+        assert paths == []
+
+
+async def test_altered_blob_is_fetched_from_another_replica(cluster):
+    name = (await (await cluster.connect(cluster.admin_id)).get_snapshot(0)).chunk_hashes[0]
+    async with serve_bodies(cluster, cluster.replica_ids[0], {f"/v1/blobs/chunk/{name}": b"altered"}) as (url, paths):
+        client = await connect_in_order(cluster, [url, *cluster.urls])
+        assert compute_hash(await client.get_blob(BlobKind.CHUNK, name)) == name
+        assert len(paths) == 1
+    with pytest.raises(RefusalError) as error:
+        await (await cluster.connect(cluster.admin_id)).get_blob(BlobKind.DELTA, "0" * 64)
+    assert error.value.reason is Reason.NOT_FOUND
+
+
+@pytest.mark.parametrize(
+    ("role", "version", "error_type"),
+    [
+        ("trainer", 5, IntegrityError),
+        ("replica", 1, UnavailableError),
+        ("replica", 2, ForkError),
+        ("replica", 3, ForkError),
+    ],
+)
+async def test_invalid_head_is_never_returned(cluster, role, version, error_type):
+    real = await cluster.commit_versions(2)
+    reader = await cluster.connect(cluster.admin_id)
+    await reader.poll_head()
+    signer_id = {"trainer": cluster.trainer_ids[0], "replica": cluster.replica_ids[0]}[role]
+    bodies = {"/v1/head": forge_head(cluster, real, signer_id, version, parent="1" * 64)}
+    async with serve_bodies(cluster, cluster.replica_ids[0], bodies) as (url, paths):
+        client = await connect_in_order(cluster, [url], timeout=0, witness=reader.witness)
+        with pytest.raises(error_type):
+            await client.poll_head()
+        assert client.witness == reader.witness
+        assert paths.count("/v1/witness") == (1 if role == "trainer" else 2)
+
+
+async def test_witness_halts_a_store_with_an_old_disk(cluster, tmp_path):
+    data_directory = cluster.configs[0].data_directory
+    await cluster.stop_replica(0)
+    shutil.copytree(data_directory, tmp_path / "old")
+    await cluster.start_replicas(0)
+    await cluster.commit_versions(2)
+    client = await cluster.connect(cluster.trainer_ids[0], timeout=0)
+    await client.poll_head()
+    await cluster.stop_replica(0)
+    shutil.rmtree(data_directory)
+    shutil.move(tmp_path / "old", data_directory)
+    await cluster.start_replicas(0)
+    with pytest.raises(UnavailableError, match=Reason.HALTED):
+        await client.poll_head()
+    assert (await client.get_status()).waiting_for == "recovery"
+
+
+async def test_client_follows_replica_changes(cluster):
+    first, second = await start_proxies(cluster, 2)
+    client = await connect_in_order(cluster, [first.url])
+    signer = Signer(cluster.consortium.credentials[cluster.admin_id])
+    replica = cluster.consortium.roster.members[cluster.replica_ids[0]]
+
+    async def announce_replica(number, url, fingerprints=replica.fingerprints):
+        members = {cluster.replica_ids[0]: Member(Role.REPLICA, fingerprints, url)}
+        signed = signer.sign(msgspec.structs.replace(cluster.consortium.roster, number=number, members=members))
+        await client.follow_roster(compute_roster_hash(signed), lambda *_: asyncio.sleep(0, encode_object(signed)))
+
+    await announce_replica(1, first.url)
+    await announce_replica(3, second.url)
+    await announce_replica(2, first.url)
+    await client.poll_head()
+    assert (client.replicas.urls, first.connection_count, second.connection_count) == ((second.url,), 0, 1)
+    await announce_replica(4, second.url, ("0" * 64,))
+    await cluster.commit_versions()
+    with pytest.raises(IntegrityError, match="revoked"):
+        await client.poll_head()
+
+
+async def test_unreachable_store_names_each_replica(cluster):
+    urls = [cluster.reserve_url(), cluster.reserve_url()]
+    with pytest.raises(UnavailableError) as error:
+        await (await connect_in_order(cluster, urls, timeout=0.2)).poll_head()
+    assert all(url in str(error.value) for url in urls)

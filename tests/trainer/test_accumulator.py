@@ -1,0 +1,88 @@
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from volary.codec.layout import Layout
+from volary.codec.sparse import apply_delta, encode_delta, encode_with_feedback
+from volary.trainer import accumulator as accumulator_module
+from volary.trainer.accumulator import WorkAccumulator
+from volary.trainer.parameters import ArrayParameters
+
+LAYOUT = Layout([("scalar", ()), ("empty", (0, 3)), ("weight", (100, 90))])
+
+
+def create_accumulator(dtype=np.float32):
+    flat = np.zeros(LAYOUT.size, dtype)
+    return WorkAccumulator(LAYOUT, ArrayParameters(LAYOUT.split(flat))), flat
+
+
+@settings(max_examples=40, derandomize=True, deadline=None, database=None)
+@given(
+    st.lists(st.sampled_from(["train", "load", "rebase", "send", "refuse"]), max_size=12),
+    st.sampled_from(["f2", "f4", "f8"]),
+)
+def test_sent_plus_residual_equals_work(operations, dtype):
+    rng = np.random.default_rng(0)
+    accumulator, flat = create_accumulator(dtype)
+    accumulator.load_model(rng.standard_normal(LAYOUT.size, np.float32))
+    work, sent = np.zeros(LAYOUT.size), np.zeros(LAYOUT.size, np.float32)
+    for operation in operations:
+        model = rng.standard_normal(LAYOUT.size, np.float32)
+        if operation == "train":
+            work -= flat
+            flat += 0.1 * model
+            work += flat
+        elif operation == "rebase":
+            assert accumulator.rebase_work(model, None)
+        elif operation == "load":
+            accumulator.load_model(model)
+        else:
+            with accumulator.collect_work(model) as values:
+                payload = encode_with_feedback(LAYOUT, values)
+            apply_delta(LAYOUT, sent, payload) if operation == "send" else accumulator.restore_payload(payload)
+    np.testing.assert_allclose(sent + accumulator.extract_residual(), work, atol=1e-5)
+
+
+@pytest.mark.parametrize("max_base_copy_size", [0, LAYOUT.size])
+@pytest.mark.parametrize("order", ["C", "F"])
+@pytest.mark.parametrize("work", [0, 0.25])
+def test_rebase_keeps_the_work_in_the_parameters(monkeypatch, max_base_copy_size, order, work):
+    monkeypatch.setattr(accumulator_module, "MAX_BASE_COPY_SIZE", max_base_copy_size)
+    rng = np.random.default_rng(0)
+    tensors = {name: np.zeros(shape, np.float32, order) for name, shape in LAYOUT.tensor_shapes}
+    accumulator, model = WorkAccumulator(LAYOUT, ArrayParameters(tensors)), rng.standard_normal(LAYOUT.size, np.float32)
+    accumulator.load_model(model)
+    for tensor in tensors.values():
+        tensor += work
+    for _ in range(3):
+        deltas = [encode_delta(LAYOUT, rng.standard_normal(LAYOUT.size), size) for size in (0, 1000, 20_000)]
+        for delta in deltas:
+            apply_delta(LAYOUT, model, delta)
+        assert accumulator.rebase_work(model, deltas)
+        np.testing.assert_allclose(LAYOUT.flatten(tensors), model + work, rtol=0, atol=1e-4 * work)
+    assert accumulator.has_work() == bool(work)
+    assert accumulator.rebase_work(model, None) == bool(max_base_copy_size)
+    np.testing.assert_allclose(accumulator.extract_residual(), work, rtol=0, atol=1e-4 * work)
+
+
+def test_residual_decays_once_per_update():
+    accumulator, flat = create_accumulator()
+    model = np.ones(LAYOUT.size, np.float32)
+    accumulator.load_model(model)
+    flat += 1
+    for expected in (1, 0.9, 0.81):
+        with accumulator.collect_work(model, 0.9) as values:
+            np.testing.assert_allclose(values, expected, rtol=1e-6)
+        accumulator.load_model(model)
+
+
+@pytest.mark.parametrize(("error_type", "expected_work"), [(ValueError, 1), (KeyboardInterrupt, 0)])
+def test_interruption_never_turns_the_model_into_work(error_type, expected_work):
+    accumulator, flat = create_accumulator()
+    model = np.full(LAYOUT.size, 5, np.float32)
+    accumulator.load_model(model)
+    flat += 1
+    with pytest.raises(error_type), accumulator.collect_work(model, 0.9):
+        raise error_type
+    assert (accumulator.extract_residual() == expected_work).all()

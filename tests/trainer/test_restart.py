@@ -1,0 +1,98 @@
+"""What a trainer downloads and reads after a restart of itself or of the store."""
+
+import shutil
+
+import numpy as np
+import pytest
+
+import volary
+from tests.support.cluster import run_cluster
+from tests.support.proxy import Proxy
+from tests.support.trainers import SINGLE_UPDATE, RecordedTrainer, download_model, poll_until
+from volary.protocol.messages import UpdateState
+from volary.trainer.config import RelayConfig
+from volary.trainer.events import ReadEvent
+
+TENSORS = {"weight": np.random.default_rng(0).standard_normal(1_000_000, np.float32)}
+MODEL_SIZE = TENSORS["weight"].nbytes
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    trainer_ids = ("other/trainer", "alpha/one", "alpha/two")
+    with run_cluster(tmp_path, parameters=SINGLE_UPDATE, tensors=TENSORS, trainer_ids=trainer_ids) as cluster:
+        cluster.link = cluster.call(cluster.enter_async_context(Proxy(cluster.urls[0])))
+        yield cluster
+
+
+def count_downloaded_models(cluster):
+    return round(cluster.link.byte_counts["down"] / MODEL_SIZE)
+
+
+def test_model_is_downloaded_on_demand_and_again_only_if_damaged(cluster):
+    def synchronize_trainer():
+        version = cluster.call(cluster.commit_versions()).head.version
+        with RecordedTrainer(cluster, 1, replica_urls=(cluster.link.url,)) as trainer:
+            assert trainer.synchronize() == version
+            assert np.array_equal(trainer.flat, cluster.call(download_model(cluster)))
+        return count_downloaded_models(cluster)
+
+    with RecordedTrainer(cluster, 1, replica_urls=(cluster.link.url,)) as trainer:
+        cluster.call(cluster.commit_versions())
+        trainer.wait_for_events(ReadEvent, 2)
+    assert count_downloaded_models(cluster) == 0
+    assert synchronize_trainer() == 1
+    assert synchronize_trainer() == 1
+    with open(trainer.config.state_directory / "model", "r+b") as file:
+        file.seek(MODEL_SIZE // 2)
+        file.write(b"damage")
+    assert synchronize_trainer() == 2
+
+
+def test_seeded_parameters_are_not_downloaded(cluster):
+    cluster.call(cluster.commit_versions())
+    trainer = RecordedTrainer(cluster, 1, replica_urls=(cluster.link.url,))
+    trainer.flat[:] = TENSORS["weight"]
+    with trainer:
+        assert trainer.synchronize() == 1
+    assert count_downloaded_models(cluster) == 0
+
+
+def test_trainers_of_a_bank_share_downloads(cluster):
+    urls = (cluster.reserve_url(), cluster.reserve_url())
+    first, second = (
+        RecordedTrainer(cluster, index, replica_urls=(cluster.link.url,), relay=RelayConfig(url=url, peer_urls=urls))
+        for index, url in enumerate(urls, 1)
+    )
+    with first, second:
+        assert first.synchronize() == second.synchronize() == 0
+        assert np.array_equal(first.flat, TENSORS["weight"]) and np.array_equal(second.flat, first.flat)
+    assert count_downloaded_models(cluster) == 1
+
+
+def test_reader_never_goes_back_and_continues_after_recovery(cluster, tmp_path):
+    data_directory = cluster.configs[0].data_directory
+    cluster.call(cluster.stop_replica(0))
+    shutil.copytree(data_directory, tmp_path / "old")
+    cluster.call(cluster.start_replicas(0))
+    cluster.call(cluster.commit_versions(2))
+    with RecordedTrainer(cluster, 1) as trainer:
+        assert trainer.synchronize() == 2
+    cluster.call(cluster.stop_replica(0))
+    shutil.rmtree(data_directory)
+    shutil.move(tmp_path / "old", data_directory)
+    cluster.call(cluster.start_replicas(0))
+
+    trainer = RecordedTrainer(cluster, 1, timeout_seconds=0.2)
+    with pytest.raises(volary.UnavailableError, match="halted"), trainer:
+        pytest.fail("the trainer started")
+    assert trainer.events == []
+
+    cluster.call(cluster.call(cluster.connect(cluster.admin_id)).recover_store())
+    with RecordedTrainer(cluster, 1) as trainer:
+        poll_until(lambda: trainer.synchronize() > 2)
+        assert np.array_equal(trainer.flat, cluster.call(download_model(cluster, trainer.version)))
+        trainer.flat[0] += 1
+        trainer.submit()
+        assert trainer.flush().state is UpdateState.MERGED
+    assert all(event.epoch == 1 and event.version > 2 for event in trainer.select_events(ReadEvent))
