@@ -219,3 +219,31 @@ def test_replica_is_replaced_and_revocation_reaches_every_replica(cluster, run_v
     assert cluster.call(cluster.commit_versions()).head.version == 3
     cluster.call(wait_until(lambda: cluster.replicas[3].publisher.publication.head.version == 3))
     assert json.loads(run_volary("audit west/store.toml --json"))["recomputed_versions"] == [3, 2, 1]
+
+
+@pytest.mark.parametrize("cluster", [{"replica_count": 3}], indirect=True)
+def test_replicas_renew_their_keys_in_a_rolling_restart(cluster, run_volary):
+    trainer = cluster.trainer_ids[3]
+    client = cluster.call(cluster.connect(trainer))
+    with train_in_background(cluster):
+        submit_and_wait(cluster, client, trainer, 1)
+        for index, member_id in enumerate(cluster.replica_ids):
+            cluster.call(client.follow_roster(cluster.call(client.poll_head()).response.roster_hash))
+            run_volary(f"consortium request {member_id}")
+            run_volary(f"consortium renew admin.toml {member_id}.csr --bank store{index} --role replica")
+            cluster.call(cluster.stop_replica(index))
+            credentials = load_client_config(Path(f"{member_id}.toml")).credentials
+            cluster.configs[index] = replace(cluster.configs[index], credentials=credentials)
+            cluster.call(cluster.start_replicas(index))
+            run_volary(f"consortium revoke admin.toml {member_id} --old-certificates")
+        assert submit_and_wait(cluster, client, trainer, 2).trainer == trainer
+    assert json.loads(run_volary("audit aggregator.toml --json"))["roster_count"] == 7
+
+
+def test_certificate_near_expiry_is_reported(cluster, run_volary, caplog):
+    add_trainers(run_volary, "one")
+    run_volary("status west/one.toml")
+    assert "one.crt" not in caplog.text
+    run_volary("consortium renew admin.toml west/one.csr --bank west --validity-days 29")
+    run_volary("status west/one.toml")
+    assert "one.crt" in caplog.text

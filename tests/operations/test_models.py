@@ -88,13 +88,14 @@ def test_export_writes_each_version_with_its_metadata(cluster, run_volary):
     assert not Path("future.safetensors").exists()
 
 
-def test_status_shows_pins_and_why_no_version_commits(cluster, run_volary):
+def test_status_shows_pins_and_why_no_version_commits(cluster, run_volary, monkeypatch):
     cluster.call(cluster.commit_versions())
     run_volary("pin admin.toml 1")
     run_volary("consortium set admin.toml -K 9")
     status = json.loads(run_volary("status observer.toml --wait-for-version 1 --json"))
     assert (status["head"]["version"], status["pinned_versions"], status["waiting_for"]) == (1, [1], "updates")
-    text = run_volary("status observer.toml")
+    monkeypatch.setattr("volary.cli.inspection.STALL_SECONDS", 0.1)
+    text = run_volary("status observer.toml --wait-for-version 2", exit_code=1)
     assert status["explanation"] in text and "0 of K = 9" in text and cluster.urls[0] in text
     with pytest.raises(RefusalError, match="role_forbidden"):
         run_volary("unpin observer.toml 1")

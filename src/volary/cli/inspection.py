@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from pathlib import Path
 from typing import Annotated
 
@@ -28,6 +29,9 @@ from volary.protocol.errors import InputError
 from volary.protocol.messages import Outcome, Status, UpdateState
 from volary.protocol.roster import Role
 
+STALL_SECONDS = 60
+"""The longest gap between commits that promise 5 allows."""
+
 
 def register_commands(app: typer.Typer) -> None:
     app.command("status")(show_status)
@@ -38,23 +42,25 @@ def register_commands(app: typer.Typer) -> None:
 
 def show_status(
     config: NodeConfigArgument,
-    wait_for_version: Annotated[int | None, typer.Option(min=0, help="First wait until this version exists.")] = None,
+    wait_for_version: Annotated[
+        int | None,
+        typer.Option(min=0, help=f"First wait for this version. Exits with 1 after {STALL_SECONDS} s with no new one."),
+    ] = None,
     json: JsonOption = False,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
     """Show the head, the buffer's fill, replica health, and what the next version waits for."""
 
-    async def get_status(client: StoreClient) -> Status:
-        version = -1
-        while wait_for_version is not None and version < wait_for_version:
-            version = (await client.poll_head(version, POLL_SECONDS)).head.version
-        return await client.get_status()
+    async def get_status(client: StoreClient) -> tuple[bool, Status]:
+        is_reached = wait_for_version is None or await _wait_for_version(client, wait_for_version)
+        return is_reached, await client.get_status()
 
-    status = run_with_client(config, timeout, get_status)
+    is_reached, status = run_with_client(config, timeout, get_status)
     if json:
         print_json(status)
     else:
         _print_status(status)
+    raise typer.Exit(int(not is_reached))
 
 
 def show_outcome(
@@ -126,6 +132,15 @@ def run_audit(
     else:
         _print_report(report, can_read_updates)
     raise typer.Exit(int(bool(report.findings)))
+
+
+async def _wait_for_version(client: StoreClient, expected_version: int) -> bool:
+    version, deadline = -1, time.monotonic() + STALL_SECONDS
+    while version < expected_version and time.monotonic() < deadline:
+        head = (await client.poll_head(version, min(POLL_SECONDS, STALL_SECONDS))).head
+        if head.version > version:
+            version, deadline = head.version, time.monotonic() + STALL_SECONDS
+    return version >= expected_version
 
 
 def _print_status(status: Status) -> None:

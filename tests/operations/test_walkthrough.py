@@ -1,0 +1,66 @@
+"""Runs the commands of docs/walkthrough.md, with free ports in place of the documented ones."""
+
+import contextlib
+import functools
+import os
+import re
+import signal
+import socket
+import subprocess
+import sys
+from pathlib import Path
+
+from tests.support.etcd import find_etcd
+from volary.testbed.network import Network
+
+DOCUMENT_PATH = Path(__file__).parents[2] / "docs/walkthrough.md"
+
+
+def reserve_port_pair(stack, network):
+    """Return a reserved port whose predecessor, etcd's client port, is reserved too."""
+    while True:
+        port, holder = network.reserve_port(), stack.enter_context(socket.socket())
+        with contextlib.suppress(OSError):
+            holder.bind(("127.0.0.1", port - 1))
+            holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            return port
+
+
+def run_script(script, directory):
+    path = os.pathsep.join([str(Path(sys.executable).parent), str(find_etcd().parent), os.environ["PATH"]])
+    output_path = directory / "output.txt"
+    with output_path.open("w") as output:
+        process = subprocess.Popen(
+            ["bash", "-euo", "pipefail", "-c", script],
+            cwd=directory,
+            env={**os.environ, "PATH": path, "OPENBLAS_NUM_THREADS": "1"},
+            stdout=output,
+            stderr=subprocess.STDOUT,
+            start_new_session=True,
+        )
+    try:
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            process.wait(280)
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(process.pid, signal.SIGKILL)
+    assert process.wait() == 0, output_path.read_text()
+    return output_path.read_text()
+
+
+def test_walkthrough_trains_a_model_that_passes_the_audit(tmp_path):
+    script = "".join(re.findall(r"^```bash\n(.*?)^```", DOCUMENT_PATH.read_text(), re.MULTILINE | re.DOTALL))
+    with contextlib.ExitStack() as stack:
+        network = stack.enter_context(Network(()))
+        replace_url = functools.cache(lambda _: f"127.0.0.1:{reserve_port_pair(stack, network)}")
+        output = run_script(re.sub(r"127\.0\.0\.1:\d+", lambda match: replace_url(match[0]), script), tmp_path)
+
+    def read_figures(label):
+        return [float(value) for value in re.findall(rf"^{label} +([\d.]+)", output, re.MULTILINE)]
+
+    fraud_rate = read_figures("fraud_count")[0] / read_figures("record_count")[0]
+    assert read_figures("auprc")[0] > 10 * fraud_rate
+    assert output.count("Audit passed.") == 2
+    assert read_figures("Acknowledgements")[0] > 0 and read_figures("Recomputed")[1] > 0
+    assert re.search("^(merged into|rejected in) version", output, re.MULTILINE)
+    assert len((tmp_path / "scores.csv").read_text().splitlines()) == 20_001
