@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from tests.support.cluster import wait_until
+from tests.support.cluster import Cluster, wait_until
 from tests.support.etcd import EtcdCluster
 from volary.protocol.encoding import decode_object
 from volary.protocol.errors import InputError, UnavailableError
@@ -197,3 +197,15 @@ async def test_operator_recovers_from_a_lost_majority(cluster):
     await first.kill()
     first.start()
     await assert_all_vote(cluster, {"saved"})
+
+
+async def test_store_commits_again_after_the_recovery_from_a_lost_majority(tmp_path):
+    async with Cluster(tmp_path, replica_count=3) as store:
+        version = (await store.commit_versions(2)).head.version
+        await wait_until(lambda: store.replicas[0].chain.get_hash(version))
+        await asyncio.gather(*map(store.stop_replica, range(3)))
+        for config in store.configs[1:]:
+            shutil.rmtree(config.data_directory)
+        trust_member(store.configs[0], force_new_cluster=True)
+        await store.start_replicas(0, 1, 2)
+        assert (await store.commit_versions()).head.version == version + 1
