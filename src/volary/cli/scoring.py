@@ -81,7 +81,7 @@ def score_file(
     encoding: EncodingOption = "utf-8",
     decimal_mark: DecimalMarkOption = None,
 ) -> None:
-    """Write CSV with each record's number and score, the log-likelihood ratio of fraud. No label is needed."""
+    """Write CSV with each record's number and score; above 0 predicts fraud. No label is needed."""
     scores, _ = compute_file_scores(model_path, data_path, encoding, decimal_mark, has_labels=False)
     if output_path is None:
         write_scores(sys.stdout, scores)

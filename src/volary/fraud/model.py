@@ -18,6 +18,9 @@ Floats: TypeAlias = NDArray[np.float32]
 DEFAULT_PARAMETER_COUNT = 1_000_000
 MAX_PARAMETER_COUNT = 1_000_000_000
 EMBEDDING_TENSOR = "embedding"
+SCORE_OFFSET = 2.0
+"""Averaging models of non-IID banks underestimates the odds of fraud: see journal/reference-model.md."""
+
 _EMBEDDING_DEVIATION = 0.01
 _SCORING_ROW_COUNT = 2048
 
@@ -102,7 +105,7 @@ def decode_specification(application: bytes) -> ModelSpecification:
 
 
 class FraudModel:
-    """`tensors` are views of `flat`. A score is the log-likelihood ratio of fraud: above 0 predicts fraud."""
+    """`tensors` are views of `flat`. A score above 0 predicts fraud."""
 
     def __init__(self, specification: ModelSpecification, flat: Floats | None = None) -> None:
         """Wrap `flat` without a copy, or create the seeded version 0."""
@@ -144,7 +147,7 @@ class FraudModel:
         return expand_numbers(dataset.numeric), (dataset.categorical % len(self.embedding)).astype(np.intp)
 
     def compute_activations(self, features: Floats, embedding_rows: NDArray[np.intp]) -> list[Floats]:
-        """Return the input of each layer, then the scores as one column."""
+        """Return the input of each layer, then the log-likelihood ratios of fraud as one column."""
         embedded = self.embedding.take(embedding_rows, axis=0).reshape(len(features), -1)
         activations = [np.concatenate([features, embedded], axis=1)]
         for index, (bias, weight) in enumerate(self.layers, 1):
@@ -160,4 +163,5 @@ class FraudModel:
             for start in range(0, len(dataset), _SCORING_ROW_COUNT):
                 rows = slice(start, start + _SCORING_ROW_COUNT)
                 scores[rows] = self.compute_activations(*self.encode_inputs(dataset.select_rows(rows)))[-1][:, 0]
+        scores += SCORE_OFFSET
         return scores

@@ -18,7 +18,7 @@ FRAUD_FRACTION = 0.25
 """Share of fraud in every batch, whatever the local fraud rate."""
 
 _MAX_GRADIENT_NORM = 2.0
-_EMBEDDING_RATE_FACTORS = {"sgd": 8.0, "adam": 2.0}
+_EMBEDDING_RATE_FACTORS = {"sgd": 4.0, "adam": 2.0}
 _ADAM_DECAYS = (0.9, 0.99)
 _ADAM_EPSILON = 1e-6
 _EMBEDDING_ADAM_EPSILON = 1e-3
@@ -92,10 +92,10 @@ class LocalOptimizer:
     ) -> Floats:
         """Fill `gradient_layers` with the gradient of the mean logistic loss; return that of the embedded inputs.
 
-        The loss adds the batch's prior log odds to the score, so the score itself carries no class prior.
+        The loss adds the batch's prior log odds to the output, so the output itself carries no class prior.
         """
-        *inputs, scores = self.model.compute_activations(features, embedding_rows)
-        probabilities = 0.5 + 0.5 * np.tanh(0.5 * (scores + self._prior_log_odds))
+        *inputs, outputs = self.model.compute_activations(features, embedding_rows)
+        probabilities = 0.5 + 0.5 * np.tanh(0.5 * (outputs + self._prior_log_odds))
         errors: Floats = np.subtract(probabilities, labels[:, None], dtype=np.float32)
         errors /= self.config.batch_size
         for index in reversed(range(len(inputs))):

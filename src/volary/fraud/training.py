@@ -45,8 +45,7 @@ def run_training(
     schedule, stop = schedule or WorkSchedule(), stop or threading.Event()
     while not stop.is_set():
         try:
-            if trainer.version is None:
-                trainer.synchronize()
+            trainer.synchronize()
             _run_local_work(trainer, optimizer, schedule, stop)
             # Only a completed submit leaves exactly a version in the parameters, without local work.
             if _submit_work(trainer, stop) and monitor is not None and trainer.version is not None:
