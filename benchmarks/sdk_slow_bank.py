@@ -41,7 +41,7 @@ def run_trainer(config, arguments, events):
         events.put({"trainer": config.state_directory.name, "time": time.time(), **msgspec.to_builtins(fields)})
 
     if arguments.no_lease:
-        relay.MIN_LEASED_SIZE = float("inf")
+        relay.Relay.reserve_uplink = lambda _: contextlib.nullcontext()
     parameters = create_tensors(arguments.parameter_count)
     rng = np.random.default_rng()
     with volary.Trainer(config, parameters, record_event) as trainer:

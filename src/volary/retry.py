@@ -11,6 +11,9 @@ from volary.protocol.errors import TRANSIENT_REASONS, RefusalError, UnavailableE
 
 T = TypeVar("T")
 
+SYSTEM_RANDOM = random.SystemRandom()
+"""Independent of `random.seed`, with which every trainer's script may set the same seed."""
+
 
 def is_transient(error: BaseException) -> bool:
     """Return whether repeating the request that raised `error` may succeed."""
@@ -21,7 +24,7 @@ def is_transient(error: BaseException) -> bool:
 
 def add_jitter(seconds: float) -> float:
     """Return a duration between half of `seconds` and `seconds`."""
-    return random.uniform(seconds / 2, seconds)
+    return SYSTEM_RANDOM.uniform(seconds / 2, seconds)
 
 
 class Backoff:

@@ -125,7 +125,7 @@ async def test_uploads_take_turns(bank):
     active_counts = [0]
 
     async def upload(relay):
-        async with relay.reserve_uplink(2**20):
+        async with relay.reserve_uplink():
             active_counts.append(active_counts[-1] + 1)
             await asyncio.sleep(0.1)
             active_counts.append(active_counts[-1] - 1)
@@ -142,5 +142,5 @@ async def test_unreleased_lease_does_not_block(bank, monkeypatch, module, name):
     monkeypatch.setattr(relay_module, "MAX_LEASE_WAIT_SECONDS", 600)
     monkeypatch.setattr(module, name, 0.3)
     first, second, _ = bank.relays.values()
-    async with asyncio.timeout(60) as timeout, first.reserve_uplink(2**20), second.reserve_uplink(2**20):
+    async with asyncio.timeout(60) as timeout, first.reserve_uplink(), second.reserve_uplink():
         assert not timeout.expired()

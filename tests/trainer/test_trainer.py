@@ -23,7 +23,7 @@ from volary.protocol.messages import UpdateState
 from volary.protocol.roster import Parameters
 from volary.protocol.update import decode_envelope
 from volary.store import pacing
-from volary.trainer import accumulator
+from volary.trainer import accumulator, starvation
 from volary.trainer.events import AcknowledgementEvent, OutcomeEvent, RefusalEvent, SubmitEvent
 from volary.trainer.state import StateDirectory, create_update
 
@@ -115,6 +115,7 @@ def test_work_is_rebased_and_declares_its_oldest_base(tmp_path, monkeypatch, max
 @use_parameters(TWO_UPDATES)
 def test_starvation_requests_partial_work(cluster, monkeypatch):
     monkeypatch.setattr(pacing, "STARVATION_START_SECONDS", 0.0)
+    monkeypatch.setattr(starvation, "MAX_DELAY_SECONDS", 0.2)
     with RecordedTrainer(cluster) as first, RecordedTrainer(cluster, 1) as second:
         for version in (1, 2):
             for trainer in (first, second):
@@ -123,6 +124,12 @@ def test_starvation_requests_partial_work(cluster, monkeypatch):
                 assert trainer.wait_for_signal(30)
                 trainer.submit()
             assert first.flush().version == second.flush().version == version
+
+
+def test_starvation_delay_grows_with_the_spare_trainers():
+    assert starvation.compute_max_delay(trainer_count=480, pending_count=100, buffer_size=480) == 0
+    assert 0 < starvation.compute_max_delay(500, 100, 480) < starvation.compute_max_delay(1200, 100, 480)
+    assert starvation.compute_max_delay(1200, 480, 480) == starvation.MAX_DELAY_SECONDS
 
 
 @use_parameters(Parameters(buffer_size=1, max_byzantine_count=0, max_staleness=4, rule="mean"))

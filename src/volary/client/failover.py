@@ -1,6 +1,5 @@
 """Choice of a replica, and repetition of a request until some replica answers it."""
 
-import random
 import time
 from collections.abc import Awaitable, Callable, Collection, Iterable
 from dataclasses import dataclass, field
@@ -8,10 +7,11 @@ from typing import TypeVar
 
 from volary.client.transport import STALL_TIMEOUT_SECONDS, StallError
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError, VolaryError
-from volary.retry import Backoff, add_jitter, is_transient
+from volary.retry import SYSTEM_RANDOM, Backoff, add_jitter, is_transient
 
 T = TypeVar("T")
 
+_MAX_PENALTY_SECONDS = 600.0
 _STALL_TIMEOUT_GROWTH = 1.5
 _MAX_STALL_TIMEOUT_SECONDS = 20.0
 _REPLICA_SPECIFIC_REASONS = frozenset({Reason.NOT_FOUND, Reason.NOT_RETAINED, Reason.NOT_A_MEMBER})
@@ -21,19 +21,23 @@ _REPLICA_SPECIFIC_REASONS = frozenset({Reason.NOT_FOUND, Reason.NOT_RETAINED, Re
 @dataclass(slots=True)
 class Endpoint:
     url: str
-    rank: float = field(default_factory=random.random)
+    rank: float = field(default_factory=SYSTEM_RANDOM.random)
     initial_penalty_seconds: float = 60.0
-    max_penalty_seconds: float = 600.0
     penalty_seconds: float = 0.0
     penalty_end: float = 0.0
+    has_stalled: bool = False
 
-    def record_failure(self) -> None:
+    def record_failure(self, has_stalled: bool = False) -> None:
+        self.has_stalled = has_stalled
         now = time.monotonic()
         if now >= self.penalty_end:
-            self.penalty_seconds = min(
-                2 * self.penalty_seconds or self.initial_penalty_seconds, self.max_penalty_seconds
-            )
+            self.penalty_seconds = min(2 * self.penalty_seconds or self.initial_penalty_seconds, _MAX_PENALTY_SECONDS)
         self.penalty_end = now + add_jitter(self.penalty_seconds)
+
+    def get_sort_key(self, now: float) -> tuple[bool, bool, float]:
+        """Among failed replicas, one that answered with an error costs less to try than one that stalled."""
+        is_penalized = now < self.penalty_end
+        return is_penalized, is_penalized and self.has_stalled, self.rank
 
     def record_success(self) -> None:
         self.penalty_seconds = self.penalty_end = 0.0
@@ -61,7 +65,7 @@ class ReplicaSet:
 
     def rank_endpoints(self) -> list[Endpoint]:
         now = time.monotonic()
-        return sorted(self._endpoints.values(), key=lambda endpoint: (max(endpoint.penalty_end, now), endpoint.rank))
+        return sorted(self._endpoints.values(), key=lambda endpoint: endpoint.get_sort_key(now))
 
     async def call_any(
         self,
@@ -85,7 +89,7 @@ class ReplicaSet:
                     if isinstance(error, RefusalError) and error.reason is Reason.RATE_LIMITED:
                         break
                     if is_transient(error):
-                        endpoint.record_failure()
+                        endpoint.record_failure(isinstance(error, StallError))
                         self.failure_count += 1
                     elif isinstance(error, RefusalError) and error.reason not in _REPLICA_SPECIFIC_REASONS:
                         raise
@@ -110,7 +114,7 @@ class ReplicaSet:
 def _raise_final_error(errors: dict[str, VolaryError], is_expired: bool) -> None:
     """Raise the error that ends a call after one pass over the replicas, if there is one."""
     final_errors = [error for error in errors.values() if not is_transient(error)]
-    if 2 * len(final_errors) > len(errors):
+    if 2 * len(final_errors) >= len(errors):
         raise max(final_errors, key=lambda error: isinstance(error, RefusalError))
     if is_expired:
         causes = "; ".join(f"{url}: {error}" for url, error in errors.items())

@@ -33,8 +33,6 @@ MAX_LEASE_WAIT_SECONDS = 22.0
 _INITIAL_PENALTY_SECONDS = 30.0
 _MIN_CACHE_SIZE = 4 * 2**20
 _MAX_CHAIN_BLOB_SIZE = 8 * 2**20
-MIN_LEASED_SIZE = 2**18
-_FAST_UPLOAD_SECONDS = 0.5
 _LEASE_PATH = "/v1/upload-lease"
 
 
@@ -64,7 +62,6 @@ class Relay:
             url: Endpoint(url, initial_penalty_seconds=_INITIAL_PENALTY_SECONDS)
             for url in (config.url, *config.peer_urls)
         }
-        self._is_uplink_slow = True
 
     @contextlib.asynccontextmanager
     async def serve(self, credentials: Credentials) -> AsyncIterator[None]:
@@ -91,17 +88,13 @@ class Relay:
         return await self.cache.get_blob(kind, name)
 
     @contextlib.asynccontextmanager
-    async def reserve_uplink(self, size: int) -> AsyncIterator[None]:
+    async def reserve_uplink(self) -> AsyncIterator[None]:
         """Wait, for at most MAX_LEASE_WAIT_SECONDS, until no other trainer of the bank is uploading."""
         async with contextlib.AsyncExitStack() as stack:
-            if size >= MIN_LEASED_SIZE and self._is_uplink_slow:
-                with contextlib.suppress(TimeoutError):
-                    stack.push_async_callback(
-                        self._release_lease, await asyncio.wait_for(self._acquire_lease(), MAX_LEASE_WAIT_SECONDS)
-                    )
-            start_time = time.monotonic()
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(MAX_LEASE_WAIT_SECONDS):
+                    stack.push_async_callback(self._release_lease, await self._acquire_lease())
             yield
-            self._is_uplink_slow = time.monotonic() - start_time > _FAST_UPLOAD_SECONDS
 
     def _rank_peers(self, key: str) -> list[Endpoint]:
         """Return the peers without a penalty that rank before this trainer."""

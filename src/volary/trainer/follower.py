@@ -18,8 +18,10 @@ from volary.trainer.state import VectorFile
 logger = logging.getLogger(__name__)
 
 _STARVATION_HEAD_AGE_SECONDS = 8.0
-_STARVATION_POLL_SECONDS = 2.0
-"""While the store may be waiting for this trainer's partial work, a paused replica is noticed sooner."""
+_SMALL_BUFFER_SIZE = 128
+_SHORT_POLL_SECONDS = 2.0
+"""Notices a paused replica sooner. Used where the next commit may depend on this one trainer: while the store may
+starve, and with a small buffer."""
 
 
 async def follow_head(shared: SharedState) -> None:
@@ -29,7 +31,8 @@ async def follow_head(shared: SharedState) -> None:
     async def poll_head() -> VerifiedHead:
         head, update = shared.head, shared.outbox
         may_starve = update is None and time.monotonic() - change_time > _STARVATION_HEAD_AGE_SECONDS
-        timeout = _STARVATION_POLL_SECONDS if may_starve else POLL_SECONDS
+        is_urgent = may_starve or head.response.parameters.buffer_size <= _SMALL_BUFFER_SIZE
+        timeout = _SHORT_POLL_SECONDS if is_urgent else POLL_SECONDS
         update_id = update.update_id if update else None
         return await shared.client.poll_head(head.head.version, timeout, head.response.is_starving, update_id)
 
@@ -74,6 +77,7 @@ class ModelFollower:
         self._checkpoint_interval = checkpoint_interval
         self._checkpoint_time = time.monotonic()
         self._has_unsaved_changes = False
+        self._applied_version = -1
 
     async def run(self) -> None:
         shared = self._shared
@@ -88,7 +92,7 @@ class ModelFollower:
             try:
                 self._file.save_values(self._model.position)
             except OSError as error:
-                logger.warning("cannot save the model checkpoint", extra={"error": str(error)})
+                logger.warning("cannot save the model checkpoint: %s", error)
             self._checkpoint_time, self._has_unsaved_changes = time.monotonic(), False
 
     def _is_behind(self) -> bool:
@@ -102,15 +106,14 @@ class ModelFollower:
 
     async def _download_head(self, head: VerifiedHead) -> None:
         route = await plan_route(self._shared.client, self._model, head, head.head.version)
-        position, total_size = self._model.position, route.size
+        total_size = route.size
         with show_progress(f"Downloading version {head.head.version}") as report_progress:
             async with contextlib.aclosing(follow_route(self._model, route, self._fetch_blob)) as transferred_sizes:
                 async for transferred_size in transferred_sizes:
                     report_progress(transferred_size, total_size)
                     self._has_unsaved_changes = True
-                    if self._model.position not in (None, position):
-                        position = self._model.position
-                        assert position is not None
+                    if (position := self._model.position) is not None and position.version > self._applied_version:
+                        self._applied_version = position.version
                         self._shared.emit_event(AppliedEvent(position.version, position.hash))
                     self._shared.clear_outage("download")
                     self._shared.notify_change()

@@ -2,14 +2,21 @@
 
 import asyncio
 import contextlib
+import time
 
 from volary.client.relay import Relay
+from volary.codec.layout import Layout
+from volary.codec.sparse import get_max_payload_size
 from volary.protocol.errors import Reason, RefusalError
 from volary.protocol.messages import Outcome, UpdateState
 from volary.trainer.events import AcknowledgementEvent, OutcomeEvent, RefusalEvent, SubmitEvent
 from volary.trainer.shared import SharedState
 from volary.trainer.state import Update, create_update
 
+LARGE_UPDATE_SIZE = 2**18
+"""Smaller updates cross the slowest link within a second."""
+
+_FAST_UPLOAD_SECONDS = 0.5
 _BASE_REASONS = frozenset({Reason.TOO_STALE, Reason.FUTURE_BASE})
 _PAYLOAD_REASONS = frozenset(
     {Reason.PAYLOAD_MALFORMED, Reason.PAYLOAD_TOO_LARGE, Reason.PAYLOAD_NOT_FINITE, Reason.LAYOUT_MISMATCH}
@@ -19,12 +26,13 @@ _RESTORED_REJECTIONS = frozenset({"stale", "payload_unavailable"})
 
 
 class UpdateSender:
-    def __init__(self, shared: SharedState, relay: Relay | None, has_custom_encoder: bool) -> None:
+    def __init__(self, shared: SharedState, relay: Relay | None, layout: Layout, has_custom_encoder: bool) -> None:
         self._shared = shared
         self._client = shared.client
         self._relay = relay
         self._has_custom_encoder = has_custom_encoder
         self._recovered_update = shared.outbox
+        self._has_large_updates = shared.is_uplink_slow = get_max_payload_size(layout) >= LARGE_UPDATE_SIZE
 
     async def run(self) -> None:
         while True:
@@ -58,8 +66,14 @@ class UpdateSender:
         async def attempt() -> int:
             nonlocal is_retry
             was_retry, is_retry = is_retry, True
-            async with self._relay.reserve_uplink(len(update.payload)) if self._relay else contextlib.nullcontext():
-                return (await self._client.submit_update(update.header, update.payload, was_retry)).epoch
+            async with (
+                self._relay.reserve_uplink() if self._relay and shared.is_uplink_slow else contextlib.nullcontext()
+            ):
+                start_time = time.monotonic()
+                acknowledgement = await self._client.submit_update(update.header, update.payload, was_retry)
+                if self._has_large_updates and not was_retry:
+                    shared.is_uplink_slow = time.monotonic() - start_time > _FAST_UPLOAD_SECONDS
+            return acknowledgement.epoch
 
         epoch = await shared.call_store("submit", attempt)
         if not shared.is_outbox_acknowledged:

@@ -18,6 +18,7 @@ from volary.trainer.follower import ModelFollower, follow_head, follow_roster
 from volary.trainer.parameters import ParameterAdapter
 from volary.trainer.sender import UpdateSender
 from volary.trainer.shared import SharedState
+from volary.trainer.starvation import follow_starvation
 from volary.trainer.state import StateDirectory
 
 _CALL_TIMEOUT_SECONDS = 10.0
@@ -119,8 +120,9 @@ class Session:
             async with asyncio.TaskGroup() as group:
                 group.create_task(follow_head(shared))
                 group.create_task(follow_roster(shared, relay))
+                group.create_task(follow_starvation(shared))
                 group.create_task(self._follower.run())
-                group.create_task(UpdateSender(shared, relay, self._has_custom_encoder).run())
+                group.create_task(UpdateSender(shared, relay, self.model.layout, self._has_custom_encoder).run())
                 await shared.wait_until(lambda: relay is None or shared.client.roster)
                 self._is_connected = True
                 shared.notify_change()

@@ -38,6 +38,9 @@ class SharedState:
         self.unmerged_payloads: deque[bytes] = deque()
         """Work that returns to the residual at the user's next call."""
         self.is_model_requested = False
+        self.is_work_requested = False
+        self.is_uplink_slow = False
+        """Updates are large, and the last upload, if any, was not fast."""
         self.outages: dict[str, tuple[float, UnavailableError]] = {}
         """By activity: when it began to fail, and its last error."""
         self.error: BaseException | None = None
@@ -58,7 +61,8 @@ class SharedState:
 
     def emit_event(self, event: Event) -> None:
         fields = msgspec.to_builtins(event)
-        logger.log(logging.INFO if "update_id" in fields else logging.DEBUG, fields["event"], extra=fields)
+        level = logging.INFO if "update_id" in fields else logging.DEBUG
+        logger.log(level, "%s %s", fields["event"], fields.get("update_id") or fields["version"], extra=fields)
         if self._observer is not None:
             self._observer(event)
 
@@ -77,9 +81,7 @@ class SharedState:
                 return await operation()
             except UnavailableError as error:
                 if activity not in self.outages:
-                    logger.warning(
-                        "the store is unavailable; retrying", extra={"activity": activity, "error": str(error)}
-                    )
+                    logger.warning("%s failed and will be retried: %s", activity, error)
                 start_time = self.outages.get(activity, (time.monotonic() - self.client.timeout,))[0]
                 self.outages = {**self.outages, activity: (start_time, error)}
                 self.notify_change()

@@ -72,7 +72,7 @@ class VectorFile:
         except FileNotFoundError:
             return None
         except IntegrityError as error:
-            logger.warning("ignoring a damaged file", extra={"path": self.path, "error": str(error)})
+            logger.warning("ignoring the damaged file %s: %s", self.path, error)
             self.values.fill(0)
             return None
         return header
@@ -101,6 +101,8 @@ class StateDirectory:
             raise
 
     def close(self) -> None:
+        """Unlock explicitly: forked data loader processes may still hold the descriptor."""
+        fcntl.flock(self._lock_descriptor, fcntl.LOCK_UN)
         os.close(self._lock_descriptor)
 
     def save_record(self, record: TrainerRecord) -> None:
@@ -128,7 +130,7 @@ class StateDirectory:
         except FileNotFoundError:
             return None
         except IntegrityError as error:
-            logger.warning("ignoring a damaged file", extra={"path": path, "error": str(error)})
+            logger.warning("ignoring the damaged file %s: %s", path, error)
             return None
         return Update(compute_update_id(header), header, bytes(payload))
 

@@ -126,7 +126,7 @@ class Trainer:
         head = session.shared.head
         max_staleness = head.response.parameters.max_staleness
         is_almost_stale = head.head.version - self._base_version >= max(1, max_staleness - max(2, max_staleness // 4))
-        if head.response.is_starving or is_almost_stale:
+        if is_almost_stale or (head.response.is_starving and session.shared.is_work_requested):
             return True
         position, outcome = session.model.position, session.shared.last_outcome
         outcome_version = (outcome.version or 0) if outcome else 0
@@ -191,6 +191,7 @@ class Trainer:
         With `is_exact`, or if the deltas since the last call are gone, the work moves to the residual instead.
         """
         session, shared, model = self._session, self._session.shared, self._session.model
+        min_version = max(min_version, self._version or 0)
 
         def is_model_usable() -> bool:
             head, position = shared.head, model.position
@@ -205,7 +206,7 @@ class Trainer:
             if not is_exact and (position := model.position) is not None and position.version == self._version:
                 return position.version
             with model.lock:
-                if model.position is not None:
+                if model.position is not None and model.position.version >= min_version:
                     if is_exact or not self._accumulator.rebase_work(model.values, model.recent_deltas):
                         self._accumulator.load_model(model.values)
                     self._record_version(model.position.version)
@@ -222,10 +223,12 @@ class Trainer:
         model, head = self._session.model, self._session.shared.head
         limits = (self._base_version, head.head.version, head.response.parameters.max_staleness)
         with model.lock:
-            with self._accumulator.collect_work(model.values if model.position else None, RESIDUAL_DECAY) as values:
+            version = model.position.version if model.position else -1
+            is_loadable = version >= (self._version or 0)
+            with self._accumulator.collect_work(model.values if is_loadable else None, RESIDUAL_DECAY) as values:
                 encoded = (self._encoder or encode_draft)(UpdateDraft(model.layout, values, model.values, *limits))
-            if model.position is not None:
-                self._record_version(model.position.version)
+            if is_loadable:
+                self._record_version(version)
         return encoded
 
     def _restore_unmerged_work(self) -> None:
@@ -238,4 +241,4 @@ class Trainer:
             if self._accumulator.extract_residual().any():
                 self._residual_file.save_values()
         except (InputError, OSError) as error:
-            logger.warning("unsent local work is not saved", extra={"error": str(error)})
+            logger.warning("unsent local work is not saved: %s", error)

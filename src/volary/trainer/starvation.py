@@ -1,0 +1,43 @@
+"""Decides when this trainer answers the store's request for partial work.
+
+If every idle trainer answered at once, their work periods would align and the next buffer would starve too.
+After random delays, the commit ends the request when about as many have answered as were missing.
+"""
+
+import asyncio
+import contextlib
+
+from volary.protocol.roster import Role
+from volary.retry import SYSTEM_RANDOM
+from volary.trainer.shared import SharedState
+
+MAX_DELAY_SECONDS = 8.0
+_FILL_SECONDS = 3.0
+"""The buffer fills within this time if every trainer of the roster is up."""
+
+
+def compute_max_delay(trainer_count: int, pending_count: int, buffer_size: int) -> float:
+    """Return the upper end of the delay, which is 0 if the buffer needs every trainer."""
+    spare_count = max(0, trainer_count - buffer_size)
+    return min(MAX_DELAY_SECONDS, _FILL_SECONDS * spare_count / max(1, buffer_size - pending_count))
+
+
+async def follow_starvation(shared: SharedState) -> None:
+    """Maintain `shared.is_work_requested`. A slow uplink gets no delay: the upload needs that time."""
+
+    def is_starving() -> bool:
+        return shared.head.response.is_starving
+
+    while True:
+        await shared.wait_until(is_starving)
+        response, roster = shared.head.response, shared.client.roster
+        if roster is not None and not shared.is_uplink_slow:
+            trainer_count = len(roster.select_members(Role.TRAINER))
+            max_delay = compute_max_delay(trainer_count, response.pending_count, response.parameters.buffer_size)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(SYSTEM_RANDOM.uniform(0, max_delay)):
+                    await shared.wait_until(lambda: not is_starving())
+        shared.is_work_requested = is_starving()
+        shared.notify_change()
+        await shared.wait_until(lambda: not is_starving())
+        shared.is_work_requested = False
