@@ -5,17 +5,29 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from volary.aggregation.baselines import CenteredClippingRule, MeanRule, MultiKrumRule, TrimmedMeanRule
+from volary.aggregation.default_rule import DefaultRule
+from volary.aggregation.interface import Rule, RuleInput, RuleOutput
+from volary.aggregation.kernels import UpdateBatch
 from volary.codec.layout import Layout
-from volary.codec.sparse import decode_sparse, encode_delta, validate_payload
 from volary.protocol.admission import get_rejection_reason
 from volary.protocol.chain import Manifest, MergedUpdate, RejectedUpdate, Seal, VersionRecord
 from volary.protocol.encoding import Buffer, compute_hash, encode_object
-from volary.protocol.errors import RefusalError
-from volary.protocol.roster import Roster
+from volary.protocol.errors import InputError, Reason
+from volary.protocol.roster import Role, Roster
 from volary.protocol.update import BufferEntry
 
 RULE_VERSION = 1
-RULE_NAMES = ("default", "unfiltered", "mean", "multi_krum", "trimmed_mean", "centered_clipping")
+"""Rises with every release that changes the bytes of any step."""
+RULES: Mapping[str, Rule] = {
+    "default": DefaultRule(),
+    "unfiltered": DefaultRule(is_filtering=False),
+    "mean": MeanRule(),
+    "multi_krum": MultiKrumRule(),
+    "trimmed_mean": TrimmedMeanRule(),
+    "centered_clipping": CenteredClippingRule(),
+}
+RULE_NAMES = tuple(RULES)
 
 
 @dataclass(frozen=True)
@@ -27,6 +39,7 @@ class StepInput:
     seal: Seal
     roster: Roster
     entries: Sequence[BufferEntry]
+    """At most one per trainer."""
     payloads: Mapping[str, Buffer]
     """By update ID. Stale, revoked and unavailable updates need none."""
 
@@ -40,39 +53,81 @@ class StepResult:
     delta: bytes
 
 
-def run_step(inputs: StepInput, thread_count: int = 1) -> StepResult:
-    """Return the version that follows `inputs.parent`. The bytes do not depend on `thread_count` or entry order."""
-    merged, rejected = [], []
-    total = np.zeros(inputs.layout.size)
-    for entry in sorted(inputs.entries, key=lambda entry: (entry.trainer, entry.update_id)):
-        if reason := _find_inadmissibility(inputs, entry):
-            rejected.append(RejectedUpdate(entry.update_id, entry.trainer, entry.base_version, reason))
-            continue
-        indices, values = decode_sparse(inputs.layout, inputs.payloads[entry.update_id])
-        total[indices] += values
-        merged.append(MergedUpdate(entry.update_id, entry.trainer, entry.base_version, 1.0))
-    mean = (total / max(len(merged), 1)).astype(np.float32)
-    delta = encode_delta(inputs.layout, mean, inputs.seal.delta_byte_budget)
-    record = encode_object(VersionRecord(tuple(merged), tuple(rejected)))
+def run_step(inputs: StepInput, thread_count: int = 1, rule: Rule | None = None) -> StepResult:
+    """Return the version that follows `inputs.parent`. The bytes do not depend on `thread_count` or entry order.
+
+    `rule` replaces the rule that the seal names, for experiments. Raise InputError if this release lacks that rule.
+    """
+    entries = sorted(inputs.entries, key=lambda entry: (entry.trainer, entry.update_id))
+    reasons = {entry: reason for entry in entries if (reason := _check_admission(inputs, entry))}
+    candidates, batch = _read_payloads(inputs, [entry for entry in entries if entry not in reasons], thread_count)
+    output = _apply_rule(inputs, rule or _get_rule(inputs.seal), candidates, batch)
+    reasons |= {candidates[index]: reason for index, reason in output.rejection_reasons.items()}
+    record = encode_object(_create_record(entries, candidates, reasons, output))
     manifest = Manifest(
         version=inputs.seal.version,
         parent=inputs.parent_hash,
         genesis_hash=inputs.parent.genesis_hash,
         record_hash=compute_hash(record),
         seal=inputs.seal,
-        delta_hash=compute_hash(delta),
-        delta_size=len(delta),
+        delta_hash=compute_hash(output.delta),
+        delta_size=len(output.delta),
     )
-    return StepResult(encode_object(manifest), record, delta)
+    return StepResult(encode_object(manifest), record, output.delta)
 
 
-def _find_inadmissibility(inputs: StepInput, entry: BufferEntry) -> str | None:
-    if reason := get_rejection_reason(entry, inputs.parent.version, inputs.seal.max_staleness, inputs.roster):
-        return reason
-    if entry.update_id in inputs.seal.unavailable_ids:
-        return "payload_unavailable"
-    try:
-        validate_payload(inputs.layout, inputs.payloads[entry.update_id])
-    except RefusalError:
-        return "payload_malformed"
-    return None
+def _get_rule(seal: Seal) -> Rule:
+    if seal.rule not in RULES or seal.rule_version != RULE_VERSION:
+        raise InputError(
+            f"the seal names rule {seal.rule!r} at rule_version {seal.rule_version};"
+            f" this release has {', '.join(RULES)} at rule_version {RULE_VERSION}"
+        )
+    return RULES[seal.rule]
+
+
+def _check_admission(inputs: StepInput, entry: BufferEntry) -> str | None:
+    reason = get_rejection_reason(entry, inputs.parent.version, inputs.seal.max_staleness, inputs.roster)
+    return reason or ("payload_unavailable" if entry.update_id in inputs.seal.unavailable_ids else None)
+
+
+def _read_payloads(
+    inputs: StepInput, entries: list[BufferEntry], thread_count: int
+) -> tuple[list[BufferEntry], UpdateBatch]:
+    """Return the entries whose payload is well-formed, and their batch."""
+    batch = UpdateBatch(inputs.layout, [inputs.payloads[entry.update_id] for entry in entries], thread_count)
+    if batch.is_valid.all():
+        return entries, batch
+    return _read_payloads(inputs, [entries[index] for index in np.flatnonzero(batch.is_valid)], thread_count)
+
+
+def _apply_rule(inputs: StepInput, rule: Rule, entries: Sequence[BufferEntry], batch: UpdateBatch) -> RuleOutput:
+    if not entries:
+        return RuleOutput(b"", np.zeros(0), inputs.parent_record.rule_state)
+    rule_input = RuleInput(
+        batch=batch,
+        payloads=[inputs.payloads[entry.update_id] for entry in entries],
+        trainers=[entry.trainer for entry in entries],
+        staleness=np.array([inputs.parent.version - entry.base_version for entry in entries], np.float64),
+        seal=inputs.seal,
+        roster_trainers=list(inputs.roster.select_members(Role.TRAINER)),
+        state=inputs.parent_record.rule_state,
+    )
+    return rule.aggregate_updates(rule_input)
+
+
+def _create_record(
+    entries: Sequence[BufferEntry],
+    candidates: Sequence[BufferEntry],
+    reasons: Mapping[BufferEntry, str],
+    output: RuleOutput,
+) -> VersionRecord:
+    """An admissible entry that is not among the `candidates` had a malformed payload."""
+    weights = dict(zip(candidates, output.weights.tolist(), strict=True))
+    merged, rejected = [], []
+    for entry in entries:
+        if weight := weights.get(entry):
+            merged.append(MergedUpdate(entry.update_id, entry.trainer, entry.base_version, weight))
+        else:
+            reason = reasons.get(entry, Reason.PAYLOAD_MALFORMED.value)
+            rejected.append(RejectedUpdate(entry.update_id, entry.trainer, entry.base_version, reason))
+    return VersionRecord(tuple(merged), tuple(rejected), output.state)

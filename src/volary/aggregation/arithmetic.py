@@ -1,0 +1,42 @@
+"""Reductions that give the same bits on every machine.
+
+The rules use only these, sorting, and elementwise +, -, *, / and sqrt, which IEEE 754 rounds exactly. `np.sum`, `@`,
+`np.exp` and `**` depend on the instruction set and the library version.
+"""
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from volary.aggregation.kernels import Table
+
+
+def sum_in_order(values: Table, axis: int = -1) -> Table:
+    """Add from the first index to the last."""
+    return np.asarray(np.cumsum(values, axis=axis).take(-1, axis=axis))
+
+
+def divide_or_zero(numerators: ArrayLike, denominators: ArrayLike) -> Table:
+    """Return 0 where the denominator is not positive."""
+    dividends, divisors = np.broadcast_arrays(np.asarray(numerators, np.float64), np.asarray(denominators, np.float64))
+    quotients: Table = np.divide(dividends, divisors, out=np.zeros(dividends.shape), where=divisors > 0)
+    return quotients
+
+
+def compute_median(values: Table) -> float:
+    ordered = np.sort(values)
+    return float(ordered[(len(ordered) - 1) // 2] + ordered[len(ordered) // 2]) / 2
+
+
+def compute_weighted_mean(values: Table, weights: Table) -> Table:
+    """Average over the last axis. The mean is 0 where all `weights` are 0."""
+    return divide_or_zero(sum_in_order(values * weights), sum_in_order(weights))
+
+
+def compute_trimmed_mean(values: Table, weights: Table, trimmed_share: float) -> Table:
+    """Like `compute_weighted_mean`, without the lowest and the highest `trimmed_share` (below 0.5) of the weight."""
+    order = np.argsort(values, axis=-1, kind="stable")
+    upper_ends = np.cumsum(np.take_along_axis(weights, order, axis=-1), axis=-1)
+    totals = upper_ends[..., -1:]
+    lowest, highest = totals * trimmed_share, totals * (1 - trimmed_share)
+    retained_weights = np.diff(np.clip(upper_ends, lowest, highest), axis=-1, prepend=lowest)
+    return compute_weighted_mean(np.take_along_axis(values, order, axis=-1), retained_weights)

@@ -1,0 +1,120 @@
+"""Textbook rules, for comparison. They have a fixed learning rate and pass the rule state on unchanged."""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from volary.aggregation.arithmetic import compute_median, divide_or_zero, sum_in_order
+from volary.aggregation.bounds import compute_norms
+from volary.aggregation.interface import RuleInput, RuleOutput
+from volary.aggregation.kernels import Table
+from volary.codec.sparse import decode_sparse, encode_delta
+
+DISTANT = "distant"
+
+_MAX_DENSE_VALUE_COUNT = 2**25
+
+
+@dataclass(frozen=True)
+class MeanRule:
+    """FedBuff: the mean of the updates, each divided by sqrt(1 + staleness)."""
+
+    learning_rate: float = 1.0
+
+    def aggregate_updates(self, inputs: RuleInput) -> RuleOutput:
+        weights = _discount_staleness(inputs)
+        return RuleOutput(_encode_sum(inputs, weights, self.learning_rate / len(weights)), weights, inputs.state)
+
+
+@dataclass(frozen=True)
+class MultiKrumRule:
+    """FedBuff without the f updates whose squared distances to their K - f - 2 nearest neighbours sum highest."""
+
+    learning_rate: float = 1.0
+
+    def aggregate_updates(self, inputs: RuleInput) -> RuleOutput:
+        update_count, byzantine_count, voters = len(inputs.trainers), inputs.byzantine_count, inputs.select_voters()
+        sketches = inputs.batch.compute_sketches(inputs.seal.seed)[0]
+        squared_norms = sketches.compute_squared_norms()
+        products = sketches.compute_products(sketches.select_rows(voters))
+        distances = squared_norms[:, None] + squared_norms[voters] - 2 * products
+        distances[voters, np.arange(len(voters))] = np.inf
+        neighbour_count = max(1, (update_count - byzantine_count - 2) * len(voters) // update_count)
+        scores = sum_in_order(np.sort(distances, axis=1)[:, :neighbour_count])
+        rejected = np.argsort(scores, kind="stable")[update_count - byzantine_count :]
+        weights = _discount_staleness(inputs)
+        weights[rejected] = 0
+        delta = _encode_sum(inputs, weights, self.learning_rate / (update_count - byzantine_count))
+        return RuleOutput(delta, weights, inputs.state, dict.fromkeys(rejected.tolist(), DISTANT))
+
+
+@dataclass(frozen=True)
+class CenteredClippingRule:
+    """Moves a centre by the mean of the updates' offsets from it, each clipped to the median norm.
+
+    The centre starts at 0, not at the previous aggregate, which a stateless step does not have.
+    """
+
+    learning_rate: float = 1.0
+    iteration_count: int = 3
+
+    def aggregate_updates(self, inputs: RuleInput) -> RuleOutput:
+        discounts = _discount_staleness(inputs)
+        sketches = inputs.batch.compute_sketches(inputs.seal.seed, discounts[:, None])[0]
+        points = sketches.rows * sketches.units[:, None]
+        radius = compute_median(discounts * compute_norms(inputs.batch))
+        coefficients = np.zeros(len(points))
+        for _ in range(self.iteration_count):
+            offsets = points - sum_in_order(coefficients[:, None] * points, axis=0)
+            distances = np.sqrt(sum_in_order(offsets * offsets))
+            shares = np.where(distances > radius, divide_or_zero(radius, distances), 1.0) / len(points)
+            coefficients = coefficients * max(0.0, 1 - float(sum_in_order(shares))) + shares
+        largest_coefficient = float(coefficients.max())
+        weights = discounts * divide_or_zero(coefficients, largest_coefficient)
+        delta = _encode_sum(inputs, weights, self.learning_rate * largest_coefficient)
+        return RuleOutput(delta, weights, inputs.state, dict.fromkeys(np.flatnonzero(weights == 0).tolist(), DISTANT))
+
+
+@dataclass(frozen=True)
+class TrimmedMeanRule:
+    """Per coordinate, the FedBuff mean without the f lowest and the f highest values. An absent entry is 0."""
+
+    learning_rate: float = 1.0
+
+    def aggregate_updates(self, inputs: RuleInput) -> RuleOutput:
+        layout, byzantine_count, weights = inputs.batch.layout, inputs.byzantine_count, _discount_staleness(inputs)
+        contributor_counts = np.zeros(layout.size, np.int32)
+        for payload in inputs.payloads:
+            contributor_counts[decode_sparse(layout, payload)[0]] += 1
+        candidates = np.flatnonzero(contributor_counts > byzantine_count)
+        change = np.zeros(layout.size, np.float32)
+        stride = max(1, _MAX_DENSE_VALUE_COUNT // len(weights))
+        for coordinates in (candidates[start : start + stride] for start in range(0, len(candidates), stride)):
+            ordered = np.sort(_gather_values(inputs, coordinates) * weights[:, None], axis=0)
+            retained = ordered[byzantine_count : len(ordered) - byzantine_count]
+            change[coordinates] = sum_in_order(retained, axis=0) * (self.learning_rate / len(retained))
+        return RuleOutput(encode_delta(layout, change, inputs.seal.delta_byte_budget), weights, inputs.state)
+
+
+def _discount_staleness(inputs: RuleInput) -> Table:
+    return 1 / np.sqrt(1 + inputs.staleness)
+
+
+def _encode_sum(inputs: RuleInput, weights: Table, factor: float) -> bytes:
+    """No coordinate has more than `update_count` contributors, so that floor makes the merge a plain mean."""
+    batch = inputs.batch
+    change = batch.merge(weights, factor * batch.update_count, contributor_floor=batch.update_count)
+    return encode_delta(batch.layout, change, inputs.seal.delta_byte_budget)
+
+
+def _gather_values(inputs: RuleInput, coordinates: NDArray[np.intp]) -> Table:
+    """Return [update, coordinate] for the increasing `coordinates`."""
+    table = np.zeros((len(inputs.payloads), len(coordinates)))
+    for row, payload in zip(table, inputs.payloads, strict=True):
+        indices, values = decode_sparse(inputs.batch.layout, payload)
+        in_range = slice(*np.searchsorted(indices, [coordinates[0], coordinates[-1] + 1]))
+        columns = np.searchsorted(coordinates, indices[in_range])
+        is_selected = coordinates[columns] == indices[in_range]
+        row[columns[is_selected]] = values[in_range][is_selected]
+    return table

@@ -1,0 +1,63 @@
+"""Bounds on the norm that a trainer may spend, and on how much of it one tensor or coordinate may take."""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from volary.aggregation.arithmetic import compute_median, divide_or_zero, sum_in_order
+from volary.aggregation.arrivals import Arrivals
+from volary.aggregation.kernels import Table, UpdateBatch
+
+CREDIT_PER_ROUND = 1.25
+"""In median norms, like the next two."""
+MAX_SPENT_CREDIT = 4.0
+MAX_SAVED_CREDIT = 1.0
+SHAPE_MARGIN = 1.5
+MIN_SHAPE_BOUND = 0.05
+"""Share of an update's norm that any tensor or coordinate may take, even if no other update changes it."""
+
+
+class Bounds(NamedTuple):
+    scales: Table
+    """[update, tensor], like `limits`; both are arguments of the kernels."""
+    limits: Table
+    relative_norms: Table
+    """Upper bound of each scaled update's norm, in median norms."""
+    norm_credits: Table
+    """What each trainer has left."""
+
+
+def compute_norms(batch: UpdateBatch) -> Table:
+    return np.sqrt(sum_in_order(batch.statistics.squared_norms))
+
+
+def compute_bounds(batch: UpdateBatch, arrivals: Arrivals, norm_credits: Table, byzantine_count: int) -> Bounds:
+    """A token bucket per trainer limits norm per round, so submitting more often gains no influence."""
+    norms = compute_norms(batch)
+    median_norm = compute_median(norms)
+    credits = np.minimum(norm_credits + CREDIT_PER_ROUND * arrivals.intervals, MAX_SPENT_CREDIT)
+    relative_norms = np.minimum(divide_or_zero(norms * arrivals.boosts, median_norm), credits)
+    shape_scales, limits = _bound_shapes(batch, norms, byzantine_count)
+    scales = shape_scales * divide_or_zero(relative_norms * median_norm, norms)[:, None]
+    return Bounds(scales, limits, relative_norms, np.minimum(credits - relative_norms, MAX_SAVED_CREDIT))
+
+
+def skip_bounds(batch: UpdateBatch, arrivals: Arrivals, norm_credits: Table) -> Bounds:
+    norms = compute_norms(batch)
+    relative_norms = divide_or_zero(norms * arrivals.boosts, compute_median(norms))
+    return Bounds(arrivals.boosts[:, None], np.array(math.inf), relative_norms, norm_credits)
+
+
+def _bound_shapes(batch: UpdateBatch, norms: Table, byzantine_count: int) -> tuple[Table, Table]:
+    """Return the scales and limits that bound each tensor's L2 and maximum norm."""
+    limits = _compute_tensor_bounds(batch.statistics.max_magnitudes, norms, byzantine_count)
+    tensor_norms = np.sqrt(batch.compute_statistics(limits).squared_norms)
+    max_tensor_norms = _compute_tensor_bounds(tensor_norms, norms, byzantine_count)
+    return np.minimum(divide_or_zero(max_tensor_norms, tensor_norms), 1.0), limits
+
+
+def _compute_tensor_bounds(values: Table, norms: Table, byzantine_count: int) -> Table:
+    """Per tensor, the (f+1)-th largest share of an update's norm is at most that of some honest update."""
+    shares = np.sort(divide_or_zero(values, norms[:, None]), axis=0)[-1 - byzantine_count]
+    return np.outer(norms, np.maximum(SHAPE_MARGIN * shares, MIN_SHAPE_BOUND))

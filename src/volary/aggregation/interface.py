@@ -1,0 +1,53 @@
+"""What an aggregation rule receives and returns. A rule is pure, total and bit-exact, like the step that calls it."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Protocol
+
+import numpy as np
+from numpy.typing import NDArray
+
+from volary.aggregation.kernels import Table, UpdateBatch
+from volary.protocol.chain import Seal, rank_candidates
+from volary.protocol.encoding import Buffer
+
+MAX_VOTER_COUNT = 256
+"""Each update is compared with at most this many others, so the cost is linear in the buffer size."""
+
+
+@dataclass(frozen=True)
+class RuleInput:
+    """At least one update. Every update is admissible and well-formed, and they are ordered by trainer."""
+
+    batch: UpdateBatch
+    payloads: Sequence[Buffer]
+    trainers: Sequence[str]
+    staleness: Table
+    seal: Seal
+    roster_trainers: Sequence[str]
+    state: bytes
+    """`rule_state` of the parent's record."""
+
+    @property
+    def byzantine_count(self) -> int:
+        """f, lowered to a minority if rejections left 2f updates or fewer."""
+        return min(self.seal.max_byzantine_count, (len(self.trainers) - 1) // 2)
+
+    def select_voters(self) -> NDArray[np.intp]:
+        """Return the increasing indices of a sample that no trainer can predict before the seal."""
+        voters = set(rank_candidates(self.trainers, self.seal.seed.hex())[:MAX_VOTER_COUNT])
+        return np.flatnonzero([trainer in voters for trainer in self.trainers])
+
+
+@dataclass(frozen=True)
+class RuleOutput:
+    delta: bytes
+    weights: Table
+    """One value in [0, 1] per update."""
+    state: bytes
+    rejection_reasons: Mapping[int, str] = field(default_factory=dict)
+    """By index, for exactly the updates whose weight is 0."""
+
+
+class Rule(Protocol):
+    def aggregate_updates(self, inputs: RuleInput) -> RuleOutput: ...

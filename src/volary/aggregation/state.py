@@ -1,0 +1,67 @@
+"""What the default rule carries from one version's record to the next."""
+
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+from blake3 import blake3
+from numpy.typing import NDArray
+
+from volary.protocol.encoding import decode_object, encode_object
+
+HISTORY_TYPE = np.dtype(
+    [
+        ("key", "<u8"),
+        ("clock", "<i8"),
+        ("norm_credit", "<f4"),
+        ("trust", "<f4"),
+        ("opposition", "<f4"),
+        ("drift", "<f4"),
+        ("similarity", "<f4"),
+    ]
+)
+"""One row per trainer. `clock` is `RuleState.clock` after its last update, or 0 if it has sent none.
+The last three fields are moving averages of the scores in `Evidence`."""
+
+
+class RuleState(msgspec.Struct, frozen=True):
+    clock: int
+    """Updates that the rule has processed."""
+    round_length: float
+    """Updates between two updates of a typical trainer. Every time constant of the rule is in rounds."""
+    gain: float
+    """Step size per round."""
+    oscillation: float = 0.0
+    trend: bytes = b""
+    """Count sketch of a moving average of the deltas: little-endian int16 values, in multiples of `trend_unit`."""
+    trend_unit: float = 0.0
+    trend_mass: float = 0.0
+    """Sum of the moving average's coefficients, which rises from 0 to 1."""
+    histories: bytes = b""
+    """Rows of HISTORY_TYPE, ordered by key."""
+
+
+def decode_state(data: bytes, trainer_count: int, initial_gain: float) -> RuleState:
+    return decode_object(data, RuleState) if data else RuleState(0, float(trainer_count), initial_gain)
+
+
+def read_histories(state: RuleState, trainers: Sequence[str]) -> NDArray[np.void]:
+    """Return a writable row for each of `trainers`. A trainer without a history is fully trusted."""
+    histories = np.zeros(len(trainers), HISTORY_TYPE)
+    histories["key"], histories["trust"], histories["norm_credit"] = _compute_keys(trainers), 1, 1
+    stored = np.frombuffer(state.histories, HISTORY_TYPE)
+    is_known = np.isin(histories["key"], stored["key"])
+    histories[is_known] = stored[np.searchsorted(stored["key"], histories["key"][is_known])]
+    return histories
+
+
+def encode_state(state: RuleState, histories: NDArray[np.void], roster_trainers: Sequence[str]) -> bytes:
+    """Encode `state` with `histories` in place of their earlier rows, and without the rows of revoked trainers."""
+    rows = np.concatenate([histories, np.frombuffer(state.histories, HISTORY_TYPE)])
+    keys, first_indices = np.unique(rows["key"], return_index=True)
+    retained = rows[first_indices[np.isin(keys, _compute_keys(roster_trainers))]]
+    return encode_object(msgspec.structs.replace(state, histories=retained.tobytes()))
+
+
+def _compute_keys(trainers: Sequence[str]) -> NDArray[np.uint64]:
+    return np.frombuffer(b"".join(blake3(trainer.encode()).digest(8) for trainer in trainers), "<u8")
