@@ -112,6 +112,13 @@ def test_bad_option_is_refused_before_any_output(tmp_path, options, expected_tex
     assert not (tmp_path / "output").exists()
 
 
+def test_scenario_beyond_the_machines_memory_is_refused(tmp_path):
+    sizes = "banks = { count = 2000, trainer_count = 10_000 }\nmodel = { parameter_count = 200_000_000 }\n"
+    result = run_testbed(tmp_path, f"duration_seconds = 1\n{EMBEDDED_STORE}{sizes}")
+    assert result.returncode == 1
+    assert "banks.trainer_count" in result.stderr and not (tmp_path / "output").exists()
+
+
 def wait_for_acknowledgement(launcher, output_directory):
     history_path = output_directory / "history.jsonl"
     while not (history_path.exists() and b'"ack"' in history_path.read_bytes()):

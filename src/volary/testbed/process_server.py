@@ -178,9 +178,11 @@ def main() -> None:
     with open(os.devnull, "rb") as null_device:
         os.dup2(null_device.fileno(), 0)
     linux.adopt_orphans()
+    gc.disable()  # A collection would leave holes in pages that the children share.
     for module_name in sys.argv[1:]:
         importlib.import_module(module_name)
     gc.freeze()
+    gc.enable()
     try:
         with contextlib.suppress(ConnectionError):
             server.serve_requests()

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import time
 from collections.abc import AsyncIterator, Coroutine
 from dataclasses import dataclass
@@ -46,6 +47,8 @@ from volary.testbed.workload import Workload, create_workload, save_workload
 _STORE_TIMEOUT_SECONDS = 120.0
 """For the store to serve version 0 at the start, and to answer every outcome lookup at the end."""
 _LOWEST_PRIORITY = 19
+_TRAINER_BASE_BYTES, _TRAINER_BYTES_PER_PARAMETER = 20_000_000, 12
+"""A lower bound on the private memory of one trainer process."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -62,6 +65,7 @@ def run_scenario(scenario: Scenario, options: RunOptions, console: Console) -> R
     workload = create_workload(scenario, options.data_directory)
     if attack.needs_target_rows and workload.target_pattern is None:
         raise InputError(f"attack {attack.name} needs synthetic data: files do not say which pattern a fraud has")
+    _check_memory(workload)
     raise_descriptor_limit()
     paths = RunPaths(options.output_directory)
     link_rates = get_link_rates(scenario, workload.topology)
@@ -82,6 +86,17 @@ def run_scenario(scenario: Scenario, options: RunOptions, console: Console) -> R
     paths.report.write_bytes(msgspec.json.format(msgspec.json.encode(report)) + b"\n")
     write_plot(paths.plot, report, measurements.record)
     return report
+
+
+def _check_memory(workload: Workload) -> None:
+    trainer_count, parameter_count = len(workload.topology.trainer_ids), workload.specification.parameter_count
+    required_bytes = trainer_count * (_TRAINER_BASE_BYTES + _TRAINER_BYTES_PER_PARAMETER * parameter_count)
+    if required_bytes > (total_bytes := os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")):
+        raise InputError(
+            f"{trainer_count} trainers of {parameter_count} parameters need over {required_bytes / 1e9:.0f} GB,"
+            f" this machine has {total_bytes / 1e9:.0f} GB of memory:"
+            " lower `banks.trainer_count` or `model.parameter_count`"
+        )
 
 
 def _get_first_error(error: Exception) -> Exception:
