@@ -6,6 +6,7 @@ An interrupted run resumes. With --shard, concatenate the shards' result files a
 """
 
 import argparse
+import itertools
 import statistics
 import sys
 from pathlib import Path
@@ -23,19 +24,20 @@ from simulation_sweep import (
     run_sweep,
 )
 
+from volary.fraud.optimizer import DEFAULT_LEARNING_RATES
 from volary.testbed.attacks import ATTACKS
 from volary.testbed.simulator import SimulationSettings
 
 OMNISCIENT_ATTACKS = ("alie", "ipm", "min_max", "drift", "erosion", "framing", "impersonation")
 COMPARISON_RULES = ("default", "unfiltered", "mean", "multi_krum", "trimmed_mean", "centered_clipping")
-DENSE_LEARNING_RATES = (0.5, 0.75, 1.0, 1.25, 1.5, 2.0, 3.0)
+DENSE_LEARNING_RATES = (0.5, 0.75, 1.0, 1.25, 1.5, 2.0, 3.0, 4.0)
 HOLDER_COUNTS = (None, 16, 12, 8, 4)
 LIMIT_POINTS = 2.0
 VARIANTS = {
     "default": {},
     "Adam": {"optimizer": "adam"},
-    "SGD rate / 3": {"learning_rate": 0.033},
-    "SGD rate x 3": {"learning_rate": 0.3},
+    "SGD rate / 3": {"learning_rate": DEFAULT_LEARNING_RATES["sgd"] / 3},
+    "SGD rate x 3": {"learning_rate": DEFAULT_LEARNING_RATES["sgd"] * 3},
     "10 local steps": {"local_step_count": 10},
     "100 local steps": {"local_step_count": 100},
     "1,000 local steps, 24 trainers": {"local_step_count": 1000, "bank_count": 12, "trainers_per_bank": 2},
@@ -135,9 +137,9 @@ class Matrix:
         rows = []
         for name, fields in self.data_sets.items():
             candidates = {"default": self.get_pairs(get_central_settings, **fields)}
-            for rate in DENSE_LEARNING_RATES:
-                dense_fields = {"rule": "dense_fedbuff", "server_learning_rate": rate}
-                candidates[f"dense FedBuff, rate {rate}"] = self.get_pairs(
+            for is_rebasing, rate in itertools.product((False, True), DENSE_LEARNING_RATES):
+                dense_fields = {"rule": "dense_fedbuff", "server_learning_rate": rate, "is_rebasing": is_rebasing}
+                candidates[f"dense FedBuff{' with rebasing' * is_rebasing}, rate {rate}"] = self.get_pairs(
                     get_central_settings, **fields, **dense_fields
                 )
             rows += [[name, label, *format_convergence(pairs)] for label, pairs in candidates.items() if pairs]

@@ -9,6 +9,16 @@ from volary.testbed.simulator import SimulationSettings
 from volary.testbed.simulator.schedule import build_schedule
 
 
+def count_steps(versions):
+    """Return the number of local steps behind each submission."""
+    totals, step_counts = Counter(), {}
+    for work in (work for version in versions for work in version.work):
+        totals[work.trainer] += work.step_count
+        if work.submission:
+            step_counts[work.submission] = totals.pop(work.trainer)
+    return step_counts
+
+
 @pytest.mark.parametrize("placement", Placement)
 @pytest.mark.parametrize("arrival_rate_factor", [0.1, 1, 3])
 def test_schedule_keeps_the_protocol_rules(placement, arrival_rate_factor):
@@ -50,4 +60,13 @@ def test_starving_buffer_takes_partial_work():
     settings = SimulationSettings(slow_bank_share=1.0)
     versions = build_schedule(settings).versions
     assert len(versions) > settings.duration_seconds / 30
-    assert all(work.step_count < settings.local_step_count for version in versions[1:] for work in version.work)
+    assert max(count_steps(versions[2:]).values()) < settings.local_step_count
+
+
+@pytest.mark.parametrize("is_rebasing", [False, True])
+def test_rebasing_spreads_equal_work_over_later_versions(is_rebasing):
+    settings = SimulationSettings(is_rebasing=is_rebasing)
+    versions = build_schedule(settings).versions
+    assert set(count_steps(versions).values()) == {settings.local_step_count}
+    submitted = [work for version in versions for work in version.work if work.submission]
+    assert any(work.version > work.submission.base_version for work in submitted) == is_rebasing

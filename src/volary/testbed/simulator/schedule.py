@@ -1,12 +1,13 @@
 """Who trains on which version and which buffer each update enters. The schedule does not depend on the model.
 
-It follows the trainer SDK: one pending update per trainer, training continues while an update is pending, and partial
-work is submitted when the buffer starves or the work would become too stale.
+It follows the reference training loop: steps run in slices, each on the newest version that the trainer has; a trainer
+with a pending update waits; partial work is submitted when the buffer starves or the work would become too stale.
 """
 
 import bisect
 import heapq
 import itertools
+import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
@@ -23,6 +24,7 @@ FAST_TRANSFER_SECONDS = 0.5
 SLOW_TRANSFER_SECONDS = 5.0
 """One update up or one delta down, at 50M parameters and 2 Mbps."""
 STEP_SECONDS = 1.0
+SLICE_COUNT = 8
 STARVATION_POLL_SECONDS = 2.0
 PARTIAL_SUBMIT_STALENESS_SHARE = 0.75
 ARRIVAL_CHANGE_PROGRESS = 0.25
@@ -35,11 +37,16 @@ class Submission:
     base_version: int
 
 
-@dataclass(frozen=True)
+@dataclass
 class LocalWork:
-    submission: Submission
-    step_count: int
+    """One trainer's consecutive steps on one version."""
+
+    trainer: int
+    version: int
     start_time: float
+    step_count: int = 0
+    submission: Submission | None = None
+    """Set if the trainer submits after these steps."""
 
 
 @dataclass
@@ -48,7 +55,7 @@ class ScheduledVersion:
     submissions: list[Submission]
     """The buffer that this version merges."""
     work: list[LocalWork] = field(default_factory=list)
-    """The local training that starts from this version."""
+    """The local training on this version."""
 
 
 @dataclass(frozen=True)
@@ -66,9 +73,10 @@ class _Trainer:
     is_in_every_buffer: bool = False
     is_pending: bool = False
     sequence: int = 0
-    start_time: float = 0.0
-    end_time: float = 0.0
     base_version: int = 0
+    slice_seconds: float = 0.0
+    remaining_step_count: int = 0
+    work: LocalWork | None = None
 
 
 def build_schedule(settings: SimulationSettings) -> Schedule:
@@ -79,6 +87,7 @@ class _ScheduleBuilder:
     def __init__(self, settings: SimulationSettings) -> None:
         self._settings = settings
         self._parameters = settings.derive_parameters()
+        self._slice_step_count = math.ceil(settings.local_step_count / SLICE_COUNT)
         self._now = 0.0
         self._events: list[tuple[float, int, Callable[[], None]]] = []
         self._event_numbers = itertools.count()
@@ -120,30 +129,44 @@ class _ScheduleBuilder:
     def _add_event(self, delay: float, handler: Callable[[], None]) -> None:
         heapq.heappush(self._events, (self._now + delay, next(self._event_numbers), handler))
 
+    def _find_local_version(self, trainer: _Trainer) -> int:
+        download_start = self._now - (0 if trainer.is_in_every_buffer else trainer.transfer_seconds)
+        return max(0, bisect.bisect_right(self._commit_times, download_start) - 1)
+
     def _start_work(self, trainer: _Trainer, period_factor: float) -> None:
         if self._now >= ARRIVAL_CHANGE_PROGRESS * self._settings.duration_seconds:
             period_factor /= self._settings.arrival_rate_factor
-        download_start = self._now - (0 if trainer.is_in_every_buffer else trainer.transfer_seconds)
-        trainer.base_version = max(0, bisect.bisect_right(self._commit_times, download_start) - 1)
-        duration = trainer.period * period_factor
-        trainer.start_time, trainer.end_time = self._now, self._now + duration
-        self._add_event(duration, partial(self._complete_work, trainer, trainer.end_time))
+        trainer.base_version = self._find_local_version(trainer)
+        trainer.remaining_step_count = self._settings.local_step_count
+        trainer.slice_seconds = trainer.period * period_factor * self._slice_step_count / trainer.remaining_step_count
+        self._add_event(trainer.slice_seconds, partial(self._complete_slice, trainer, trainer.sequence))
 
-    def _complete_work(self, trainer: _Trainer, end_time: float) -> None:
-        if end_time == trainer.end_time:
+    def _complete_slice(self, trainer: _Trainer, sequence: int) -> None:
+        if sequence != trainer.sequence:
+            return
+        self._run_slice(trainer)
+        if trainer.remaining_step_count:
+            self._add_event(trainer.slice_seconds, partial(self._complete_slice, trainer, sequence))
+        elif not trainer.is_pending:
             self._submit_work(trainer)
 
+    def _run_slice(self, trainer: _Trainer) -> LocalWork:
+        version = self._find_local_version(trainer) if self._settings.is_rebasing else trainer.base_version
+        if trainer.work is None or trainer.work.version != version:
+            trainer.work = LocalWork(trainer.index, version, self._now)
+            self._versions[version].work.append(trainer.work)
+        step_count = min(self._slice_step_count, trainer.remaining_step_count)
+        trainer.work.step_count += step_count
+        trainer.remaining_step_count -= step_count
+        return trainer.work
+
     def _submit_work(self, trainer: _Trainer) -> None:
-        """Submit the steps made since the last submit, unless an update is pending."""
-        duration = trainer.end_time - trainer.start_time
-        completed_share = (self._now - trainer.start_time) / duration if duration else 1.0
-        if trainer.is_pending or not completed_share:
-            return
+        """Finish the current slice, if any steps remain, and submit."""
         trainer.sequence += 1
-        trainer.is_pending = True
-        submission = Submission(trainer.index, trainer.sequence, trainer.base_version)
-        step_count = max(1, round(completed_share * self._settings.local_step_count))
-        self._versions[trainer.base_version].work.append(LocalWork(submission, step_count, trainer.start_time))
+        submission = self._run_slice(trainer).submission = Submission(
+            trainer.index, trainer.sequence, trainer.base_version
+        )
+        trainer.is_pending, trainer.work = True, None
         if trainer.is_in_every_buffer:
             self._inbox.append(submission)
         else:
@@ -167,19 +190,22 @@ class _ScheduleBuilder:
             trainer.is_pending = False
             if trainer.is_in_every_buffer:
                 self._start_work(trainer, 1.0)
-            elif trainer.end_time <= self._now:
+            elif not trainer.remaining_step_count:
                 self._submit_work(trainer)
-        for trainer in self._trainers:
+        for trainer in self._select_working_trainers():
             if head - trainer.base_version >= PARTIAL_SUBMIT_STALENESS_SHARE * self._parameters.max_staleness:
                 self._submit_work(trainer)
         self._add_event(FAST_TRANSFER_SECONDS, self._seal_buffer)
         self._add_event(STARVATION_START_SECONDS, partial(self._check_starvation, head))
+
+    def _select_working_trainers(self) -> list[_Trainer]:
+        return [trainer for trainer in self._trainers if not trainer.is_pending and not trainer.is_in_every_buffer]
 
     def _check_starvation(self, head: int) -> None:
         if head != len(self._versions) - 1:
             return
         projected_count = len(self._inbox) * max(1.0, STARVATION_HORIZON_SECONDS / (self._now - self._commit_times[-1]))
         if projected_count < self._parameters.buffer_size:
-            for trainer in self._trainers:
+            for trainer in self._select_working_trainers():
                 self._submit_work(trainer)
         self._add_event(STARVATION_POLL_SECONDS, partial(self._check_starvation, head))

@@ -29,6 +29,8 @@ class SimulationSettings(Section, frozen=True, kw_only=True):
     optimizer: Literal["sgd", "adam"] = "sgd"
     learning_rate: Positive | None = None
     local_step_count: PositiveCount = DEFAULT_STEP_COUNT
+    is_rebasing: bool = True
+    """Local work moves onto each newer version, as in the SDK. False: it stays on its first version, as in FedBuff."""
 
     duration_seconds: Positive = 1500.0
     slow_bank_share: Share = 0.25

@@ -19,7 +19,7 @@ from volary.trainer.accumulator import RESIDUAL_DECAY
 
 
 class SimulatedTrainers:
-    """Work runs when its base version is the head, so no earlier version is kept in memory."""
+    """Work runs when its version is the head, so no earlier version is kept in memory."""
 
     def __init__(
         self,
@@ -39,7 +39,7 @@ class SimulatedTrainers:
             LocalOptimizer(self._model, dataset, np.random.default_rng([settings.seed, index, 3]), config)
             for index, dataset in enumerate(datasets)
         ]
-        self._residuals = np.zeros((len(datasets), self._layout.size), np.float32)
+        self._residuals, self._local_changes = np.zeros((2, len(datasets), self._layout.size), np.float32)
         self._contents: dict[Submission, bytes | FloatArray] = {}
         attack = load_attack(settings.attack)
         self._attackers = {
@@ -58,17 +58,23 @@ class SimulatedTrainers:
         self._newest_own_updates: dict[int, FloatArray] = {}
 
     def run_work(self, work: LocalWork, base: FloatArray) -> None:
-        trainer = work.submission.trainer
+        trainer = work.trainer
         optimizer, residual = self._optimizers[trainer], self._residuals[trainer]
         if attacker := self._attackers.get(trainer):
             is_active = attacker.is_active(work.start_time / self._settings.duration_seconds)
             dataset = self._poisoned_datasets[trainer] if is_active else self._datasets[trainer]
             if dataset is not optimizer.dataset:
                 optimizer.set_dataset(dataset)
+        change = self._local_changes[trainer]
         with np.errstate(over="ignore", invalid="ignore"):
-            update = optimizer.compute_update(base, work.step_count)
-        if np.isfinite(update).all():
-            residual += update
+            np.add(base, change, out=self._model.flat)
+            optimizer.run_steps(work.step_count)
+            np.subtract(self._model.flat, base, out=change)
+        if work.submission is None:
+            return
+        if np.isfinite(change).all():
+            residual += change
+        change.fill(0)
         if attacker:
             self._own_updates[work.submission] = residual.copy()
         if self._settings.rule == DENSE_FEDBUFF:
