@@ -64,7 +64,8 @@ All roles have certificates from one authority, so etcd must tell replicas from 
 ## Size
 
 etcd compacts every 10 s. At 1,000 writes/s over 1,200 keys the database stayed at 8 MiB from 20 s on, and over 10,000
-keys it reached 12 MiB in 30 s.
+keys it reached 12 MiB in 30 s. Over 6 minutes at 2,400 writes/s (864,000 writes, load average 42), the database stayed
+at 20 to 21 MiB, the directory at 203 to 204 MiB from the second minute on, and etcd's RSS between 140 and 215 MiB.
 
 **Wrong guess:** that the quota applies to these writes. etcd computes a request's cost from top-level puts only: 250 MB
 of nested puts passed a 4 MiB quota. The ledger's keys are bounded, so nothing depends on the quota.
