@@ -11,6 +11,7 @@ import msgspec
 from volary.concurrency import Batcher, cancel_tasks
 from volary.identity.certificates import REPLICA_DNS_NAME
 from volary.identity.signatures import Verifier
+from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import IntegrityError, UnavailableError
 from volary.protocol.messages import ReplicaHealth
@@ -19,7 +20,7 @@ from volary.store.blobs import Blob
 from volary.store.membership import Membership
 
 HEARTBEAT_INTERVAL = 0.4
-MAX_QUEUED_BYTES_PER_PEER = 64 * 2**20
+MAX_QUEUED_BYTES_PER_PEER = 16 * 2**20
 MAX_PUSH_BYTES = 2**20
 
 _HEARTBEAT_TIMEOUT = aiohttp.ClientTimeout(total=1.5)
@@ -33,7 +34,7 @@ class Peers:
         self._membership = membership
         connector = aiohttp.TCPConnector(ssl=context, limit=0, keepalive_timeout=30)
         self._session = aiohttp.ClientSession(connector=connector, cookie_jar=aiohttp.DummyCookieJar())
-        self._push_queues: dict[str, Batcher[Blob, bool]] = {}
+        self._push_queues: dict[tuple[str, bool], Batcher[Blob, bool]] = {}
         self._health: dict[str, ReplicaHealth] = {}
         self._heartbeats: dict[str, asyncio.Task[None]] = {}
 
@@ -86,14 +87,16 @@ class Peers:
 
     def push_blob(self, peer: str, blob: Blob) -> asyncio.Future[bool] | None:
         """The future tells whether `peer` fsynced `blob`. None: its queue is full, and it will repair later."""
-        if peer not in self._push_queues:
-            self._push_queues[peer] = Batcher(
+        # Updates have their own queue, so that a backlog of submits cannot delay the commit that drains it.
+        key = (peer, blob.kind is BlobKind.UPDATE)
+        if key not in self._push_queues:
+            self._push_queues[key] = Batcher(
                 lambda blobs: self._send_blobs(peer, blobs),
                 concurrency=4,
                 max_batch_size=MAX_PUSH_BYTES,
                 get_size=lambda blob: len(blob.data),
             )
-        queue = self._push_queues[peer]
+        queue = self._push_queues[key]
         return queue.enqueue(blob) if queue.queued_size < MAX_QUEUED_BYTES_PER_PEER else None
 
     async def _send_blobs(self, peer: str, blobs: list[Blob]) -> list[bool]:

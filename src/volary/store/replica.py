@@ -50,6 +50,7 @@ from volary.store.uploads import RateLimiter, Uploads
 
 SQLITE_FILE_NAME = "metadata.sqlite"
 POLL_INTERVAL = 0.1
+REPAIR_INTERVAL = 2.0
 RETENTION_INTERVAL = 3.0
 SCRUB_INTERVAL = 600.0
 
@@ -118,7 +119,7 @@ class Replica:
             run_periodically(self._discover_roster, 1.0),
             run_periodically(self._when_ready(self.publisher.publish_head), POLL_INTERVAL, self.ledger.changed),
             run_periodically(self._when_ready(self._turns.take_turn), POLL_INTERVAL, self.ledger.changed),
-            run_periodically(self._when_ready(self._repair.repair_pending_payloads), 1.0),
+            run_periodically(self._when_ready(self._repair.repair_pending_payloads), REPAIR_INTERVAL),
             run_periodically(self._when_ready(self._collector.collect_payloads), RETENTION_INTERVAL),
             run_periodically(self._when_ready(self.archive.apply_retention), RETENTION_INTERVAL),
             run_periodically(self._when_ready(self._scrub_blobs), SCRUB_INTERVAL),

@@ -14,7 +14,7 @@ from volary.concurrency import cancel_tasks, retrieve_exception
 from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import Reason, RefusalError
-from volary.protocol.messages import Acknowledgement
+from volary.protocol.messages import Acknowledgement, SubmitQuery
 from volary.protocol.update import UpdateHeader, compute_update_id, encode_envelope
 from volary.store.blobs import Blob
 from volary.store.ledger import Ledger
@@ -23,6 +23,11 @@ from volary.store.replication import ReplicatedBlobs
 
 INLINE_VALIDATION_BYTES = 128 * 1024
 """Smaller payloads are validated faster than they can be handed to a thread."""
+MAX_SAVING_BYTES = 12 * 2**20
+"""Replicated at one time; further payloads queue here. Without the bound, overload makes every write time out."""
+MAX_SAVING_COUNT = 512
+RESPONSE_SECONDS = 1.0
+"""A busy replica answers within this time, or the client would take it for dead and upload again elsewhere."""
 
 logger = logging.getLogger(__name__)
 
@@ -35,43 +40,73 @@ class Submissions:
         self._outcomes = outcomes
         self._blobs = blobs
         self._saves: dict[str, tuple[str, asyncio.Task[None]]] = {}
+        """By trainer: the ID of the update that is being saved, and its task."""
+        self._slots = asyncio.Semaphore(max(2, min(MAX_SAVING_COUNT, MAX_SAVING_BYTES // self._max_payload_size)))
+        self._saved_count = 0
+
+    async def close(self) -> None:
+        await cancel_tasks(task for _, task in self._saves.values())
 
     async def submit_update(
-        self, update_id: str, header: UpdateHeader, payload_size: int, receive_payload: Callable[[], Awaitable[bytes]]
+        self,
+        update_id: str,
+        header: UpdateHeader,
+        query: SubmitQuery,
+        receive_payload: Callable[[], Awaitable[bytes]],
     ) -> Acknowledgement:
-        """`receive_payload` is called only once the update is admitted."""
+        """`receive_payload` is called only if the update is admitted and this replica needs its bytes."""
         if compute_update_id(header) != update_id:
             raise RefusalError(Reason.ID_MISMATCH, f"{update_id} is not the ID of this update of {header.trainer}")
-        if payload_size > self._max_payload_size:
-            message = f"payload_size is {payload_size}, the limit is {self._max_payload_size}"
+        if query.payload_size > self._max_payload_size:
+            message = f"payload_size is {query.payload_size}, the limit is {self._max_payload_size}"
             raise RefusalError(Reason.PAYLOAD_TOO_LARGE, message)
         self._ledger.view.check_writable()
-        is_saved = self._ledger.view.find_refusal(header) is not None and await self._recheck(update_id, header)
-        if not is_saved or update_id in self._outcomes.missing_since:
-            # Shielded, or a trainer could fill the disks with unreferenced payloads by disconnecting at this point.
-            await asyncio.shield(self._start_saving(update_id, header, await receive_payload()))
+        task = self._find_save(update_id, header.trainer)
+        if task is None and await self._needs_payload(update_id, header, is_retry=query.offset > 0):
+            payload = await receive_payload()
+            task = self._find_save(update_id, header.trainer) or self._start_save(update_id, header, payload)
+        if task is not None:
+            await self._wait_for_save(update_id, task)
         logger.info("acknowledged", extra={"update_id": update_id, "trainer": header.trainer})
         epoch = self._ledger.view.control.epoch
         return Acknowledgement(epoch, update_id, header.trainer, header.sequence, header.base_version)
 
-    def _start_saving(self, update_id: str, header: UpdateHeader, payload: bytes) -> asyncio.Task[None]:
-        """Save one payload per trainer at a time. A retry of the same update joins the attempt in progress."""
-        if header.trainer not in self._saves:
-            task = asyncio.create_task(self._save_update(update_id, header, payload))
-            task.add_done_callback(lambda _: retrieve_exception(self._saves.pop(header.trainer)[1]))
-            self._saves[header.trainer] = (update_id, task)
-        saving_id, task = self._saves[header.trainer]
+    async def _needs_payload(self, update_id: str, header: UpdateHeader, is_retry: bool) -> bool:
+        if not is_retry and self._ledger.view.find_refusal(header) is None:
+            return True
+        return not await self._recheck(update_id, header) or update_id in self._outcomes.missing_since
+
+    def _find_save(self, update_id: str, trainer: str) -> asyncio.Task[None] | None:
+        saving_id, task = self._saves.get(trainer, (update_id, None))
         if saving_id != update_id:
-            raise RefusalError(Reason.RATE_LIMITED, f"update {saving_id} of {header.trainer} is being saved")
+            raise RefusalError(Reason.RATE_LIMITED, f"update {saving_id} of {trainer} is still being saved")
         return task
 
+    def _start_save(self, update_id: str, header: UpdateHeader, payload: bytes) -> asyncio.Task[None]:
+        """The task outlives its request, or a trainer could leave unreferenced payloads by disconnecting."""
+        task = asyncio.create_task(self._save_update(update_id, header, payload))
+        task.add_done_callback(lambda _: retrieve_exception(self._saves.pop(header.trainer)[1]))
+        self._saves[header.trainer] = (update_id, task)
+        return task
+
+    async def _wait_for_save(self, update_id: str, task: asyncio.Task[None]) -> None:
+        """Ask the client to come back only while other saves succeed; otherwise it should fail over."""
+        while True:
+            saved_count = self._saved_count
+            await asyncio.wait([task], timeout=RESPONSE_SECONDS)
+            if task.done():
+                return task.result()
+            if self._saved_count > saved_count:
+                raise RefusalError(Reason.RATE_LIMITED, f"update {update_id} is received and queued; ask again")
+
     async def _save_update(self, update_id: str, header: UpdateHeader, payload: bytes) -> None:
-        await self._store_payload(update_id, header, payload)
+        async with self._slots:
+            if not await self._needs_payload(update_id, header, is_retry=False):
+                return
+            await self._store_payload(update_id, header, payload)
         while not (await self._ledger.add_update(update_id, header) or await self._recheck(update_id, header)):
             pass
-
-    async def close(self) -> None:
-        await cancel_tasks(task for _, task in self._saves.values())
+        self._saved_count += 1
 
     async def _recheck(self, update_id: str, header: UpdateHeader) -> bool:
         """Return whether the update is already saved, or raise the refusal that holds at the current revision."""

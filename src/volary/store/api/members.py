@@ -113,9 +113,7 @@ class MemberApi:
             return payload
 
         header = UpdateHeader(trainer, query.sequence, query.base_version, query.payload_hash)
-        acknowledgement = await replica.submissions.submit_update(
-            update_id, header, query.payload_size, receive_payload
-        )
+        acknowledgement = await replica.submissions.submit_update(update_id, header, query, receive_payload)
         if receive_time is not None:
             self._metrics.acknowledgement_seconds.observe(time.monotonic() - receive_time)
         return create_json_response(replica.signer.sign(acknowledgement))
