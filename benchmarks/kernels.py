@@ -77,9 +77,9 @@ def measure_step(layout, payloads, options):
     limits = np.quantile(batch.statistics.max_magnitudes, 0.75, axis=0)
     norms = np.sqrt(run_stage("clipped_statistics", lambda: batch.compute_statistics(limits)).squared_norms.sum(axis=1))
     scales = np.minimum(1, np.median(norms) / norms)[:, None]
-    values, signs = run_stage("sketch", lambda: batch.compute_sketches(b"seed", scales, limits))
+    sketches, _ = run_stage("sketch", lambda: batch.compute_sketches([b"vote", b"trend"], scales, limits, [8192, 4096]))
     voters = np.arange(min(len(payloads), MAX_VOTER_COUNT))
-    run_stage("products", lambda: [values.compute_products(other.select_rows(voters)) for other in (values, signs)])
+    run_stage("products", lambda: sketches.compute_products(sketches.select_rows(voters)))
     weights, floor = np.ones(len(payloads)), len(payloads) / 10
     merged = run_stage("merge", lambda: batch.merge(weights, scales, limits, floor, limits / 16))
     delta = run_stage("encode_delta", lambda: encode_delta(layout, merged, options.delta_byte_budget))

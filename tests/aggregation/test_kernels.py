@@ -51,9 +51,9 @@ def draw_transform(seed):
 
 def compute_results(payloads, thread_count):
     batch = UpdateBatch(LAYOUT, payloads, thread_count)
-    values, signs = batch.compute_sketches(b"seed", 0.7, 30.0)
+    (sketches,) = batch.compute_sketches(b"seed", 0.7, 30.0)
     merged = batch.merge(np.arange(UPDATE_COUNT) / UPDATE_COUNT, 0.7, 30.0, 1.5, 20.0)
-    results = (*batch.statistics, *batch.compute_statistics(30.0), values.compute_products(signs), merged)
+    results = (*batch.statistics, *batch.compute_statistics(30.0), sketches.compute_products(sketches), merged)
     return b"".join(result.tobytes() for result in results)
 
 
@@ -102,33 +102,39 @@ def test_sketches_estimate_cosines_within_their_standard_error(width):
     payloads = create_payloads()
     scales, limits = np.random.default_rng(0).uniform(0.5, 2, TABLE_SHAPE), np.full(TABLE_SHAPE, 20.0)
     updates = transform_updates(payloads, scales, limits)
-    sketches = UpdateBatch(LAYOUT, payloads).compute_sketches(b"seed", scales, limits, width)
-    for other_sketches, others in zip(sketches, (updates, np.sign(updates)), strict=True):
-        errors = sketches[0].compute_products(other_sketches) - updates @ others.T
-        cosine_errors = errors / np.outer(np.linalg.norm(updates, axis=1), np.linalg.norm(others, axis=1))
-        assert np.sqrt(np.mean(cosine_errors**2)) < 2 / np.sqrt(width)
+    (sketches,) = UpdateBatch(LAYOUT, payloads).compute_sketches(b"seed", scales, limits, width)
+    norms = np.linalg.norm(updates, axis=1)
+    cosine_errors = (sketches.compute_products(sketches) - updates @ updates.T) / np.outer(norms, norms)
+    assert np.sqrt(np.mean(cosine_errors**2)) < 2 / np.sqrt(width)
+
+
+def test_several_seeds_give_the_sketches_of_separate_calls():
+    batch, seeds, widths = UpdateBatch(LAYOUT, create_payloads()), [b"a", b"b", b"c"], [512, 65_536, 1]
+    expected = [batch.compute_sketches(seed, width=width)[0] for seed, width in zip(seeds, widths, strict=True)]
+    np.testing.assert_equal(batch.compute_sketches(seeds, width=widths), expected)
 
 
 def test_sketches_of_a_small_model_have_no_collisions():
     layout = Layout([("weight", (29,)), ("bias", ())])
     payloads = create_payloads(layout)
     updates = np.array([decode_dense(layout, payload) for payload in payloads], np.float64)
-    values, signs = UpdateBatch(layout, payloads).compute_sketches(b"seed")
-    np.testing.assert_array_equal(signs.compute_products(signs), np.sign(updates) @ np.sign(updates).T)
-    np.testing.assert_allclose(values.compute_squared_norms(), (updates**2).sum(axis=1), rtol=1e-3)
+    (sketches,) = UpdateBatch(layout, payloads).compute_sketches(b"seed")
+    magnitudes = np.sort(np.abs(sketches.rows))[:, -layout.size :]
+    np.testing.assert_allclose(magnitudes, np.sort(np.abs(updates)) / sketches.units[:, None], atol=0.51)
+    np.testing.assert_allclose(sketches.compute_squared_norms(), (updates**2).sum(axis=1), rtol=1e-3)
 
 
 @pytest.mark.parametrize("voter_count", [0, 1, 4, 21])
 def test_products_of_sketches_are_exact(voter_count):
-    values, signs = UpdateBatch(LAYOUT, create_payloads()).compute_sketches(b"seed")
-    voters = signs.select_rows(np.arange(voter_count) % UPDATE_COUNT)
+    (values,) = UpdateBatch(LAYOUT, create_payloads()).compute_sketches(b"seed")
+    voters = values.select_rows(np.arange(voter_count) % UPDATE_COUNT)
     expected = (values.rows * values.units[:, None]) @ (voters.rows * voters.units[:, None]).T
     np.testing.assert_array_equal(values.compute_products(voters), expected)
 
 
 def test_seed_changes_the_sketches():
     batch = UpdateBatch(LAYOUT, create_payloads())
-    (first, _), (second, _) = batch.compute_sketches(b"first"), batch.compute_sketches(b"second")
+    first, second = batch.compute_sketches([b"first", b"second"])
     assert (np.abs(first.compute_products(second).diagonal()) < 0.1 * first.compute_squared_norms()).all()
 
 
@@ -138,15 +144,15 @@ def test_invalid_payloads_act_as_zero_updates():
     batch = UpdateBatch(LAYOUT, [valid, b"", other[:-1], other[:-8] + bytes(8), b"\x02" + other[1:], inflated_top])
     assert batch.is_valid.tolist() == [True, False, False, False, False, False]
     assert not np.any([table[1:] for table in batch.statistics])
-    assert not batch.compute_sketches(b"seed")[1].rows[1:].any()
+    assert not batch.compute_sketches(b"seed")[0].rows[1:].any()
     np.testing.assert_allclose(batch.merge(np.ones(6)), decode_dense(LAYOUT, valid), rtol=1e-6)
 
 
 @pytest.mark.parametrize("thread_count", [1, 3])
 def test_empty_buffer_merges_to_zero(thread_count):
     batch = UpdateBatch(LAYOUT, [], thread_count)
-    values, signs = batch.compute_sketches(b"seed")
-    assert values.compute_products(signs).shape == (0, 0)
+    (sketches,) = batch.compute_sketches(b"seed")
+    assert sketches.compute_products(sketches).shape == (0, 0)
     assert not batch.merge([]).any()
 
 
@@ -158,4 +164,4 @@ def test_invalid_scale_is_refused(scale):
 
 @pytest.mark.parametrize("thread_count", [1, 2, 7])
 def test_golden_results_for_any_thread_count(thread_count):
-    assert compute_hash(compute_results(create_payloads(), thread_count))[:16] == "37f5d5684057b448"
+    assert compute_hash(compute_results(create_payloads(), thread_count))[:16] == "3754e40c017412a9"

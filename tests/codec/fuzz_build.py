@@ -41,10 +41,10 @@ def generate_results(seed):
     scales, limits, full_magnitudes = np.ldexp(
         rng.random((3, *shape)), rng.integers(-150, 150, (3, *shape)) >> seed % 5
     )
-    values, signs = batch.compute_sketches(b"seed", scales, limits, 1 << seed % 13)
+    first, second = batch.compute_sketches([b"first", b"second"], scales, limits, [1 << seed % 13, 64])
     merged = batch.merge(rng.random(len(payloads)), scales, limits, seed % 3, full_magnitudes)
-    yield from (residual, batch.is_valid, *batch.statistics, *batch.compute_statistics(limits), *values, *signs)
-    yield from (values.compute_products(signs.select_rows(np.arange(7))), merged)
+    yield from (residual, batch.is_valid, *batch.statistics, *batch.compute_statistics(limits), *first, *second)
+    yield from (first.compute_products(first.select_rows(np.arange(7))), merged)
     yield sparse.encode_delta(LAYOUT, merged, 3000)
 
 

@@ -88,21 +88,31 @@ class UpdateBatch:
         return _unpack_statistics(statistics)
 
     def compute_sketches(
-        self, seed: bytes, scales: ArrayLike = 1.0, limits: ArrayLike = math.inf, width: int = DEFAULT_SKETCH_WIDTH
-    ) -> tuple[Sketches, Sketches]:
-        """Return the sketches of the updates' values and of their signs, both under one hash drawn from `seed`.
+        self,
+        seeds: bytes | Sequence[bytes],
+        scales: ArrayLike = 1.0,
+        limits: ArrayLike = math.inf,
+        width: int | Sequence[int] = DEFAULT_SKETCH_WIDTH,
+    ) -> list[Sketches]:
+        """Return the updates' sketches under the hash of each of up to four `seeds`, decoding the payloads once.
 
-        `width` is a power of two up to 65,536. A model that fits in `width` is sketched without collisions.
+        `width` is a power of two up to 65,536, or one per seed. A model that fits in it is sketched without collisions.
         """
+        seeds = [seeds] if isinstance(seeds, bytes) else seeds
+        widths = np.minimum(np.broadcast_to(width, len(seeds)), 1 << (self.layout.size - 1).bit_length())
+        keys = [np.frombuffer(blake3(seed).digest(8), "<u4") for seed in seeds]
+        hashes = np.column_stack([keys, widths]).astype(np.uint32)
         scales, limits = self._broadcast_table(scales), self._broadcast_table(limits)
-        width = min(width, 1 << (self.layout.size - 1).bit_length())
         bounds = scales * np.minimum(self.statistics.absolute_sums, limits * self.statistics.entry_counts)
         exponents = np.frexp(np.cumsum(bounds, axis=1)[:, -1] + 1 / _MAX_FACTOR)[1] - _SKETCH_SUM_EXPONENT
         transforms = self._stack_transforms(np.ldexp(scales, -exponents[:, None]), limits)
-        keys = np.frombuffer(blake3(seed).digest(8), "<u4").tolist()
-        rows, units = np.empty((2, self.update_count, width), np.int16), np.empty((2, self.update_count))
-        self._run_kernel(_native.sketch_updates, self.update_count, transforms, *keys, width, rows, units)
-        return Sketches(rows[0], np.ldexp(units[0], exponents)), Sketches(rows[1], units[1])
+        rows, units = np.empty(self.update_count * widths.sum(), np.int16), np.empty((len(seeds), self.update_count))
+        self._run_kernel(_native.sketch_updates, self.update_count, transforms, hashes, rows, units)
+        parts = np.split(rows, self.update_count * np.cumsum(widths[:-1]))
+        return [
+            Sketches(part.reshape(-1, part_width), np.ldexp(part_units, exponents))
+            for part, part_width, part_units in zip(parts, widths, units, strict=True)
+        ]
 
     def merge(
         self,

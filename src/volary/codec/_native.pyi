@@ -56,9 +56,9 @@ def scan_updates(batch: _Batch, statistics: _Table, is_valid: NDArray[np.bool_],
 def measure_updates(batch: _Batch, transforms: _Table, statistics: _Table, /) -> None:
     """Add the statistics of the clipped, unscaled values of each tensor whose scale is positive."""
 
-def sketch_updates(
-    batch: _Batch, transforms: _Table, column_key: int, sign_key: int, width: int, rows: _Rows, units: _Table, /
-) -> None: ...
+def sketch_updates(batch: _Batch, transforms: _Table, hashes: _Indices, rows: _Rows, units: _Table, /) -> None:
+    """Each row of `hashes` is (column key, sign key, width)."""
+
 def merge_updates(batch: _Batch, transforms: _Table, floors: _Table, merged: _Floats, /) -> None:
     """Merge blocks start to stop of all updates."""
 

@@ -6,7 +6,7 @@
 /* By the Cauchy-Schwarz inequality, every partial sum of a dot product of two rows with norms below 2^15 fits
  * in 32 bits. Rounding adds at most sqrt(MAX_SKETCH_WIDTH) / 2 to a norm. */
 #define MAX_SKETCH_NORM (INT16_MAX - 129)
-enum { CACHE_LINE_SIZE = 64, MAX_PREFETCH_SIZE = 2048 };
+enum { CACHE_LINE_SIZE = 64, MAX_PREFETCH_SIZE = 2048, CHUNK_SIZE = 256 /* terms that stay in the L1 cache */ };
 
 INLINE uint64_t pack_pair(int32_t low, int32_t high) { return (uint64_t)(int64_t)low + ((uint64_t)high << 32); }
 INLINE int32_t get_low(uint64_t pair) { return (int32_t)pair; }
@@ -106,12 +106,6 @@ INLINE bool decode_block(const Block *block, Entries *entries) {
     return decode_offsets(block, entries->offsets) == STATUS_OK;
 }
 
-INLINE void scatter_terms(Workspace *workspace, size_t count) {
-    const uint32_t *offsets = workspace->entries.offsets;
-#pragma GCC unroll 8
-    for (size_t i = 0; i < count; i++) workspace->sums[offsets[i]] += workspace->terms[i];
-}
-
 /* The finalizer of MurmurHash3. */
 INLINE uint32_t mix_bits(uint32_t bits) {
     bits = (bits ^ bits >> 16) * 0x85ebca6bu;
@@ -120,50 +114,58 @@ INLINE uint32_t mix_bits(uint32_t bits) {
 }
 
 /* Each run of `width` coordinates is rotated by its own random distance, so coordinates of one run never collide. */
-INLINE void sketch_block(Workspace *workspace, size_t count, uint32_t first_index, uint32_t ceiling, float factor,
-                         Sketches sketches) {
-    Entries *entries = &workspace->entries;
-    uint32_t mask = (uint32_t)sketches.width - 1;
-    for (size_t i = 0; i < count; i++) {
-        uint32_t index = first_index + entries->offsets[i], rotation = mix_bits((index & ~mask) ^ sketches.keys[0]);
-        int32_t negation = (int32_t)(mix_bits(index ^ sketches.keys[1]) ^ to_bits(entries->values[i])) >> 31;
-        int32_t magnitude = (int32_t)(clip_magnitude(entries->values[i], ceiling) * factor);
-        entries->offsets[i] = (index + rotation) & mask;
-        workspace->terms[i] = pack_pair((magnitude ^ negation) - negation, negation | 1);
+INLINE void sketch_block(const Entries *entries, size_t count, uint32_t first_index, uint32_t ceiling, float factor,
+                         SketchHash hash, uint32_t *sums) {
+    uint32_t mask = hash.width - 1, columns[CHUNK_SIZE], terms[CHUNK_SIZE];
+    for (size_t start = 0; start < count; start += CHUNK_SIZE) {
+        size_t size = MIN(count - start, CHUNK_SIZE);
+        for (size_t i = 0; i < size; i++) {
+            uint32_t index = first_index + entries->offsets[start + i];
+            float value = entries->values[start + i];
+            uint32_t sign = (mix_bits(index ^ hash.sign_key) ^ to_bits(value)) & SIGN_BIT;
+            columns[i] = (index + mix_bits((index & ~mask) ^ hash.column_key)) & mask;
+            terms[i] = (uint32_t)(int32_t)(to_float(MIN(get_magnitude(value), ceiling) | sign) * factor);
+        }
+#pragma GCC unroll 8
+        for (size_t i = 0; i < size; i++) sums[columns[i]] += terms[i];
     }
-    scatter_terms(workspace, count);
 }
 
-/* Write one half of `sums` as integers with a norm below 2^15, and return their unit, a power of two. */
-INLINE double write_sketch(const uint64_t *sums, size_t width, bool is_high, int16_t *row) {
+/* Write `sums` as integers with a norm below 2^15, and return their unit, a power of two. */
+INLINE double write_sketch(const uint32_t *sums, size_t width, int16_t *row) {
     uint64_t squares = 0;
-    for (size_t i = 0; i < width; i++) {
-        int64_t sum = is_high ? get_high(sums[i]) : get_low(sums[i]);
-        squares += (uint64_t)(sum * sum);
-    }
+    for (size_t i = 0; i < width; i++) squares += (uint64_t)((int64_t)(int32_t)sums[i] * (int32_t)sums[i]);
     double unit = squares ? round_up_to_power(sqrt((double)squares) / MAX_SKETCH_NORM) : 1;
     float factor = (float)(1 / unit), rounder = 0x1.8p23f;
-    for (size_t i = 0; i < width; i++)
-        row[i] = (int16_t)((float)(is_high ? get_high(sums[i]) : get_low(sums[i])) * factor + rounder - rounder);
+    for (size_t i = 0; i < width; i++) row[i] = (int16_t)((float)(int32_t)sums[i] * factor + rounder - rounder);
     return unit;
+}
+
+INLINE void sketch_update(Batch batch, size_t update, Workspace *workspace, const Transform *transforms,
+                          const Sketches *sketches) {
+    memset(workspace->sketch_sums, 0, sketches->total_width * sizeof *workspace->sketch_sums);
+    for (size_t index = 0; index < batch.layout.count; index++) {
+        const Transform *transform = get_transform(batch, transforms, update, index);
+        Block block;
+        if (!find_block(batch, update, index, &block)) continue;
+        uint32_t ceiling = get_ceiling(&block, transform), *sums = workspace->sketch_sums;
+        if (!ceiling || !decode_block(&block, &workspace->entries)) continue;
+        for (size_t i = 0; i < sketches->count; sums += sketches->hashes[i++].width)
+            sketch_block(&workspace->entries, block.count, batch.layout.offsets[index], ceiling,
+                         (float)transform->scale, sketches->hashes[i], sums);
+    }
 }
 
 /* The caller scales each update to an absolute sum of at most 2^30. */
 DISPATCHED void sketch_updates(Batch batch, Workspace *workspace, const Transform *transforms, Sketches sketches) {
     for (size_t update = batch.start; update < batch.stop; update++) {
-        memset(workspace->sums, 0, sketches.width * sizeof *workspace->sums);
-        for (size_t index = 0; index < batch.layout.count; index++) {
-            const Transform *transform = get_transform(batch, transforms, update, index);
-            Block block;
-            if (!find_block(batch, update, index, &block)) continue;
-            uint32_t ceiling = get_ceiling(&block, transform);
-            if (!ceiling || !decode_block(&block, &workspace->entries)) continue;
-            sketch_block(workspace, block.count, batch.layout.offsets[index], ceiling, (float)transform->scale,
-                         sketches);
+        sketch_update(batch, update, workspace, transforms, &sketches);
+        for (size_t i = 0, first_column = 0; i < sketches.count; first_column += sketches.hashes[i++].width) {
+            size_t width = sketches.hashes[i].width;
+            int16_t *row = sketches.rows + first_column * batch.update_count + update * width;
+            sketches.units[i * batch.update_count + update] =
+                write_sketch(workspace->sketch_sums + first_column, width, row);
         }
-        size_t value_row = update, sign_row = batch.update_count + update, width = sketches.width;
-        sketches.units[value_row] = write_sketch(workspace->sums, width, false, sketches.rows + value_row * width);
-        sketches.units[sign_row] = write_sketch(workspace->sums, width, true, sketches.rows + sign_row * width);
     }
 }
 
@@ -206,12 +208,17 @@ INLINE void add_contribution(Workspace *workspace, const Contribution *contribut
     float count_gain = (float)MIN(transform->count_gain / count_unit, 0x1p95);
     size_t count = contribution->block.count;
     uint32_t ceiling = contribution->ceiling;
-    for (size_t i = 0; i < count; i++) {
-        float value = workspace->entries.values[i], magnitude = clip_magnitude(value, ceiling);
-        float share = MIN(magnitude * count_gain, count_weight);
-        workspace->terms[i] = pack_pair((int32_t)(copysignf(magnitude, value) * factor), (int32_t)share);
+    for (size_t start = 0; start < count; start += CHUNK_SIZE) {
+        size_t size = MIN(count - start, CHUNK_SIZE);
+        uint64_t terms[CHUNK_SIZE];
+        for (size_t i = 0; i < size; i++) {
+            float value = workspace->entries.values[start + i], magnitude = clip_magnitude(value, ceiling);
+            float share = MIN(magnitude * count_gain, count_weight);
+            terms[i] = pack_pair((int32_t)(copysignf(magnitude, value) * factor), (int32_t)share);
+        }
+#pragma GCC unroll 8
+        for (size_t i = 0; i < size; i++) workspace->merge_sums[workspace->entries.offsets[start + i]] += terms[i];
     }
-    scatter_terms(workspace, count);
 }
 
 /* Divide the sums by max(contributors, floor), and clear them for the next block. */
@@ -231,7 +238,7 @@ DISPATCHED Status merge_updates(Batch batch, Workspace *workspace, const Transfo
     Contribution *contributions = malloc((batch.update_count + 1) * sizeof *contributions);
     if (!contributions) return STATUS_NO_MEMORY;
     double unit, count_unit = round_up_to_power((double)batch.update_count) * 0x1p-30;
-    memset(workspace->sums, 0, BLOCK_SIZE * sizeof *workspace->sums);
+    memset(workspace->merge_sums, 0, sizeof workspace->merge_sums);
     for (size_t index = batch.start; index < batch.stop; index++) {
         size_t count = find_contributions(batch, index, transforms, contributions, &unit);
         if (!count) continue;
@@ -239,7 +246,7 @@ DISPATCHED Status merge_updates(Batch batch, Workspace *workspace, const Transfo
             if (i + 2 < count) prefetch_streams(&contributions[i + 2].block);
             add_contribution(workspace, contributions + i, unit, count_unit);
         }
-        write_quotients(workspace->sums, contributions->block.length, unit, count_unit,
+        write_quotients(workspace->merge_sums, contributions->block.length, unit, count_unit,
                         floors[batch.block_tensors[index]], merged + batch.layout.offsets[index]);
     }
     free(contributions);

@@ -29,19 +29,25 @@ typedef struct {
     double squared_norm, absolute_sum, max_magnitude, entry_count;
 } Statistics;
 
-enum { MAX_SKETCH_WIDTH = 65536 };
+enum { MAX_SKETCH_WIDTH = 65536, MAX_SKETCH_COUNT = 4 };
 
-/* Each element of `sums` and `terms` packs two 32-bit integers, so that one addition updates both. */
 typedef struct {
     Entries entries;
-    uint64_t terms[BLOCK_SIZE], sums[MAX_SKETCH_WIDTH];
+    union {
+        uint64_t merge_sums[BLOCK_SIZE]; /* two packed 32-bit sums, so that one addition updates both */
+        uint32_t sketch_sums[MAX_SKETCH_COUNT * MAX_SKETCH_WIDTH];
+    };
 } Workspace;
 
 typedef struct {
-    uint32_t keys[2];
-    size_t width;
-    int16_t *rows; /* [2][update][width]: values, then signs */
-    double *units; /* [2][update] */
+    uint32_t column_key, sign_key, width;
+} SketchHash;
+
+typedef struct {
+    SketchHash hashes[MAX_SKETCH_COUNT];
+    size_t count, total_width;
+    int16_t *rows; /* for each hash in turn, [update][width] */
+    double *units; /* [hash][update] */
 } Sketches;
 
 void scan_updates(Batch batch, Workspace *workspace, Statistics *statistics, uint8_t *is_valid);

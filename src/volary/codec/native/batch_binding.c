@@ -85,17 +85,20 @@ PyObject *call_measure_updates(PyObject *module, PyObject *arguments) {
 PyObject *call_sketch_updates(PyObject *module, PyObject *arguments) {
     BOUND_BATCH(bound);
     BUFFER(transforms);
+    BUFFER(hashes);
     BUFFER(rows);
     BUFFER(units);
-    unsigned int column_key, sign_key, width;
-    if (!PyArg_ParseTuple(arguments, "O&y*IIIw*w*", convert_batch, &bound, &transforms, &column_key, &sign_key, &width,
-                          &rows, &units))
+    if (!PyArg_ParseTuple(arguments, "O&y*y*w*w*", convert_batch, &bound, &transforms, &hashes, &rows, &units))
         return NULL;
-    size_t row_count = 2 * bound.batch.update_count;
     REQUIRE(bound.batch.stop <= bound.batch.update_count && LENGTH(transforms, Transform) == bound.table_size);
-    REQUIRE(width > 0 && width <= MAX_SKETCH_WIDTH && (width & (width - 1)) == 0);
-    REQUIRE(LENGTH(rows, int16_t) == row_count * width && LENGTH(units, double) == row_count);
-    Sketches sketches = {{column_key, sign_key}, width, rows.buf, units.buf};
+    Sketches sketches = {.count = LENGTH(hashes, SketchHash), .rows = rows.buf, .units = units.buf};
+    REQUIRE(sketches.count <= MAX_SKETCH_COUNT && LENGTH(units, double) == sketches.count * bound.batch.update_count);
+    for (size_t i = 0; i < sketches.count; i++) {
+        SketchHash hash = sketches.hashes[i] = ((const SketchHash *)hashes.buf)[i];
+        REQUIRE(hash.width > 0 && hash.width <= MAX_SKETCH_WIDTH && (hash.width & (hash.width - 1)) == 0);
+        sketches.total_width += hash.width;
+    }
+    REQUIRE(LENGTH(rows, int16_t) == sketches.total_width * bound.batch.update_count);
     RUN_WITH_SCRATCH(Workspace, sketch_updates(bound.batch, scratch, transforms.buf, sketches));
     Py_RETURN_NONE;
 }
