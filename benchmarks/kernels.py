@@ -1,10 +1,11 @@
-"""Time the codec and the step's kernels on one core, and print one JSON line per model size and workload.
+"""Time the codec, each kernel and the whole step; print one JSON line per model size and workload.
 
 Workloads: `trained` is local SGD of the reference model with 8 to 128 steps per update; `uniform` is Gaussian noise,
 which spreads entries over every block. Run with OPENBLAS_NUM_THREADS=1.
 """
 
 import argparse
+import dataclasses
 import json
 import resource
 import statistics
@@ -14,6 +15,7 @@ from itertools import cycle, islice
 import numpy as np
 
 from volary.aggregation.kernels import UpdateBatch
+from volary.aggregation.step import RULE_VERSION, StepInput, run_step
 from volary.codec.layout import Layout
 from volary.codec.sparse import (
     apply_delta,
@@ -25,6 +27,10 @@ from volary.codec.sparse import (
 )
 from volary.fraud.model import FraudModel, design_model
 from volary.fraud.optimizer import LocalOptimizer
+from volary.protocol.chain import Manifest, Seal, VersionRecord
+from volary.protocol.encoding import compute_hash, decode_object
+from volary.protocol.roster import Member, Parameters, Role, Roster
+from volary.protocol.update import BufferEntry
 from volary.testbed.synthetic import create_generator
 
 DELTA_BYTE_BUDGET = 1_500_000
@@ -65,7 +71,7 @@ def measure_trainer(layout, base, parameters, repeat_count):
     return {"encode_with_feedback_ms": encode, "validate_ms": validate}
 
 
-def measure_step(layout, payloads, options):
+def measure_kernels(layout, payloads, options):
     """Run the kernels as a clip, filter and merge rule does."""
     report = {}
 
@@ -83,9 +89,32 @@ def measure_step(layout, payloads, options):
     weights, floor = np.ones(len(payloads)), len(payloads) / 10
     merged = run_stage("merge", lambda: batch.merge(weights, scales, limits, floor, limits / 16))
     delta = run_stage("encode_delta", lambda: encode_delta(layout, merged, options.delta_byte_budget))
-    report["step_ms"] = round(sum(durations[1] for durations in report.values()), 1)
+    report["kernels_ms"] = round(sum(durations[1] for durations in report.values()), 1)
     run_stage("apply", lambda: apply_delta(layout, merged, delta))
     return {**report, "delta_bytes": len(delta), "delta_entries": count_entries(layout, delta)}
+
+
+def measure_step(layout, payloads, options):
+    """Time the whole step with the default rule, from the rule state that one earlier step left."""
+    count, blank_hash = len(payloads), compute_hash(b"")
+    entries = [BufferEntry(f"{index:064x}", f"bank{index // 4}/trainer{index}", 0) for index in range(count)]
+    members = {entry.trainer: Member(Role.TRAINER, ()) for entry in entries}
+    seal = Seal(
+        1, 1, b"seed", options.delta_byte_budget, blank_hash, count, count // 4, 128, "default", RULE_VERSION, 0
+    )
+    inputs = StepInput(
+        layout=layout,
+        parent_hash=blank_hash,
+        parent=Manifest(0, None, blank_hash, blank_hash),
+        parent_record=VersionRecord(),
+        seal=seal,
+        roster=Roster(0, None, Parameters(count, count // 4), members),
+        entries=entries,
+        payloads={entry.update_id: payload for entry, payload in zip(entries, payloads, strict=True)},
+    )
+    inputs = dataclasses.replace(inputs, parent_record=decode_object(run_step(inputs).record, VersionRecord))
+    result, durations = measure_calls(lambda: run_step(inputs, options.thread_count), options.repeat_count)
+    return {"step_ms": durations, "merged_count": len(decode_object(result.record, VersionRecord).merged)}
 
 
 def run_benchmark(workload, parameter_count, options):
@@ -101,7 +130,7 @@ def run_benchmark(workload, parameter_count, options):
     }
     del base, parameters
     payloads = [bytearray(payload) for payload in islice(cycle(distinct), options.update_count)]
-    report |= measure_step(layout, payloads, options)
+    report |= measure_kernels(layout, payloads, options) | measure_step(layout, payloads, options)
     return {**report, "process_peak_megabytes": resource.getrusage(resource.RUSAGE_SELF).ru_maxrss // 1000}
 
 
