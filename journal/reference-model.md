@@ -1,0 +1,69 @@
+# The reference model and its input
+
+## Problem
+One model must train on any bank's table with no shared statistic, cheaply enough for 1,000 processes on one machine.
+
+Unless stated, figures are AUPRC on the `clusters` generator with 8 banks, 24 trainers and 1M parameters, under plain
+averaging of 8 dense updates of 32 steps, from one seed. Differences under 0.01 are noise.
+
+## Shape
+The embedding table takes 98% of the parameters, so a step of 128 records costs 0.3 ms (0.6 ms on a loaded machine).
+Without categorical columns the hidden layers take all parameters, and a step costs 12 to 14 ms. Padding such a model
+with embedding rows that nothing reads would have been cheap, but its size would be nominal; not built. On ULB, 30,000
+parameters reach 0.80, as 1M do.
+
+## Numeric inputs
+Standardizing needs a mean and a variance, which are statistics of a bank's records. asinh alone leaves a column near
+10⁹ as a constant 21 with a small spread, so the inputs are a limited asinh / 4 and the sine and cosine of asinh. A
+missing value is the centre of that circle and needs no indicator. ULB with unscaled `Time` and `Amount` reaches 0.804,
+against 0.705 for logistic regression. No other transform was measured. The limit is a column whose spread is tiny
+relative to its magnitude, which needs agreed constants.
+
+## Local learning rate
+| Optimizer | Version 20 | Version 100 | ULB (30,000 parameters), version 100 |
+|---|---|---|---|
+| SGD 0.1 (first default) | 0.474 | 0.722 | 0.800 |
+| SGD 0.25 | 0.616 | 0.741 | 0.796 |
+| **SGD 0.4** | 0.661 | 0.761 | 0.791 |
+| Adam 0.002 | 0.664 | 0.695 | 0.806 |
+| Adam 0.005 | 0.675 | 0.706 | not run |
+
+At 50M, SGD 0.4 reached 0.560 after 10 versions and SGD 0.1 reached 0.446. Adam wins centrally (0.748 after 700 steps
+against 0.526 for SGD 0.1), so the baselines use it; under averaging it loses.
+
+| Embedding rate, as a multiple of SGD 0.4 | Version 40 | Version 200 |
+|---|---|---|
+| 0 | 0.581 | 0.658 |
+| 1 | 0.650 | 0.791 |
+| 3 | 0.712 | 0.781 |
+| 8 (first default) | 0.737 | 0.776 |
+
+A faster table learns compromised merchants sooner and ends lower. The default is 4.
+
+## The decision threshold
+**Wrong guess:** that correcting for the batch's class prior puts the best threshold at 0. It does for central training
+but not after averaging, probably because the few holders of a pattern stop raising its score once they fit it, while
+all other banks keep lowering it.
+
+| Balanced accuracy at threshold | 0 | -1 | -2 | -3 |
+|---|---|---|---|---|
+| Central, 25 banks | 94.2 | 94.2 | 93.2 | 91.1 |
+| Federated, 10 banks, updates 0 to 2 versions stale | 87.5 | 90.2 | 91.8 | 92.5 |
+| Its standard deviation over 20 versions | 1.3 | 1.1 | 0.7 | 0.3 |
+
+| Option | Result |
+|---|---|
+| **Add 2 to every score** | Chosen: 4 points for the federation, -1 for central, no effect on training |
+| Fit a private intercept to each batch, with a weak penalty | With a rule that oscillated, it cut the standard deviation from 13 to 4 points. With stable averaging it cost 0.025 to 0.045 AUPRC and 1 to 4 points. Removed |
+| Report balanced accuracy at the best threshold | Rejected: it would hide an attack that shifts every score |
+
+## Large files
+A shuffle buffer is biased on a sorted file, and CSV has no random access. One pass therefore fills a reservoir per
+class, and later passes replace it in the background. A pass over 40 million records took 22 s as Parquet and 79 s as
+CSV. A hash of the record's index selects the holdout, so no later sample trains on it.
+
+## Files as spreadsheets save them
+Of 80 rewritten forms of one CSV file, the first reader silently gave other scores for decomposed accents, no-break
+spaces and full-width letters, and refused lines of spaces. Categories are now normalized to NFKD and such lines are
+skipped. A category with a full stop appended remains another category. pyarrow's parse errors quote the row, so none is
+passed on.
