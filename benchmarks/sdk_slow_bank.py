@@ -2,6 +2,7 @@
 
     python -m benchmarks.sdk_slow_bank steady   # the trainers hold version 0, and all submit at the same moments
     python -m benchmarks.sdk_slow_bank join     # the trainers hold nothing, and start just before a new snapshot
+    python -m benchmarks.sdk_slow_bank starve   # instead, these are exactly the K trainers, with 15-minute periods
 
 The store is one replica. Other banks are stood in for by random updates on an unshaped link.
 """
@@ -32,8 +33,8 @@ VERSION_SECONDS = 12
 BUFFER_SIZE = 7
 
 
-def create_tensors(parameter_count):
-    return {"weight": np.random.default_rng(0).standard_normal(parameter_count, np.float32)}
+def create_tensors(parameter_count, seed=0):
+    return {"weight": np.random.default_rng(seed).standard_normal(parameter_count, np.float32)}
 
 
 def run_trainer(config, arguments, events):
@@ -42,12 +43,15 @@ def run_trainer(config, arguments, events):
 
     if arguments.no_lease:
         relay.Relay.reserve_uplink = lambda _: contextlib.nullcontext()
-    parameters = create_tensors(arguments.parameter_count)
+    parameters = create_tensors(arguments.parameter_count, seed=int(arguments.mode == "join"))
     rng = np.random.default_rng()
     with volary.Trainer(config, parameters, record_event) as trainer:
         record_event({"event": "joined", "version": trainer.synchronize()})
         while True:
-            time.sleep(-time.time() % arguments.work_period)
+            if arguments.mode == "starve":
+                trainer.wait_for_signal(900)
+            else:
+                time.sleep(-time.time() % arguments.work_period)
             parameters["weight"][::16] += 0.01 * rng.standard_normal(len(parameters["weight"][::16]), np.float32)
             trainer.submit()
 
@@ -121,12 +125,22 @@ def summarize_events(events, other_banks, start_time):
     }
 
 
+async def measure_commit_gaps(client, version_count):
+    """The first gap, which includes the start of the processes, is left out."""
+    commit_times = []
+    while len(commit_times) <= version_count:
+        if (await client.poll_head(len(commit_times), timeout=30)).head.version > len(commit_times):
+            commit_times.append(time.time())
+    return {"commit_gap_seconds": summarize_values(np.diff(commit_times).tolist())}
+
+
 async def run_benchmark(arguments, network, directory):
     other_ids = [f"bank{index}/trainer" for index in range(BUFFER_SIZE)]
+    buffer_size = arguments.trainer_count if arguments.mode == "starve" else BUFFER_SIZE
     cluster = Cluster(
         directory,
         trainer_ids=[*other_ids, *(f"slow/trainer{index}" for index in range(arguments.trainer_count))],
-        parameters=Parameters(buffer_size=BUFFER_SIZE, max_byzantine_count=0, rule="mean"),
+        parameters=Parameters(buffer_size=buffer_size, max_byzantine_count=0, rule="mean"),
         tensors=create_tensors(arguments.parameter_count),
     )
     cluster.configs = [msgspec.structs.replace(config, listen_host="0.0.0.0") for config in cluster.configs]
@@ -140,6 +154,10 @@ async def run_benchmark(arguments, network, directory):
             await other_banks.commit_periodically(snapshot_interval - 1)
         start_time = time.time()
         start_trainers(cluster, network, arguments, queue, cluster)
+        if arguments.mode == "starve":
+            client = await cluster.connect(cluster.admin_id)
+            print(json.dumps(await measure_commit_gaps(client, arguments.version_count or 10)))
+            return
         if arguments.mode == "steady":
             await wait_until(lambda: queue.qsize() >= 3 * arguments.trainer_count)
         for _ in range(arguments.version_count or (200 if arguments.mode == "join" else 25)):
@@ -154,7 +172,7 @@ async def run_benchmark(arguments, network, directory):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("mode", choices=["steady", "join"])
+    parser.add_argument("mode", choices=["steady", "join", "starve"])
     parser.add_argument("--parameter-count", type=int, default=50_000_000)
     parser.add_argument("--trainer-count", type=int, default=6)
     parser.add_argument("--link-mbps", type=float, default=2)

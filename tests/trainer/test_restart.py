@@ -43,6 +43,12 @@ def test_model_is_downloaded_on_demand_and_again_only_if_damaged(cluster):
     assert count_downloaded_models(cluster) == 0
     assert synchronize_trainer() == 1
     assert synchronize_trainer() == 1
+    sibling = RecordedTrainer(cluster, 2, replica_urls=(cluster.link.url,))
+    sibling.config.state_directory.mkdir()
+    shutil.copy(trainer.config.state_directory / "model", sibling.config.state_directory)
+    with sibling:
+        sibling.synchronize()
+    assert count_downloaded_models(cluster) == 1
     with open(trainer.config.state_directory / "model", "r+b") as file:
         file.seek(MODEL_SIZE // 2)
         file.write(b"damage")
