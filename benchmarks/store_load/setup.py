@@ -79,7 +79,9 @@ def create_payloads(layout, identity_indices):
         rng = np.random.default_rng(identity_index)
         indices = np.sort((rng.random(entry_count * 11 // 10) ** 1.5 * layout.size).astype(np.int64))
         signal = (indices * 2654435761 >> 13 & 1) - 0.5
-        values[indices] = (signal + rng.laplace(size=len(indices))) * 1e-3 * rng.lognormal(0, 0.3)
+        # Top-k selection leaves magnitudes in a tail above its threshold.
+        magnitudes = (1 + rng.exponential(0.4, len(indices))) * 1e-3 * rng.lognormal(0, 0.3)
+        values[indices] = np.copysign(magnitudes, signal + rng.laplace(size=len(indices)))
         payloads.append(encode_update(layout, values))
         values[indices] = 0
     return payloads
