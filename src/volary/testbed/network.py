@@ -86,26 +86,33 @@ class Network(contextlib.ExitStack):
 
 
 class ShapedNetwork(Network):
-    """`link_rates` maps each site's name to its rate in Mbit/s in each direction, or None for no limit."""
+    """`link_rates` maps each site's name to its rate in Mbit/s in each direction, or None for no limit.
 
-    def __init__(self, link_rates: Mapping[str, float | None]) -> None:
+    A site's address and interface derive from its index, which counts from `first_index`.
+    """
+
+    def __init__(self, link_rates: Mapping[str, float | None], first_index: int = 0) -> None:
         super().__init__(())
+        self._first_index = first_index
         self._link_rates = link_rates
         self._ports = itertools.count(_FIRST_PORT)
 
     def __enter__(self) -> Self:
-        if not _is_network_private():
-            raise LaunchError("a shaped network needs its own namespace: call enter_private_network() first")
+        self.check_router_namespace()
         with contextlib.ExitStack() as on_failure:
             on_failure.callback(self.close)
             self._router_namespace = self._hold_own_namespace()
             Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
             run_batch("ip", ["link set lo up"])
-            for index, (name, link_mbps) in enumerate(self._link_rates.items()):
+            for index, (name, link_mbps) in enumerate(self._link_rates.items(), self._first_index):
                 self.sites[name] = self._create_site(index, link_mbps)
             self._configure_router()
             on_failure.pop_all()
         return self
+
+    def check_router_namespace(self) -> None:
+        if not _is_network_private():
+            raise LaunchError("a shaped network needs its own namespace: call enter_private_network() first")
 
     def reserve_port(self) -> int:
         return next(self._ports)
