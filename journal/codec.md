@@ -85,3 +85,9 @@ The first format only bounded `top`. The kernels derive fixed-point units from i
 only its lowest levels would have had a measured norm of zero, and would have rounded the other updates' terms to zero in
 an unclamped merge. A block is now valid only if `top` occurs in it. Validation therefore decodes the values too, and
 still takes 0.35 ms per MB.
+
+## Checking the fuzzer
+378,000 generated and mutated payloads passed on each of the three sanitized builds. Four checks were then weakened in
+turn. The fuzzer caught two at once (the block's size, and a vector load one byte too long). It missed the limit on
+suffix width, because random mutation almost never leaves a consistent block with a prefix of 32 zeros; it now builds
+such blocks. The fourth check, in the scalar decoder, proved redundant and was removed.

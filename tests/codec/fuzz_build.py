@@ -17,7 +17,13 @@ def load_library(path):
 
 
 def generate_results(seed):
-    from tests.support.codec_reference import LAYOUT, generate_payload, generate_values, mutate_payload
+    from tests.support.codec_reference import (
+        LAYOUT,
+        create_overlong_payload,
+        generate_payload,
+        generate_values,
+        mutate_payload,
+    )
     from volary.aggregation.kernels import UpdateBatch
     from volary.codec import sparse
     from volary.protocol.errors import IntegrityError
@@ -28,6 +34,7 @@ def generate_results(seed):
     originals.append(sparse.encode_with_feedback(LAYOUT, residual, parameters, base, 0.9))
     originals.append(sparse.encode_delta(LAYOUT, parameters, int(rng.integers(32, 64 << seed % 13))))
     mutants = [mutate_payload(payload, rng) for payload in originals for _ in range(20)]
+    mutants += [create_overlong_payload(LAYOUT, zero_count, seed % 20) for zero_count in (14, 15, 16, 31, 32, 33, 60)]
     # Unlike bytes, an array ends exactly where its allocation does, so the sanitizer detects a one-byte overread.
     payloads = [np.frombuffer(payload, np.uint8).copy().data for payload in originals + mutants]
     for payload in payloads:

@@ -7,6 +7,7 @@ from tests.support.codec_reference import (
     MIN_MAGNITUDE_BITS,
     OCTAVE,
     Block,
+    create_overlong_payload,
     decode_reference,
     generate_payload,
     generate_values,
@@ -34,6 +35,7 @@ INVALID_BLOCKS = {
 }
 REFUSALS = {
     **{name: (pack_payload(LAYOUT, blocks), Reason.PAYLOAD_MALFORMED) for name, blocks in INVALID_BLOCKS.items()},
+    "gap_wraps_to_a_repeated_index": (create_overlong_payload(LAYOUT, 32, 5), Reason.PAYLOAD_MALFORMED),
     "empty": (b"", Reason.PAYLOAD_MALFORMED),
     "format_version": (b"\x02" + VALID_PAYLOAD[1:], Reason.PAYLOAD_MALFORMED),
     "trailing_byte": (VALID_PAYLOAD + b"\0", Reason.PAYLOAD_MALFORMED),
@@ -52,6 +54,10 @@ def test_invalid_payload_is_refused_with_its_reason(name):
     with pytest.raises(RefusalError) as refusal:
         validate_payload(LAYOUT, payload)
     assert refusal.value.reason is reason
+
+
+def test_longest_prefix_within_a_block_is_accepted():
+    assert count_entries(LAYOUT, create_overlong_payload(LAYOUT, 14, 5)) == 20
 
 
 def test_every_truncation_is_refused():

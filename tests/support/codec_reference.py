@@ -125,6 +125,15 @@ def generate_payload(layout, rng, max_count_exponent=8):
     return pack_payload(layout, blocks)
 
 
+def create_overlong_payload(layout, zero_count, entry_index):
+    """Return 20 consistent entries of which one has `zero_count` prefix zeros. From 32 on, the gap wraps around."""
+    zeros = [zero_count * (index == entry_index) for index in range(20)]
+    header = pack_fields((0, 20, zero_count, 0, 0, 127 * OCTAVE >> 7, 0), BLOCK_HEADER_WIDTHS)
+    prefixes = pack_fields([1 << count for count in zeros], [count + 1 for count in zeros])
+    block = header + prefixes + pack_fields([0], [zero_count]) + pack_fields([0], [20])
+    return b"\x01" + layout.fingerprint + block + (20).to_bytes(8, "little")
+
+
 def mutate_payload(payload, rng):
     """Flip, swap, overwrite, delete or insert at up to three positions, often within the first block header."""
     data = bytearray(payload)

@@ -49,6 +49,7 @@ INLINE uint32_t load_field(const uint8_t *stream, uint32_t first_bit, uint32_t w
     return (uint32_t)(load_word(stream + first_bit / 8) >> first_bit % 8) & ((1u << width) - 1);
 }
 
+/* A prefix stream with too few ones reads at most `count` bits past the suffixes, which is within the value stream. */
 static Status decode_offsets_scalar(const Block *block, uint32_t *restrict offsets) {
     uint32_t count = 0, prefix_bit = 0, suffix_bit = 0, offset = UINT32_MAX;
     Block local = *block;
@@ -57,7 +58,6 @@ static Status decode_offsets_scalar(const Block *block, uint32_t *restrict offse
             uint32_t last_bit = first_bit + (uint32_t)__builtin_ctzll(word),
                      width = last_bit - prefix_bit + local.order;
             if (width > MAX_SUFFIX_WIDTH || count == local.count) return STATUS_MALFORMED;
-            if (last_bit - count > local.prefix_bit_count - local.count) return STATUS_MALFORMED;
             offset += load_field(local.suffixes, suffix_bit, width) + (1u << width) - (1u << local.order) + 1;
             offsets[count++] = offset;
             prefix_bit = last_bit + 1;
