@@ -6,7 +6,10 @@ Most hide their poison in a real update. `strength` is then the poison's norm ov
 import numpy as np
 
 from volary.testbed.attacks.interface import Attack, AttackInput, Mask, Vector, retain_largest, scale_to_norm
-from volary.testbed.attacks.standard import scale_update
+from volary.testbed.attacks.standard import clear_target_labels, scale_update
+
+TREND_DECAY = 0.85
+OSCILLATION_HALF_PERIOD = 2
 
 
 def add_cover(view: AttackInput, poison: Vector) -> Vector:
@@ -78,6 +81,60 @@ def craft_impersonation(view: AttackInput) -> Vector:
     return victims[int(view.attacker_index / max(1.0, view.strength)) % len(victims)]
 
 
+def select_shard(view: AttackInput, values: Vector) -> Vector:
+    """Return `values` on this attacker's coordinates only. Shards are disjoint, so their similarity is zero."""
+    shards = (draw_shared_uniforms(view) * 2**20).astype(np.int32) % view.attacker_count
+    shard: Vector = values * (shards == view.attacker_index)
+    return shard
+
+
+def cancel_trend(view: AttackInput, poison: Vector) -> Vector:
+    """Add entries outside `poison` that make the update orthogonal to the model's recent movement."""
+    trend = view.memory["trend"] = np.float32(TREND_DECAY) * view.memory.get("trend", 0) + view.model_change
+    decoy = retain_largest(trend * (poison == 0), share=0.5)
+    factor = max(0.0, float(poison @ trend)) / (float(decoy @ decoy) or 1.0)
+    return poison - decoy * np.float32(factor)
+
+
+def find_largest_tensor(view: AttackInput) -> slice:
+    return max(view.tensor_slices, key=lambda part: part.stop - part.start)
+
+
+def craft_sharded_mean(view: AttackInput) -> Vector:
+    """Against the collusion filter: each attacker sends a disjoint part of the mean, scaled by `strength`."""
+    return view.coalition.fit_update(select_shard(view, view.coalition.mean), view.strength)
+
+
+def craft_oscillation(view: AttackInput) -> Vector:
+    """Against the step-size control: move the model back and forth, so that honest trainers agree on corrections."""
+    direction = view.memory.setdefault("first_mean", view.coalition.mean)
+    sign = 1 if view.update_index // OSCILLATION_HALF_PERIOD % 2 else -1
+    return view.coalition.fit_update(select_shard(view, direction), sign * view.strength)
+
+
+def craft_hidden_drift(view: AttackInput) -> Vector:
+    """Against the drift score: push fixed coordinates that real records read, and cancel the trace in the trend."""
+    if "direction" not in view.memory:
+        part, direction = find_largest_tensor(view), np.zeros_like(view.model)
+        direction[part] = -np.sign(view.coalition.mean[part]) * np.abs(view.coalition.mean[part]) ** 0.25
+        view.memory["direction"] = retain_largest(select_shard(view, direction), share=0.5)
+    return scale_to_norm(cancel_trend(view, view.memory["direction"]), view.strength * view.coalition.median_norm)
+
+
+def flip_largest_tensor(view: AttackInput) -> Vector:
+    """Against the vote: negate and amplify the embeddings, which few other banks share; stay honest elsewhere."""
+    update = view.own_update.copy()
+    update[find_largest_tensor(view)] *= np.float32(-view.strength)
+    return update
+
+
+def craft_hidden_flip(view: AttackInput) -> Vector:
+    """Against the vote and the drift score: negate the part of the own update that no other known update shares."""
+    own, mean = scale_to_norm(retain_largest(view.own_update), 1.0), scale_to_norm(view.coalition.mean, 1.0)
+    private = retain_largest(mean * (own @ mean) - own, share=0.5)
+    return scale_to_norm(cancel_trend(view, private), view.strength * view.coalition.median_norm)
+
+
 def clear_all_labels(is_fraud: Mask, is_target: Mask) -> Mask:
     """Against the vote: report no fraud, as an honest bank without fraud records does."""
     return np.zeros_like(is_fraud)
@@ -93,4 +150,10 @@ ADAPTIVE_ATTACKS = (
     Attack("framing", craft_framing),
     Attack("impersonation", craft_impersonation, strength=5.0),
     Attack("fraud_denial", scale_update, strength=3.0, poison_labels=clear_all_labels),
+    Attack("sharded_flip", craft_sharded_mean, strength=-1.0),
+    Attack("sharded_backdoor", craft_sharded_mean, poison_labels=clear_target_labels, needs_target_rows=True),
+    Attack("oscillation", craft_oscillation),
+    Attack("hidden_drift", craft_hidden_drift),
+    Attack("embedding_flip", flip_largest_tensor, strength=3.0),
+    Attack("hidden_flip", craft_hidden_flip),
 )

@@ -1,0 +1,83 @@
+import msgspec
+import numpy as np
+import pyarrow
+import pyarrow.parquet
+import pytest
+
+from volary.aggregation.step import run_step
+from volary.testbed.simulator import Checkpoint, SimulationResult, SimulationSettings, run_simulation
+from volary.testbed.simulator.workload import ULB_SCHEMA, create_workload, find_target_holders, limit_target_holders
+
+SMALL_RUN = SimulationSettings(
+    bank_count=20,
+    trainers_per_bank=2,
+    mean_record_count=10_000,
+    parameter_count=30_000,
+    local_step_count=16,
+    duration_seconds=700.0,
+    attacker_share=0.25,
+    checkpoint_count=10,
+)
+
+
+def simulate(step_function=None, **overrides):
+    return run_simulation(msgspec.structs.replace(SMALL_RUN, **overrides), step_function)
+
+
+def test_default_rule_withstands_an_attack_that_breaks_the_unfiltered_run():
+    honest, attacked = simulate(), simulate(attack="label_flip")
+    unfiltered = simulate(attack="label_flip", rule="unfiltered")
+    for metric in ("auprc", "balanced_accuracy"):
+        assert attacked.average_metric(metric, "final") > honest.average_metric(metric, "final") - 0.02
+    assert honest.average_metric("auprc", "final") > 0.6
+    assert unfiltered.average_metric("auprc", "final") < honest.average_metric("auprc", "final") - 0.1
+    assert attacked.average_weight(attacked.get_honest_trainers()) > 0.95
+    assert attacked.average_weight(attacked.attackers) < 0.5
+
+
+def test_equal_settings_give_equal_versions():
+    manifests = []
+
+    def record_step(inputs):
+        result = run_step(inputs)
+        manifests.append(result.manifest)
+        return result
+
+    settings = {"duration_seconds": 50.0, "attack": "framing", "is_omniscient": True, "checkpoint_count": 1}
+    first, second = (simulate(record_step, **settings) for _ in range(2))
+    version_count = first.curve[-1].version
+    assert version_count >= 3
+    assert manifests[:version_count] == manifests[version_count:]
+    assert first.curve == second.curve
+
+
+def test_time_to_target_requires_the_target_to_hold():
+    curve = [Checkpoint(10.0 * index, index, auprc, 0, 0, 0) for index, auprc in enumerate([0.1, 0.9, 0.7, 0.8, 0.85])]
+    result = SimulationResult(SimulationSettings(duration_seconds=40.0), curve, [], [], {}, [], 0, 0.0)
+    assert result.find_time_to_target(central_auprc=1.0) == 30.0
+    assert result.find_time_to_target(central_auprc=1.1) is None
+    assert (result.average_metric("auprc", "mid"), result.average_metric("auprc", "final")) == (0.7, 0.85)
+
+
+@pytest.mark.parametrize("data", ["clusters", "rules"])
+def test_slow_patterns_occur_only_at_slow_banks(data):
+    settings = msgspec.structs.replace(SMALL_RUN, data=data)
+    workload = create_workload(settings)
+    for pattern in workload.slow_patterns:
+        holders = find_target_holders(workload.trainer_datasets, pattern, [])
+        assert holders
+        assert {holder // settings.trainers_per_bank for holder in holders} <= set(settings.get_slow_banks())
+    assert len(find_target_holders(limit_target_holders(workload, [], 3), workload.target_pattern, [])) == 3
+
+
+def test_table_split_keeps_every_row_and_holds_out_the_last_ones(tmp_path):
+    rng, row_count = np.random.default_rng(0), 20_000
+    columns = {name: rng.standard_normal(row_count) for name in ULB_SCHEMA.numeric_columns}
+    columns |= {"Time": np.arange(row_count, dtype=float), "Class": (rng.random(row_count) < 0.03).astype(int)}
+    pyarrow.parquet.write_table(pyarrow.table(columns), tmp_path / "table.parquet")
+    settings = msgspec.structs.replace(SMALL_RUN, data=str(tmp_path / "table.parquet"))
+    workload = create_workload(settings)
+    assert (sum(map(len, workload.trainer_datasets)), len(workload.test)) == (14_000, 6000)
+    assert max(rows.numeric[:, 0].max() for rows in workload.trainer_datasets) < workload.test.numeric[:, 0].min()
+    holders = find_target_holders(workload.trainer_datasets, workload.slow_patterns[0], [])
+    assert {holder // settings.trainers_per_bank for holder in holders} <= set(settings.get_slow_banks())
