@@ -8,7 +8,7 @@ import numpy as np
 from volary.configuration import load_config
 from volary.fraud.model import FraudModel, decode_specification
 from volary.fraud.optimizer import LocalOptimizer
-from volary.fraud.training import WorkSchedule, run_training
+from volary.fraud.training import Optimizer, WorkSchedule, run_training
 from volary.logs import configure_logging
 from volary.testbed import history
 from volary.testbed.attacker_process import AttackingTrainer
@@ -32,12 +32,12 @@ def run_trainer(config_path: str, plan_path: str) -> None:
     encoder = None if attacker is None else attacker.encode_draft
     with Trainer(Path(config_path), model.tensors, observer=observer, encoder=encoder) as trainer:
         if attacker is not None and plan.attack is not None and plan.attack.is_in_every_buffer:
-            _join_every_buffer(trainer, attacker, plan.step_count)
+            join_every_buffer(trainer, attacker, plan.step_count)
         schedule = WorkSchedule(step_count=plan.step_count, work_period_seconds=plan.work_period_seconds)
         run_training(trainer, attacker or optimizer, schedule)
 
 
-def _join_every_buffer(trainer: Trainer, attacker: AttackingTrainer, step_count: int) -> None:
+def join_every_buffer(trainer: Trainer, attacker: Optimizer, step_count: int) -> None:
     while True:
         trainer.synchronize()
         attacker.run_steps(step_count)
