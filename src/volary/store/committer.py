@@ -103,7 +103,9 @@ class Committer:
             if missing_ids := await self._repair.fetch_payloads(update_ids):
                 await self._give_up_payloads(buffer.seal, missing_ids)
                 return None
+            start_time = time.monotonic()
             response = await self._step_process.run_step(buffer)
+            logger.info("step ended", extra={"version": buffer.seal.version, "seconds": time.monotonic() - start_time})
             if response.result is not None:
                 self._computed = (buffer, response.result)
                 return response.result

@@ -6,25 +6,29 @@ Messages on its standard input and output are stored objects behind a length pre
 
 import asyncio
 import contextlib
+import itertools
 import signal
 import sys
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
+import numpy as np
 
 from volary.aggregation.step import StepResult
 from volary.aggregation.worker import compute_version
 from volary.logs import configure_logging
 from volary.protocol.blobs import BlobKind
-from volary.protocol.encoding import decode_object, encode_object
+from volary.protocol.encoding import Buffer, decode_object, encode_object
 from volary.protocol.errors import UnavailableError
 from volary.protocol.messages import SealedBuffer
 from volary.store.blobs import BlobDirectory, read_blob_file
-from volary.store.payload_log import Location, read_envelope
+from volary.store.payload_log import Location, read_envelope_into
 
 STEP_TIMEOUT = 120.0
 _LENGTH_SIZE = 4
+_MIN_THREADED_READ_SIZE = 128 * 1024
 
 
 class StepRequest(msgspec.Struct, frozen=True):
@@ -88,15 +92,29 @@ class StepProcess:
         return response
 
 
-def _run_request(root: Path, request: StepRequest, thread_count: int) -> StepResponse:
-    def read_blob(kind: BlobKind, name: str) -> bytes | None:
-        if kind is not BlobKind.UPDATE:
-            return read_blob_file(root, kind, name)
-        location = request.locations[name]
-        return read_envelope(root / kind, name, location) if location else None
+def _read_envelopes(
+    directory: Path, locations: Mapping[str, Location | None], thread_count: int
+) -> list[Buffer | None]:
+    """Read into one array, which numpy backs with huge pages: separate buffers cost a page fault for every 4 KiB."""
+    sizes = [location.size if location else 0 for location in locations.values()]
+    memory = np.empty(sum(sizes), np.uint8).data
 
-    async def read_blobs(kind: BlobKind, names: Sequence[str]) -> list[bytes]:
-        blobs = [read_blob(kind, name) for name in names]
+    def read_envelope(update_id: str, end: int) -> Buffer | None:
+        location = locations[update_id]
+        target = memory[end - (location.size if location else 0) : end]
+        return target if location and read_envelope_into(directory, update_id, location, target) else None
+
+    with ThreadPoolExecutor(thread_count) as executor:
+        is_large = len(memory) >= _MIN_THREADED_READ_SIZE * len(sizes)
+        return list((executor.map if is_large else map)(read_envelope, locations, itertools.accumulate(sizes)))
+
+
+def _run_request(root: Path, request: StepRequest, thread_count: int) -> StepResponse:
+    async def read_blobs(kind: BlobKind, names: Sequence[str]) -> list[Buffer]:
+        if kind is BlobKind.UPDATE:
+            blobs = _read_envelopes(root / kind, {name: request.locations[name] for name in names}, thread_count)
+        else:
+            blobs = [read_blob_file(root, kind, name) for name in names]
         if missing := [(kind, name) for name, blob in zip(names, blobs, strict=True) if blob is None]:
             raise _MissingBlobsError(*missing)
         return [blob for blob in blobs if blob is not None]
