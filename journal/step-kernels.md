@@ -60,3 +60,9 @@ Each pass reads 0.5 GB, which is about 20 ms, so memory is not the limit. A scat
 and there are three (two sketches and the merge); decoding 16 entries takes about 50 instructions, three times. For 360M
 uniform entries that is an estimated 2.5 billion cycles, or 0.7 to 1.0 s. Decoding offsets only once would save two of
 the three decodes, but would hold 720 MB more and read it back twice.
+
+Medians of the whole step with the default rule, in three runs of `benchmarks/kernels.py --distinct-count 16
+--repeat-count 3` while 18 to 46 other tasks shared the 32 cores: trained 0.92, 0.92 and 0.98 s; uniform 2.07, 2.20 and
+2.64 s, with a best single step of 1.52 s. The uniform workload is thus 2 to 3 times above the estimate, and one run
+missed 2.5 s. A second EPYC machine, which showed no gain from the AVX-512 build, took 1.3 to 1.4 s (trained) and 2.5 to
+2.6 s (uniform) for the kernels alone, with one sketch.
