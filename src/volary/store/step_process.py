@@ -72,7 +72,12 @@ class StepProcess:
         if process is not None:
             with contextlib.suppress(ProcessLookupError):
                 process.kill()
-            await process.communicate(b"")
+            assert process.stdin is not None and process.stdout is not None
+            # Not `communicate`: under uvloop its write to the pipe of a dead child raises RuntimeError.
+            process.stdin.close()
+            with contextlib.suppress(OSError):
+                await process.stdout.read()
+            await process.wait()
 
     async def run_step(self, buffer: SealedBuffer) -> StepResponse:
         """Not reentrant."""
