@@ -39,15 +39,15 @@ class Location(msgspec.Struct, frozen=True, array_like=True):
     size: int
 
 
-def read_envelope(directory: Path, update_id: str, location: Location) -> bytes | None:
-    """Return verified bytes, or None if they are gone or corrupt."""
+def read_envelope_into(directory: Path, update_id: str, location: Location, target: Buffer) -> bool:
+    """Fill `target`, which has `location.size` bytes. Return False if the record is gone or corrupt."""
     try:
         with open(f"{directory}/{location.segment}.log", "rb", buffering=0) as file:
-            data = os.pread(file.fileno(), location.size, location.offset)
-        verify_blob(BlobKind.UPDATE, update_id, data)
+            os.preadv(file.fileno(), [target], location.offset)
+        verify_blob(BlobKind.UPDATE, update_id, target)
     except (FileNotFoundError, IntegrityError):
-        return None
-    return data
+        return False
+    return True
 
 
 class PayloadLog:
@@ -132,13 +132,15 @@ class PayloadLog:
     def read_envelope(self, update_id: str) -> bytes | None:
         """A corrupt record is dropped from the index, so that repair sees it as missing."""
         location = self.find_location(update_id)
-        data = read_envelope(self.directory, update_id, location) if location else None
-        if location is not None and data is None:
-            with self._index_lock:
-                if self._locations.get(update_id) is location:
-                    logger.warning("dropped a corrupt payload", extra={"update_id": update_id})
-                    self._remove_location(update_id)
-        return data
+        if location is None:
+            return None
+        if read_envelope_into(self.directory, update_id, location, data := bytearray(location.size)):
+            return bytes(data)
+        with self._index_lock:
+            if self._locations.get(update_id) is location:
+                logger.warning("dropped a corrupt payload", extra={"update_id": update_id})
+                self._remove_location(update_id)
+        return None
 
     def delete_envelopes(self, update_ids: Iterable[str]) -> None:
         with self._index_lock:
