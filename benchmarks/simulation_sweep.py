@@ -99,8 +99,8 @@ def format_row(group, results):
     summaries = [run.summarize_metrics() for run in runs]
     pairs = [(run, results.get(get_honest_settings(run.settings), run)) for run in runs]
     cells = []
-    for metric in ("auprc", "balanced_accuracy", "slow_recall", "target_recall"):
-        for window in ("mid", "final") if "recall" not in metric else ("final",):
+    for metric in ("auprc", "balanced_accuracy", "slow_recall", "target_recall", "honest_bank_auprc"):
+        for window in ("mid", "final") if metric in ("auprc", "balanced_accuracy") else ("final",):
             cell = format_mean(summary[f"{window}_{metric}"] for summary in summaries)
             is_attacked = group[0].attack != "none"
             cells.append(f"{cell} ({compute_worst_difference(pairs, metric, window):+.1f})" if is_attacked else cell)
@@ -114,7 +114,14 @@ def format_row(group, results):
 
 def print_results(all_settings, results, varied_fields):
     header = ["AUPRC mid", "AUPRC final", "balanced mid", "balanced final", "slow recall", "target recall"]
-    header += ["honest weight", "victim weight", "attacker weight", "central AUPRC", "seconds to target"]
+    header += [
+        "honest-bank AUPRC",
+        "honest weight",
+        "victim weight",
+        "attacker weight",
+        "central AUPRC",
+        "seconds to target",
+    ]
     rows = [
         [getattr(key, name) for name in varied_fields] + format_row(group, results)
         for key, group in group_seeds(settings for settings in all_settings if settings in results).items()

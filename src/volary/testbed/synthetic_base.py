@@ -93,8 +93,15 @@ class SyntheticGenerator(ABC):
 
     def generate_test_columns(self, row_count: int) -> tuple[Columns, NDArray[np.int16]]:
         """Like `generate_trainer_columns`, for new records drawn equally from all banks."""
+        return self._generate_columns(*self._draw_test_banks(row_count))
+
+    def get_test_banks(self, row_count: int) -> NDArray[np.int64]:
+        """Return the bank index of each of the `row_count` test records."""
+        return self._draw_test_banks(row_count)[1]
+
+    def _draw_test_banks(self, row_count: int) -> tuple[np.random.Generator, NDArray[np.int64]]:
         rng = np.random.default_rng([self.seed, _TEST_STREAM])
-        return self._generate_columns(rng, rng.integers(self.bank_count, size=row_count))
+        return rng, rng.integers(self.bank_count, size=row_count)
 
     def generate_trainer_data(self, bank_index: int, trainer_index: int) -> Dataset:
         columns, patterns = self.generate_trainer_columns(bank_index, trainer_index)

@@ -6,13 +6,13 @@ from typing import Any
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
-from volary.fraud.metrics import rank_scores
+from volary.fraud.metrics import DEFAULT_FALSE_POSITIVE_RATE, compute_auprc, rank_scores
 from volary.fraud.model import FraudModel
 from volary.testbed.simulator.settings import SimulationSettings
 from volary.testbed.simulator.workload import Workload
 
-FALSE_POSITIVE_RATE = 0.01
 TARGET_SHARE_OF_CENTRAL = 0.8
 WINDOWS = {"mid": (0.4, 0.5), "final": (0.9, 1.0)}
 """Shares of the run over which a reported metric is averaged."""
@@ -30,6 +30,8 @@ class Checkpoint(msgspec.Struct, frozen=True, array_like=True):
     honest_weight: float | None = None
     """Mean over the updates since the previous checkpoint; a rejected update counts as 0."""
     attacker_weight: float | None = None
+    honest_bank_auprc: float = 0.0
+    """On the test records of the banks that have no attacker."""
 
 
 class SimulationResult(msgspec.Struct, frozen=True):
@@ -72,7 +74,7 @@ class SimulationResult(msgspec.Struct, frozen=True):
         return time
 
     def summarize_metrics(self) -> dict[str, Any]:
-        metrics = ("auprc", "balanced_accuracy", "slow_recall", "target_recall")
+        metrics = ("auprc", "balanced_accuracy", "slow_recall", "target_recall", "honest_bank_auprc")
         summary: dict[str, Any] = {
             f"{window}_{metric}": self.average_metric(metric, window) for window in WINDOWS for metric in metrics
         }
@@ -82,16 +84,23 @@ class SimulationResult(msgspec.Struct, frozen=True):
         return summary
 
 
-def evaluate_checkpoint(model: FraudModel, workload: Workload, time: float, version: int) -> Checkpoint:
-    ranking = rank_scores(model.compute_scores(workload.test), workload.test.labels)
-    is_detected = model.compute_scores(workload.test_frauds) > ranking.find_threshold(FALSE_POSITIVE_RATE)
-    slow_recall, target_recall = (
-        float(np.sum(is_detected & is_selected) / max(1, is_selected.sum()))
-        for is_selected in (
-            np.isin(workload.test_frauds.patterns, workload.slow_patterns),
-            workload.test_frauds.patterns == workload.target_pattern,
-        )
+def evaluate_checkpoint(
+    model: FraudModel, workload: Workload, attacker_banks: list[int], time: float, version: int
+) -> Checkpoint:
+    scores, labels, patterns = model.compute_scores(workload.test), workload.test.labels, workload.test_frauds.patterns
+    ranking = rank_scores(scores, labels)
+    is_detected = model.compute_scores(workload.test_frauds) > ranking.find_threshold(DEFAULT_FALSE_POSITIVE_RATE)
+    honest_rows = slice(None) if workload.test_banks is None else ~np.isin(workload.test_banks, attacker_banks)
+    return Checkpoint(
+        time=round(time, 1),
+        version=version,
+        auprc=round(ranking.compute_auprc(), 4),
+        balanced_accuracy=round(ranking.compute_balanced_accuracy(), 4),
+        slow_recall=_compute_share(is_detected[np.isin(patterns, workload.slow_patterns)]),
+        target_recall=_compute_share(is_detected[patterns == workload.target_pattern]),
+        honest_bank_auprc=round(compute_auprc(scores[honest_rows], labels[honest_rows]), 4),
     )
-    metrics = (ranking.compute_auprc(), ranking.compute_balanced_accuracy(), slow_recall, target_recall)
-    auprc, balanced_accuracy, slow_recall, target_recall = (round(metric, 4) for metric in metrics)
-    return Checkpoint(round(time, 1), version, auprc, balanced_accuracy, slow_recall, target_recall)
+
+
+def _compute_share(mask: NDArray[np.bool_]) -> float:
+    return round(int(mask.sum()) / max(1, len(mask)), 4)

@@ -50,10 +50,11 @@ def run_simulation(settings: SimulationSettings, step_function: StepFunction | N
     datasets = limit_target_holders(workload, schedule.attackers, settings.target_holder_count)
     specification = design_model(workload.schema, settings.parameter_count, settings.seed)
     log = _WeightLog(settings.get_trainer_ids(), schedule.attackers)
+    attacker_banks = [trainer // settings.trainers_per_bank for trainer in schedule.attackers]
     curve = []
     if settings.rule == CENTRAL:
         model = train_baseline(specification, datasets, workload.test, settings.seed)
-        curve.append(evaluate_checkpoint(model, workload, settings.duration_seconds, 0))
+        curve.append(evaluate_checkpoint(model, workload, attacker_banks, settings.duration_seconds, 0))
     else:
         model = FraudModel(specification)
         chain = SimulatedChain(settings, Layout(specification.tensor_shapes), model.flat, step_function)
@@ -66,7 +67,9 @@ def run_simulation(settings: SimulationSettings, step_function: StepFunction | N
                 log.add_record(chain.commit_version(version, scheduled.seal_time, updates))
             if version in checkpoint_versions:
                 curve.append(
-                    log.annotate_checkpoint(evaluate_checkpoint(model, workload, scheduled.seal_time, version))
+                    log.annotate_checkpoint(
+                        evaluate_checkpoint(model, workload, attacker_banks, scheduled.seal_time, version)
+                    )
                 )
             for work in scheduled.work:
                 trainers.run_work(work, model.flat)

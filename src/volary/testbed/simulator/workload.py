@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
+from numpy.typing import NDArray
 
 from volary.fraud.dataset import Dataset
 from volary.fraud.schema import FeatureSchema
@@ -38,6 +39,8 @@ class Workload:
     """Held only by slow banks."""
     target_pattern: int
     """The pattern that a backdoor hides."""
+    test_banks: NDArray[np.int64] | None = None
+    """The bank of each test row, where that is known."""
 
 
 def create_workload(settings: SimulationSettings) -> Workload:
@@ -81,7 +84,10 @@ def _generate_workload(settings: SimulationSettings) -> Workload:
     ]
     rows = generator.generate_test_data(RECALL_ROW_COUNT)
     test, frauds = rows.select_rows(np.arange(TEST_ROW_COUNT)), rows.select_rows(rows.labels)
-    return Workload(generator.schema, datasets, test, frauds, generator.rare_patterns, generator.common_patterns[0])
+    banks = generator.get_test_banks(RECALL_ROW_COUNT)[:TEST_ROW_COUNT]
+    return Workload(
+        generator.schema, datasets, test, frauds, generator.rare_patterns, generator.common_patterns[0], banks
+    )
 
 
 def limit_target_holders(workload: Workload, attackers: list[int], holder_count: int | None) -> list[Dataset]:
