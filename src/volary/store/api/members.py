@@ -23,6 +23,7 @@ from volary.protocol.messages import (
 from volary.protocol.roster import Role, Signed
 from volary.protocol.update import UpdateHeader
 from volary.store.api.access import AccessControl
+from volary.store.api.downloads import DownloadPacer
 from volary.store.api.messages import (
     MAX_ROSTER_BYTES,
     create_empty_response,
@@ -61,6 +62,7 @@ class MemberApi:
         self._replica = replica
         self._access = access
         self._metrics = metrics
+        self._downloads = DownloadPacer(replica.config.download_bytes_per_second)
 
     def list_routes(self) -> list[web.RouteDef]:
         routes: list[tuple[str, str, Handler, Collection[Role]]] = [
@@ -165,16 +167,11 @@ class MemberApi:
             self._access.check_role(request, _UPDATE_READERS)
         try:
             data = await self._replica.blobs.read_blob(path.kind, path.name)
-            start, stop, _ = request.http_range.indices(len(data))
         except BlobMissingError as error:
             raise RefusalError(Reason.NOT_FOUND, str(error)) from error
-        except ValueError as error:
-            raise RefusalError(Reason.BAD_REQUEST, f"invalid Range header: {error}") from error
-        body = memoryview(data)[start:stop]
-        self._metrics.sent_bytes.labels(path.kind).inc(len(body))
-        if len(body) == len(data):
-            return web.Response(body=data)
-        return web.Response(body=body, status=206, headers={"Content-Range": f"bytes {start}-{stop - 1}/{len(data)}"})
+        response = await self._downloads.send_blob(request, data)
+        self._metrics.sent_bytes.labels(path.kind).inc(response.content_length or 0)
+        return response
 
     async def _get_snapshot(self, request: web.Request) -> web.Response:
         version = parse_fields(request.match_info, _VersionPath).version
