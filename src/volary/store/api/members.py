@@ -161,7 +161,7 @@ class MemberApi:
         await self._replica.chain.catch_up()
         return create_json_response(self._replica.chain.get_manifests(query.first, query.last))
 
-    async def _get_blob(self, request: web.Request) -> web.Response:
+    async def _get_blob(self, request: web.Request) -> web.StreamResponse:
         path = parse_fields(request.match_info, BlobPath)
         if path.kind is BlobKind.UPDATE:
             self._access.check_role(request, _UPDATE_READERS)
