@@ -7,11 +7,16 @@ from volary.testbed.checker import find_violations
 from volary.testbed.history import (
     AckEvent,
     AppliedEvent,
+    AuditEvent,
     ChainEntry,
+    FaultEvent,
     MergedEntry,
+    ModelEvent,
     NodeEvent,
     OutcomeEvent,
     ReadEvent,
+    RecomputationEvent,
+    RefusalEvent,
     RejectedEntry,
     StartEvent,
     StopEvent,
@@ -22,12 +27,12 @@ from volary.testbed.record import RunRecord
 RESTART = [NodeEvent("a/1", Role.TRAINER, False, time=10), NodeEvent("a/1", Role.TRAINER, True, time=11)]
 
 
-def create_history(stop_time=50):
+def create_history(stop_time=50, is_audited=False):
     return [
         *(NodeEvent(f"store-{index}/replica", Role.REPLICA, True, time=0) for index in range(3)),
-        StartEvent(buffer_size=2, max_staleness=0, replica_count=3, attackers=("c/1",), time=0),
+        StartEvent(buffer_size=2, max_staleness=0, replica_count=3, attackers=("c/1",), is_audited=is_audited, time=0),
         *(NodeEvent(trainer, Role.TRAINER, True, time=0) for trainer in ("a/1", "b/1", "c/1")),
-        SubmitEvent("a/1", "a1", 0, time=1),
+        SubmitEvent("a/1", "a1", 0, sequence=1, time=1),
         SubmitEvent("b/1", "b1", 0, time=1),
         AckEvent("a/1", "a1", time=2),
         AckEvent("b/1", "b1", time=2),
@@ -45,11 +50,19 @@ def create_history(stop_time=50):
 
 
 def create_chain(**last_entry_changes):
-    last_entry = ChainEntry(2, "h2", "h1", 9, (MergedEntry("a2", "a/1", 1, 0.5),))
+    last_entry = ChainEntry(2, "h2", "h1", 9, (MergedEntry("a2", "a/1", 1, 0.5),), model_hash="m2")
     return [
         ChainEntry(0, "h0", None, 0),
         ChainEntry(1, "h1", "h0", 9, (MergedEntry("a1", "a/1", 0, 1.0),), (RejectedEntry("b1", "b/1", "opposed"),)),
         replace(last_entry, **last_entry_changes),
+    ]
+
+
+def save_update(**fields):
+    return [
+        SubmitEvent("a/1", "a3", fault="replay", time=9, **fields),
+        AckEvent("a/1", "a3", time=10),
+        OutcomeEvent("monitor", "a3", UpdateState.PENDING, time=52),
     ]
 
 
@@ -69,7 +82,7 @@ def test_correct_run_has_no_violation():
     [
         ([AckEvent("c/1", "c1", time=9)], {"update_lost"}),
         ([AckEvent("c/1", "c1", time=9), OutcomeEvent("c/1", "c1", UpdateState.PENDING, time=10)], {"update_lost"}),
-        ([OutcomeEvent("monitor", "b2", UpdateState.UNKNOWN, time=52)], {"update_lost"}),
+        ([OutcomeEvent("monitor", "b2", UpdateState.UNKNOWN, time=52)], {"update_lost", "update_unknown"}),
         ([AckEvent("c/1", "c1", time=2), OutcomeEvent("m", "c1", UpdateState.PENDING, time=52)], {"update_skipped"}),
         ([OutcomeEvent("a/1", "a1", UpdateState.MERGED, 2, time=9)], {"outcome_mismatch"}),
         ([OutcomeEvent("b/1", "b1", UpdateState.MERGED, 1, time=9)], {"outcome_mismatch"}),
@@ -80,6 +93,17 @@ def test_correct_run_has_no_violation():
         ([*RESTART, AppliedEvent("a/1", 0, time=12)], set()),
         ([*RESTART, ReadEvent("a/1", 1, "h1", time=12)], {"version_decreased"}),
         ([*RESTART, SubmitEvent("a/1", "a3", 0, time=12)], {"version_decreased"}),
+        ([FaultEvent("wiped_disk", "a/1", time=10), *RESTART, ReadEvent("a/1", 1, "h1", time=12)], set()),
+        ([FaultEvent("wiped_disk", "b/1", time=10), *RESTART, ReadEvent("a/1", 1, "h1")], {"version_decreased"}),
+        ([OutcomeEvent("probe", "a1", UpdateState.UNKNOWN, time=9)], {"update_unknown"}),
+        ([OutcomeEvent("probe", "a1", UpdateState.UNKNOWN, time=1.5)], set()),
+        ([ModelEvent("a/1", 2, "m2", time=9)], set()),
+        ([ModelEvent("a/1", 2, "other", time=9)], {"model_mismatch"}),
+        ([RefusalEvent("a/1", "a1", "too_stale", time=9)], {"refused_update_saved"}),
+        (save_update(base_version=2), set()),
+        (save_update(base_version=1), {"stale_update_saved"}),
+        (save_update(base_version=2, is_invalid=True), {"invalid_update_saved"}),
+        (save_update(base_version=2, sequence=1), {"sequence_reused"}),
     ],
 )
 def test_violation_in_history_is_found(events, expected_codes):
@@ -94,6 +118,7 @@ def test_violation_in_history_is_found(events, expected_codes):
         ({"merged": ()}, "update_lost"),
         ({"rejected": (RejectedEntry("a1", "a/1", "stale"),)}, "update_repeated"),
         ({"rejected": (RejectedEntry("b2", "b/1", ""),)}, "reason_missing"),
+        ({"rejected": (RejectedEntry("b2", "b/1", "payload_unavailable"),)}, "payload_lost"),
         ({"merged": (MergedEntry("a2", "a/1", 1, 0.0),)}, "weight_not_positive"),
         ({"merged": (MergedEntry("a2", "b/1", 1, 1.0),)}, "update_not_submitted"),
         ({"merged": (MergedEntry("a2", "a/1", 1, 1.0), MergedEntry("a3", "a/1", 1, 1.0))}, "trainer_repeated"),
@@ -128,3 +153,28 @@ def test_commit_gap_counts_only_with_majority_and_honest_trainers(stopped_nodes,
 def test_version_without_merged_update_does_not_end_commit_gap():
     chain = [*create_chain(), ChainEntry(3, "h3", "h2", 50, (), (RejectedEntry("b2", "b/1", "opposed"),))]
     assert find_codes(create_history(stop_time=100), chain) == {"commit_gap"}
+
+
+@pytest.mark.parametrize(
+    ("events", "expected_codes"),
+    [
+        ([RecomputationEvent(2, "h2"), AuditEvent(())], set()),
+        ([RecomputationEvent(2, "other"), AuditEvent(())], {"wrong_version"}),
+        ([AuditEvent(())], {"version_not_recomputed"}),
+        ([RecomputationEvent(2, "h2"), AuditEvent(("update_lost",))], {"audit_finding"}),
+        ([RecomputationEvent(2, "h2")], {"audit_finding"}),
+    ],
+)
+def test_audited_run_needs_every_recomputation_and_the_audit(events, expected_codes):
+    history = [*create_history(is_audited=True), RecomputationEvent(1, "h1"), *events]
+    assert find_codes(history, create_chain()) == expected_codes
+
+
+@pytest.mark.parametrize(
+    ("applied_version", "events", "is_stalled"),
+    [(2, [], False), (1, [], True), (2, [SubmitEvent("a/1", "a3", 2, time=9)], True)],
+)
+def test_trainer_that_stops_progressing_is_found(applied_version, events, is_stalled):
+    applied = [AppliedEvent(trainer, applied_version, time=9) for trainer in ("a/1", "b/1", "c/1")]
+    history = [*create_history(stop_time=100, is_audited=True), *applied, *events]
+    assert ("trainer_stalled" in find_codes(history, create_chain())) == is_stalled

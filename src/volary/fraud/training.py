@@ -9,7 +9,6 @@ from typing import Annotated, Protocol
 import msgspec
 
 from volary.configuration import Section
-from volary.fraud.monitor import HoldoutMonitor
 from volary.fraud.optimizer import DEFAULT_STEP_COUNT
 from volary.protocol.encoding import PositiveCount
 from volary.protocol.errors import UnavailableError
@@ -34,11 +33,16 @@ class Optimizer(Protocol):
     def run_steps(self, step_count: int) -> None: ...
 
 
+class VersionMonitor(Protocol):
+    def check_version(self, version: int) -> None:
+        """Called while the parameters are exactly `version`."""
+
+
 def run_training(
     trainer: Trainer,
     optimizer: Optimizer,
     schedule: WorkSchedule | None = None,
-    monitor: HoldoutMonitor | None = None,
+    monitor: VersionMonitor | None = None,
     stop: threading.Event | None = None,
 ) -> None:
     """Train until `stop` is set. An outage of the store delays the loop but does not end it."""

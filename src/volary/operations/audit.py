@@ -127,7 +127,7 @@ async def _recompute_versions(
         report_progress(index, len(candidates))
         (encoded,) = await client.get_manifests(version, version)
         try:
-            recomputed = await _recompute_manifest(client, decode_object(encoded, Manifest))
+            recomputed = await recompute_manifest(client, decode_object(encoded, Manifest))
         except RefusalError as error:
             if versions is not None or error.reason is not Reason.NOT_RETAINED:
                 raise
@@ -138,7 +138,7 @@ async def _recompute_versions(
             report.findings.append(Finding(FindingCode.WRONG_VERSION, version, message))
 
 
-async def _recompute_manifest(client: StoreClient, manifest: Manifest) -> bytes:
+async def recompute_manifest(client: StoreClient, manifest: Manifest) -> bytes:
     """Raise RefusalError `not_retained` if the payloads are deleted, or this release lacks the rule's version."""
     seal, version = manifest.seal, manifest.version
     if seal is None or manifest.parent is None:

@@ -8,9 +8,24 @@ from collections.abc import Iterator
 
 import msgspec
 
+from volary.protocol.errors import Reason
 from volary.protocol.messages import UpdateState
 from volary.protocol.roster import Role
-from volary.testbed.history import AppliedEvent, NodeEvent, OutcomeEvent, ReadEvent, SubmitEvent
+from volary.testbed.faults.spec import STATE_LOSS_KINDS
+from volary.testbed.history import (
+    AckEvent,
+    AppliedEvent,
+    AuditEvent,
+    FaultEndEvent,
+    FaultEvent,
+    ModelEvent,
+    NodeEvent,
+    OutcomeEvent,
+    ReadEvent,
+    RecomputationEvent,
+    RefusalEvent,
+    SubmitEvent,
+)
 from volary.testbed.record import RunRecord
 
 MAX_COMMIT_GAP_SECONDS = 60.0
@@ -25,14 +40,18 @@ class Violation(msgspec.Struct, frozen=True):
 def find_violations(record: RunRecord) -> list[Violation]:
     checks = (
         _check_acknowledgements,
+        _check_admission,
         _check_chain_updates,
         _check_outcomes,
         _check_buffer_order,
         _check_chain_links,
         _check_reads,
         _check_monotonicity,
+        _check_models,
         _check_merges,
+        _check_stale_submits,
         _check_commit_gaps,
+        *((_check_recomputation, _check_trainer_progress) if record.start.is_audited else ()),
     )
     return [violation for check in checks for violation in check(record)]
 
@@ -43,6 +62,18 @@ def _check_acknowledgements(record: RunRecord) -> Iterator[Violation]:
         if update_id not in accounted_ids:
             message = f"update {update_id} of {acknowledgement.trainer} is in no version and is not pending"
             yield Violation(1, "update_lost", message)
+
+
+def _check_admission(record: RunRecord) -> Iterator[Violation]:
+    """A forged or incomplete update is never saved, and a trainer's sequence number is saved once."""
+    saved_ids: dict[tuple[str, int], str] = {}
+    for update_id, submit in record.submits.items():
+        if update_id not in record.acknowledgements and update_id not in record.entries_by_update_id:
+            continue
+        if submit.is_invalid:
+            yield Violation(1, "invalid_update_saved", f"update {update_id} of {submit.trainer} ({submit.fault})")
+        if submit.sequence and saved_ids.setdefault((submit.trainer, submit.sequence), update_id) != update_id:
+            yield Violation(1, "sequence_reused", f"two updates of {submit.trainer} have sequence {submit.sequence}")
 
 
 def _check_chain_updates(record: RunRecord) -> Iterator[Violation]:
@@ -58,6 +89,8 @@ def _check_chain_updates(record: RunRecord) -> Iterator[Violation]:
         for rejected in entry.rejected:
             if not rejected.reason:
                 yield Violation(1, "reason_missing", f"update {rejected.update_id} is rejected without a reason")
+            if rejected.reason == "payload_unavailable":
+                yield Violation(1, "payload_lost", f"version {entry.version} lacks the payload of {rejected.update_id}")
         for merged in entry.merged:
             if not merged.weight > 0:
                 yield Violation(1, "weight_not_positive", f"update {merged.update_id} has weight {merged.weight}")
@@ -66,6 +99,9 @@ def _check_chain_updates(record: RunRecord) -> Iterator[Violation]:
 def _check_outcomes(record: RunRecord) -> Iterator[Violation]:
     merged_ids = {update.update_id for entry in record.chain for update in entry.merged}
     for outcome in record.select_events(OutcomeEvent):
+        acknowledgement = record.acknowledgements.get(outcome.update_id)
+        if outcome.state is UpdateState.UNKNOWN and acknowledgement and acknowledgement.time < outcome.time:
+            yield Violation(1, "update_unknown", f"{outcome.reader} was told: {outcome.update_id} is unknown")
         if outcome.state not in (UpdateState.MERGED, UpdateState.REJECTED):
             continue
         entry = record.entries_by_update_id.get(outcome.update_id)
@@ -111,10 +147,18 @@ def _check_monotonicity(record: RunRecord) -> Iterator[Violation]:
     """Heads, and the versions that an honest training loop receives, never decrease, across restarts too.
 
     The SDK's private copy resumes from its checkpoint after a restart, so it is monotonic within one process only.
+    A trainer whose own disk was wiped or restored is a new reader.
     """
     last_versions: dict[tuple[str, str], int] = {}
+    restored_nodes: set[str] = set()
     for event in record.history:
         match event:
+            case FaultEvent() | FaultEndEvent() if event.kind in STATE_LOSS_KINDS:
+                (restored_nodes.add if isinstance(event, FaultEvent) else restored_nodes.discard)(event.target)
+                continue
+            case NodeEvent() if event.node in restored_nodes:
+                last_versions = {key: version for key, version in last_versions.items() if key[0] != event.node}
+                continue
             case NodeEvent():
                 last_versions.pop((event.node, "applied"), None)
                 continue
@@ -122,7 +166,7 @@ def _check_monotonicity(record: RunRecord) -> Iterator[Violation]:
                 key, version = (event.reader, "read"), event.version
             case AppliedEvent():
                 key, version = (event.reader, "applied"), event.version
-            case SubmitEvent() if event.trainer not in record.start.attackers:
+            case SubmitEvent(fault=None) if event.trainer not in record.start.attackers:
                 key, version = (event.trainer, "trained on"), event.base_version
             case _:
                 continue
@@ -131,11 +175,18 @@ def _check_monotonicity(record: RunRecord) -> Iterator[Violation]:
         last_versions[key] = version
 
 
+def _check_models(record: RunRecord) -> Iterator[Violation]:
+    hashes = {entry.version: entry.model_hash for entry in record.chain}
+    for event in record.select_events(ModelEvent):
+        if hashes.get(event.version) not in (None, event.model_hash):
+            yield Violation(2, "model_mismatch", f"{event.reader} holds other parameters as version {event.version}")
+
+
 def _check_merges(record: RunRecord) -> Iterator[Violation]:
     for entry in record.chain:
-        for trainer, count in Counter(update.trainer for update in entry.merged).items():
+        for trainer, count in Counter(update.trainer for update in entry.updates).items():
             if count > 1:
-                yield Violation(3, "trainer_repeated", f"version {entry.version} merges {count} updates of {trainer}")
+                yield Violation(3, "trainer_repeated", f"version {entry.version} holds {count} updates of {trainer}")
         for update in entry.merged:
             submit = record.submits.get(update.update_id)
             if submit is not None and submit.base_version != update.base_version:
@@ -144,6 +195,51 @@ def _check_merges(record: RunRecord) -> Iterator[Violation]:
             if not 0 <= entry.version - 1 - update.base_version <= record.start.max_staleness:
                 message = f"version {entry.version} merges update {update.update_id} with base {update.base_version}"
                 yield Violation(3, "stale_merge", message)
+
+
+def _check_stale_submits(record: RunRecord) -> Iterator[Violation]:
+    """An update is refused if a client had seen a version above base + S before its submit. That refusal is final."""
+    commit_times, max_staleness = [entry.time for entry in record.chain], record.start.max_staleness
+    for update_id, submit in record.submits.items():
+        version = bisect.bisect_left(commit_times, submit.time) - 1
+        if update_id in record.acknowledgements and version - submit.base_version > max_staleness:
+            message = f"update {update_id} with base {submit.base_version} was accepted at version {version}"
+            yield Violation(3, "stale_update_saved", message)
+    for refusal in record.select_events(RefusalEvent):
+        if refusal.reason == Reason.TOO_STALE and refusal.update_id in record.entries_by_update_id:
+            yield Violation(3, "refused_update_saved", f"update {refusal.update_id} was refused as too stale")
+
+
+def _check_recomputation(record: RunRecord) -> Iterator[Violation]:
+    hashes = {event.version: event.hash for event in record.select_events(RecomputationEvent)}
+    for entry in record.chain[1:]:
+        if hashes.get(entry.version, entry.hash) != entry.hash:
+            message = f"version {entry.version} is {entry.hash}, recomputation gives {hashes[entry.version]}"
+            yield Violation(5, "wrong_version", message)
+        elif entry.version not in hashes and entry.time <= record.stop_time:
+            yield Violation(5, "version_not_recomputed", f"the store did not serve the inputs of {entry.version}")
+    audit = next(record.select_events(AuditEvent), AuditEvent(("the history has no audit",)))
+    for finding in audit.findings:
+        yield Violation(2, "audit_finding", finding)
+
+
+def _check_trainer_progress(record: RunRecord) -> Iterator[Violation]:
+    """Other trainers can fill every buffer, so a trainer that a fault has blocked for good causes no commit gap."""
+    cutoff_time = record.stop_time - MAX_COMMIT_GAP_SECONDS
+    if not any(start < cutoff_time and end == record.stop_time for start, end in _find_available_intervals(record)):
+        return
+    node_events = {event.node: event for event in record.select_events(NodeEvent) if event.time < record.stop_time}
+    versions = {event.reader: event.version for event in record.select_events(AppliedEvent)}
+    submits = {event.trainer: event for event in record.select_events(SubmitEvent) if event.fault is None}
+    answered_ids = {event.update_id for event in record.history if isinstance(event, AckEvent | RefusalEvent)}
+    min_version = max((entry.version for entry in record.chain if entry.time < cutoff_time), default=0)
+    for node, event in node_events.items():
+        if event.role is not Role.TRAINER or not event.is_up or event.time > cutoff_time:
+            continue
+        if versions.get(node, 0) < min_version:
+            yield Violation(5, "trainer_stalled", f"{node} never applied version {min_version}")
+        if (submit := submits.get(node)) and submit.time < cutoff_time and submit.update_id not in answered_ids:
+            yield Violation(5, "trainer_stalled", f"{node} has no answer for update {submit.update_id}")
 
 
 def _check_commit_gaps(record: RunRecord) -> Iterator[Violation]:

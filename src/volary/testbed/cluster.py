@@ -12,6 +12,7 @@ from volary.identity.provisioning import DEFAULT_ADMIN_ID, Consortium, MemberSpe
 from volary.identity.roster import parse_url
 from volary.protocol.roster import Role, get_bank
 from volary.store.config import EtcdConfig, StoreConfig
+from volary.testbed.faults.auditor import AUDITOR_ID
 from volary.testbed.history import FaultEvent, HistoryWriter
 from volary.testbed.monitor import MONITOR_ID
 from volary.testbed.network import LOOPBACK, Network, Site
@@ -77,6 +78,7 @@ class Cluster:
             *(MemberSpec(member_id, Role.AGGREGATOR) for member_id in aggregator_ids),
             *(MemberSpec(member_id, Role.TRAINER) for member_id in topology.trainer_ids),
             MemberSpec(MONITOR_ID, Role.OBSERVER),
+            *([MemberSpec(AUDITOR_ID, Role.AGGREGATOR)] if self.scenario.is_audited else []),
         ]
         tensors, application = FraudModel(specification).tensors, encode_specification(specification)
         directory = self.paths.state / "consortium"

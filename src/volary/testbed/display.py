@@ -60,7 +60,7 @@ def print_summary(console: Console, report: Report) -> None:
         table.add_row(label, text)
     console.print("", table, sep="\n")
     failures = [f"Promise {item.promise} broken, {item.code}: {item.message}" for item in report.violations]
-    for failure in [*report.unexpected_exits, *failures][:_MAX_LISTED_FAILURES]:
+    for failure in [*report.unexpected_exits, *report.fault_errors, *failures][:_MAX_LISTED_FAILURES]:
         console.print(failure, style="red")
     if not failures:
         console.print("Promises 1, 2, 3 and 5 held in the clients' history.", style="green")

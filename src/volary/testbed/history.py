@@ -8,6 +8,8 @@ from typing import TypeAlias
 
 import msgspec
 
+from volary.protocol.chain import Snapshot
+from volary.protocol.encoding import compute_hash
 from volary.protocol.messages import UpdateState
 from volary.protocol.roster import Role
 
@@ -25,6 +27,7 @@ class StartEvent(Event, frozen=True, tag="start"):
     max_staleness: int
     replica_count: int
     attackers: tuple[str, ...] = ()
+    is_audited: bool = False
     format_version: int = OUTPUT_FORMAT_VERSION
 
 
@@ -43,15 +46,34 @@ class NodeEvent(Event, frozen=True, tag="node"):
 class FaultEvent(Event, frozen=True, tag="fault"):
     kind: str
     target: str
+    number: int = 0
+    """The nodes that one fault affects share it."""
 
 
-class SubmitEvent(Event, frozen=True, tag="submit"):
+class FaultEndEvent(Event, frozen=True, tag="fault_end"):
+    """The fault is undone and, at a replica, the replica serves again."""
+
+    kind: str
+    target: str
+    number: int
+    evidence: str | None = None
+    """The observation that proves the fault's effect."""
+    recovery_seconds: float | None = None
+    error: str | None = None
+
+
+class SubmitEvent(Event, frozen=True, tag="submit", omit_defaults=True):
     """Written before the first byte of the update is sent."""
 
     trainer: str
     update_id: str
     base_version: int
     payload_size: int = 0
+    sequence: int | None = None
+    fault: str | None = None
+    """The kind of fault under which a dishonest trainer sends it."""
+    is_invalid: bool = False
+    """The store must never accept it."""
 
 
 class AckEvent(Event, frozen=True, tag="ack"):
@@ -87,17 +109,42 @@ class AppliedEvent(Event, frozen=True, tag="applied"):
     version: int
 
 
+class ModelEvent(Event, frozen=True, tag="model"):
+    """`compute_model_hash` of the parameters that `reader` holds as `version`."""
+
+    reader: str
+    version: int
+    model_hash: str
+
+
+class RecomputationEvent(Event, frozen=True, tag="recomputation"):
+    """The hash that results when a client runs the step of `version` on its parent, seal and payloads."""
+
+    version: int
+    hash: str
+
+
+class AuditEvent(Event, frozen=True, tag="audit"):
+    """The result of `volary audit` after the stop."""
+
+    findings: tuple[str, ...]
+
+
 HistoryEvent: TypeAlias = (
     StartEvent
     | StopEvent
     | NodeEvent
     | FaultEvent
+    | FaultEndEvent
     | SubmitEvent
     | AckEvent
     | RefusalEvent
     | OutcomeEvent
     | ReadEvent
     | AppliedEvent
+    | ModelEvent
+    | RecomputationEvent
+    | AuditEvent
 )
 
 
@@ -122,6 +169,8 @@ class ChainEntry(msgspec.Struct, frozen=True):
     """When a client first saw this version or a later one."""
     merged: tuple[MergedEntry, ...] = ()
     rejected: tuple[RejectedEntry, ...] = ()
+    model_hash: str | None = None
+    """Of version 0 with every delta up to this version applied."""
 
     @property
     def updates(self) -> tuple[MergedEntry | RejectedEntry, ...]:
@@ -139,6 +188,25 @@ class HistoryWriter:
 
     def close(self) -> None:
         os.close(self._descriptor)
+
+
+class LineFollower:
+    """Reads the lines that are appended to a file from now on."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._offset = path.stat().st_size
+
+    def read_lines(self) -> list[bytes]:
+        with self._path.open("rb") as file:
+            file.seek(self._offset)
+            *lines, incomplete_line = file.read().split(b"\n")
+            self._offset = file.tell() - len(incomplete_line)
+        return lines
+
+
+def compute_model_hash(snapshot: Snapshot) -> str:
+    return compute_hash("".join(snapshot.chunk_hashes).encode())
 
 
 def read_history(path: Path) -> list[HistoryEvent]:

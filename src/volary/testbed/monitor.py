@@ -10,6 +10,7 @@ import msgspec
 
 from volary.client.store_client import POLL_SECONDS, StoreClient
 from volary.codec.layout import Layout
+from volary.codec.snapshot import describe_snapshot
 from volary.codec.sparse import apply_delta
 from volary.fraud.dataset import Dataset
 from volary.fraud.metrics import Metrics, evaluate_model
@@ -17,8 +18,16 @@ from volary.fraud.model import FraudModel, ModelSpecification
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest, VersionRecord
 from volary.protocol.encoding import compute_hash, decode_object
-from volary.protocol.errors import Reason, RefusalError, UnavailableError
-from volary.testbed.history import ChainEntry, HistoryWriter, MergedEntry, OutcomeEvent, ReadEvent, RejectedEntry
+from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
+from volary.testbed.history import (
+    ChainEntry,
+    HistoryWriter,
+    MergedEntry,
+    OutcomeEvent,
+    ReadEvent,
+    RejectedEntry,
+    compute_model_hash,
+)
 
 MONITOR_ID = "testbed/monitor"
 
@@ -52,11 +61,11 @@ class ChainMonitor:
         return len(self.chain) - 1
 
     async def follow_chain(self) -> None:
-        """Run until cancelled, through any outage of the store."""
+        """Run until cancelled, through any outage of the store. A fork is left for the checker to report."""
         while True:
             try:
                 await self._poll_chain()
-            except (UnavailableError, RefusalError) as error:
+            except (UnavailableError, RefusalError, IntegrityError) as error:
                 if isinstance(error, RefusalError) and error.reason is not Reason.NOT_FOUND:
                     raise
                 await asyncio.sleep(_RETRY_SECONDS)
@@ -118,5 +127,8 @@ class ChainMonitor:
             if delta:
                 apply_delta(self._layout, self.model.flat, delta)
             version_hash = compute_hash(encoded_manifest)
-            self.chain.append(ChainEntry(manifest.version, version_hash, manifest.parent, read_time, merged, rejected))
+            model_hash = compute_model_hash(describe_snapshot(manifest.version, self.model.flat))
+            self.chain.append(
+                ChainEntry(manifest.version, version_hash, manifest.parent, read_time, merged, rejected, model_hash)
+            )
             self._chain_changed.notify_all()

@@ -13,6 +13,7 @@ from volary.fraud.baselines import Baselines
 from volary.fraud.metrics import Metrics
 from volary.protocol.roster import get_bank
 from volary.testbed.checker import Violation, find_commit_gaps, find_violations
+from volary.testbed.faults.summary import FaultSummary, list_fault_errors, summarize_faults
 from volary.testbed.history import OUTPUT_FORMAT_VERSION, AppliedEvent, FaultEvent, RefusalEvent
 from volary.testbed.monitor import Evaluation
 from volary.testbed.network import Traffic
@@ -46,6 +47,7 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     format_version: int = OUTPUT_FORMAT_VERSION
     violations: list[Violation]
     unexpected_exits: list[str]
+    fault_errors: list[str]
     seed: int
     attack: str
     attackers: list[str]
@@ -88,11 +90,12 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     max_resident_bytes: dict[str, int]
     links: dict[str, LinkUsage]
     pending_update_ids: list[str]
+    faults: list[FaultSummary]
     curve: list[CurvePoint]
 
     @property
     def has_failed(self) -> bool:
-        return bool(self.violations or self.unexpected_exits)
+        return bool(self.violations or self.unexpected_exits or self.fault_errors)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -120,6 +123,7 @@ def create_report(scenario: Scenario, workload: Workload, measurements: Measurem
     return Report(
         violations=find_violations(record),
         unexpected_exits=measurements.unexpected_exits,
+        fault_errors=list_fault_errors(record),
         seed=scenario.seed,
         attack=scenario.attack.name,
         attackers=list(record.start.attackers),
@@ -165,6 +169,7 @@ def create_report(scenario: Scenario, workload: Workload, measurements: Measurem
             for site, traffic in measurements.traffic.items()
         },
         pending_update_ids=record.pending_update_ids,
+        faults=summarize_faults(record),
         curve=curve,
     )
 

@@ -21,7 +21,8 @@ from volary.protocol.roster import Role
 from volary.testbed.attacks import load_attack
 from volary.testbed.cluster import TRAINER_MODULE, Cluster, describe_exit, get_link_rates
 from volary.testbed.display import show_progress, write_plot
-from volary.testbed.faults.injection import inject_faults
+from volary.testbed.faults.auditor import AUDITOR_ID, Auditor, open_auditor
+from volary.testbed.faults.injection import inject_faults, prepare_faults
 from volary.testbed.history import (
     AckEvent,
     FaultEvent,
@@ -149,7 +150,8 @@ class _Run:
             )
             async with asyncio.TaskGroup() as group:
                 baselines = group.create_task(self._train_baselines(cluster))
-                monitor = await self._run_cluster(cluster)
+                with prepare_faults(cluster):
+                    monitor = await self._run_cluster(cluster)
                 if not baselines.done():
                     self._console.print("Waiting for the baselines to finish training.")
         save_model(self._paths.model, monitor.model, monitor.version)
@@ -179,14 +181,23 @@ class _Run:
         cluster.start_nodes(Role.AGGREGATOR)
         async with StoreClient(cluster.create_client_config(MONITOR_ID)) as client:
             monitor = ChainMonitor(client, cluster.history, self._workload.specification, self._workload.test_data)
-            async with _run_in_background(monitor.follow_chain()):
+            async with _run_in_background(monitor.follow_chain()), self._open_auditor(cluster) as auditor:
                 await self._wait_for_store(monitor)
-                await self._train_model(cluster, monitor)
+                await self._train_model(cluster, monitor, auditor)
                 await cluster.kill_nodes(Role.TRAINER)
                 await self._resolve_updates(monitor)
+                if auditor is not None:
+                    directories = [node.data_directory for node in cluster.select_nodes(Role.TRAINER)]
+                    await auditor.finish_audit(monitor.version, directories, _STORE_TIMEOUT_SECONDS)
         await asyncio.gather(cluster.kill_nodes(Role.AGGREGATOR), cluster.kill_nodes(Role.REPLICA))
         await monitor.evaluate_newest_version()
         return monitor
+
+    def _open_auditor(self, cluster: Cluster) -> contextlib.AbstractAsyncContextManager[Auditor | None]:
+        if not self._scenario.is_audited:
+            return contextlib.nullcontext()
+        config = cluster.create_client_config(AUDITOR_ID)
+        return open_auditor(config, cluster.replica_urls, cluster.history, self._paths.history)
 
     async def _wait_for_store(self, monitor: ChainMonitor) -> None:
         try:
@@ -194,7 +205,7 @@ class _Run:
         except TimeoutError:
             raise LaunchError(f"no version 0 after {_STORE_TIMEOUT_SECONDS:.0f} s; see {self._paths.logs}") from None
 
-    async def _train_model(self, cluster: Cluster, monitor: ChainMonitor) -> None:
+    async def _train_model(self, cluster: Cluster, monitor: ChainMonitor, auditor: Auditor | None) -> None:
         scenario, topology = self._scenario, self._workload.topology
         self._paths.start_marker.touch()
         self._start = StartEvent(
@@ -202,12 +213,14 @@ class _Run:
             max_staleness=topology.parameters.max_staleness,
             replica_count=scenario.store.replica_count,
             attackers=() if scenario.attack.name == "none" else tuple(topology.attackers),
+            is_audited=scenario.is_audited,
         )
         cluster.history.record_event(self._start)
         cluster.start_nodes(Role.TRAINER)
         async with _run_in_background(
             inject_faults(cluster),
             monitor.evaluate_versions(),
+            *([auditor.probe_replicas()] if auditor else []),
             show_progress(self._console, monitor, scenario.duration_seconds),
         ):
             await asyncio.sleep(scenario.duration_seconds)

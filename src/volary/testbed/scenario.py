@@ -13,7 +13,7 @@ from volary.fraud.optimizer import DEFAULT_STEP_COUNT, OptimizerConfig
 from volary.protocol.encoding import Count, PositiveCount
 from volary.store.config import RetentionConfig
 from volary.testbed.attacks import Placement
-from volary.testbed.faults.spec import FaultSpec
+from volary.testbed.faults.spec import NAMESPACE_KINDS, FaultSpec, RandomFaults
 from volary.testbed.synthetic import DEFAULT_MEAN_RECORD_COUNT, GENERATORS
 
 DEMO_SCENARIO_PATH = Path(__file__).with_name("demo.toml")
@@ -139,8 +139,16 @@ class Scenario(Section, frozen=True, kw_only=True):
     parameters: ParameterSection = ParameterSection()
     attack: AttackSection = AttackSection()
     faults: tuple[FaultSpec, ...] = ()
+    random_faults: RandomFaults | None = None
+    is_audited: bool = False
+    """Recompute every version, probe each replica, and audit the chain at the end."""
 
     def __post_init__(self) -> None:
         for index, fault in enumerate(self.faults):
             if fault.at_seconds >= self.duration_seconds:
                 raise ValueError(f"`faults[{index}].at_seconds` is {fault.at_seconds}, after `duration_seconds`")
+        kinds = {fault.kind for fault in self.faults}.union(self.random_faults.kinds if self.random_faults else ())
+        if self.links is None and (namespace_kinds := sorted(kinds.intersection(NAMESPACE_KINDS))):
+            raise ValueError(f"faults of kind {', '.join(namespace_kinds)} need a `links` table")
+        if self.random_faults is not None and self.store.replica_count == 1:
+            raise ValueError("`store.replica_count` is 1, expected 3 or 5 with `random_faults`")

@@ -1,10 +1,12 @@
 """A trainer of the test bed: the product's SDK and training loop, with every event written to the history."""
 
 import functools
+from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
 
+from volary.codec.snapshot import describe_snapshot
 from volary.configuration import load_config
 from volary.fraud.model import FraudModel, decode_specification
 from volary.fraud.optimizer import LocalOptimizer
@@ -28,13 +30,25 @@ def run_trainer(config_path: str, plan_path: str) -> None:
     dataset = map_dataset(paths.get_dataset_directory(plan.member_id))
     optimizer = LocalOptimizer(model, dataset, np.random.default_rng([plan.seed, plan.index]), plan.optimizer)
     attacker = None if plan.attack is None else AttackingTrainer(plan, plan.attack, optimizer)
-    observer = functools.partial(record_trainer_event, history.HistoryWriter(paths.history), plan.member_id)
+    writer = history.HistoryWriter(paths.history)
+    observer = functools.partial(record_trainer_event, writer, plan.member_id)
     encoder = None if attacker is None else attacker.encode_draft
     with Trainer(Path(config_path), model.tensors, observer=observer, encoder=encoder) as trainer:
         if attacker is not None and plan.attack is not None and plan.attack.is_in_every_buffer:
             join_every_buffer(trainer, attacker, plan.step_count)
         schedule = WorkSchedule(step_count=plan.step_count, work_period_seconds=plan.work_period_seconds)
-        run_training(trainer, attacker or optimizer, schedule)
+        run_training(trainer, attacker or optimizer, schedule, _ModelRecorder(writer, plan.member_id, model))
+
+
+@dataclass(frozen=True)
+class _ModelRecorder:
+    writer: history.HistoryWriter
+    trainer_id: str
+    model: FraudModel
+
+    def check_version(self, version: int) -> None:
+        model_hash = history.compute_model_hash(describe_snapshot(version, self.model.flat))
+        self.writer.record_event(history.ModelEvent(self.trainer_id, version, model_hash))
 
 
 def join_every_buffer(trainer: Trainer, attacker: Optimizer, step_count: int) -> None:
@@ -49,7 +63,7 @@ def record_trainer_event(writer: history.HistoryWriter, trainer_id: str, event: 
     match event:
         case events.SubmitEvent():
             writer.record_event(
-                history.SubmitEvent(trainer_id, event.update_id, event.base_version, event.payload_size)
+                history.SubmitEvent(trainer_id, event.update_id, event.base_version, event.payload_size, event.sequence)
             )
         case events.AcknowledgementEvent():
             writer.record_event(history.AckEvent(trainer_id, event.update_id))

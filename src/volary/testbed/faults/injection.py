@@ -1,30 +1,160 @@
-"""Runs a scenario's fault schedule against the cluster."""
+"""Runs a scenario's faults against the cluster.
+
+Invariant: a node has one fault at a time, and a replica's fault lasts until it serves again.
+"""
 
 import asyncio
+import contextlib
+import itertools
 import random
+import time
+from collections.abc import Sequence
 
+from volary.concurrency import Notifier
+from volary.protocol.errors import InputError
 from volary.protocol.roster import Role
 from volary.testbed.cluster import Cluster
-from volary.testbed.faults.spec import FaultSpec
-from volary.testbed.history import FaultEvent
+from volary.testbed.faults import disk_faults, network_faults, process_faults
+from volary.testbed.faults.fault import EFFECT_TIMEOUT_SECONDS, Fault, FaultError, InjectFault
+from volary.testbed.faults.probe import ReplicaProbe, open_probes
+from volary.testbed.faults.schedule import draw_faults, get_last_start_seconds
+from volary.testbed.faults.spec import DISHONEST_TRAINER_KINDS, RELAY_KINDS, FaultSpec, Kind, Target
+from volary.testbed.history import FaultEndEvent
+from volary.testbed.monitor import MONITOR_ID
+from volary.testbed.nodes import Node
+
+RECOVERY_TIMEOUT_SECONDS = 60.0
+
+_PARTITION_KINDS = (Kind.PARTITION, Kind.PEER_PARTITION, Kind.PARTIAL_PARTITION, Kind.ONE_WAY_PARTITION)
+_INJECTORS: dict[Kind, InjectFault] = {
+    Kind.KILL: process_faults.kill_node,
+    Kind.PAUSE: process_faults.pause_node,
+    **dict.fromkeys((Kind.KILL_MID_STEP, Kind.PAUSE_MID_STEP), process_faults.interrupt_step),
+    Kind.CLOCK_SKEW: process_faults.skew_clock,
+    **dict.fromkeys(_PARTITION_KINDS, network_faults.partition_node),
+    **dict.fromkeys((Kind.BLOCKED_INBOUND, Kind.BLOCKED_OUTBOUND), network_faults.block_connections),
+    Kind.LOST_ACKNOWLEDGEMENT: network_faults.lose_acknowledgements,
+    Kind.DROPPED_CONNECTIONS: network_faults.drop_connections,
+    Kind.WIPED_DISK: disk_faults.wipe_disk,
+    **dict.fromkeys((Kind.OLD_DISK, Kind.ROLLED_BACK_DISK), disk_faults.restore_disk),
+    Kind.CORRUPTED_BLOB: disk_faults.corrupt_blobs,
+    Kind.FULL_DISK: disk_faults.fill_disk,
+    **dict.fromkeys((Kind.WRONG_PROPOSAL, Kind.STALLED_PROPOSAL, *RELAY_KINDS), process_faults.run_dishonest_node),
+    **dict.fromkeys(DISHONEST_TRAINER_KINDS, process_faults.run_dishonest_trainer),
+}
+
+
+def prepare_faults(cluster: Cluster) -> contextlib.AbstractContextManager[None]:
+    """Enter the result before the replicas are initialized, and leave it after they have exited."""
+    for index, spec in enumerate(cluster.scenario.faults):
+        member_ids = {node.member_id for node in cluster.select_nodes(spec.target.role)}
+        if unknown_ids := sorted(set(spec.members) - member_ids):
+            raise InputError(f"`faults[{index}].members` names {unknown_ids}, expected IDs of {spec.target.role}s")
+    return disk_faults.mount_volumes(_list_fillable_replicas(cluster))
+
+
+def _list_fillable_replicas(cluster: Cluster) -> list[Node]:
+    """Return the replicas that need a volume of their own. The others keep the machine's disk and its fsync cost."""
+    specs = [spec for spec in (*cluster.scenario.faults, *draw_faults(cluster.scenario)) if spec.kind is Kind.FULL_DISK]
+    count = max((spec.count for spec in specs if not spec.members), default=0)
+    member_ids = {member_id for spec in specs for member_id in spec.members}
+    replicas = cluster.select_nodes(Role.REPLICA)
+    return [node for index, node in enumerate(replicas) if index < count or node.member_id in member_ids]
 
 
 async def inject_faults(cluster: Cluster) -> None:
     """Start at the run's time 0. The launcher cancels the call when the scenario's duration has elapsed."""
-    rng = random.Random(cluster.scenario.seed)
-    async with asyncio.TaskGroup() as tasks:
-        for fault in cluster.scenario.faults:
-            tasks.create_task(_kill_nodes(cluster, fault, rng))
+    credentials = cluster.consortium.credentials[MONITOR_ID]
+    async with open_probes(credentials, cluster.replica_urls, cluster.history) as probes, asyncio.TaskGroup() as tasks:
+        injector = _Injector(cluster, probes, tasks)
+        for spec in cluster.scenario.faults:
+            tasks.create_task(injector.start_scheduled_fault(spec))
+        random_specs = list(draw_faults(cluster.scenario))
+        for role in Role:
+            tasks.create_task(injector.start_random_faults([spec for spec in random_specs if spec.target.role is role]))
 
 
-async def _kill_nodes(cluster: Cluster, fault: FaultSpec, rng: random.Random) -> None:
-    await asyncio.sleep(fault.at_seconds)
-    candidates = [node for node in cluster.select_nodes(Role(fault.target)) if node.is_up]
-    nodes = rng.sample(candidates, min(fault.count, len(candidates)))
-    for node in nodes:
-        cluster.record_fault(FaultEvent(fault.kind, node.member_id))
-    await asyncio.gather(*(node.kill_process() for node in nodes))
-    if fault.duration_seconds is not None:
-        await asyncio.sleep(fault.duration_seconds)
+class _Injector:
+    def __init__(self, cluster: Cluster, probes: dict[str, ReplicaProbe], tasks: asyncio.TaskGroup) -> None:
+        self._cluster = cluster
+        self._probes = probes
+        self._tasks = tasks
+        self._rng = random.Random(cluster.scenario.seed)
+        self._start_time = time.monotonic()
+        self._numbers = itertools.count(1)
+        self._affected_ids: set[str] = set()
+        self._released = Notifier()
+
+    async def start_scheduled_fault(self, spec: FaultSpec) -> None:
+        await asyncio.sleep(spec.at_seconds)
+        self._start_fault(spec, await self._select_nodes(spec))
+
+    async def start_random_faults(self, specs: Sequence[FaultSpec]) -> None:
+        """A fault waits until it affects at most a minority of the replicas; one on a majority waits for all."""
+        replica_ids = self._probes.keys()
+        for spec in specs:
+            await asyncio.sleep(self._start_time + spec.at_seconds - time.monotonic())
+            max_affected_count = max(0, len(replica_ids) // 2 - spec.count)
+            while spec.target.role is Role.REPLICA and len(self._affected_ids & replica_ids) > max_affected_count:
+                await self._released.wait(1.0)
+            nodes = await self._select_nodes(spec)
+            if time.monotonic() - self._start_time <= get_last_start_seconds(self._cluster.scenario):
+                self._start_fault(spec, nodes)
+
+    async def _select_nodes(self, spec: FaultSpec) -> list[Node]:
+        """Wait, for at most EFFECT_TIMEOUT_SECONDS, until a suitable node has no other fault."""
+        deadline = time.monotonic() + EFFECT_TIMEOUT_SECONDS
+        while True:
+            candidates = await self._list_candidates(spec)
+            candidates = [node for node in candidates if node.is_up and node.member_id not in self._affected_ids]
+            if candidates or time.monotonic() > deadline:
+                return self._rng.sample(candidates, min(len(spec.members) or spec.count, len(candidates)))
+            await self._released.wait(0.2)
+
+    async def _list_candidates(self, spec: FaultSpec) -> list[Node]:
+        nodes = self._cluster.select_nodes(spec.target.role)
+        if spec.members:
+            return [node for node in nodes if node.member_id in spec.members]
+        if spec.kind is Kind.FULL_DISK:
+            return _list_fillable_replicas(self._cluster)
+        if spec.target in (Target.LEADER, Target.ETCD):
+            nodes = [node for node in nodes if node.member_id not in self._affected_ids]
+            flags = await asyncio.gather(*(self._probes[node.member_id].is_leader() for node in nodes))
+            return list(itertools.compress(nodes, flags))
+        return nodes
+
+    def _start_fault(self, spec: FaultSpec, nodes: Sequence[Node]) -> None:
+        number = next(self._numbers)
+        if not nodes:
+            event = FaultEndEvent(spec.kind, spec.target, number, error=f"no {spec.target} was available")
+            self._cluster.history.record_event(event)
         for node in nodes:
-            node.start_process()
+            self._affected_ids.add(node.member_id)
+            rng = random.Random(f"{self._cluster.scenario.seed} {spec.at_seconds} {node.member_id}")
+            fault = Fault(spec=spec, number=number, node=node, cluster=self._cluster, probes=self._probes, rng=rng)
+            self._tasks.create_task(self._run_fault(fault))
+
+    async def _run_fault(self, fault: Fault) -> None:
+        evidence = recovery_seconds = error = None
+        try:
+            evidence = await _INJECTORS[fault.spec.kind](fault)
+            if fault.node.role is Role.REPLICA:
+                recovery_seconds = await self._wait_for_recovery(fault.node)
+        except FaultError as fault_error:
+            error = str(fault_error)
+        event = FaultEndEvent(fault.spec.kind, fault.node.member_id, fault.number, evidence, recovery_seconds, error)
+        self._cluster.history.record_event(event)
+        self._affected_ids.remove(fault.node.member_id)
+        self._released.notify_all()
+
+    async def _wait_for_recovery(self, replica: Node) -> float:
+        """Return the seconds until the replica serves. The timeout runs only while a majority is up."""
+        start_time, replicas = time.monotonic(), self._cluster.select_nodes(Role.REPLICA)
+        while True:
+            try:
+                await asyncio.wait_for(self._probes[replica.member_id].wait_for_recovery(), RECOVERY_TIMEOUT_SECONDS)
+            except TimeoutError:
+                if 2 * sum(node.is_up for node in replicas) > len(replicas):
+                    raise FaultError(f"not serving {RECOVERY_TIMEOUT_SECONDS:.0f} s after the fault's end") from None
+            else:
+                return time.monotonic() - start_time

@@ -1,20 +1,117 @@
-"""The `[[faults]]` tables of a scenario."""
+"""The `[[faults]]` and `[random_faults]` tables of a scenario. docs/faults.md describes every kind."""
 
-from typing import Annotated, Literal
+from enum import StrEnum
+from typing import Annotated
 
 import msgspec
 
 from volary.configuration import Section
 from volary.protocol.encoding import PositiveCount
+from volary.protocol.roster import Role
 
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e7)]
 
 
+class Target(StrEnum):
+    REPLICA = "replica"
+    LEADER = "leader"
+    """The replica whose etcd member leads."""
+    ETCD = "etcd"
+    """Only the etcd process of the leader."""
+    STEP = "step"
+    """Only the step process of a replica, while it computes a version."""
+    AGGREGATOR = "aggregator"
+    TRAINER = "trainer"
+    """A trainer and the relay that it serves. A network fault affects its whole bank."""
+
+    @property
+    def role(self) -> Role:
+        return Role(self) if self in (Target.AGGREGATOR, Target.TRAINER) else Role.REPLICA
+
+
+class Kind(StrEnum):
+    KILL = "kill"
+    KILL_MID_STEP = "kill_mid_step"
+    PAUSE = "pause"
+    PAUSE_MID_STEP = "pause_mid_step"
+    CLOCK_SKEW = "clock_skew"
+    PARTITION = "partition"
+    PEER_PARTITION = "peer_partition"
+    PARTIAL_PARTITION = "partial_partition"
+    ONE_WAY_PARTITION = "one_way_partition"
+    BLOCKED_INBOUND = "blocked_inbound"
+    BLOCKED_OUTBOUND = "blocked_outbound"
+    LOST_ACKNOWLEDGEMENT = "lost_acknowledgement"
+    DROPPED_CONNECTIONS = "dropped_connections"
+    WIPED_DISK = "wiped_disk"
+    OLD_DISK = "old_disk"
+    ROLLED_BACK_DISK = "rolled_back_disk"
+    CORRUPTED_BLOB = "corrupted_blob"
+    FULL_DISK = "full_disk"
+    WRONG_PROPOSAL = "wrong_proposal"
+    STALLED_PROPOSAL = "stalled_proposal"
+    ALTERING_RELAY = "altering_relay"
+    WITHHOLDING_RELAY = "withholding_relay"
+    FLOOD = "flood"
+    REPLAY = "replay"
+    FORGERY = "forgery"
+    ABANDONED_UPLOADS = "abandoned_uploads"
+
+
+_REPLICAS = (Target.REPLICA, Target.LEADER)
+_NODES = (*_REPLICAS, Target.AGGREGATOR, Target.TRAINER)
+_REPLICA_NETWORK_KINDS = (
+    Kind.PEER_PARTITION,
+    Kind.PARTIAL_PARTITION,
+    Kind.BLOCKED_INBOUND,
+    Kind.BLOCKED_OUTBOUND,
+    Kind.LOST_ACKNOWLEDGEMENT,
+)
+_NODE_NETWORK_KINDS = (Kind.PARTITION, Kind.ONE_WAY_PARTITION, Kind.DROPPED_CONNECTIONS)
+
+RELAY_KINDS = (Kind.ALTERING_RELAY, Kind.WITHHOLDING_RELAY)
+DISHONEST_TRAINER_KINDS = (Kind.FLOOD, Kind.REPLAY, Kind.FORGERY, Kind.ABANDONED_UPLOADS)
+STATE_LOSS_KINDS = (Kind.WIPED_DISK, Kind.OLD_DISK, Kind.ROLLED_BACK_DISK)
+NAMESPACE_KINDS = (*_REPLICA_NETWORK_KINDS, *_NODE_NETWORK_KINDS, Kind.FULL_DISK)
+"""These need the private network and mount namespaces of a scenario with `[links]`."""
+MAJORITY_KINDS = (Kind.KILL, Kind.PAUSE, Kind.PARTITION, Kind.FULL_DISK)
+"""These destroy no data, so the random schedule also applies them to a majority of the replicas."""
+
+TARGETS_BY_KIND: dict[Kind, tuple[Target, ...]] = {
+    **dict.fromkeys((Kind.KILL, Kind.PAUSE), tuple(Target)),
+    **dict.fromkeys((Kind.KILL_MID_STEP, Kind.PAUSE_MID_STEP), (*_REPLICAS, Target.AGGREGATOR)),
+    **dict.fromkeys((Kind.CLOCK_SKEW, *_NODE_NETWORK_KINDS), _NODES),
+    **dict.fromkeys((*_REPLICA_NETWORK_KINDS, Kind.ROLLED_BACK_DISK), _REPLICAS),
+    **dict.fromkeys((Kind.WIPED_DISK, Kind.OLD_DISK, Kind.CORRUPTED_BLOB), (*_REPLICAS, Target.TRAINER)),
+    Kind.FULL_DISK: (Target.REPLICA,),
+    **dict.fromkeys((Kind.WRONG_PROPOSAL, Kind.STALLED_PROPOSAL), (Target.AGGREGATOR,)),
+    **dict.fromkeys((*RELAY_KINDS, *DISHONEST_TRAINER_KINDS), (Target.TRAINER,)),
+}
+
+
 class FaultSpec(Section, frozen=True, kw_only=True):
-    kind: Literal["kill"]
-    target: Literal["replica", "aggregator", "trainer"]
-    """The role from whose running nodes the seed draws `count`."""
+    kind: Kind
+    target: Target
     count: PositiveCount = 1
+    """The seed draws this many running nodes that no other fault affects."""
+    members: tuple[str, ...] = ()
+    """Member IDs, instead of a draw."""
     at_seconds: Seconds
     duration_seconds: Seconds | None = None
-    """Until the nodes are restarted. None: they stay down."""
+    """None: until the end of the run."""
+
+    def __post_init__(self) -> None:
+        if self.target not in (targets := TARGETS_BY_KIND[self.kind]):
+            raise ValueError(f"`target` is {self.target}, expected one of {', '.join(targets)} for {self.kind}")
+        if self.duration_seconds is None and self.kind in STATE_LOSS_KINDS:
+            raise ValueError(f"`duration_seconds` is required for {self.kind}")
+
+
+class RandomFaults(Section, frozen=True, kw_only=True):
+    """Faults that the seed draws. Disks are damaged at no more than a minority of the replicas at a time."""
+
+    mean_gap_seconds: Annotated[float, msgspec.Meta(ge=0.1, le=1e7)] = 5
+    max_duration_seconds: Annotated[float, msgspec.Meta(ge=1, le=1e7)] = 10
+    kinds: Annotated[tuple[Kind, ...], msgspec.Meta(min_length=1)] = tuple(Kind)
+    targets: Annotated[tuple[Target, ...], msgspec.Meta(min_length=1)] = tuple(Target)
+    has_majority_loss: bool = True

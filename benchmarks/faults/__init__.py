@@ -1,0 +1,1 @@
+"""Long fault runs. docs/guarantees.md has their results."""

@@ -1,0 +1,124 @@
+"""Runs a node's own program with one function replaced. The replacement exists only in that process."""
+
+import asyncio
+import logging
+import os
+import pkgutil
+import runpy
+import signal
+import sys
+import time
+from typing import Any
+from unittest import mock
+
+import msgspec
+
+from volary.aggregation import aggregator
+from volary.aggregation.worker import compute_version
+from volary.client.relay_server import HOLD_SECONDS, RelayServer
+from volary.client.store_client import StoreClient
+from volary.logs import configure_logging
+from volary.protocol.encoding import compute_hash
+from volary.protocol.errors import Reason, RefusalError
+from volary.protocol.messages import Proposal
+from volary.testbed.faults.spec import Kind
+from volary.testbed.processes import COMMAND_ENTRY_POINT
+
+EFFECT_MESSAGE = "fault effect"
+LATE_PROPOSAL_SECONDS = 1.0
+"""An aggregator that was paused in a step runs this long afterwards, to send its outdated proposal."""
+
+logger = logging.getLogger(__name__)
+
+
+def log_effect(effect: str) -> None:
+    logger.warning(EFFECT_MESSAGE, extra={"effect": effect})
+
+
+def run_with_behavior(kind: str, value: str, entry_point: str, *arguments: str) -> None:
+    """Process entry point. `entry_point` and `arguments` are those of the node's ordinary process."""
+    configure_logging()
+    match Kind(kind):
+        case Kind.CLOCK_SKEW:
+            _skew_clock(float(value))
+        case Kind.KILL_MID_STEP | Kind.PAUSE_MID_STEP:
+            _stop_in_first_step()
+        case Kind.STALLED_PROPOSAL:
+            _withhold_proposals()
+        case Kind.WRONG_PROPOSAL:
+            _alter_proposals()
+        case Kind.ALTERING_RELAY:
+            _alter_relayed_blobs()
+        case Kind.WITHHOLDING_RELAY:
+            _withhold_relayed_blobs()
+    if entry_point == COMMAND_ENTRY_POINT:
+        sys.argv = list(arguments[arguments.index("-m") + 1 :])
+        runpy.run_module(sys.argv[0], run_name="__main__")
+    else:
+        pkgutil.resolve_name(entry_point)(*arguments)
+
+
+def _skew_clock(offset_seconds: float) -> None:
+    """History events keep the true time: their field's default was bound before this."""
+    get_time_ns = time.time_ns
+    mock.patch.object(time, "time_ns", lambda: get_time_ns() + round(offset_seconds * 1e9)).start()
+    mock.patch.object(time, "time", lambda: time.time_ns() / 1e9).start()
+    log_effect("clock")
+
+
+def _stop_in_first_step() -> None:
+    async def stop_and_compute(*arguments: Any) -> Any:
+        patch.stop()
+        os.kill(os.getpid(), signal.SIGSTOP)
+        return await compute_version(*arguments)
+
+    patch = mock.patch.object(aggregator, "compute_version", stop_and_compute)
+    patch.start()
+
+
+def _withhold_proposals() -> None:
+    async def discard_proposal(client: StoreClient, proposal: Proposal) -> None:
+        log_effect("sealed without a proposal")
+
+    mock.patch.object(StoreClient, "propose_version", discard_proposal).start()
+
+
+def _alter_proposals() -> None:
+    propose_version = StoreClient.propose_version
+
+    async def propose_wrong_versions(client: StoreClient, proposal: Proposal) -> None:
+        wrong_hash = compute_hash(proposal.manifest_hash.encode())
+        wrong_seal = msgspec.structs.replace(proposal.seal, seed=bytes(32))
+        for wrong_proposal in (Proposal(proposal.seal, wrong_hash), Proposal(wrong_seal, wrong_hash)):
+            try:
+                await propose_version(client, wrong_proposal)
+            except RefusalError as error:
+                log_effect(error.reason)
+            else:
+                raise AssertionError(f"the store accepted {wrong_proposal}")
+
+    mock.patch.object(StoreClient, "propose_version", propose_wrong_versions).start()
+
+
+def _alter_relayed_blobs() -> None:
+    route_request = RelayServer._route_request
+
+    async def alter_response(*arguments: Any) -> bytes:
+        data = bytearray(await route_request(*arguments))
+        if data:
+            data[len(data) // 2] ^= 1
+            log_effect("altered blobs")
+        return bytes(data)
+
+    mock.patch.object(RelayServer, "_route_request", alter_response).start()
+
+
+def _withhold_relayed_blobs() -> None:
+    """Claim progress and deliver nothing, which delays a peer longer than silence does."""
+
+    async def claim_progress(*arguments: Any) -> bytes:
+        log_effect("withheld responses")
+        await asyncio.sleep(HOLD_SECONDS / 2)
+        raise RefusalError(Reason.RATE_LIMITED, "the download is in progress", 2**30)
+
+    mock.patch.object(RelayServer, "_route_request", claim_progress).start()

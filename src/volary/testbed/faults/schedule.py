@@ -1,0 +1,48 @@
+"""The faults that a seed draws for a scenario. No I/O."""
+
+import random
+from collections.abc import Iterator
+
+from volary.testbed.faults.spec import MAJORITY_KINDS, TARGETS_BY_KIND, FaultSpec, Kind, Target
+from volary.testbed.scenario import Scenario
+
+WARM_UP_SECONDS = 10.0
+COOL_DOWN_SECONDS = 20.0
+"""No random fault starts within this time plus `max_duration_seconds` of the end."""
+
+_REPLICA_WEIGHT = 2
+
+
+def list_choices(scenario: Scenario) -> list[tuple[Kind, Target, int]]:
+    """Return each (kind, target, count) that the scenario's random faults include, repeated by its weight."""
+    if (settings := scenario.random_faults) is None:
+        return []
+    replica_count = scenario.store.replica_count
+    excluded_targets = {Target.AGGREGATOR} if scenario.store.aggregator_count == 0 else set()
+    choices = []
+    for kind in settings.kinds:
+        for target in TARGETS_BY_KIND[kind]:
+            if target in settings.targets and target not in excluded_targets:
+                choices += [(kind, target, 1)] * (_REPLICA_WEIGHT if target is Target.REPLICA else 1)
+        if settings.has_majority_loss and kind in MAJORITY_KINDS and Target.REPLICA in settings.targets:
+            choices.append((kind, Target.REPLICA, replica_count // 2 + 1))
+            choices += [(kind, Target.REPLICA, replica_count)] if kind is Kind.KILL else []
+    return choices
+
+
+def get_last_start_seconds(scenario: Scenario) -> float:
+    max_duration = scenario.random_faults.max_duration_seconds if scenario.random_faults else 0
+    return scenario.duration_seconds - COOL_DOWN_SECONDS - max_duration
+
+
+def draw_faults(scenario: Scenario) -> Iterator[FaultSpec]:
+    """Yield faults in order of time. Every choice appears once before any appears again."""
+    choices, settings = list_choices(scenario), scenario.random_faults
+    rng, seconds = random.Random(f"random faults {scenario.seed}"), WARM_UP_SECONDS
+    while choices and settings is not None:
+        for kind, target, count in rng.sample(choices, len(choices)):
+            seconds += rng.expovariate(1 / settings.mean_gap_seconds)
+            if seconds > get_last_start_seconds(scenario):
+                return
+            duration = rng.uniform(1, settings.max_duration_seconds)
+            yield FaultSpec(kind=kind, target=target, count=count, at_seconds=seconds, duration_seconds=duration)

@@ -1,0 +1,91 @@
+"""What each fault of a run cost, as clients saw it."""
+
+import bisect
+import itertools
+import math
+from collections import defaultdict
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+
+from volary.protocol.roster import Role
+from volary.testbed.checker import find_commit_gaps
+from volary.testbed.history import FaultEndEvent, FaultEvent, NodeEvent
+from volary.testbed.record import RunRecord
+
+FAILOVER_SECONDS = 5.0
+"""Acknowledgement delays are those of updates submitted within this time from the start of a fault."""
+
+
+class FaultSummary(msgspec.Struct, frozen=True, kw_only=True):
+    kind: str
+    nodes: list[str]
+    start_seconds: float
+    end_seconds: float
+    """For replicas: when all of them served again."""
+    evidence: list[str]
+    recovery_seconds: float | None
+    is_single: bool
+    """It affected one replica or aggregator, and no fault affected another at the same time."""
+    max_commit_gap_seconds: float | None
+    """Of the gaps that overlap the fault and count for promise 5."""
+    added_commit_gap_seconds: float | None
+    """The same, less the run's median gap."""
+    acknowledgement_p99_seconds: float | None
+
+
+def list_fault_errors(record: RunRecord) -> list[str]:
+    events = record.select_events(FaultEndEvent)
+    return [f"Fault {event.kind} at {event.target}: {event.error}" for event in events if event.error is not None]
+
+
+def summarize_faults(record: RunRecord) -> list[FaultSummary]:
+    starts: dict[int, list[FaultEvent]] = defaultdict(list)
+    ends: dict[int, list[FaultEndEvent]] = defaultdict(list)
+    for start in record.select_events(FaultEvent):
+        starts[start.number].append(start)
+    for end in record.select_events(FaultEndEvent):
+        ends[end.number].append(end)
+    windows = {
+        number: (events[0].time, ends[number][-1].time if len(ends[number]) == len(events) else record.stop_time)
+        for number, events in starts.items()
+    }
+    trainer_ids = {event.node for event in record.select_events(NodeEvent) if event.role is Role.TRAINER}
+    store_numbers = [number for number, events in starts.items() if events[0].target not in trainer_ids]
+    gaps, delays = list(find_commit_gaps(record)), _list_acknowledgement_delays(record)
+    median_gap = float(np.median([b - a for a, b in itertools.pairwise(record.merge_times)] or [0.0]))
+
+    def summarize_fault(number: int) -> FaultSummary:
+        window, events = windows[number], starts[number]
+        max_gap = max((gap[1] - gap[0] for gap in gaps if _is_overlapping(gap, window)), default=None)
+        concurrent_numbers = [other for other in store_numbers if _is_overlapping(windows[other], window)]
+        return FaultSummary(
+            kind=events[0].kind,
+            nodes=[event.target for event in events],
+            start_seconds=window[0] - record.start.time,
+            end_seconds=window[1] - record.start.time,
+            evidence=[end.evidence for end in ends[number] if end.evidence],
+            recovery_seconds=max((end.recovery_seconds for end in ends[number] if end.recovery_seconds), default=None),
+            is_single=len(events) == 1 and concurrent_numbers == [number],
+            max_commit_gap_seconds=max_gap,
+            added_commit_gap_seconds=None if max_gap is None else max(0.0, max_gap - median_gap),
+            acknowledgement_p99_seconds=_compute_failover_p99(delays, window[0]),
+        )
+
+    return list(map(summarize_fault, starts))
+
+
+def _is_overlapping(first: tuple[float, float], second: tuple[float, float]) -> bool:
+    return first[0] <= second[1] and second[0] <= first[1]
+
+
+def _list_acknowledgement_delays(record: RunRecord) -> list[tuple[float, float]]:
+    """Return (submit time, delay) of honest trainers' updates, in order."""
+    pairs = ((record.submits.get(update_id), ack) for update_id, ack in record.acknowledgements.items())
+    return sorted((submit.time, ack.time - submit.time) for submit, ack in pairs if submit and submit.fault is None)
+
+
+def _compute_failover_p99(delays: Sequence[tuple[float, float]], start_time: float) -> float | None:
+    first, last = (bisect.bisect(delays, (bound, math.inf)) for bound in (start_time, start_time + FAILOVER_SECONDS))
+    return float(np.percentile([delay for _, delay in delays[first:last]], 99)) if first < last else None
