@@ -1,0 +1,44 @@
+# Baseline
+
+Tag `baseline`, commit `79089cd3a07c747c714e3adc539b6fafa4e3bf2e`: the first commit on which the replicated store, the
+default rule, the SDK and the test bed train a model together. It already has rebasing during local work and the
+automatic step size, so later gains are measured against a working system, not a naive one.
+
+## Main benchmark
+
+`python benchmarks/time_to_target.py`: 60 trainers in 20 banks, 1M parameters, links of 2 to 1,000 Mbit/s, 6 sign-flipping
+attackers in every buffer, a replica and 6 trainers killed; 120 s, seed 0. Otherwise idle AMD EPYC virtual machine,
+etcd 3.4.23, restricted with `taskset`. Three runs each, alternating; median (range).
+
+| Figure | 8 cores | 2 cores |
+|---|---|---|
+| Time to target, s | 32.1 (30.2 to 33.6) | 39.5 (37.7 to 39.7) |
+| Merged updates/s | 22.6 (22.3 to 22.7) | 20.9 (20.8 to 21.3) |
+| Submit to commit p99, s | 1.29 (1.28 to 1.31) | 1.61 (1.46 to 2.06) |
+| Acknowledgement p99, s | 0.23 (0.23 to 0.24) | 0.77 (0.43 to 0.85) |
+| Commit to applied p99, s | 0.76 (0.74 to 0.78) | 0.92 (0.85 to 0.96) |
+| Longest commit gap, s | 3.4 (3.4 to 4.2) | 5.5 (5.5 to 5.7) |
+| Final AUPRC (central 0.809) | 0.733 (0.732 to 0.738) | 0.738 (0.736 to 0.745) |
+| Rare-pattern recall (central 0.686) | 0.34 (0.32 to 0.35) | 0.35 (0.34 to 0.37) |
+| CPU seconds: replicas, honest trainers | 93, 133 | 64, 105 |
+
+The work periods set the update rate in this scenario, so merged updates/s is a guard here, not the store's capacity.
+Time to target moves with learning per update, and on 2 cores also with CPU cost.
+
+## Other runs on this commit
+
+Single runs, on a 32-core machine with a load average of 40 to 60.
+
+| Run | AUPRC | Central | Best single bank | Time to target |
+|---|---|---|---|---|
+| `make demo` in a fresh clone (2 min 40 s with the installation) | 0.723 | 0.798 | 0.312 | 55.7 s |
+| `volary demo` on 2 cores (1 min 54 s) | 0.710 | 0.798 | 0.312 | 62.8 s |
+| `scenarios/demo.toml --seed 1` | 0.685 | 0.776 | 0.295 | 39.9 s |
+| `scenarios/demo.toml --seed 2` | 0.705 | 0.780 | 0.362 | 40.6 s |
+| `scenarios/demo.toml` on ULB, 24 banks (`benchmarks/split_ulb.py`) | 0.811 | 0.804 | 0.787 | 4.1 s |
+
+Central logistic regression scores 0.705 on the same ULB test rows. That test set has about 100 frauds, so 0.811 against
+0.804 is noise, and one bank's data already gets close.
+
+`scenarios/attack.toml`, seed 0, mean AUPRC over the last fifth: no attack 0.789, `sign_flip` 0.774, `label_flip` 0.785,
+`alie` 0.787. Under `sign_flip` the attackers keep a mean weight of 0.31 and time to target rises from 25 s to 39 s.
