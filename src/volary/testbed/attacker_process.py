@@ -61,11 +61,14 @@ class AttackingTrainer:
         honest_payload = encode_with_feedback(draft.layout, draft.values)
         if not self._attacker.is_active(progress):
             return honest_payload, draft.base_version
-        coalition = self._coalition_files.exchange_update(own_update)
-        update = np.nan_to_num(self._attacker.create_update(own_update, coalition, draft.model, progress))
-        payload = encode_update(draft.layout, update, self._attacker.attack.density)
+        payload = encode_update(draft.layout, self.craft_update(own_update, draft.model), self._attacker.attack.density)
         versions = draft.base_version, draft.head_version, draft.max_staleness
         return payload, self._attacker.claim_base_version(*versions, progress)
+
+    def craft_update(self, own_update: FloatArray, model: FloatArray) -> FloatArray:
+        """Return the dense update to send, which is `own_update` while the attack is inactive."""
+        coalition = self._coalition_files.exchange_update(own_update)
+        return np.nan_to_num(self._attacker.create_update(own_update, coalition, model, self._get_progress()))
 
     def _get_progress(self) -> float:
         return min(1.0, (time.time() - self._start_time) / self._duration_seconds)

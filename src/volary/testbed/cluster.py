@@ -28,7 +28,7 @@ from volary.trainer.config import RelayConfig, TrainerConfig
 
 TRAINER_MODULE = "volary.testbed.trainer_process"
 
-_TRAINER_NICENESS = 5
+TRAINER_NICENESS = 5
 """In production each trainer has its own machine, so trainers must not take the store's CPU time."""
 _LOG_EXCERPT_LINE_COUNT = 15
 
@@ -45,6 +45,32 @@ def get_link_rates(scenario: Scenario, topology: Topology) -> dict[str, float | 
     """Return Mbit/s by site. Each replica and each aggregator has a site of its own."""
     store_sites = map(get_bank, [*list_replica_ids(scenario), *list_aggregator_ids(scenario)])
     return dict.fromkeys(store_sites, scenario.links.store_mbps if scenario.links else None) | topology.link_rates
+
+
+def plan_trainer(scenario: Scenario, workload: Workload, paths: RunPaths, member_id: str) -> TrainerPlan:
+    topology, attack = workload.topology, scenario.attack
+    attack_plan, work_period = None, topology.work_periods[member_id]
+    if member_id in topology.attackers:
+        work_period = min(topology.work_periods.values())
+        attack_plan = AttackPlan(
+            name=attack.name,
+            index=topology.attackers.index(member_id),
+            count=len(topology.attackers),
+            coalition_size=attack.coalition_size,
+            is_in_every_buffer=attack.placement.is_in_every_buffer,
+            target_pattern=workload.target_pattern,
+        )
+    return TrainerPlan(
+        member_id=member_id,
+        output_directory=paths.directory,
+        seed=scenario.seed,
+        index=topology.trainer_ids.index(member_id),
+        work_period_seconds=work_period,
+        step_count=scenario.work.step_count,
+        optimizer=scenario.work.optimizer,
+        duration_seconds=scenario.duration_seconds,
+        attack=attack_plan,
+    )
 
 
 def describe_exit(spec: ProcessSpec, event: ExitEvent) -> str:
@@ -184,34 +210,9 @@ class Cluster:
             config_path = self.paths.get_config_path(member_id)
             plan_path = config_path.with_name("plan.toml")
             arguments = [str(config_path), str(plan_path)]
-            spec = self._specify_process(member_id, f"{TRAINER_MODULE}:run_trainer", arguments, _TRAINER_NICENESS)
+            spec = self._specify_process(member_id, f"{TRAINER_MODULE}:run_trainer", arguments, TRAINER_NICENESS)
             self._add_node(Role.TRAINER, config, spec)
-            save_config(plan_path, self._plan_trainer(member_id))
-
-    def _plan_trainer(self, member_id: str) -> TrainerPlan:
-        topology, attack = self.workload.topology, self.scenario.attack
-        attack_plan, work_period = None, topology.work_periods[member_id]
-        if member_id in topology.attackers:
-            work_period = min(topology.work_periods.values())
-            attack_plan = AttackPlan(
-                name=attack.name,
-                index=topology.attackers.index(member_id),
-                count=len(topology.attackers),
-                coalition_size=attack.coalition_size,
-                is_in_every_buffer=attack.placement.is_in_every_buffer,
-                target_pattern=self.workload.target_pattern,
-            )
-        return TrainerPlan(
-            member_id=member_id,
-            output_directory=self.paths.directory,
-            seed=self.scenario.seed,
-            index=topology.trainer_ids.index(member_id),
-            work_period_seconds=work_period,
-            step_count=self.scenario.work.step_count,
-            optimizer=self.scenario.work.optimizer,
-            duration_seconds=self.scenario.duration_seconds,
-            attack=attack_plan,
-        )
+            save_config(plan_path, plan_trainer(self.scenario, self.workload, self.paths, member_id))
 
     def _add_node(self, role: Role, config: Section, spec: ProcessSpec) -> None:
         member_id = spec.name

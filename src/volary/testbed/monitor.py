@@ -32,7 +32,7 @@ from volary.testbed.history import (
 MONITOR_ID = "testbed/monitor"
 
 _RETRY_SECONDS = 0.2
-_EVALUATION_CPU_SHARE = 0.1
+EVALUATION_CPU_SHARE = 0.1
 """Of the machine. Versions that commit while the evaluation runs or pauses are skipped."""
 
 
@@ -76,7 +76,7 @@ class ChainMonitor:
 
     async def evaluate_versions(self) -> None:
         """Run until cancelled."""
-        core_share = min(1.0, _EVALUATION_CPU_SHARE * len(os.sched_getaffinity(0)))
+        core_share = min(1.0, EVALUATION_CPU_SHARE * len(os.sched_getaffinity(0)))
         while True:
             await self.wait_for_version(self.evaluations[-1].version + 1 if self.evaluations else 0)
             start_time = time.process_time()
