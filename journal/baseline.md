@@ -42,3 +42,13 @@ Central logistic regression scores 0.705 on the same ULB test rows. That test se
 
 `scenarios/attack.toml`, seed 0, mean AUPRC over the last fifth: no attack 0.789, `sign_flip` 0.774, `label_flip` 0.785,
 `alie` 0.787. Under `sign_flip` the attackers keep a mean weight of 0.31 and time to target rises from 25 s to 39 s.
+
+`scenarios/standin.toml` (then with 100,000 test rows), on 14 of the loaded machine's cores, of which it used 6.6: no promise
+broken; target at 161 s; AUPRC 0.796 (central 0.811, best single bank 0.304); 38.5 merged updates/s; submit to commit p99
+11.8 s; commit to applied p99 3.4 s; longest commit gap 14.2 s; each bank received 42 to 49 MB for 116 versions, whatever
+its number of trainers. Misses:
+
+- Recall on the two rare patterns, each held by 4 slow banks of 300, was 0 (central 0.19), on about 20 test rows.
+- Acknowledgement p99 was 2.7 s. The median is 1.3 s in the first second after a commit, when 1,000 trainers on one machine
+  fetch and apply the version at once, and 0.03 s from the fourth second on. The link rate makes no difference.
+- Sign-flipping attackers kept a mean weight of 0.51.
