@@ -1,6 +1,6 @@
 """Show that the history checker notices a broken system.
 
-    python -m benchmarks.faults.mutations DIRECTORY [NAME ...]
+    python -m benchmarks.faults.mutations DIRECTORY [NAME ...] [--job-count N]
 
 Each case runs twice under the same faults: the unchanged system must pass, and the system without one safeguard
 (mutant/sitecustomize.py) must produce one of the case's violations.

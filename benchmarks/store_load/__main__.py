@@ -6,6 +6,9 @@ On one machine:
 
 On separate machines: `prepare`, copy DIRECTORY to the same path everywhere, run `volary store init` and
 `volary store run` on each DIRECTORY/replica<i>.toml, then `generate` on one or more machines, and `report`.
+
+For faults on separate machines, `prepare --is-audited`, and run `audit` beside the generator for longer than it. The
+report summarizes each fault that has `fault` and `fault_end` events in any history*.jsonl file.
 """
 
 import argparse
@@ -18,6 +21,7 @@ from pathlib import Path
 
 import uvloop
 
+from benchmarks.store_load.audit import audit_load
 from benchmarks.store_load.generator import generate_load
 from benchmarks.store_load.local import FIRST_PORT, run_locally
 from benchmarks.store_load.report import create_report
@@ -62,7 +66,7 @@ def run_generators(options, observe_run=lambda start_time: None):
 
 def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("action", choices=["run", "prepare", "generate", "report"])
+    parser.add_argument("action", choices=["run", "prepare", "generate", "audit", "report"])
     parser.add_argument("directory", type=lambda text: Path(text).absolute(), help="must not hold an earlier run")
     parser.add_argument("--parameter-count", type=int, default=1_000_000)
     parser.add_argument("--identity-count", type=int, default=1200)
@@ -75,10 +79,11 @@ def parse_arguments():
     parser.add_argument("--kill-at", type=float, default=0, help="run: seconds after the load starts")
     parser.add_argument("--hosts", nargs="+", help="prepare: one per replica")
     parser.add_argument("--data-root", type=Path, help="prepare: where replicas keep their data")
+    parser.add_argument("--is-audited", action="store_true", help="prepare: keep payloads for `audit`")
     parser.add_argument("--machine-count", type=int, default=1, help="generate")
     parser.add_argument("--machine-index", type=int, default=0, help="generate")
     parser.add_argument("--start-time", type=float, help="generate: Unix time, the same on every machine")
-    parser.add_argument("--history-directory", type=Path, help="generate, report: default DIRECTORY")
+    parser.add_argument("--history-directory", type=Path, help="generate, audit, report: default DIRECTORY")
     return parser.parse_args()
 
 
@@ -87,9 +92,12 @@ def main():
     raise_descriptor_limit()
     if options.action == "prepare":
         sizes = (options.parameter_count, options.identity_count)
-        return prepare_run(options.directory, options.hosts, FIRST_PORT, *sizes, options.data_root)
+        return prepare_run(options.directory, options.hosts, FIRST_PORT, *sizes, options.data_root, options.is_audited)
     if options.action == "generate":
         return run_generators(options)
+    if options.action == "audit":
+        history_directory = options.history_directory or options.directory
+        return asyncio.run(audit_load(Run(options.directory), history_directory, options.duration))
     if options.action == "run":
         enter_private_network()
         report = run_locally(options, run_generators, create_report)

@@ -3,6 +3,7 @@
 import math
 from collections import Counter
 
+import msgspec
 import numpy as np
 from prometheus_client.parser import text_string_to_metric_families
 
@@ -19,6 +20,7 @@ from volary.protocol.errors import UnavailableError
 from volary.protocol.roster import Role
 from volary.testbed import history as events
 from volary.testbed.checker import find_violations
+from volary.testbed.faults.summary import summarize_faults
 from volary.testbed.record import RunRecord
 
 WARM_UP_VERSION_COUNT = 2
@@ -60,7 +62,9 @@ async def collect_record(run, history_paths):
     start_time, stop_time = min(times), max(times)
     nodes = [(url, Role.REPLICA) for url in run.urls]
     nodes += [(get_trainer_id(index), Role.TRAINER) for index in range(run.identity_count)]
-    history += [events.StartEvent(run.buffer_size, run.max_staleness, len(run.urls), time=start_time)]
+    history += [
+        events.StartEvent(run.buffer_size, run.max_staleness, len(run.urls), is_audited=run.is_audited, time=start_time)
+    ]
     history += [events.NodeEvent(node, role, True, time=start_time) for node, role in nodes]
     history += [events.StopEvent(time=stop_time)]
     unresolved = {event.update_id for event in history if isinstance(event, events.AckEvent)}
@@ -90,6 +94,7 @@ async def create_report(run, history_paths):
     acknowledged = [(submit, record.acknowledgements[submit.update_id]) for submit, _ in submits]
     return {
         "violations": dict(Counter(violation.code for violation in find_violations(record))),
+        "faults": msgspec.to_builtins(summarize_faults(record)),
         "parameter_count": run.layout.size,
         "identity_count": run.identity_count,
         "version_count": len(entries),

@@ -12,6 +12,7 @@ from volary.fraud.model import FraudModel, design_model
 from volary.identity.provisioning import MemberSpec, provision_consortium
 from volary.protocol.roster import Role
 from volary.store.config import EtcdConfig, RetentionConfig, StoreConfig
+from volary.testbed.faults.auditor import AUDITOR_ID
 from volary.testbed.synthetic import create_generator
 
 TRAINERS_PER_BANK = 4
@@ -22,7 +23,7 @@ def get_trainer_id(index):
     return f"bank{index // TRAINERS_PER_BANK}/trainer{index % TRAINERS_PER_BANK}"
 
 
-def prepare_run(directory, hosts, first_port, parameter_count, identity_count, data_root=None):
+def prepare_run(directory, hosts, first_port, parameter_count, identity_count, data_root=None, is_audited=False):
     """Write credentials, `replica<i>.toml` and `run.json`. Retention is short, so that a run fits a small disk."""
     ports = [first_port + 3 * index for index in range(len(hosts))]
     replicas = [
@@ -31,7 +32,7 @@ def prepare_run(directory, hosts, first_port, parameter_count, identity_count, d
     ]
     trainers = [MemberSpec(get_trainer_id(index), Role.TRAINER) for index in range(identity_count)]
     model = FraudModel(design_model(create_generator(seed=0, bank_count=8).schema, parameter_count))
-    members = [*replicas, *trainers, MemberSpec(OBSERVER_ID, Role.OBSERVER)]
+    members = [*replicas, *trainers, MemberSpec(OBSERVER_ID, Role.OBSERVER), MemberSpec(AUDITOR_ID, Role.AGGREGATOR)]
     consortium = provision_consortium(directory / "consortium", members, model.tensors)
     for index, (replica, port) in enumerate(zip(replicas, ports, strict=True)):
         config = StoreConfig(
@@ -42,12 +43,13 @@ def prepare_run(directory, hosts, first_port, parameter_count, identity_count, d
             etcd=EtcdConfig(
                 listen_client_url=f"https://127.0.0.1:{port + 2}", listen_peer_url=f"https://0.0.0.0:{port + 1}"
             ),
-            retention=RetentionConfig(update_versions=1, delta_versions=32),
+            retention=RetentionConfig(update_versions=64 if is_audited else 1, delta_versions=32),
         )
         save_config(directory / f"replica{index}.toml", config)
     run = {
         "urls": [replica.url for replica in replicas],
         "identity_count": identity_count,
+        "is_audited": is_audited,
         "buffer_size": consortium.roster.parameters.buffer_size,
         "max_staleness": consortium.roster.parameters.max_staleness,
         "tensor_shapes": Layout.from_tensors(model.tensors).tensor_shapes,

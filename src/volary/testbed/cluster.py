@@ -6,6 +6,8 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from volary.configuration import ClientConfig, Section, save_config
 from volary.fraud.model import FraudModel, encode_specification
 from volary.identity.provisioning import DEFAULT_ADMIN_ID, Consortium, MemberSpec, provision_consortium
@@ -30,6 +32,8 @@ TRAINER_MODULE = "volary.testbed.trainer_process"
 
 TRAINER_NICENESS = 5
 """In production each trainer has its own machine, so trainers must not take the store's CPU time."""
+_AUDITED_CHECKPOINT_SECONDS = 10.0
+"""Short, so that most restarts in a fault run resume from a checkpoint."""
 _LOG_EXCERPT_LINE_COUNT = 15
 
 
@@ -207,6 +211,8 @@ class Cluster:
                 timeout_seconds=2 * self.scenario.duration_seconds + 60,
                 relay=RelayConfig(url=relay_urls[member_id], peer_urls=(*relay_urls.values(),)) if has_relays else None,
             )
+            if self.scenario.is_audited:
+                config = replace(config, checkpoint_interval_seconds=_AUDITED_CHECKPOINT_SECONDS)
             config_path = self.paths.get_config_path(member_id)
             plan_path = config_path.with_name("plan.toml")
             arguments = [str(config_path), str(plan_path)]

@@ -18,7 +18,7 @@ from volary.testbed.faults import disk_faults, network_faults, process_faults
 from volary.testbed.faults.fault import EFFECT_TIMEOUT_SECONDS, Fault, FaultError, InjectFault
 from volary.testbed.faults.probe import ReplicaProbe, open_probes
 from volary.testbed.faults.schedule import draw_faults, get_last_start_seconds
-from volary.testbed.faults.spec import DISHONEST_TRAINER_KINDS, RELAY_KINDS, FaultSpec, Kind, Target
+from volary.testbed.faults.spec import DISHONEST_TRAINER_KINDS, RELAY_KINDS, STATE_LOSS_KINDS, FaultSpec, Kind, Target
 from volary.testbed.history import FaultEndEvent
 from volary.testbed.monitor import MONITOR_ID
 from volary.testbed.nodes import Node
@@ -86,20 +86,26 @@ class _Injector:
         self._released = Notifier()
 
     async def start_scheduled_fault(self, spec: FaultSpec) -> None:
+        """On a slow machine a disk fault waits for earlier ones, since damaging a majority loses the store."""
         await asyncio.sleep(spec.at_seconds)
+        if spec.kind in STATE_LOSS_KINDS and not spec.members:
+            await self._wait_for_minority(spec)
         self._start_fault(spec, await self._select_nodes(spec))
 
     async def start_random_faults(self, specs: Sequence[FaultSpec]) -> None:
-        """A fault waits until it affects at most a minority of the replicas; one on a majority waits for all."""
-        replica_ids = self._probes.keys()
         for spec in specs:
             await asyncio.sleep(self._start_time + spec.at_seconds - time.monotonic())
-            max_affected_count = max(0, len(replica_ids) // 2 - spec.count)
-            while spec.target.role is Role.REPLICA and len(self._affected_ids & replica_ids) > max_affected_count:
-                await self._released.wait(1.0)
+            await self._wait_for_minority(spec)
             nodes = await self._select_nodes(spec)
             if time.monotonic() - self._start_time <= get_last_start_seconds(self._cluster.scenario):
                 self._start_fault(spec, nodes)
+
+    async def _wait_for_minority(self, spec: FaultSpec) -> None:
+        """Wait until `spec` leaves a majority of the replicas unaffected, or is the only fault at replicas."""
+        replica_ids = self._probes.keys()
+        max_affected_count = max(0, len(replica_ids) // 2 - spec.count)
+        while spec.target.role is Role.REPLICA and len(self._affected_ids & replica_ids) > max_affected_count:
+            await self._released.wait(1.0)
 
     async def _select_nodes(self, spec: FaultSpec) -> list[Node]:
         """Wait, for at most EFFECT_TIMEOUT_SECONDS, until a suitable node has no other fault."""

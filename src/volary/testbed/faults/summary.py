@@ -4,18 +4,21 @@ import bisect
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from typing import TypeAlias
 
 import msgspec
 import numpy as np
 
-from volary.protocol.roster import Role
+from volary.protocol.roster import Role, get_bank
 from volary.testbed.checker import find_commit_gaps
 from volary.testbed.history import FaultEndEvent, FaultEvent, NodeEvent
 from volary.testbed.record import RunRecord
 
 FAILOVER_SECONDS = 5.0
 """Acknowledgement delays are those of updates submitted within this time from the start of a fault."""
+
+Interval: TypeAlias = tuple[float, float]
 
 
 class FaultSummary(msgspec.Struct, frozen=True, kw_only=True):
@@ -53,7 +56,10 @@ def summarize_faults(record: RunRecord) -> list[FaultSummary]:
     }
     trainer_ids = {event.node for event in record.select_events(NodeEvent) if event.role is Role.TRAINER}
     store_numbers = [number for number, events in starts.items() if events[0].target not in trainer_ids]
-    gaps, delays = list(find_commit_gaps(record)), _list_acknowledgement_delays(record)
+    bank_windows: dict[str, list[Interval]] = defaultdict(list)
+    for start in record.select_events(FaultEvent):
+        bank_windows[get_bank(start.target)].append(windows[start.number])
+    gaps, delays = list(find_commit_gaps(record)), _list_acknowledgement_delays(record, bank_windows)
     median_gap = float(np.median([b - a for a, b in itertools.pairwise(record.merge_times)] or [0.0]))
 
     def summarize_fault(number: int) -> FaultSummary:
@@ -76,14 +82,23 @@ def summarize_faults(record: RunRecord) -> list[FaultSummary]:
     return list(map(summarize_fault, starts))
 
 
-def _is_overlapping(first: tuple[float, float], second: tuple[float, float]) -> bool:
+def _is_overlapping(first: Interval, second: Interval) -> bool:
     return first[0] <= second[1] and second[0] <= first[1]
 
 
-def _list_acknowledgement_delays(record: RunRecord) -> list[tuple[float, float]]:
-    """Return (submit time, delay) of honest trainers' updates, in order."""
+def _list_acknowledgement_delays(
+    record: RunRecord, bank_windows: Mapping[str, list[Interval]]
+) -> list[tuple[float, float]]:
+    """Return (submit time, delay) in order, without the updates that a fault at the trainer's own bank delayed."""
     pairs = ((record.submits.get(update_id), ack) for update_id, ack in record.acknowledgements.items())
-    return sorted((submit.time, ack.time - submit.time) for submit, ack in pairs if submit and submit.fault is None)
+    return sorted(
+        (submit.time, ack.time - submit.time)
+        for submit, ack in pairs
+        if submit
+        and not any(
+            _is_overlapping((submit.time, ack.time), window) for window in bank_windows.get(get_bank(ack.trainer), ())
+        )
+    )
 
 
 def _compute_failover_p99(delays: Sequence[tuple[float, float]], start_time: float) -> float | None:

@@ -1,0 +1,88 @@
+from pathlib import Path
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from tests.support.etcd import find_etcd
+from tests.support.testbed import read_lines, read_report, run_testbed
+from volary.configuration import load_config
+from volary.testbed.faults.schedule import draw_faults, get_last_start_seconds
+from volary.testbed.faults.spec import MAJORITY_KINDS, Kind
+from volary.testbed.scenario import Scenario
+
+ROOT = Path(__file__).parents[2]
+SCENARIO = {
+    "duration_seconds": 58,
+    "is_audited": True,
+    "store": {"replica_count": 3, "aggregator_count": 1, "retention": {"update_versions": 512}},
+    "banks": {"count": 4, "trainer_count": 14},
+    "links": {},
+    "work": {"step_count": 2, "periods": [{"min_seconds": 0.4, "max_seconds": 3}]},
+    "model": {"parameter_count": 20_000},
+    "data": {"mean_record_count": 1000, "test_record_count": 5000},
+    "parameters": {"buffer_size": 6, "max_staleness": 8},
+}
+FAULTS = [
+    (3, "kill", "step"),
+    (5, "lost_acknowledgement", "replica"),
+    (8, "corrupted_blob", "replica"),
+    (10, "wiped_disk", "leader"),
+    (19, "old_disk", "replica"),
+    (28, "full_disk", "replica"),
+    (31, "pause", "leader"),
+    (36, "one_way_partition", "leader"),
+    (3, "wrong_proposal", "aggregator"),
+    (15, "kill_mid_step", "aggregator"),
+    (3, "altering_relay", "trainer"),
+    (6, "flood", "trainer"),
+    (9, "forgery", "trainer"),
+    (12, "abandoned_uploads", "trainer"),
+    (15, "clock_skew", "trainer"),
+    (18, "old_disk", "trainer"),
+    (22, "dropped_connections", "trainer"),
+    (26, "replay", "trainer"),
+]
+
+
+@pytest.mark.skipif(find_etcd() is None, reason="etcd is not installed")
+@pytest.mark.timeout(300)
+def test_promises_hold_under_faults(tmp_path):
+    faults = [{"at_seconds": at, "kind": kind, "target": target, "duration_seconds": 2} for at, kind, target in FAULTS]
+    result = run_testbed(tmp_path, msgspec.toml.encode(SCENARIO | {"faults": faults}).decode())
+    if "traffic shaping is unavailable" in result.stderr:
+        pytest.skip(result.stderr)
+    report = read_report(tmp_path, result)
+    proven_kinds = {fault["kind"] for fault in report["faults"] if fault["evidence"]}
+    assert {"kill", "wiped_disk", "wrong_proposal", "flood"} <= proven_kinds
+    events = {event["event"] for event in read_lines(tmp_path / "output" / "history.jsonl")}
+    assert {"ack", "refusal", "model", "recomputation", "audit"} <= events
+    assert report["version_count"] > SCENARIO["parameters"]["max_staleness"]
+
+
+def test_fault_scenario_and_page_have_every_kind():
+    assert {fault.kind for fault in load_config(ROOT / "scenarios/faults.toml", Scenario).faults} == set(Kind)
+    page = (ROOT / "docs/faults.md").read_text()
+    assert [kind for kind in Kind if f"`{kind}`" not in page] == []
+
+
+def test_seed_determines_random_faults():
+    scenario = replace(load_config(ROOT / "scenarios/random_faults.toml", Scenario), duration_seconds=600)
+    faults = list(draw_faults(scenario))
+    assert faults == list(draw_faults(scenario)) != list(draw_faults(replace(scenario, seed=1)))
+    assert {fault.kind for fault in faults} == set(Kind)
+    assert {fault.kind for fault in faults if fault.count > 1} == set(MAJORITY_KINDS)
+    assert max(fault.at_seconds for fault in faults) <= get_last_start_seconds(scenario)
+
+
+@pytest.mark.parametrize(
+    ("fault", "expected_key"),
+    [
+        ({"kind": "flood", "target": "replica"}, "`target`"),
+        ({"kind": "wiped_disk", "target": "replica"}, "`duration_seconds`"),
+        ({"kind": "full_disk", "target": "replica"}, "`links`"),
+    ],
+)
+def test_impossible_fault_is_refused(fault, expected_key):
+    with pytest.raises(msgspec.ValidationError, match=expected_key):
+        msgspec.convert({"duration_seconds": 10, "faults": [fault | {"at_seconds": 1}]}, Scenario)
