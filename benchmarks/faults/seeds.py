@@ -1,4 +1,4 @@
-"""Run scenarios/faults.toml and scenarios/random_faults.toml over many seeds, and summarize the faults.
+"""Run scenarios/{faults,random_faults,long_faults}.toml over many seeds, and summarize the faults.
 
     python -m benchmarks.faults.seeds DIRECTORY --scheduled-seeds 0 1 --random-seeds $(seq 20) --job-count 4
 
@@ -66,9 +66,11 @@ def main():
     parser.add_argument("directory", type=Path)
     parser.add_argument("--scheduled-seeds", type=int, nargs="*", default=[])
     parser.add_argument("--random-seeds", type=int, nargs="*", default=[])
+    parser.add_argument("--long-seeds", type=int, nargs="*", default=[])
     parser.add_argument("--job-count", type=int, default=1, help="runs at one time; each needs 4 cores")
     options = parser.parse_args()
     runs = [("faults", seed) for seed in options.scheduled_seeds]
+    runs += [("long_faults", seed) for seed in options.long_seeds]
     runs += [("random_faults", seed) for seed in options.random_seeds]
 
     def complete_run(name, seed):

@@ -229,7 +229,7 @@ def _check_trainer_progress(record: RunRecord) -> Iterator[Violation]:
     if not any(start < cutoff_time and end == record.stop_time for start, end in _find_available_intervals(record)):
         return
     node_events = {event.node: event for event in record.select_events(NodeEvent) if event.time < record.stop_time}
-    reads = [*record.select_events(ReadEvent), *record.select_events(AppliedEvent)]
+    reads: list[ReadEvent | AppliedEvent] = [*record.select_events(ReadEvent), *record.select_events(AppliedEvent)]
     versions = {event.reader: event.version for event in reads}  # A load generator reads heads and applies nothing.
     submits = {event.trainer: event for event in record.select_events(SubmitEvent) if event.fault is None}
     answered_ids = {event.update_id for event in record.history if isinstance(event, AckEvent | RefusalEvent)}

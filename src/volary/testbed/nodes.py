@@ -60,6 +60,10 @@ class Node:
             self.process.send_signal(signal_number, is_for_group=signal_number == signal.SIGKILL)
             await self.process.wait_for_exit()
 
+    def expect_exit(self) -> None:
+        """Until its next start, the node may exit by itself."""
+        self._is_exit_expected = True
+
     def pause_process(self) -> None:
         if self.process is not None:
             self.set_outage("paused", True)

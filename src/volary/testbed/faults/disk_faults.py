@@ -61,8 +61,13 @@ def _use_free_space(directory: Path) -> None:
 
 
 async def fill_disk(fault: Fault) -> str:
-    """Shrink the volume, then take all free space, including any that the replica frees later."""
-    directory = fault.node.data_directory
+    """Shrink the volume, then take all free space, including any that the node frees later.
+
+    A replica must keep running. A trainer may stop with an error, and is restarted afterwards.
+    """
+    node, directory = fault.node, fault.node.data_directory
+    if node.role is Role.TRAINER:
+        node.expect_exit()
 
     async def keep_full() -> None:
         while True:
@@ -70,7 +75,7 @@ async def fill_disk(fault: Fault) -> str:
             await asyncio.sleep(0.1)
 
     fault.record_start()
-    with fault.mark_outage(fault.node):
+    with fault.mark_outage(node):
         _resize_volume(directory, shutil.disk_usage(directory).used + _FILLER_SIZE)
         task = asyncio.create_task(keep_full())
         try:
@@ -80,6 +85,9 @@ async def fill_disk(fault: Fault) -> str:
             task.cancel()
             (directory / _FILLER_NAME).unlink(missing_ok=True)
             _resize_volume(directory, _VOLUME_SIZE)
+    if node.role is Role.TRAINER:
+        await node.kill_process()
+        node.start_process()
     return "writes failed with ENOSPC"
 
 

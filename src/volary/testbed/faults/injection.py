@@ -50,16 +50,17 @@ def prepare_faults(cluster: Cluster) -> contextlib.AbstractContextManager[None]:
         member_ids = {node.member_id for node in cluster.select_nodes(spec.target.role)}
         if unknown_ids := sorted(set(spec.members) - member_ids):
             raise InputError(f"`faults[{index}].members` names {unknown_ids}, expected IDs of {spec.target.role}s")
-    return disk_faults.mount_volumes(_list_fillable_replicas(cluster))
+    return disk_faults.mount_volumes([node for role in Role for node in _list_fillable_nodes(cluster, role)])
 
 
-def _list_fillable_replicas(cluster: Cluster) -> list[Node]:
-    """Return the replicas that need a volume of their own. The others keep the machine's disk and its fsync cost."""
-    specs = [spec for spec in (*cluster.scenario.faults, *draw_faults(cluster.scenario)) if spec.kind is Kind.FULL_DISK]
+def _list_fillable_nodes(cluster: Cluster, role: Role) -> list[Node]:
+    """Return the nodes that need a volume of their own. The others keep the machine's disk and its fsync cost."""
+    all_specs = (*cluster.scenario.faults, *draw_faults(cluster.scenario))
+    specs = [spec for spec in all_specs if spec.kind is Kind.FULL_DISK and spec.target.role is role]
     count = max((spec.count for spec in specs if not spec.members), default=0)
     member_ids = {member_id for spec in specs for member_id in spec.members}
-    replicas = cluster.select_nodes(Role.REPLICA)
-    return [node for index, node in enumerate(replicas) if index < count or node.member_id in member_ids]
+    nodes = cluster.select_nodes(role)
+    return [node for index, node in enumerate(nodes) if index < count or node.member_id in member_ids]
 
 
 async def inject_faults(cluster: Cluster) -> None:
@@ -97,7 +98,7 @@ class _Injector:
             await asyncio.sleep(self._start_time + spec.at_seconds - time.monotonic())
             await self._wait_for_minority(spec)
             nodes = await self._select_nodes(spec)
-            if time.monotonic() - self._start_time <= get_last_start_seconds(self._cluster.scenario):
+            if nodes and time.monotonic() - self._start_time <= get_last_start_seconds(self._cluster.scenario):
                 self._start_fault(spec, nodes)
 
     async def _wait_for_minority(self, spec: FaultSpec) -> None:
@@ -122,7 +123,7 @@ class _Injector:
         if spec.members:
             return [node for node in nodes if node.member_id in spec.members]
         if spec.kind is Kind.FULL_DISK:
-            return _list_fillable_replicas(self._cluster)
+            return _list_fillable_nodes(self._cluster, spec.target.role)
         if spec.target in (Target.LEADER, Target.ETCD):
             nodes = [node for node in nodes if node.member_id not in self._affected_ids]
             flags = await asyncio.gather(*(self._probes[node.member_id].is_leader() for node in nodes))

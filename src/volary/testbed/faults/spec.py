@@ -83,7 +83,7 @@ TARGETS_BY_KIND: dict[Kind, tuple[Target, ...]] = {
     **dict.fromkeys((Kind.CLOCK_SKEW, *_NODE_NETWORK_KINDS), _NODES),
     **dict.fromkeys((*_REPLICA_NETWORK_KINDS, Kind.ROLLED_BACK_DISK), _REPLICAS),
     **dict.fromkeys((Kind.WIPED_DISK, Kind.OLD_DISK, Kind.CORRUPTED_BLOB), (*_REPLICAS, Target.TRAINER)),
-    Kind.FULL_DISK: (Target.REPLICA,),
+    Kind.FULL_DISK: (Target.REPLICA, Target.TRAINER),
     **dict.fromkeys((Kind.WRONG_PROPOSAL, Kind.STALLED_PROPOSAL), (Target.AGGREGATOR,)),
     **dict.fromkeys((*RELAY_KINDS, *DISHONEST_TRAINER_KINDS), (Target.TRAINER,)),
 }
