@@ -7,6 +7,7 @@ An interrupted run resumes. With --shard, concatenate the shards' result files a
 
 import argparse
 import itertools
+import math
 import statistics
 import sys
 from pathlib import Path
@@ -33,6 +34,7 @@ COMPARISON_RULES = ("default", "unfiltered", "mean", "multi_krum", "trimmed_mean
 DENSE_LEARNING_RATES = (0.5, 0.75, 1.0, 1.25, 1.5, 2.0, 3.0, 4.0)
 HOLDER_COUNTS = (None, 16, 12, 8, 4)
 LIMIT_POINTS = 2.0
+PROMISED_METRICS = ("auprc", "balanced_accuracy")
 VARIANTS = {
     "default": {},
     "Adam": {"optimizer": "adam"},
@@ -57,12 +59,7 @@ VARIANTS = {
 }
 LARGE_VARIANTS = {
     "1,200 trainers, 1M parameters": {"bank_count": 300, "parameter_count": 1_000_000, "mean_record_count": 10_000},
-    "24 trainers, 50M parameters": {
-        "bank_count": 12,
-        "trainers_per_bank": 2,
-        "parameter_count": 50_000_000,
-        "checkpoint_count": 20,
-    },
+    "24 trainers, 50M parameters": {"bank_count": 12, "trainers_per_bank": 2, "parameter_count": 50_000_000},
 }
 
 
@@ -86,19 +83,20 @@ class Matrix:
         runs, references = self.get_runs(grid), self.get_runs(list(map(get_reference, grid)))
         return list(zip(runs, references, strict=True)) if runs and references else []
 
-    def format_attack_cell(self, **fields):
-        """The worst seed and window of AUPRC, then of balanced accuracy. Bold is beyond the limit."""
+    def format_attack_cell(self, metrics=PROMISED_METRICS, **fields):
+        """The worst seed and window of each metric. Bold is beyond the limit."""
         if not (pairs := self.get_pairs(**fields)):
             return "-"
-        return " / ".join(format_worst(pairs, metric, LIMIT_POINTS) for metric in ("auprc", "balanced_accuracy"))
+        return " / ".join(format_worst(pairs, metric, LIMIT_POINTS) for metric in metrics)
 
     def tabulate_attack_columns(self, columns):
         attacks = [(name, {"attack": name}) for name in ATTACKS if name != "none"]
         attacks += [(f"{name}, omniscient", {"attack": name, "is_omniscient": True}) for name in OMNISCIENT_ATTACKS]
         honest_row = ["none (final values)"]
-        for fields in columns.values():
+        for fields in map(dict, columns.values()):
+            metrics = fields.pop("metrics", PROMISED_METRICS)
             runs = self.get_runs(expand_grid(seed=self.seeds, **fields))
-            honest_row.append(" / ".join(format_average(runs, metric) for metric in ("auprc", "balanced_accuracy")))
+            honest_row.append(" / ".join(format_average(runs, metric) for metric in metrics))
         rows = [
             [label, *(self.format_attack_cell(**attack, **fields) for fields in columns.values())]
             for label, attack in attacks
@@ -115,9 +113,9 @@ class Matrix:
         )
 
     def tabulate_placements(self):
-        return self.tabulate_attack_columns(
-            {name: {"placement": name, "attacker_share": 0.25} for name in ("every_buffer", "fastest", "banks")}
-        )
+        columns = {name: {"placement": name, "attacker_share": 0.25} for name in ("fastest", "banks")}
+        columns["banks, AUPRC at the other banks"] = {**columns["banks"], "metrics": ("honest_bank_auprc",)}
+        return self.tabulate_attack_columns(columns)
 
     def tabulate_rules(self):
         return self.tabulate_attack_columns({rule: {"rule": rule, "attacker_share": 0.25} for rule in COMPARISON_RULES})
@@ -169,6 +167,20 @@ class Matrix:
                     rows.append([name, attack, *format_retained_weights(pairs), f"{victims:.0%}"])
         return ["Data", "Attack", "Honest weight kept", "Lowest bank", "Victims"], rows
 
+    def tabulate_delay(self):
+        """The attacks that delay the target most. The steep part of the curve lies before the `mid` window."""
+        rows = []
+        for name in ("clusters", "rules"):
+            for share in (0.1, 0.25):
+                fields = {**self.data_sets[name], "attacker_share": share}
+                pairs = {attack: self.get_pairs(get_central_settings, **fields, attack=attack) for attack in ATTACKS}
+                if all(pairs.values()):
+                    times = {attack: compute_mean_time(attack_pairs) for attack, attack_pairs in pairs.items()}
+                    honest_time, median_time = times.pop("none"), statistics.median(times.values())
+                    slowest = ", ".join(f"{key} {times[key]:.0f}" for key in sorted(times, key=times.get)[:-4:-1])
+                    rows.append([name, f"{share:.0%}", f"{honest_time:.0f}", f"{median_time:.0f}", slowest])
+        return ["Data", "f/K", "No attack", "Median attack", "Slowest three"], rows
+
     def tabulate_variants(self, variants=VARIANTS, **overrides):
         rows = []
         for label, fields in variants.items():
@@ -178,10 +190,21 @@ class Matrix:
         return ["Setting", *CONVERGENCE_HEADER, "sign_flip 25%"], rows
 
     def tabulate_large(self):
-        return self.tabulate_variants(LARGE_VARIANTS, seed=self.seeds[0])
+        return self.tabulate_variants(LARGE_VARIANTS, seed=self.seeds[0], duration_seconds=600.0, checkpoint_count=20)
 
 
-TABLE_NAMES = ("large", "variants", "attacks", "honest", "speed", "backdoor", "ejection", "placements", "rules")
+TABLE_NAMES = (
+    "large",
+    "variants",
+    "attacks",
+    "honest",
+    "speed",
+    "backdoor",
+    "ejection",
+    "delay",
+    "placements",
+    "rules",
+)
 CONVERGENCE_HEADER = ["AUPRC mid-run", "Final", "Central", "Lowest share of central", "Seconds to target, by seed"]
 
 
@@ -205,6 +228,10 @@ def format_retained_weights(pairs):
             if reference_weight := reference.average_weight(trainers):
                 banks.append(run.average_weight(trainers) / reference_weight)
     return f"{min(totals):.1%}", f"{min(banks):.0%}"
+
+
+def compute_mean_time(pairs):
+    return statistics.fmean(run.find_time_to_target(central.curve[-1].auprc) or math.inf for run, central in pairs)
 
 
 def format_convergence(pairs):
