@@ -55,7 +55,7 @@ async def test_body_longer_than_declared_is_refused():
 
 
 def test_rate_limit_is_per_trainer():
-    limiter = RateLimiter()
+    limiter = RateLimiter("submits")
     limiter.check_rate("flooder", 0.01)
     with pytest.raises(RefusalError) as caught:
         limiter.check_rate("flooder", 0.01)

@@ -10,7 +10,7 @@ from volary.aggregation.default_rule import DefaultRule
 from volary.aggregation.interface import Rule, RuleInput, RuleOutput
 from volary.aggregation.kernels import UpdateBatch
 from volary.codec.layout import Layout
-from volary.protocol.admission import get_rejection_reason
+from volary.protocol.admission import get_sealed_rejection_reason
 from volary.protocol.chain import Manifest, MergedUpdate, RejectedUpdate, Seal, VersionRecord
 from volary.protocol.encoding import Buffer, compute_hash, encode_object
 from volary.protocol.errors import InputError, Reason
@@ -59,7 +59,9 @@ def run_step(inputs: StepInput, thread_count: int = 1, rule: Rule | None = None)
     `rule` replaces the rule that the seal names, for experiments. Raise InputError if this release lacks that rule.
     """
     entries = sorted(inputs.entries, key=lambda entry: (entry.trainer, entry.update_id))
-    reasons = {entry: reason for entry in entries if (reason := _check_admission(inputs, entry))}
+    reasons = {
+        entry: reason for entry in entries if (reason := get_sealed_rejection_reason(entry, inputs.seal, inputs.roster))
+    }
     candidates, batch = _read_payloads(inputs, [entry for entry in entries if entry not in reasons], thread_count)
     output = _apply_rule(inputs, rule or _get_rule(inputs.seal), candidates, batch)
     reasons |= {candidates[index]: reason for index, reason in output.rejection_reasons.items()}
@@ -83,11 +85,6 @@ def _get_rule(seal: Seal) -> Rule:
             f" this release has {', '.join(RULES)} at rule_version {RULE_VERSION}"
         )
     return RULES[seal.rule]
-
-
-def _check_admission(inputs: StepInput, entry: BufferEntry) -> str | None:
-    reason = get_rejection_reason(entry, inputs.parent.version, inputs.seal.max_staleness, inputs.roster)
-    return reason or ("payload_unavailable" if entry.update_id in inputs.seal.unavailable_ids else None)
 
 
 def _read_payloads(

@@ -1,5 +1,6 @@
 """The conditions under which an acknowledged update may be merged."""
 
+from volary.protocol.chain import Seal
 from volary.protocol.messages import SealedBuffer
 from volary.protocol.roster import Role, Roster
 from volary.protocol.update import BufferEntry
@@ -15,13 +16,15 @@ def get_rejection_reason(entry: BufferEntry, parent_version: int, max_staleness:
     return None
 
 
+def get_sealed_rejection_reason(entry: BufferEntry, seal: Seal, roster: Roster) -> str | None:
+    """Return why the step of `seal` rejects `entry` without reading its payload, or None."""
+    if reason := get_rejection_reason(entry, seal.version - 1, seal.max_staleness, roster):
+        return reason
+    if entry.update_id in seal.unavailable_ids:
+        return "payload_unavailable"
+    return "buffer_discarded" if seal.is_discarded else None
+
+
 def list_required_updates(buffer: SealedBuffer, roster: Roster) -> list[str]:
     """Return the IDs whose payloads the step reads. `roster` is the one that the seal names."""
-    seal = buffer.seal
-    unavailable_ids = set(seal.unavailable_ids)
-    return [
-        entry.update_id
-        for entry in buffer.entries
-        if entry.update_id not in unavailable_ids
-        and get_rejection_reason(entry, seal.version - 1, seal.max_staleness, roster) is None
-    ]
+    return [entry.update_id for entry in buffer.entries if not get_sealed_rejection_reason(entry, buffer.seal, roster)]

@@ -50,6 +50,9 @@ class Seal(msgspec.Struct, frozen=True):
     """Unix time at the sealing replica. Informational."""
     unavailable_ids: tuple[str, ...] = ()
     """Updates whose payload was destroyed; the step rejects them as `payload_unavailable`."""
+    is_discarded: bool = False
+    """Stale updates keep the buffer below K. The step rejects the others as `buffer_discarded`, which lets all of
+    their trainers submit again."""
 
 
 class MergedUpdate(msgspec.Struct, frozen=True, array_like=True):
@@ -65,7 +68,7 @@ class RejectedUpdate(msgspec.Struct, frozen=True, array_like=True):
     trainer: str
     base_version: int
     reason: str
-    """`stale`, `revoked`, `payload_unavailable`, `payload_malformed`, or a reason of the rule."""
+    """`stale`, `revoked`, `payload_unavailable`, `payload_malformed`, `buffer_discarded`, or a reason of the rule."""
 
 
 class VersionRecord(msgspec.Struct, frozen=True):

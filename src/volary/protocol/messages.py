@@ -127,7 +127,8 @@ class ReplicaHealth(msgspec.Struct, frozen=True):
     member_id: str
     url: str
     state: str
-    """`ready`, `starting` (not yet caught up), `disk_full` or `unreachable`."""
+    """`ready`, `starting` (not yet caught up), `no_quorum` (its etcd member has lost the majority), `disk_full`,
+    `lagging` (it cannot index the head) or `unreachable`."""
     head_version: int | None = None
     is_metadata_leader: bool = False
     free_disk_bytes: int | None = None

@@ -1,8 +1,11 @@
 """Deletes payloads.
 
-Invariant: a payload is deleted only after its outcome is committed and past retention, or once its update can never
-enter the inbox, even through a transaction that timed out and lands late.
+Invariant: a payload is deleted only after its outcome is committed and past retention, or once no submit that wrote
+this copy can enter the inbox, even through a transaction that timed out and lands late. A later roster may admit the
+update again; that submit writes a new copy, which is kept.
 """
+
+import asyncio
 
 from volary.protocol.blobs import BlobKind
 from volary.protocol.errors import Reason
@@ -12,7 +15,8 @@ from volary.store.ledger import Ledger
 from volary.store.outcomes import Outcomes
 from volary.store.replication import ReplicatedBlobs
 
-_PERMANENT_REFUSALS = (Reason.TOO_STALE, Reason.SEQUENCE_MISMATCH, Reason.NOT_A_MEMBER)
+_FINAL_REFUSALS = (Reason.TOO_STALE, Reason.SEQUENCE_MISMATCH, Reason.NOT_A_MEMBER)
+"""They hold for as long as the roster does."""
 
 
 class PayloadCollector:
@@ -28,7 +32,9 @@ class PayloadCollector:
         self._unreferenced_ids: set[str] = set()
 
     async def collect_payloads(self) -> None:
-        update_ids = await self._blobs.list_local_names(BlobKind.UPDATE)
+        payloads = self._blobs.directory.payloads
+        locations = await asyncio.to_thread(payloads.list_locations)
+        update_ids = locations.keys()
         view = await self._ledger.refresh()
         await self._chain.catch_up()
         versions = {name: version for name, version in self._outcome_versions.items() if name in update_ids}
@@ -44,7 +50,8 @@ class PayloadCollector:
         await self._blobs.delete_locally(BlobKind.UPDATE, expired_ids)
         # Most unreferenced payloads are submits in progress: only those seen twice are worth reading.
         suspect_ids, self._unreferenced_ids = unreferenced_ids & self._unreferenced_ids, unreferenced_ids
-        await self._blobs.delete_locally(BlobKind.UPDATE, [name for name in suspect_ids if await self._is_dead(name)])
+        dead_records = {name: locations[name] for name in suspect_ids if await self._is_dead(name)}
+        await asyncio.to_thread(payloads.delete_records, dead_records)
 
     async def _is_dead(self, update_id: str) -> bool:
         envelope = await self._blobs.read_locally(BlobKind.UPDATE, update_id)
@@ -54,6 +61,6 @@ class PayloadCollector:
         view = self._ledger.view
         refusal = view.find_refusal(header)
         # A replica stores a payload only after admitting it, so its sequence number was next at that time.
-        if refusal is None or refusal.reason not in _PERMANENT_REFUSALS or view.control.is_halted:
+        if refusal is None or refusal.reason not in _FINAL_REFUSALS or view.control.is_halted:
             return False
         return not await self._outcomes.is_saved(update_id)

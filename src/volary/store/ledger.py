@@ -90,10 +90,10 @@ class Ledger:
             (ROSTER_KEY, encode_object(roster_hash)),
         )
 
-    async def add_update(self, update_id: str, header: UpdateHeader) -> bool:
-        """Put an update, whose payload is already on a majority, in the inbox."""
+    async def add_update(self, update_id: str, header: UpdateHeader, roster_hash: str) -> bool:
+        """Put an update in the inbox. Its payload was admitted, and then stored on a majority, under `roster_hash`."""
         view = self.view
-        if view.control.is_halted or view.find_refusal(header) is not None:
+        if view.control.is_halted or view.roster_hash != roster_hash or view.find_refusal(header) is not None:
             return False
         key = INBOX_PREFIX + header.trainer
         previous = view.inbox.get(header.trainer)
@@ -133,6 +133,7 @@ class Ledger:
             rule=parameters.rule,
             rule_version=rule_version,
             time=unix_time,
+            is_discarded=not view.is_skipping_versions and view.count_mergeable_updates() < parameters.buffer_size,
         )
         comparisons = view.require_unchanged(HEAD_KEY, SEAL_KEY, ROSTER_KEY, CONTROL_KEY)
         return await self._write(comparisons, (SEAL_KEY, encode_versioned(seal)))
@@ -154,7 +155,7 @@ class Ledger:
         return await self._write(view.require_unchanged(HEAD_KEY, SEAL_KEY, CONTROL_KEY), put)
 
     async def replace_roster(self, parent_hash: str, roster_hash: str) -> bool:
-        if self.view.roster_hash != parent_hash:
+        if self.view.control.is_halted or self.view.roster_hash != parent_hash:
             return False
         comparisons = self.view.require_unchanged(ROSTER_KEY, CONTROL_KEY)
         return await self._write(comparisons, (ROSTER_KEY, encode_object(roster_hash)))

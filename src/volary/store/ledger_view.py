@@ -150,22 +150,29 @@ class LedgerView:
         entry = self.inbox.get(trainer)
         return entry.sequence if entry else 0
 
+    def _list_rejection_reasons(self) -> list[str | None]:
+        """One element for each update that the next seal would take: None if it is mergeable."""
+        max_staleness = self.roster.parameters.max_staleness
+        return [
+            get_rejection_reason(entry.update, self.seal.version, max_staleness, self.roster)
+            for entry in self.pending.values()
+            if entry.revision > self.seal.cut
+        ]
+
     def count_mergeable_updates(self) -> int:
         """Count the updates that the next seal would take, without the stale and revoked ones."""
-        max_staleness = self.roster.parameters.max_staleness
-        return sum(
-            entry.revision > self.seal.cut
-            and get_rejection_reason(entry.update, self.seal.version, max_staleness, self.roster) is None
-            for entry in self.pending.values()
-        )
+        return self._list_rejection_reasons().count(None)
 
     def can_seal(self) -> bool:
+        """A stale update counts: its trainer cannot submit again before a version rejects it."""
         if self.is_sealed or self.control.is_halted:
             return False
         buffer_size = self.roster.parameters.buffer_size
         if self.is_skipping_versions:
             return True
-        return len(self.pending) >= buffer_size and self.count_mergeable_updates() >= buffer_size
+        if len(self.pending) < buffer_size:
+            return False
+        return sum(reason != "revoked" for reason in self._list_rejection_reasons()) >= buffer_size
 
     def get_sealed_buffer(self) -> SealedBuffer | None:
         if not self.is_sealed:

@@ -77,22 +77,31 @@ class WitnessChecker:
         return any(fingerprint in member.fingerprints for member in replicas.values())
 
     async def _check_head(self, head: Head) -> None:
+        if self._is_accepted_loss(head.epoch) or self._chain.get_hash(head.version) == head.hash:
+            return
+        await self._ledger.refresh()
+        await self._chain.catch_up()
         if self._chain.get_hash(head.version) != head.hash:
-            await self._ledger.refresh()
-            await self._chain.catch_up()
-            if self._chain.get_hash(head.version) != head.hash:
-                await self._halt(head.epoch, head.version, f"version {head.version} with hash {head.hash}")
+            await self._chain.verify_entries(head.version)
+            await self._halt(head.epoch, head.version, f"version {head.version} with hash {head.hash}")
 
     async def _check_acknowledgement(self, acknowledgement: Acknowledgement) -> None:
-        update_id = acknowledgement.update_id
-        if self._outcomes.get_cached_outcome(update_id).state is not UpdateState.UNKNOWN:
+        update_id, epoch, base_version = acknowledgement.update_id, acknowledgement.epoch, acknowledgement.base_version
+        outcome = self._outcomes.get_cached_outcome(update_id)
+        if self._is_accepted_loss(epoch) or outcome.state is not UpdateState.UNKNOWN:
             return
         if (await self._outcomes.find_outcome(update_id)).state is UpdateState.UNKNOWN:
-            await self._halt(acknowledgement.epoch, acknowledgement.base_version, f"update {update_id}")
+            await self._chain.verify_entries(base_version + 1, update_id)
+            await self._halt(epoch, base_version, f"update {update_id}")
+
+    def _is_accepted_loss(self, epoch: int) -> bool:
+        """A loss in an earlier epoch is one that an admin has already accepted."""
+        return epoch < self._ledger.view.control.epoch
 
     async def _halt(self, epoch: int, version: int, lost_object: str) -> None:
-        """A loss in an earlier epoch is one that an admin has already accepted."""
-        while epoch >= (control := self._ledger.view.control).epoch:
+        """The caller has verified the index: damage at one replica must not halt the store."""
+        while not self._is_accepted_loss(epoch):
+            control = self._ledger.view.control
             halted = Control(epoch, True, max(control.min_version, version + 1))
             if halted == control or await self._ledger.replace_control(halted):
                 logger.critical("halted: a client holds proof of lost data", extra={"lost": lost_object})

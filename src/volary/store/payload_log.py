@@ -14,7 +14,7 @@ import struct
 import threading
 import zlib
 from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
@@ -79,7 +79,10 @@ class PayloadLog:
                 _, update_id, size = _FIELDS.unpack_from(header)
                 if header != _encode_header(update_id, size) or offset + size > file_size:
                     return
-                yield update_id.hex(), Location(segment, offset, size)
+                name, location = update_id.hex(), Location(segment, offset, size)
+                # A second copy that a power loss tore must not replace the first, which may have been acknowledged.
+                if name not in self._locations or read_envelope_into(self.directory, name, location, bytearray(size)):
+                    yield name, location
                 offset += size + _HEADER_SIZE
 
     def append_envelopes(self, envelopes: Sequence[tuple[str, Buffer]]) -> None:
@@ -129,6 +132,10 @@ class PayloadLog:
         with self._index_lock:
             return set(self._locations)
 
+    def list_locations(self) -> dict[str, Location]:
+        with self._index_lock:
+            return dict(self._locations)
+
     def read_envelope(self, update_id: str) -> bytes | None:
         """A corrupt record is dropped from the index, so that repair sees it as missing."""
         location = self.find_location(update_id)
@@ -143,9 +150,14 @@ class PayloadLog:
         return None
 
     def delete_envelopes(self, update_ids: Iterable[str]) -> None:
+        self.delete_records({name: location for name in update_ids if (location := self.find_location(name))})
+
+    def delete_records(self, locations: Mapping[str, Location]) -> None:
+        """An envelope that was appended again since `locations` was read is kept."""
         with self._index_lock:
-            for update_id in update_ids:
-                self._remove_location(update_id)
+            for update_id, location in locations.items():
+                if self._locations.get(update_id) == location:
+                    self._remove_location(update_id)
             empty_segments = [
                 segment
                 for segment, record_count in self._record_counts.items()

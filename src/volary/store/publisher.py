@@ -4,6 +4,7 @@ Invariant: the published head is committed and indexed, and within an epoch it o
 """
 
 import asyncio
+import math
 import time
 from dataclasses import dataclass
 
@@ -18,6 +19,8 @@ from volary.store.pacing import Pacing
 
 MAX_VIEW_AGE_SECONDS = 2.0
 """A replica that has not reached a quorum for this long sends its clients elsewhere."""
+MAX_PUBLICATION_LAG_SECONDS = 5.0
+"""So does one that cannot index a new head, for example on a full disk: its polls would hide every later version."""
 
 
 @dataclass(frozen=True)
@@ -36,12 +39,17 @@ class Publisher:
         self._changed = Notifier()
         self._lock = asyncio.Lock()
         self._announced_state: object = None
+        self._lag_start_time = math.inf
         self.publication: Publication | None = None
         self.is_caught_up = False
 
     @property
     def is_ready(self) -> bool:
         return self.is_caught_up and time.monotonic() - self._ledger.refresh_time < MAX_VIEW_AGE_SECONDS
+
+    @property
+    def is_lagging(self) -> bool:
+        return time.monotonic() - self._lag_start_time > MAX_PUBLICATION_LAG_SECONDS
 
     def check_ready(self) -> None:
         if not self.is_ready:
@@ -59,11 +67,13 @@ class Publisher:
         view = self._ledger.view
         head = Head(view.control.epoch, view.head.version, view.head.hash)
         if self.publication is None or self.publication.head != head:
+            self._lag_start_time = min(self._lag_start_time, time.monotonic())
             await self._chain.catch_up()
             [manifest] = self._chain.get_manifests(head.version, head.version)
             if self.publication is not None and self._has_merged_since(self.publication.head.version):
                 self._pacing.observe_merge()
             self.publication = Publication(head, self._signer.sign(head), manifest)
+            self._lag_start_time = math.inf
 
     def _has_merged_since(self, version: int) -> bool:
         recent_versions = self._chain.get_recent_versions(max(1, self._ledger.view.head.version - version))
@@ -71,7 +81,7 @@ class Publisher:
 
     def wake_polls(self) -> None:
         """Wake the polls if anything that they wait for has changed."""
-        state = (self.publication, self.is_ready, self._pacing.is_starving, self._ledger.view.control)
+        state = (self.publication, self.is_ready, self.is_lagging, self._pacing.is_starving, self._ledger.view.control)
         if state != self._announced_state:
             self._announced_state = state
             self._changed.notify_all()
@@ -93,6 +103,8 @@ class Publisher:
         self.check_ready()
         view = self._ledger.view
         view.check_writable()
+        if self.is_lagging:
+            raise UnavailableError(f"{self._signer.identity.member_id} cannot index version {view.head.version}")
         if self.publication is None or self.publication.head.version < view.control.min_version:
             raise UnavailableError(f"the store is recovering up to version {view.control.min_version}")
         return self.publication

@@ -24,6 +24,7 @@ from volary.store.dashboard import add_dashboard_routes
 from volary.store.metrics import Metrics
 from volary.store.replica import SQLITE_FILE_NAME, Replica
 from volary.store.supervisor import initialize_member
+from volary.store.tasks import ReplicaTasks
 
 KEEPALIVE_SECONDS = 300.0
 
@@ -110,7 +111,7 @@ async def _serve_api(replica: Replica) -> AsyncIterator[None]:
 async def _run_in_background(replica: Replica) -> AsyncIterator[None]:
     try:
         async with asyncio.TaskGroup() as group:
-            task = group.create_task(replica.run())
+            task = group.create_task(ReplicaTasks(replica).run())
             yield
             await cancel_tasks([task])
     except ExceptionGroup as errors:

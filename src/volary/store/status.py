@@ -43,6 +43,8 @@ def _find_outage(replica: "Replica", replicas: Sequence[ReplicaHealth]) -> tuple
         return "catch_up", f"{replica.member_id} is catching up" + (f": {cause}" if cause else "")
     if not replica.publisher.is_ready:
         return "quorum", f"the etcd member of {replica.member_id} has no contact with a majority"
+    if replica.publisher.is_lagging and not replica.is_disk_full:
+        return "catch_up", f"{replica.member_id} cannot index version {replica.ledger.view.head.version}"
     if reachable_count - len(full_replicas) < majority_size:
         return "disk_space", f"free disk space is below min_free_disk_bytes at {', '.join(full_replicas)}"
     return None

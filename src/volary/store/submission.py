@@ -103,9 +103,13 @@ class Submissions:
         async with self._slots:
             if not await self._needs_payload(update_id, header, is_retry=False):
                 return
-            await self._store_payload(update_id, header, payload)
-        while not (await self._ledger.add_update(update_id, header) or await self._recheck(update_id, header)):
-            pass
+            roster_hash = await self._store_payload(update_id, header, payload)
+        while not await self._ledger.add_update(update_id, header, roster_hash):
+            if await self._recheck(update_id, header):
+                break
+            if self._ledger.view.roster_hash != roster_hash:
+                # A roster in between may have refused the update, and its payload may have been collected then.
+                roster_hash = await self._store_payload(update_id, header, payload)
         self._saved_count += 1
 
     async def _recheck(self, update_id: str, header: UpdateHeader) -> bool:
@@ -119,12 +123,15 @@ class Submissions:
             return True
         raise refusal
 
-    async def _store_payload(self, update_id: str, header: UpdateHeader, payload: bytes) -> None:
+    async def _store_payload(self, update_id: str, header: UpdateHeader, payload: bytes) -> str:
+        """Return the hash of the roster that was current before the first byte was written."""
+        roster_hash = self._ledger.view.roster_hash
         if len(payload) <= INLINE_VALIDATION_BYTES:
             envelope = self._validate_and_wrap(header, payload)
         else:
             envelope = await asyncio.to_thread(self._validate_and_wrap, header, payload)
         await self._blobs.store_on_majority(Blob(BlobKind.UPDATE, update_id, memoryview(envelope)))
+        return roster_hash
 
     def _validate_and_wrap(self, header: UpdateHeader, payload: bytes) -> bytes:
         if compute_hash(payload) != header.payload_hash:

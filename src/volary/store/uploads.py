@@ -82,12 +82,13 @@ class RateLimiter:
 
     BURST_SECONDS = 2.0
 
-    def __init__(self) -> None:
+    def __init__(self, unit: str) -> None:
+        self._unit = unit
         self._next_times: dict[str, float] = {}
 
-    def check_rate(self, key: str, requests_per_second: float) -> None:
+    def check_rate(self, key: str, units_per_second: float, unit_count: int = 1) -> None:
         now = time.monotonic()
         next_time = max(self._next_times.get(key, now), now)
         if next_time - now > self.BURST_SECONDS:
-            raise RefusalError(Reason.RATE_LIMITED, f"{key} may submit {requests_per_second:.3g} times a second")
-        self._next_times[key] = next_time + 1 / requests_per_second
+            raise RefusalError(Reason.RATE_LIMITED, f"{key} is limited to {units_per_second:g} {self._unit} a second")
+        self._next_times[key] = next_time + unit_count / units_per_second

@@ -24,6 +24,8 @@ from volary.store.replica import Replica
 
 MAX_REQUESTS_PER_MEMBER = 64
 """In progress at one replica. Replicas are exempt."""
+MAX_CONNECTIONS_PER_CERTIFICATE = 2 * MAX_REQUESTS_PER_MEMBER
+"""Each can hold an unread response and take a turn on the event loop. A further one replaces the oldest."""
 
 _STATUS_BY_REASON = {
     Reason.CERTIFICATE_REQUIRED: 401,
@@ -55,6 +57,8 @@ class AccessControl:
         self._replica = replica
         self._metrics = metrics
         self._callers: dict[asyncio.Transport, _Caller] = {}
+        self._connections: dict[str, list[asyncio.Transport]] = {}
+        """By certificate fingerprint, oldest first."""
         self._prune_size = 64
         self._request_counts: Counter[str] = Counter()
         replica.membership.listeners.append(self._close_revoked_connections)
@@ -128,7 +132,15 @@ class AccessControl:
                 self._callers = {key: value for key, value in self._callers.items() if not key.is_closing()}
                 self._prune_size = 64 + 2 * len(self._callers)
             self._callers[transport] = caller
+            if caller.identity.role is not Role.REPLICA:
+                self._limit_connections(caller.fingerprint, transport)
         return self._callers[transport]
+
+    def _limit_connections(self, fingerprint: str, transport: asyncio.Transport) -> None:
+        connections = [other for other in self._connections.get(fingerprint, ()) if not other.is_closing()]
+        if len(connections) >= MAX_CONNECTIONS_PER_CERTIFICATE:
+            connections.pop(0).abort()
+        self._connections[fingerprint] = [*connections, transport]
 
     def _close_revoked_connections(self) -> None:
         for transport, caller in self._callers.items():

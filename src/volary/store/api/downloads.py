@@ -27,7 +27,12 @@ class DownloadPacer:
         start_time = max(self._next_time, now - _BURST_SECONDS)
         self._next_time = start_time + size / self._bytes_per_second
         if start_time > now:
-            await asyncio.sleep(start_time - now)
+            try:
+                await asyncio.sleep(start_time - now)
+            except asyncio.CancelledError:
+                # Otherwise abandoned downloads would reserve the rate for any time ahead.
+                self._next_time -= size / self._bytes_per_second
+                raise
 
     async def send_blob(self, request: web.Request, data: bytes) -> web.StreamResponse:
         """Send `data`, or the part that the request's Range header names."""

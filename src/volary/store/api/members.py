@@ -34,6 +34,12 @@ from volary.store.api.messages import (
 from volary.store.metrics import Metrics
 from volary.store.replica import Replica
 from volary.store.replication import BlobMissingError
+from volary.store.uploads import RateLimiter
+
+MIN_SUBMITS_PER_SECOND = 1.0
+"""Per trainer, however large `max_trainers_per_bank` is."""
+MANIFESTS_PER_SECOND = 16 * MAX_MANIFESTS_PER_REQUEST
+"""Per member. A page is read on the event loop, which one member could otherwise occupy."""
 
 _ANY_ROLE = frozenset(Role)
 _UPDATE_READERS = (Role.REPLICA, Role.AGGREGATOR)
@@ -62,6 +68,8 @@ class MemberApi:
         self._replica = replica
         self._access = access
         self._metrics = metrics
+        self._submit_limiter = RateLimiter("submits")
+        self._manifest_limiter = RateLimiter("manifests")
         self._downloads = DownloadPacer(replica.config.download_bytes_per_second)
 
     def list_routes(self) -> list[web.RouteDef]:
@@ -99,7 +107,8 @@ class MemberApi:
     async def _submit_update(self, request: web.Request) -> web.Response:
         replica, trainer = self._replica, self._access.get_identity(request).member_id
         trainers_per_bank = replica.membership.roster.parameters.max_trainers_per_bank
-        replica.rate_limiter.check_rate(trainer, replica.config.bank_submits_per_second / trainers_per_bank)
+        submit_rate = max(MIN_SUBMITS_PER_SECOND, replica.config.bank_submits_per_second / trainers_per_bank)
+        self._submit_limiter.check_rate(trainer, submit_rate)
         update_id = parse_fields(request.match_info, _UpdatePath).update_id
         query = parse_fields(request.query, SubmitQuery)
         receive_time = None
@@ -156,6 +165,8 @@ class MemberApi:
         query = parse_fields(request.query, _ManifestQuery)
         if query.last - query.first >= MAX_MANIFESTS_PER_REQUEST:
             raise RefusalError(Reason.BAD_REQUEST, f"first to last spans over {MAX_MANIFESTS_PER_REQUEST} versions")
+        member_id = self._access.get_identity(request).member_id
+        self._manifest_limiter.check_rate(member_id, MANIFESTS_PER_SECOND, max(0, query.last + 1 - query.first))
         if query.last > self._replica.ledger.view.head.version:
             await self._replica.ledger.refresh()
         await self._replica.chain.catch_up()
@@ -183,7 +194,7 @@ class MemberApi:
         return create_json_response(decode_object(data, Signed))
 
     async def _put_roster(self, request: web.Request) -> web.Response:
-        await self._replica.change_roster(await read_message(request, Signed, MAX_ROSTER_BYTES))
+        await self._replica.roster_changes.change_roster(await read_message(request, Signed, MAX_ROSTER_BYTES))
         return create_empty_response()
 
     async def _pin_version(self, request: web.Request) -> web.Response:

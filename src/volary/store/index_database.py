@@ -1,0 +1,115 @@
+"""The SQLite file behind the chain index. Queries run on the event loop, and writes on one other thread at a time."""
+
+import contextlib
+import logging
+import sqlite3
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from volary.protocol.chain import Manifest, VersionRecord
+from volary.protocol.encoding import compute_hash, decode_object
+from volary.protocol.errors import UnavailableError
+from volary.protocol.messages import Outcome, UpdateState
+
+_SCHEMA = """
+PRAGMA journal_mode = WAL;
+PRAGMA synchronous = NORMAL;
+PRAGMA user_version = 1;
+CREATE TABLE IF NOT EXISTS versions (version INTEGER PRIMARY KEY, hash BLOB NOT NULL, manifest BLOB NOT NULL);
+CREATE TABLE IF NOT EXISTS outcomes (
+    update_id TEXT PRIMARY KEY, version INTEGER NOT NULL, trainer TEXT NOT NULL, weight REAL, reason TEXT
+) WITHOUT ROWID;
+"""
+
+logger = logging.getLogger(__name__)
+
+
+class IndexDatabase:
+    """A call that finds damage sets `is_damaged` and raises UnavailableError. The owner then calls `recreate`."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self.is_damaged = False
+        with contextlib.suppress(UnavailableError):
+            self._open_connections()
+
+    def _open_connections(self) -> None:
+        self._writer = sqlite3.connect(self._path, check_same_thread=False)
+        self._reader = sqlite3.connect(self._path, check_same_thread=False)
+        with self._detect_damage():
+            self._writer.executescript(_SCHEMA)
+
+    def close(self) -> None:
+        self._reader.close()
+        self._writer.close()
+
+    def recreate(self) -> None:
+        """Replace the database with an empty one."""
+        self.close()
+        for file in self._path.parent.glob(f"{self._path.name}*"):
+            file.unlink()
+        self._open_connections()
+        self.is_damaged = False
+
+    def report_damage(self, cause: str) -> UnavailableError:
+        logger.warning("the chain index is damaged and will be rebuilt", extra={"path": self._path, "cause": cause})
+        self.is_damaged = True
+        return UnavailableError(f"the chain index is damaged: {cause}")
+
+    @contextlib.contextmanager
+    def _detect_damage(self) -> Iterator[None]:
+        """OperationalError is a full disk or a lock, which passes."""
+        try:
+            yield
+        except sqlite3.OperationalError:
+            raise
+        except sqlite3.DatabaseError as error:
+            raise self.report_damage(str(error)) from error
+
+    def _select_rows(self, query: str, *parameters: object) -> list[Any]:
+        with self._detect_damage():
+            return self._reader.execute(query, parameters).fetchall()
+
+    def count_versions(self) -> int:
+        return int(self._select_rows("SELECT coalesce(max(version) + 1, 0) FROM versions")[0][0])
+
+    def get_manifests(self, first: int, last: int) -> list[bytes]:
+        query = "SELECT hash, manifest FROM versions WHERE version BETWEEN ? AND ? ORDER BY version"
+        rows = self._select_rows(query, first, last)
+        if not all(isinstance(data, bytes) and compute_hash(data).encode() == name for name, data in rows):
+            raise self.report_damage(f"a manifest of versions {first} to {last} does not match its hash")
+        return [data for _, data in rows]
+
+    def get_hash(self, version: int) -> str | None:
+        manifests = self.get_manifests(version, version)
+        return compute_hash(manifests[0]) if manifests else None
+
+    def get_outcome(self, update_id: str) -> Outcome | None:
+        query = "SELECT trainer, version, weight, reason FROM outcomes WHERE update_id = ?"
+        for trainer, version, weight, reason in self._select_rows(query, update_id):
+            state = UpdateState.MERGED if reason is None else UpdateState.REJECTED
+            return Outcome(update_id, state, trainer, version, weight, reason)
+        return None
+
+    def delete_versions(self, first_version: int) -> None:
+        """Drop versions that the store no longer has, which happens only after faults beyond a minority."""
+        with self._detect_damage(), self._writer:
+            self._writer.execute("DELETE FROM versions WHERE version >= ?", (first_version,))
+            self._writer.execute("DELETE FROM outcomes WHERE version >= ?", (first_version,))
+
+    def insert_versions(self, manifests: Sequence[bytes], records: Sequence[VersionRecord]) -> None:
+        with self._detect_damage(), self._writer:
+            for data, record in zip(manifests, records, strict=True):
+                version, name = decode_object(data, Manifest).version, compute_hash(data).encode()
+                merged = [(update.update_id, update.trainer, update.weight, None) for update in record.merged]
+                rejected = [(update.update_id, update.trainer, None, update.reason) for update in record.rejected]
+                self._writer.execute("INSERT INTO versions VALUES (?, ?, ?)", (version, name, data))
+                # One statement per version: executemany would release and retake the GIL for every row.
+                self._writer.execute(
+                    "INSERT INTO outcomes SELECT json_extract(value, '$[0]'), ?, json_extract(value, '$[1]'),"
+                    " json_extract(value, '$[2]'), json_extract(value, '$[3]') FROM json_each(?)",
+                    (version, msgspec.json.encode([*merged, *rejected]).decode()),
+                )

@@ -1,0 +1,124 @@
+"""A replica's background tasks.
+
+Invariant: a replica answers clients only after it has caught up, at start and after its etcd member was replaced.
+"""
+
+import asyncio
+import contextlib
+import functools
+import logging
+import time
+from collections.abc import Awaitable, Callable
+from typing import NoReturn
+
+from volary.concurrency import RETRYABLE_ERRORS, cancel_tasks, run_periodically
+from volary.identity.genesis import read_genesis_directory, read_initial_roster
+from volary.protocol.blobs import BlobKind
+from volary.protocol.chain import Manifest, VersionRecord
+from volary.protocol.encoding import compute_hash, encode_object
+from volary.protocol.errors import UnavailableError
+from volary.store.blobs import Blob
+from volary.store.peers import HEARTBEAT_INTERVAL
+from volary.store.replica import Replica
+from volary.store.scrubbing import repair_rosters, scrub_blobs
+
+POLL_INTERVAL = 0.1
+REPAIR_INTERVAL = 2.0
+RETENTION_INTERVAL = 3.0
+SCRUB_INTERVAL = 600.0
+
+logger = logging.getLogger(__name__)
+
+
+class ReplicaTasks:
+    def __init__(self, replica: Replica) -> None:
+        self._replica = replica
+        self._caught_up_rejoin_count = -1
+
+    async def run(self) -> NoReturn:
+        """Run until cancelled. An unexpected error in any task ends the replica, which then restarts cleanly."""
+        replica = self._replica
+        await replica.step_process.start()
+        loops: list[Awaitable[None]] = [
+            run_periodically(self._follow_ledger, 0.0),
+            run_periodically(self._check_resources, 0.25),
+            run_periodically(replica.peers.send_heartbeats, HEARTBEAT_INTERVAL),
+            run_periodically(self._discover_roster, 1.0),
+            run_periodically(self._when_ready(replica.publisher.publish_head), POLL_INTERVAL, replica.ledger.changed),
+            run_periodically(self._when_ready(replica.turns.take_turn), POLL_INTERVAL, replica.ledger.changed),
+            run_periodically(self._when_ready(replica.repair.repair_pending_payloads), REPAIR_INTERVAL),
+            run_periodically(self._when_ready(replica.collector.collect_payloads), RETENTION_INTERVAL),
+            run_periodically(self._when_ready(replica.archive.apply_retention), RETENTION_INTERVAL),
+            run_periodically(self._when_ready(self._scrub_blobs), SCRUB_INTERVAL),
+            *([replica.supervisor.run()] if replica.supervisor else []),
+        ]
+        tasks = list(map(asyncio.ensure_future, loops))
+        try:
+            await asyncio.gather(*tasks)
+        finally:
+            await cancel_tasks(tasks)
+        raise AssertionError("a background task returned")
+
+    def _when_ready(self, action: Callable[[], Awaitable[None]]) -> Callable[[], Awaitable[None]]:
+        @functools.wraps(action)
+        async def run_when_ready() -> None:
+            while not self._replica.publisher.is_ready:
+                await asyncio.sleep(POLL_INTERVAL)
+            await action()
+
+        return run_when_ready
+
+    async def _discover_roster(self) -> None:
+        replica = self._replica
+        if not replica.publisher.is_ready:
+            await replica.peers.discover_roster(replica.config.seed_urls, replica.verifier)
+
+    async def _follow_ledger(self) -> None:
+        replica = self._replica
+        await asyncio.sleep(max(0.0, POLL_INTERVAL - (time.monotonic() - replica.ledger.refresh_time)))
+        rejoin_count = replica.supervisor.rejoin_count if replica.supervisor else 0
+        try:
+            if rejoin_count != self._caught_up_rejoin_count:
+                replica.publisher.is_caught_up = False
+                await self._catch_up()
+                self._caught_up_rejoin_count = rejoin_count
+                replica.publisher.is_caught_up = True
+                logger.info("ready", extra={"version": replica.ledger.view.head.version})
+            await replica.ledger.refresh(barrier=False)
+        except RETRYABLE_ERRORS:
+            await asyncio.sleep(POLL_INTERVAL)
+            raise
+
+    async def _catch_up(self) -> None:
+        replica = self._replica
+        roster_data = encode_object(read_initial_roster(replica.config.genesis_directory))
+        record_data = encode_object(VersionRecord())
+        manifest_data = encode_object(Manifest(0, None, compute_hash(replica.genesis_data), compute_hash(record_data)))
+        for data in (replica.genesis_data, roster_data, record_data, manifest_data):
+            if await replica.blobs.read_locally(BlobKind.CHAIN, compute_hash(data)) is None:
+                await replica.blobs.store_locally(Blob(BlobKind.CHAIN, compute_hash(data), memoryview(data)))
+        if not (await replica.ledger.reload()).is_initialized:
+            await replica.ledger.create_chain(compute_hash(manifest_data), compute_hash(roster_data))
+        await replica.chain.catch_up()
+        replica.snapshots.load_snapshots()
+        if 0 not in replica.snapshots.by_version:
+            bundle = await asyncio.to_thread(read_genesis_directory, replica.config.genesis_directory)
+            await replica.snapshots.store_model(0, bundle.model)
+        await replica.repair.fetch_payloads(list(replica.ledger.view.pending))
+        # Blobs that no reachable replica holds must not keep this replica from forming a majority.
+        with contextlib.suppress(UnavailableError):
+            await repair_rosters(replica.blobs, replica.ledger.view.roster_hash)
+        with contextlib.suppress(UnavailableError):
+            await replica.archive.repair_deltas()
+        await replica.ledger.refresh()
+        await replica.publisher.publish_head()
+
+    async def _check_resources(self) -> None:
+        replica = self._replica
+        replica.publisher.wake_polls()
+        replica.uploads.discard_expired()
+        replica.free_disk_bytes = replica.blobs.directory.get_free_bytes()
+
+    async def _scrub_blobs(self) -> None:
+        replica, view = self._replica, self._replica.ledger.view
+        await scrub_blobs(replica.chain, replica.blobs, view.head.version, view.roster_hash)

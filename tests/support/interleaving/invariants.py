@@ -1,0 +1,180 @@
+"""The specification. It sees every write, deletion and answer, and shares no decision code with the store."""
+
+import msgspec
+
+from volary.protocol.blobs import BlobKind
+from volary.protocol.chain import Manifest, Seal, VersionRecord
+from volary.protocol.encoding import decode_object
+from volary.protocol.errors import Reason
+from volary.protocol.messages import UpdateState
+from volary.protocol.roster import decode_roster
+from volary.store.ledger_view import CUT_AT_OWN_REVISION, INBOX_PREFIX, Control, InboxValue, LedgerHead
+
+RETAINED_PAYLOAD_VERSIONS = 1
+RETAINED_DELTA_VERSIONS = 1
+
+
+class InvariantError(Exception):
+    """`args[0]` names the invariant."""
+
+
+class InvariantChecker:
+    """Records the first violation in `violation`, since the store's code may swallow an exception."""
+
+    def __init__(self, counts):
+        self.disks = []
+        self.violation = None
+        self.hashes = []
+        """By version."""
+        self.seal = self.roster = self.roster_hash = None
+        self.control = Control()
+        self.pins = set()
+        self.inbox = {}
+        """By trainer: the newest InboxValue."""
+        self.pending = {}
+        """By update ID: (trainer, base version, revision)."""
+        self.outcomes = {}
+        """By update ID: (version, rejection reason or None)."""
+        self.destroyed_ids = set()
+        self.refused_ids = set()
+        self.is_loss_witnessed = False
+        self.merging_version = 0
+        self._counts = counts
+
+    @property
+    def head_version(self):
+        return len(self.hashes) - 1
+
+    def require(self, condition, invariant):
+        if not condition and self.violation is None:
+            self.violation = invariant
+
+    def is_saved(self, update_id):
+        return update_id in self.pending or update_id in self.outcomes
+
+    def check_transaction(self, kind, puts, revision):
+        self.require(not self.control.is_halted or kind in ("control", "pins"), "a halted store does not change")
+        if self.violation is None:
+            getattr(self, f"_check_{kind}")(*(puts[0] if len(puts) == 1 else (None, puts)), revision)
+
+    def _read_saved_blob(self, kind, name):
+        copies = [disk.blobs[kind][name] for disk in self.disks if name in disk.blobs[kind]]
+        self.require(2 * len(copies) > len(self.disks), f"a referenced {kind} blob is on a majority")
+        return copies[0] if copies else None
+
+    def _check_create(self, _, puts, revision):
+        self.require(not self.hashes, "the chain is created once")
+        head, seal, roster = (value for _, value in puts)
+        self.hashes.append(decode_object(head[8:], LedgerHead).hash)
+        self.seal, self.roster_hash = decode_object(seal[8:], Seal), decode_object(roster, str)
+        self.roster = decode_roster(self._read_saved_blob(BlobKind.CHAIN, self.roster_hash))
+
+    def _check_submit(self, key, value, revision):
+        trainer, entry = key.removeprefix(INBOX_PREFIX), decode_object(value, InboxValue)
+        previous = self.inbox.get(trainer)
+        self.require(not self.is_saved(entry.update_id), "an update enters the inbox once")
+        self.require(not previous or previous.update_id in self.outcomes, "a pending update is not overwritten")
+        self.require(entry.sequence == (previous.sequence if previous else 0) + 1, "sequences are consecutive")
+        self.require(trainer in self.roster.members, "a revoked trainer's update is refused")
+        self.require(entry.base_version <= self.head_version, "a future base is refused")
+        staleness = self.seal.version - entry.base_version
+        self.require(staleness <= self.roster.parameters.max_staleness, "a stale update is refused")
+        self.require(entry.update_id not in self.refused_ids, "a finally refused update is never saved")
+        self.inbox[trainer] = entry
+        self.pending[entry.update_id] = (trainer, entry.base_version, revision)
+        self.check_payloads([entry.update_id])
+
+    def _check_seal(self, _, value, revision):
+        seal = decode_object(value[8:], Seal)
+        self.require(self.seal.version == self.head_version == seal.version - 1, "each version is sealed once")
+        self.require(seal.roster_hash == self.roster_hash, "a seal names the current roster")
+        self.seal = msgspec.structs.replace(seal, cut=revision) if seal.cut == CUT_AT_OWN_REVISION else seal
+
+    def _check_amend(self, _, value, revision):
+        seal = decode_object(value[8:], Seal)
+        added_ids = seal.unavailable_ids[len(self.seal.unavailable_ids) :]
+        expected = msgspec.structs.replace(self.seal, unavailable_ids=(*self.seal.unavailable_ids, *added_ids))
+        self.require(seal.version == self.head_version + 1, "a committed seal is not amended")
+        self.require(seal == expected, "an amendment extends the current seal")
+        self.require(self.destroyed_ids.issuperset(added_ids), "only a destroyed payload is given up")
+        self.seal = seal
+
+    def _check_commit(self, _, value, revision):
+        head = decode_object(value[8:], LedgerHead)
+        if (head.version, head.hash) == (self.head_version, self.hashes[-1]):
+            return
+        self.require(head.version == self.head_version + 1, "a version number has one hash")
+        manifest = decode_object(self._read_saved_blob(BlobKind.CHAIN, head.hash), Manifest)
+        self.require(manifest.parent == self.hashes[-1], "a version names its parent")
+        self.require(manifest.seal == self.seal, "a version is computed from the current seal")
+        self._read_saved_blob(BlobKind.DELTA, manifest.delta_hash)
+        self._check_record(decode_object(self._read_saved_blob(BlobKind.CHAIN, manifest.record_hash), VersionRecord))
+        self.hashes.append(head.hash)
+
+    def _check_record(self, record):
+        seal, updates = self.seal, [*record.merged, *record.rejected]
+        buffer_ids = [name for name, (_, _, revision) in self.pending.items() if revision <= seal.cut]
+        self.require(sorted(update.update_id for update in updates) == sorted(buffer_ids), "each ID has one outcome")
+        self.require(len({update.trainer for update in updates}) == len(updates), "one update per trainer and version")
+        for update in updates:
+            _, base_version, _ = self.pending.pop(update.update_id, (None, 0, None))
+            self.outcomes[update.update_id] = (seal.version, reason := getattr(update, "reason", None))
+            self._counts[reason or "merged"] += 1
+            is_fresh = 0 <= self.head_version - base_version <= seal.max_staleness
+            self.require(reason or is_fresh, "a stale update is never merged")
+        if record.merged:
+            self.merging_version = seal.version
+            update_count = len(record.merged) + len(seal.unavailable_ids)
+            self.require(update_count >= seal.buffer_size, "a buffer has at least K updates")
+
+    def _check_roster(self, _, value, revision):
+        roster_hash = decode_object(value, str)
+        roster = decode_roster(self._read_saved_blob(BlobKind.CHAIN, roster_hash))
+        self.require(roster.parent == self.roster_hash, "rosters form one chain")
+        self.roster, self.roster_hash = roster, roster_hash
+        self.refused_ids.clear()
+
+    def _check_pins(self, _, value, revision):
+        pins = decode_object(value, set[int])
+        self.require(len(pins ^ self.pins) == 1, "a request changes only its own pin")
+        oldest_version = self.head_version - RETAINED_DELTA_VERSIONS
+        self.require(all(pin >= oldest_version for pin in pins - self.pins), "only a retained version is pinned")
+        self.pins = pins
+
+    def _check_control(self, _, value, revision):
+        control, previous = decode_object(value, Control), self.control
+        self.require(self.is_loss_witnessed, "only a witness of lost data halts the store")
+        self.require(control.min_version >= previous.min_version, "a witnessed version number stays reserved")
+        is_recovery = previous.is_halted and not control.is_halted
+        self.require(control.epoch == previous.epoch + is_recovery, "each recovery starts one epoch")
+        self.control = control
+
+    def check_payloads(self, update_ids):
+        for update_id in update_ids:
+            version, _ = self.outcomes.get(update_id, (-1, None))
+            is_needed = update_id in self.pending or version > max(0, self.head_version - RETAINED_PAYLOAD_VERSIONS)
+            if is_needed and update_id not in self.destroyed_ids:
+                self._read_saved_blob(BlobKind.UPDATE, update_id)
+
+    def check_refusal(self, update_id, header, refusal, was_saved, roster_hash):
+        """`was_saved` and `roster_hash` are as of the start of the request."""
+        is_consumed = refusal.reason is Reason.SEQUENCE_MISMATCH and refusal.expected >= header.sequence
+        if refusal.reason not in (Reason.HALTED, Reason.RATE_LIMITED):
+            self.require(not was_saved, "a retry of a saved update is acknowledged")
+        if is_consumed or (refusal.reason is Reason.TOO_STALE and roster_hash == self.roster_hash):
+            self.require(not self.is_saved(update_id), "a finally refused update is never saved")
+            self.refused_ids.add(update_id)
+
+    def get_progress(self, update_id):
+        return 2 if update_id in self.outcomes else int(update_id in self.pending)
+
+    def check_outcome(self, outcome, initial_progress):
+        """An answer holds at some moment between the request and the response."""
+        progress = {UpdateState.UNKNOWN: 0, UpdateState.PENDING: 1}.get(outcome.state, 2)
+        self.require(initial_progress <= progress <= self.get_progress(outcome.update_id), "outcomes are linearizable")
+        if progress == 2:
+            self.require(self.outcomes.get(outcome.update_id) == (outcome.version, outcome.reason), "outcomes are true")
+
+    def check_head(self, head, previous):
+        self.require(self.hashes[head.version : head.version + 1] == [head.hash], "a published head is committed")
+        self.require(previous is None or head.version >= previous.version, "a published head only increases")
