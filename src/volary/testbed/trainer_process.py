@@ -37,11 +37,11 @@ def run_trainer(config_path: str, plan_path: str) -> None:
         if attacker is not None and plan.attack is not None and plan.attack.is_in_every_buffer:
             join_every_buffer(trainer, attacker, plan.step_count)
         schedule = WorkSchedule(step_count=plan.step_count, work_period_seconds=plan.work_period_seconds)
-        run_training(trainer, attacker or optimizer, schedule, _ModelRecorder(writer, plan.member_id, model))
+        run_training(trainer, attacker or optimizer, schedule, ModelRecorder(writer, plan.member_id, model))
 
 
 @dataclass(frozen=True)
-class _ModelRecorder:
+class ModelRecorder:
     writer: history.HistoryWriter
     trainer_id: str
     model: FraudModel
