@@ -18,6 +18,7 @@ from volary.protocol.roster import Role, get_bank
 from volary.testbed.cluster import describe_exit
 from volary.testbed.history import (
     AckEvent,
+    FaultEndEvent,
     FaultEvent,
     HistoryWriter,
     OutcomeEvent,
@@ -82,6 +83,8 @@ class Machine:
             self.history = history
             try:
                 asyncio.run(self._run_processes())
+            except ExceptionGroup as group:
+                raise group.exceptions[0] from None
             finally:
                 self.paths.report.write_bytes(msgspec.json.encode(self.result))
 
@@ -142,11 +145,12 @@ class Machine:
 
     async def _crash_node(self, node, crash):
         await sleep_until(self.start_time + crash.at_seconds)
-        self.history.record_event(FaultEvent("kill", node.member_id))
+        self.history.record_event(FaultEvent("kill", node.member_id, crash.fault_number))
         await node.kill_process()
         if crash.duration_seconds is not None:
             await asyncio.sleep(crash.duration_seconds)
             node.start_process()
+            self.history.record_event(FaultEndEvent("kill", node.member_id, crash.fault_number))
 
     async def _sample_usage(self):
         interface = find_interface(self.plan.hosts[(self.index + 1) % len(self.plan.hosts)])

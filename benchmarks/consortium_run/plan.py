@@ -29,6 +29,7 @@ CHECKPOINT_INTERVAL_SECONDS = (120, 480)
 
 
 class Crash(msgspec.Struct):
+    fault_number: int
     member_id: str
     at_seconds: float
     duration_seconds: float | None
@@ -132,7 +133,11 @@ def check_scenario(scenario, hosts, trainer_machine_count):
         "a `links` table without `store_mbps`": scenario.links is not None and scenario.links.store_mbps is None,
         "`store.aggregator_count` = 0": scenario.store.aggregator_count == 0,
         "`attack.name` = none or sign_flip": load_attack(scenario.attack.name).craft_update in (None, flip_sign),
-        "only faults of kind kill": all(fault.kind == "kill" for fault in scenario.faults),
+        "faults that kill a `count` of target replica or trainer": all(
+            fault.kind == "kill" and fault.target in ("replica", "trainer") and not fault.members
+            for fault in scenario.faults
+        ),
+        "neither `random_faults` nor `is_audited`": scenario.random_faults is None and not scenario.is_audited,
     }
     if unmet := [requirement for requirement, is_met in requirements.items() if not is_met]:
         raise InputError(f"this benchmark needs {'; '.join(unmet)}")
@@ -154,7 +159,7 @@ def assign_link_rates(scenario, topology):
 
 
 def draw_crashes(cluster, rng):
-    for fault in cluster.scenario.faults:
+    for number, fault in enumerate(cluster.scenario.faults):
         member_ids = [node.member_id for node in cluster.select_nodes(Role(fault.target))]
         for member_id in rng.sample(member_ids, min(fault.count, len(member_ids))):
-            yield Crash(member_id, fault.at_seconds, fault.duration_seconds)
+            yield Crash(number, member_id, fault.at_seconds, fault.duration_seconds)

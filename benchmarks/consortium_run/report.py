@@ -114,6 +114,7 @@ def describe_banks(record, banks, submits, entries):
             bisect.bisect(commit_times, ack.time) - bisect.bisect(commit_times, submit.time)
             for submit, ack in acknowledged
         ),
+        "staleness_versions": summarize_values(entry.version - 1 - submit.base_version for submit, entry in committed),
         "refusals": Counter(e.reason for e in record.select_events(RefusalEvent) if e.update_id in submits),
         "rejections": Counter(u.reason for entry in record.chain for u in entry.rejected if u.update_id in submits),
         "commit_to_applied_seconds": summarize_values(iterate_application_delays(record, banks, entries)),

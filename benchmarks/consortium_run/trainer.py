@@ -16,7 +16,7 @@ from volary.testbed.attacks import load_attack
 from volary.testbed.history import HistoryWriter
 from volary.testbed.output import RunPaths
 from volary.testbed.plan import TrainerPlan
-from volary.testbed.trainer_process import join_every_buffer, record_trainer_event
+from volary.testbed.trainer_process import ModelRecorder, join_every_buffer, record_trainer_event
 from volary.testbed.workload import map_dataset
 from volary.trainer.trainer import Trainer
 
@@ -36,7 +36,8 @@ def run_trainer(config_path, plan_path, machine_directory, start_time):
     model = FraudModel(decode_specification(paths.specification.read_bytes()))
     dataset = map_dataset(paths.get_dataset_directory(plan.member_id))
     optimizer = LocalOptimizer(model, dataset, np.random.default_rng([plan.seed, plan.index]), plan.optimizer)
-    observer = functools.partial(record_trainer_event, HistoryWriter(paths.history), plan.member_id)
+    writer = HistoryWriter(paths.history)
+    observer = functools.partial(record_trainer_event, writer, plan.member_id)
     encoder = None
     if plan.attack is not None and plan.attack.name != "none":
         encoder = functools.partial(encode_flipped_draft, load_attack(plan.attack.name).strength)
@@ -46,4 +47,4 @@ def run_trainer(config_path, plan_path, machine_directory, start_time):
         if plan.attack is not None and plan.attack.is_in_every_buffer:
             join_every_buffer(trainer, optimizer, plan.step_count)
         schedule = WorkSchedule(step_count=plan.step_count, work_period_seconds=plan.work_period_seconds)
-        run_training(trainer, optimizer, schedule)
+        run_training(trainer, optimizer, schedule, ModelRecorder(writer, plan.member_id, model))
