@@ -13,6 +13,7 @@ import aiohttp
 import msgspec
 from aiohttp.abc import AbstractStreamWriter
 from aiohttp.connector import Connection
+from aiohttp.http import HttpProcessingError
 from yarl import URL
 
 from volary.protocol.encoding import Buffer
@@ -178,7 +179,7 @@ class Transport:
             raise StallError(f"no progress for {stall_timeout:.1f} s") from error
         except aiohttp.ClientConnectorCertificateError as error:
             raise IntegrityError(f"certificate of {url} is not accepted: {error.certificate_error}") from error
-        except (aiohttp.ClientError, OSError) as error:
+        except (aiohttp.ClientError, HttpProcessingError, OSError) as error:
             raise UnavailableError(f"{type(error).__name__}: {error}") from error
 
     async def _exchange(self, url: str, request: Request, watchdog: _Watchdog) -> bytes:

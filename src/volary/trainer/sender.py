@@ -82,7 +82,8 @@ class UpdateSender:
             assert self._client.witness.acknowledgement is not None
             await asyncio.to_thread(shared.directory.append_acknowledgement, self._client.witness.acknowledgement)
             await shared.save_record()
-            shared.last_sequence, shared.is_outbox_acknowledged = header.sequence, True
+            shared.last_sequence = max(shared.last_sequence, header.sequence)
+            shared.is_outbox_acknowledged = True
             shared.notify_change()
 
     async def _handle_refusal(self, update: Update, error: RefusalError, head_version: int) -> None:

@@ -1,0 +1,73 @@
+# How the SDK holds local work
+
+Figures are from a shared 32-core AMD EPYC machine at load averages of 35 to 70.
+
+## Problem
+
+A trainer needs four things of the model's size: the user's parameters, the base that they started from, the
+error-feedback residual, and the newest global model, which advances in the background. The SDK may add at most three
+models of memory, including caches and the runtime, and 0.3 s per update at 50M parameters.
+
+## Memory
+
+| Option | Result |
+|---|---|
+| Base, residual and newest model as three vectors | 3.8 models added at 50M (measured with `MAX_BASE_COPY_SIZE` raised; it includes a temporary for the largest tensor) |
+| Base = newest model; queue compressed deltas until the user calls | Not built. A 15-minute period queues 112 MB at 50M, and about as much at 1M, where the model is 4 MB |
+| Residual in bf16 | Not built. 2.5 models before caches, and conversions on every submit |
+| **One vector that holds `residual - base`** | 2.18 models added. Adding the parameters gives residual plus work |
+
+The chosen form also settles rounding. The base that is subtracted is what the adapter reads back after writing, so
+bf16 rounding cancels exactly and never becomes an update. Its danger is an interruption between the add and the
+subtract, which would turn the whole model into work. A flag marks that window, and the work is then discarded.
+
+`python -m benchmarks.sdk_overhead`, four runs, medians: submit 0.14 to 0.21 s (worst call 0.29 s), rebase 0.05 to
+0.08 s, background CPU 0.03 s. A loop that calls `synchronize` and `should_submit` without news pays 2 to 4 us. The
+whole process, with the user's 200 MB, peaks at 701 MB. The relay's cache adds up to a quarter of a model.
+
+## Work while an update is pending
+
+Moving each period's work to the residual and resetting the parameters sums N steps from the same point, which
+overshoots N times. Instead a deferred submit changes nothing: training continues from its own progress and saturates
+as local SGD does. The test runs 20 periods towards an optimum at distance 1 and sends 1.0; summing would send 10.
+
+## Rebasing
+
+The first version moved unsubmitted work to the residual in `synchronize`. The rule's experiments then showed that
+adding each new delta to the parameters, with the work left in place, removes most of the effect of delay. That needs
+`model - base`, which the combined vector does not give.
+
+| Rebase onto one 1.5 MB delta | 1M | 50M |
+|---|---|---|
+| By the deltas since the last call (sparse) | 36 ms: the delta touches every coordinate | 80 ms |
+| By a copy of the base (dense) | 2 ms | 190 to 260 ms, and the third vector |
+
+Neither wins at both sizes, so models up to 8M parameters keep the copy. The threshold was not tuned. The sparse form
+keeps at most a quarter of the model in deltas, and falls back to the residual beyond that. In it, bf16 parameters drop
+changes below their precision until the next submit loads the exact version.
+
+An update declares the version on which its work began. A first draft kept that version even when nothing had been
+trained, so a trainer that idled looked stale. A sample of up to about 8,000 values per tensor now tells whether work
+has begun. A change that the sample misses is still sent; only its declared base is newer.
+
+## Requests for partial work
+
+At first every idle trainer answered at once. With 1,000 trainers, 850 updates arrived where about 100 were missing,
+which aligned the work periods and starved the next buffer too. Each trainer now waits a random time of up to 8 s,
+scaled by the spare trainers per missing update, and not at all on a slow uplink.
+
+One run each of the stand-in scenario cut to 200 trainers, K = 80, 200 s, no faults:
+
+| | First four buffers | Longest gap | Time to target |
+|---|---|---|---|
+| No delay | 146, 193, 113, 99 | 12.8 s | 189 s |
+| Random delay | 82, 83, 80, 84 | 13.1 s | 170 s |
+
+At this size the alignment also decayed without the delay, after four versions.
+
+## BatchNorm
+
+The server's step can be several times the mean update, so a shared variance can go negative. Clamping on load repairs
+trainers but not an exported file, and keeping the statistics local leaves the exported model without any. The adapter
+shares the logarithm, which is valid whatever is merged. The price is that the exported file is not a plain
+`state_dict`. The other two options were not measured.
