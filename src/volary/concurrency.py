@@ -129,13 +129,14 @@ async def map_concurrently(
 ) -> list[Result]:
     """Return the results in the order of `items`. The first error cancels the remaining calls and is raised."""
     results: dict[int, Result] = {}
-    iterator = enumerate(items)
+    item_list = list(items)
+    iterator = enumerate(item_list)
 
     async def run_worker() -> None:
         for index, item in iterator:
             results[index] = await function(item)
 
-    workers = [asyncio.create_task(run_worker()) for _ in range(concurrency)]
+    workers = [asyncio.create_task(run_worker()) for _ in range(min(concurrency, len(item_list)))]
     try:
         await asyncio.gather(*workers)
     finally:

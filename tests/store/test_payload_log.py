@@ -57,3 +57,22 @@ def test_corrupt_record_becomes_missing(tmp_path):
     path.write_bytes(path.read_bytes()[:-1] + b"\xff")
     assert log.read_envelope(ENVELOPES[1][0]) is None
     assert log.list_update_ids() == {ENVELOPES[0][0]}
+
+
+def test_torn_second_copy_does_not_hide_the_first(tmp_path):
+    update_id, envelope = ENVELOPES[1]
+    log = PayloadLog(tmp_path)
+    for _ in range(2):
+        log.append_envelopes([(update_id, envelope)])
+    [path] = tmp_path.iterdir()
+    path.write_bytes(path.read_bytes()[:-8] + bytes(8))
+    assert PayloadLog(tmp_path).read_envelope(update_id) == envelope
+
+
+def test_deleting_a_record_keeps_a_copy_that_was_appended_since(tmp_path):
+    log = PayloadLog(tmp_path)
+    log.append_envelopes(ENVELOPES[:2])
+    locations = log.list_locations()
+    log.append_envelopes(ENVELOPES[:1])
+    log.delete_records(locations)
+    assert log.list_update_ids() == {ENVELOPES[0][0]}

@@ -32,10 +32,10 @@ class Network:
         self._rng = rng
         self._counts = counts
 
-    def call_remote(self, operation, timeout_result=None):
+    def call_remote(self, operation, timeout_result=None, is_slow=False):
         loop, future = self._loop, self._loop.create_future()
-        delay = loop.draw_delay()
-        if self._rng.random() < self.timeout_probability:
+        delay = self._rng.expovariate(5) if is_slow else loop.draw_delay()
+        if self._rng.random() < (0.6 if is_slow else self.timeout_probability):
             self._counts["timeout"] += 1
             result = UnavailableError("timeout") if timeout_result is None else timeout_result
             loop.call_later(delay * self._rng.random(), resolve_future, future, result)
@@ -66,7 +66,10 @@ class ScheduledMetadataStore:
 
     def __init__(self, network, rng, checker, counts, removed_comparison):
         self.stale_read_probability = 0.0
+        self.slow_transaction_type = None
         self.comparisons = set()
+        self.decisive_comparisons = set()
+        """Those that alone failed a transaction. Removing any other cannot change this schedule."""
         self._network = network
         self._rng = rng
         self._checker = checker
@@ -76,7 +79,8 @@ class ScheduledMetadataStore:
 
     async def transact(self, transactions):
         check_batch(transactions)
-        return await self._network.call_remote(functools.partial(self._apply_batch, transactions))
+        is_slow = classify_transaction(transactions[0]) == self.slow_transaction_type and self._rng.random() < 0.8
+        return await self._network.call_remote(functools.partial(self._apply_batch, transactions), is_slow=is_slow)
 
     async def read(self, prefixes, *, after_revision=0, barrier=False):
         return await self._network.call_remote(lambda _: self._read_entries(after_revision, barrier))
@@ -93,7 +97,13 @@ class ScheduledMetadataStore:
         revision, entries, results = len(self._revisions), dict(self._revisions[-1]), []
         for transaction in transactions:
             kind = classify_transaction(transaction)
-            is_success = all(self._evaluate_comparison(kind, item) for item in transaction.comparisons)
+            values = {
+                (kind, get_key_name(item.key)): self._evaluate_comparison(item) for item in transaction.comparisons
+            }
+            failures = [name for name, holds in values.items() if not holds and name != self._removed_comparison]
+            is_success = not failures
+            self.comparisons.update(values)
+            self.decisive_comparisons.update(failures if len(failures) == 1 else ())
             results.append(revision if is_success else None)
             self._counts[kind if is_success else "lost_comparison"] += 1
             if is_success:
@@ -104,11 +114,8 @@ class ScheduledMetadataStore:
             self._revisions.append(entries)
         return results
 
-    def _evaluate_comparison(self, kind, comparison):
-        self.comparisons.add(name := (kind, get_key_name(comparison.key)))
+    def _evaluate_comparison(self, comparison):
         entry = self._revisions[-1].get(comparison.key)
-        if name == self._removed_comparison:
-            return True
         if isinstance(comparison, RevisionEquals):
             return (entry.revision if entry else 0) == comparison.revision
         if entry is None:

@@ -65,6 +65,16 @@ _OPTIONAL_ACTIONS = {
     "crash_replica": 1,
 }
 """Each schedule enables a random subset, so that the enabled ones are dense enough to meet each other."""
+_ACTIONS_BY_SLOW_TRANSACTION = {
+    "submit": ("retry_update", "collect_payloads", "change_roster"),
+    "seal": (),
+    "amend": ("destroy_payload", "retry_update"),
+    "commit": ("destroy_payload",),
+    "roster": ("change_roster",),
+    "pins": ("change_pins",),
+    "control": ("halt_or_recover",),
+}
+"""Each schedule delays one type of transaction, and enables the actions that cause or race with it."""
 _SERIAL_ACTIONS = ("take_turn", "poll_ledger", "collect_payloads", "repair_payloads")
 """A replica runs each of these in one loop."""
 
@@ -75,6 +85,7 @@ class ScheduleResult:
     violation: str | None
     counts: Counter
     comparisons: set
+    decisive_comparisons: set
 
 
 def run_schedule(seed, removed_comparison=None):
@@ -100,7 +111,8 @@ def run_schedule(seed, removed_comparison=None):
         stack.callback(logging.disable, logging.NOTSET)
         schedule.loop.run_until_complete(schedule.run())
     schedule.counts["event"] = schedule.loop.event_count
-    return ScheduleResult(seed, schedule.checker.violation, schedule.counts, schedule.metadata.comparisons)
+    comparisons = (schedule.metadata.comparisons, schedule.metadata.decisive_comparisons)
+    return ScheduleResult(seed, schedule.checker.violation, schedule.counts, *comparisons)
 
 
 class Schedule:
@@ -118,7 +130,10 @@ class Schedule:
         self.disks = {name: MemoryDisk(self._record_deletion) for name in _REPLICA_IDS}
         self.checker.disks = list(self.disks.values())
         self._pause_probability = rng.choice([0.01, 0.04, 0.1])
-        self._weights = _REQUIRED_ACTIONS | {name: n for name, n in _OPTIONAL_ACTIONS.items() if rng.random() < 0.5}
+        self.metadata.slow_transaction_type, focus_actions = rng.choice(list(_ACTIONS_BY_SLOW_TRANSACTION.items()))
+        self._weights = _REQUIRED_ACTIONS | {
+            name: weight for name, weight in _OPTIONAL_ACTIONS.items() if name in focus_actions or rng.random() < 0.35
+        }
         self._replicas = {}
         self._updates = []
         self._witness = Witness()
@@ -154,6 +169,7 @@ class Schedule:
         """Promise 5: with exactly K trainers, a version that merges something commits in time."""
         checker = self.checker
         self._pause_probability = self.network.timeout_probability = self.metadata.stale_read_probability = 0.0
+        self.metadata.slow_transaction_type = None
         start_time, merging_version, interval = self.loop.time(), checker.merging_version, MEAN_ACTION_INTERVAL
         while checker.merging_version == merging_version and checker.violation is None:
             checker.require(self.loop.time() - start_time < MAX_COMMIT_GAP_SECONDS, "K trainers commit within 60 s")
@@ -214,9 +230,14 @@ class Schedule:
             self._start_task(replica, self._send_update(replica, *update))
 
     async def _retry_update(self, replica):
+        """Send a recent update again, or one whose payload `replica` reports as missing."""
+        missing_ids = replica.outcomes.missing_since
+        updates = [
+            update for update in self._updates[-12:] if missing_ids and compute_update_id(update[0]) in missing_ids
+        ]
         if self._updates:
             self.counts["retry"] += 1
-            await self._send_update(replica, *self.rng.choice(self._updates[-5:]))
+            await self._send_update(replica, *self.rng.choice(updates or self._updates[-5:]))
 
     async def _send_update(self, replica, header, payload):
         checker, update_id = self.checker, compute_update_id(header)
@@ -292,11 +313,16 @@ class Schedule:
         await replica.witnesses.recover_store()
 
     async def _destroy_payload(self, _):
-        """A fault beyond a minority, which leads to a new upload or an amended seal."""
+        """A fault beyond a minority, which leads to a new upload or an amended seal. One copy may be restored."""
         if self.checker.pending:
             self.checker.destroyed_ids.add(update_id := self.rng.choice(list(self.checker.pending)))
-            for disk in self.disks.values():
+            backup_disk = self.rng.choice(self.checker.disks)
+            envelope = backup_disk.read_blob(BlobKind.UPDATE, update_id)
+            for disk in self.checker.disks:
                 disk.delete_blobs(BlobKind.UPDATE, [update_id])
+            if envelope is not None and self.rng.random() < 0.7:
+                blob = Blob(BlobKind.UPDATE, update_id, envelope)
+                self.loop.call_later(self.rng.expovariate(5), backup_disk.write_blobs, [blob])
 
     async def _crash_replica(self, replica):
         self.counts["crash"] += 1

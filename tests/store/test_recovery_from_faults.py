@@ -1,0 +1,126 @@
+"""States in which one replica, or the whole store, once stayed stuck or gave a wrong answer."""
+
+import asyncio
+import contextlib
+import sqlite3
+
+import pytest
+from msgspec.structs import replace
+
+from tests.support.cluster import OBSERVER_ID, Cluster, wait_until
+from tests.support.trainers import change_roster, revoke_member
+from volary.client.download import download_version
+from volary.identity.roster import add_members
+from volary.protocol.blobs import BlobKind
+from volary.protocol.errors import UnavailableError
+from volary.protocol.messages import UpdateState
+from volary.protocol.update import compute_update_id
+
+
+@pytest.fixture(autouse=True)
+def shorten_intervals(monkeypatch):
+    monkeypatch.setattr("volary.store.tasks.RETENTION_INTERVAL", 0.05)
+    monkeypatch.setattr("volary.store.publisher.MAX_PUBLICATION_LAG_SECONDS", 1.0)
+
+
+async def test_stale_pending_update_does_not_block_exactly_k_trainers(tmp_path):
+    async with Cluster(tmp_path) as cluster:
+        await cluster.commit_versions(1)
+        clients = [await cluster.connect(trainer) for trainer in cluster.trainer_ids[:3]]
+        updates = [cluster.create_update(name, 2, min(index, 1)) for index, name in enumerate(cluster.trainer_ids[:3])]
+        await clients[0].submit_update(*updates[0])
+        await change_roster(
+            cluster, lambda roster: replace(roster, parameters=replace(roster.parameters, max_staleness=0))
+        )
+        for client, update in zip(clients[1:], updates[1:], strict=True):
+            await client.submit_update(*update)
+        assert (await clients[0].poll_head(1, timeout=20)).head.version == 2
+        reasons = [(await clients[0].get_outcome(compute_update_id(header))).reason for header, _ in updates]
+        assert reasons == ["stale", "buffer_discarded", "buffer_discarded"]
+        assert (await cluster.commit_versions(1)).head.version == 3
+
+
+async def test_payload_collected_while_its_trainer_was_revoked_is_stored_again(tmp_path, monkeypatch):
+    async with Cluster(tmp_path) as cluster:
+        replica, trainer = cluster.replicas[0], cluster.trainer_ids[3]
+        member, add_update, resumed = (
+            replica.membership.roster.members[trainer],
+            replica.ledger.add_update,
+            asyncio.Event(),
+        )
+
+        async def add_update_after_pause(*arguments):
+            await resumed.wait()
+            return await add_update(*arguments)
+
+        monkeypatch.setattr(replica.ledger, "add_update", add_update_after_pause)
+        header, payload = cluster.create_update(trainer)
+        submit = asyncio.create_task((await cluster.connect(trainer, timeout=0)).submit_update(header, payload))
+        await wait_until(lambda: replica.blobs.directory.list_names(BlobKind.UPDATE))
+        await revoke_member(cluster, trainer)
+        await asyncio.gather(submit, return_exceptions=True)
+        await wait_until(lambda: not replica.blobs.directory.list_names(BlobKind.UPDATE))
+        await change_roster(cluster, lambda roster: add_members(roster, {trainer: member}))
+        resumed.set()
+        await wait_until(lambda: compute_update_id(header) in replica.ledger.view.pending)
+        assert replica.blobs.directory.list_names(BlobKind.UPDATE) == {compute_update_id(header)}
+
+
+async def test_replica_that_cannot_index_a_head_ends_its_polls(tmp_path, monkeypatch):
+    async def fail_as_a_full_disk(_):
+        raise sqlite3.OperationalError("database or disk is full")
+
+    async with Cluster(tmp_path) as cluster:
+        observer = await cluster.connect(OBSERVER_ID, timeout=0)
+        with monkeypatch.context() as patch:
+            patch.setattr(cluster.replicas[0].chain, "_run_write", fail_as_a_full_disk)
+            for trainer in cluster.trainer_ids[:3]:
+                await (await cluster.connect(trainer)).submit_update(*cluster.create_update(trainer))
+            with pytest.raises(UnavailableError):
+                await observer.poll_head(0, timeout=20)
+            assert (await observer.get_status()).replicas[0].state == "lagging"
+        assert (await (await cluster.connect(OBSERVER_ID)).poll_head(0, timeout=20)).head.version == 1
+
+
+def overwrite_pages(path, start):
+    data = path.read_bytes()
+    path.write_bytes(data[:start] + b"\xff" * (len(data) - start))
+
+
+def run_statement(path, statement):
+    with contextlib.closing(sqlite3.connect(path)) as connection, connection:
+        connection.execute(statement)
+
+
+INDEX_DAMAGE = {
+    "header": lambda path: overwrite_pages(path, 0),
+    "pages": lambda path: overwrite_pages(path, 4096),
+    "manifest": lambda path: run_statement(path, "UPDATE versions SET manifest = x'00' WHERE version = 1"),
+    "outcome": lambda path: run_statement(path, "DELETE FROM outcomes WHERE version = 1"),
+}
+
+
+@pytest.mark.parametrize("damage", INDEX_DAMAGE)
+async def test_damaged_index_is_rebuilt_and_does_not_halt_the_store(tmp_path, damage):
+    async with Cluster(tmp_path) as cluster:
+        client = await cluster.connect(cluster.trainer_ids[3])
+        acknowledgement = await client.submit_update(*cluster.create_update(cluster.trainer_ids[3]))
+        for trainer in cluster.trainer_ids[:2]:
+            await (await cluster.connect(trainer)).submit_update(*cluster.create_update(trainer))
+        await client.poll_head(0, timeout=20)
+        await cluster.commit_versions(1)
+        await cluster.stop_replica(0)
+        INDEX_DAMAGE[damage](cluster.configs[0].data_directory / "index.sqlite")
+        await cluster.start_replicas(0)
+        await client.present_witness()
+        assert (await client.get_outcome(acknowledgement.update_id)).state is not UpdateState.UNKNOWN
+        assert (await download_version(client, 1))[0].version == 1
+        assert (await cluster.commit_versions(1)).head.version == 3
+
+
+async def test_replica_without_a_quorum_says_so(tmp_path):
+    async with Cluster(tmp_path, replica_count=3) as cluster:
+        await asyncio.gather(cluster.stop_replica(1), cluster.stop_replica(2))
+        await wait_until(lambda: not cluster.replicas[0].publisher.is_ready)
+        status = await (await cluster.connect(OBSERVER_ID, 0)).get_status()
+        assert (status.replicas[0].state, status.waiting_for) == ("no_quorum", "quorum")
