@@ -32,8 +32,6 @@ TRAINER_MODULE = "volary.testbed.trainer_process"
 
 TRAINER_NICENESS = 5
 """In production each trainer has its own machine, so trainers must not take the store's CPU time."""
-_AUDITED_CHECKPOINT_SECONDS = 10.0
-"""Short, so that most restarts in a fault run resume from a checkpoint."""
 _LOG_EXCERPT_LINE_COUNT = 15
 
 
@@ -211,8 +209,8 @@ class Cluster:
                 timeout_seconds=2 * self.scenario.duration_seconds + 60,
                 relay=RelayConfig(url=relay_urls[member_id], peer_urls=(*relay_urls.values(),)) if has_relays else None,
             )
-            if self.scenario.is_audited:
-                config = replace(config, checkpoint_interval_seconds=_AUDITED_CHECKPOINT_SECONDS)
+            if (checkpoint_interval := self.scenario.work.checkpoint_interval_seconds) is not None:
+                config = replace(config, checkpoint_interval_seconds=checkpoint_interval)
             config_path = self.paths.get_config_path(member_id)
             plan_path = config_path.with_name("plan.toml")
             arguments = [str(config_path), str(plan_path)]

@@ -80,6 +80,8 @@ class WorkSection(Section, frozen=True, kw_only=True):
     step_count: PositiveCount = DEFAULT_STEP_COUNT
     """Local steps in one work period."""
     optimizer: OptimizerConfig = OptimizerConfig()
+    checkpoint_interval_seconds: Duration | None = None
+    """None: the SDK's default."""
 
     def __post_init__(self) -> None:
         if not math.isclose(total_share := sum(period.share for period in self.periods), 1):
