@@ -6,6 +6,7 @@ import socket
 import struct
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
+from typing import TypeAlias
 
 from volary.identity.roster import parse_url
 from volary.protocol.roster import Role, get_bank
@@ -18,7 +19,11 @@ _PROBE_SECONDS = 0.3
 _PROBE_COUNT = 5
 _LOSS_SECONDS = 1.0
 _MAX_ATTEMPT_COUNT = 10
+_RETRANSMISSION_POLL_SECONDS = 0.5
 _TCP_ESTABLISHED = "01"
+
+_Connection: TypeAlias = tuple[tuple[str, int], tuple[str, int]]
+"""The local and the remote address."""
 
 
 @contextlib.contextmanager
@@ -139,7 +144,7 @@ def _decode_address(text: str) -> tuple[str, int]:
     return socket.inet_ntoa(struct.pack("=I", int(address[-8:], 16))), int(port, 16)
 
 
-def _list_connections(process_id: int) -> dict[tuple[tuple[str, int], tuple[str, int]], int]:
+def _list_connections(process_id: int) -> dict[_Connection, int]:
     """Return the retransmission count of each established connection that leaves the process's site."""
     tables = (Path(f"/proc/{process_id}/net/{name}") for name in ("tcp", "tcp6"))
     rows = [line.split() for table in tables if table.exists() for line in table.read_text().splitlines()[1:]]
@@ -154,15 +159,21 @@ def _list_connections(process_id: int) -> dict[tuple[tuple[str, int], tuple[str,
 async def drop_connections(fault: Fault) -> str:
     """Drop the site's open connections, idle or not, without a reset, as a NAT does. New connections work."""
     process_id = await fault.get_process_id()
-    connections = await wait_for_effect(lambda: _list_connections(process_id), "an open connection")
-    pairs = [pair for local, remote in connections for pair in ((local, remote), (remote, local))]
-    selectors = [f"from {a[0]} to {b[0]} ipproto tcp sport {a[1]} dport {b[1]}" for a, b in pairs]
+    dropped: set[_Connection] = set()
 
-    def count_retransmitting() -> int:
-        return sum(count > 0 and key in connections for key, count in _list_connections(process_id).items())
+    def drop_and_count_retransmitting() -> int:
+        """Until a dropped connection is used, new ones are dropped too: the first ones may all stay idle."""
+        connections = _list_connections(process_id)
+        if count := sum(connections.get(connection, 0) > 0 for connection in dropped):
+            return count
+        if pairs := [pair for a, b in connections.keys() - dropped for pair in ((a, b), (b, a))]:
+            selectors = (f"from {a[0]} to {b[0]} ipproto tcp sport {a[1]} dport {b[1]}" for a, b in pairs)
+            stack.enter_context(_drop_packets(fault, selectors))
+            dropped.update(connections)
+        return 0
 
     fault.record_start()
-    with _drop_packets(fault, selectors):
-        count = await wait_for_effect(count_retransmitting, "a retransmission")
+    with contextlib.ExitStack() as stack:
+        count = await wait_for_effect(drop_and_count_retransmitting, "a retransmission", _RETRANSMISSION_POLL_SECONDS)
         await fault.wait_for_end()
-    return f"{len(connections)} connections were dropped, {count} retransmitted at the first check"
+    return f"{len(dropped)} connections were dropped, {count} retransmitted at the first check"
