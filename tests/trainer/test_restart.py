@@ -10,6 +10,7 @@ from tests.support.cluster import run_cluster
 from tests.support.proxy import Proxy
 from tests.support.trainers import SINGLE_UPDATE, RecordedTrainer, download_model, poll_until
 from volary.protocol.messages import UpdateState
+from volary.trainer import delta_cache
 from volary.trainer.config import RelayConfig
 from volary.trainer.events import ReadEvent
 
@@ -53,6 +54,26 @@ def test_model_is_downloaded_on_demand_and_again_only_if_damaged(cluster):
         file.seek(MODEL_SIZE // 2)
         file.write(b"damage")
     assert synchronize_trainer() == 2
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_crash_repeats_no_slow_delta_download(cluster, monkeypatch, tmp_path, is_damaged):
+    monkeypatch.setattr(delta_cache, "MIN_DOWNLOAD_SECONDS", 0)
+    with RecordedTrainer(cluster, 1) as trainer:
+        trainer.synchronize()
+        head = cluster.call(cluster.commit_versions())
+        poll_until(lambda: trainer.synchronize() == 1)
+        state_at_crash = shutil.copytree(trainer.config.state_directory, tmp_path / "crashed")
+    assert not (trainer.config.state_directory / "deltas").exists()
+    shutil.rmtree(trainer.config.state_directory)
+    if is_damaged:
+        (state_at_crash / "deltas" / head.manifest.delta_hash).write_bytes(b"torn")
+    state_at_crash.rename(trainer.config.state_directory)
+    with RecordedTrainer(cluster, 1, replica_urls=(cluster.link.url,)) as trainer:
+        byte_count = cluster.link.byte_counts["down"]
+        assert trainer.synchronize() == 1
+        assert np.array_equal(trainer.flat, cluster.call(download_model(cluster)))
+    assert (cluster.link.byte_counts["down"] - byte_count >= head.manifest.delta_size) == is_damaged
 
 
 def test_seeded_parameters_are_not_downloaded(cluster):

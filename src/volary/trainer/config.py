@@ -19,4 +19,4 @@ class TrainerConfig(ClientConfig, frozen=True, kw_only=True):
     timeout_seconds: Annotated[float, msgspec.Meta(gt=0)] = 60.0
     """A call that needs the store raises UnavailableError after it was unreachable for this long."""
     checkpoint_interval_seconds: Annotated[float, msgspec.Meta(ge=0)] = 120.0
-    """After a crash, the downloads of at most this interval are repeated."""
+    """After a crash, the downloads of at most this interval are repeated, except slow downloads of deltas."""

@@ -11,6 +11,7 @@ from volary.client.relay import Relay
 from volary.client.store_client import POLL_SECONDS, VerifiedHead
 from volary.protocol.blobs import BlobKind
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
+from volary.trainer import delta_cache
 from volary.trainer.events import AppliedEvent, ReadEvent
 from volary.trainer.shared import SharedState
 from volary.trainer.state import VectorFile
@@ -74,6 +75,7 @@ class ModelFollower:
         self._relay = relay
         self._model = model
         self._file = file
+        self._deltas = delta_cache.DeltaCache(shared.directory.path / "deltas")
         self._checkpoint_interval = checkpoint_interval
         self._checkpoint_time = time.monotonic()
         self._has_unsaved_changes = False
@@ -91,6 +93,7 @@ class ModelFollower:
         if self._has_unsaved_changes:
             try:
                 self._file.save_values(self._model.position)
+                self._deltas.delete_deltas()
             except OSError as error:
                 logger.warning("cannot save the model checkpoint: %s", error)
             self._checkpoint_time, self._has_unsaved_changes = time.monotonic(), False
@@ -123,6 +126,15 @@ class ModelFollower:
             await asyncio.to_thread(self.save_checkpoint)
 
     async def _fetch_blob(self, kind: BlobKind, name: str, size: int) -> bytes:
+        if name in self._deltas.names and (cached := await asyncio.to_thread(self._deltas.load_delta, name)):
+            return cached
+        start_time = time.monotonic()
+        data = await self._download_blob(kind, name, size)
+        if kind is BlobKind.DELTA and time.monotonic() - start_time >= delta_cache.MIN_DOWNLOAD_SECONDS:
+            await asyncio.to_thread(self._deltas.save_delta, name, data)
+        return data
+
+    async def _download_blob(self, kind: BlobKind, name: str, size: int) -> bytes:
         try:
             if self._relay is not None:
                 return await self._relay.fetch_blob(kind, name, size)
