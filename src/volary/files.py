@@ -1,5 +1,6 @@
 """Durable file writes."""
 
+import errno
 import os
 import secrets
 from pathlib import Path
@@ -7,6 +8,11 @@ from pathlib import Path
 from volary.protocol.encoding import Buffer
 
 TEMPORARY_SUFFIX = ".tmp"
+
+
+def is_data_lost(error: OSError) -> bool:
+    """Return whether a read failed because the file is gone or its blocks are unreadable."""
+    return error.errno in (errno.ENOENT, errno.EIO, errno.EBADMSG)
 
 
 def sync_directory(directory: Path) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import sqlite3
 
 import pytest
@@ -12,9 +13,12 @@ from tests.support.trainers import change_roster, revoke_member
 from volary.client.download import download_version
 from volary.identity.roster import add_members
 from volary.protocol.blobs import BlobKind
-from volary.protocol.errors import UnavailableError
+from volary.protocol.encoding import compute_hash
+from volary.protocol.errors import Reason, RefusalError, UnavailableError
 from volary.protocol.messages import UpdateState
-from volary.protocol.update import compute_update_id
+from volary.protocol.update import UpdateHeader, compute_update_id, encode_envelope
+from volary.store.blobs import Blob, BlobDirectory
+from volary.store.config import RetentionConfig
 
 
 @pytest.fixture(autouse=True)
@@ -124,3 +128,35 @@ async def test_replica_without_a_quorum_says_so(tmp_path):
         await wait_until(lambda: not cluster.replicas[0].publisher.is_ready)
         status = await (await cluster.connect(OBSERVER_ID, 0)).get_status()
         assert (status.replicas[0].state, status.waiting_for) == ("no_quorum", "quorum")
+
+
+async def test_retention_frees_space_when_a_new_snapshot_does_not_fit(tmp_path, monkeypatch):
+    async def refuse_snapshot(*_):
+        raise RefusalError(Reason.DISK_FULL, "no space left")
+
+    async with Cluster(tmp_path, retention=RetentionConfig(delta_versions=3, snapshot_interval=1)) as cluster:
+        snapshots = cluster.replicas[0].snapshots
+        await cluster.commit_versions(4)
+        await wait_until(lambda: sorted(snapshots.by_version) == [0, 1, 2, 3, 4])
+        monkeypatch.setattr(snapshots, "store_model", refuse_snapshot)
+        await cluster.commit_versions(2)
+        await wait_until(lambda: max(snapshots.by_version) == 4 and 1 not in snapshots.by_version, timeout=20)
+        assert 0 in snapshots.by_version
+
+
+def test_unreadable_blob_counts_as_missing(tmp_path, monkeypatch):
+    def fail_as_a_bad_sector(*_):
+        raise OSError(errno.EIO, "Input/output error")
+
+    header = UpdateHeader("bank/trainer", 1, 0, compute_hash(b""))
+    blobs = [
+        Blob(BlobKind.CHUNK, compute_hash(b"chunk"), memoryview(b"chunk")),
+        Blob(BlobKind.UPDATE, compute_update_id(header), memoryview(encode_envelope(header, b""))),
+    ]
+    directory = BlobDirectory(tmp_path)
+    directory.write_blobs(blobs)
+    with monkeypatch.context() as patch:
+        patch.setattr("pathlib.Path.read_bytes", fail_as_a_bad_sector)
+        patch.setattr("os.preadv", fail_as_a_bad_sector)
+        assert [directory.read_blob(blob.kind, blob.name) for blob in blobs] == [None, None]
+    assert [directory.list_names(blob.kind) for blob in blobs] == [set(), set()]

@@ -5,6 +5,7 @@ Invariant: nothing is deleted until the snapshot that replaces it exists on this
 
 import contextlib
 
+from volary.concurrency import RETRYABLE_ERRORS
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Snapshot
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
@@ -86,13 +87,14 @@ class Archive:
         if errors:
             raise errors[0]
 
-    async def _create_snapshots(self, plan: RetentionPlan) -> list[UnavailableError]:
-        errors = []
+    async def _create_snapshots(self, plan: RetentionPlan) -> list[Exception]:
+        """Return the errors: after a full disk, the deletions that follow make room."""
+        errors: list[Exception] = []
         for version in plan.list_snapshot_versions():
             try:
                 if version not in self._snapshots.by_version:
                     await self._snapshots.create_snapshot(version, self._config.snapshot_interval)
-            except UnavailableError as error:
+            except RETRYABLE_ERRORS as error:
                 errors.append(error)
         return errors
 

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import msgspec
 
-from volary.files import TEMPORARY_SUFFIX, create_directory, write_file_atomically
+from volary.files import TEMPORARY_SUFFIX, create_directory, is_data_lost, write_file_atomically
 from volary.protocol.blobs import BlobKind, verify_blob
 from volary.protocol.encoding import Hash
 from volary.protocol.errors import IntegrityError
@@ -34,7 +34,9 @@ def read_blob_file(root: Path, kind: BlobKind, name: str) -> bytes | None:
         verify_blob(kind, name, data)
     except FileNotFoundError:
         return None
-    except IntegrityError:
+    except (IntegrityError, OSError) as error:
+        if isinstance(error, OSError) and not is_data_lost(error):
+            raise
         logger.warning("deleted a corrupt blob", extra={"kind": kind, "blob": name})
         path.unlink(missing_ok=True)
         return None

@@ -19,7 +19,7 @@ from pathlib import Path
 
 import msgspec
 
-from volary.files import sync_directory
+from volary.files import is_data_lost, sync_directory
 from volary.protocol.blobs import BlobKind, verify_blob
 from volary.protocol.encoding import FORMAT_VERSION, Buffer
 from volary.protocol.errors import IntegrityError
@@ -45,7 +45,9 @@ def read_envelope_into(directory: Path, update_id: str, location: Location, targ
         with open(f"{directory}/{location.segment}.log", "rb", buffering=0) as file:
             os.preadv(file.fileno(), [target], location.offset)
         verify_blob(BlobKind.UPDATE, update_id, target)
-    except (FileNotFoundError, IntegrityError):
+    except (IntegrityError, OSError) as error:
+        if isinstance(error, OSError) and not is_data_lost(error):
+            raise
         return False
     return True
 
