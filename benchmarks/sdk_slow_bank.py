@@ -42,7 +42,7 @@ def run_trainer(config, arguments, events):
         events.put({"trainer": config.state_directory.name, "time": time.time(), **msgspec.to_builtins(fields)})
 
     if arguments.no_lease:
-        relay.Relay.reserve_uplink = lambda _: contextlib.nullcontext()
+        relay.Relay.reserve_uplink = lambda *_: contextlib.nullcontext()
     parameters = create_tensors(arguments.parameter_count, seed=int(arguments.mode == "join"))
     rng = np.random.default_rng()
     with volary.Trainer(config, parameters, record_event) as trainer:
@@ -160,7 +160,7 @@ async def run_benchmark(arguments, network, directory):
             return
         if arguments.mode == "steady":
             await wait_until(lambda: queue.qsize() >= 3 * arguments.trainer_count)
-        for _ in range(arguments.version_count or (200 if arguments.mode == "join" else 25)):
+        for _ in range(arguments.version_count or (300 if arguments.mode == "join" else 25)):
             await other_banks.commit_periodically(1)
             events += [queue.get() for _ in range(queue.qsize())]
             summary = summarize_events(events, other_banks, start_time)

@@ -29,6 +29,9 @@ GRACE_SECONDS = 6.0
 """A relay may fall this far behind the minimum rate, which covers its own failover between replicas."""
 MAX_LEASE_WAIT_SECONDS = 22.0
 """Five other trainers' uploads at 50M parameters and 2 Mbps."""
+STARVING_LEASE_WAIT_SECONDS = 8.0
+"""A starving store needs all of the bank's uploads, in any order. A relay that never grants the lease must not add
+MAX_LEASE_WAIT_SECONDS to the commit gap."""
 
 _INITIAL_PENALTY_SECONDS = 30.0
 _MIN_CACHE_SIZE = 4 * 2**20
@@ -88,11 +91,13 @@ class Relay:
         return await self.cache.get_blob(kind, name)
 
     @contextlib.asynccontextmanager
-    async def reserve_uplink(self) -> AsyncIterator[None]:
+    async def reserve_uplink(self, is_store_starving: bool = False) -> AsyncIterator[None]:
         """Wait, for at most MAX_LEASE_WAIT_SECONDS, until no other trainer of the bank is uploading."""
         async with contextlib.AsyncExitStack() as stack:
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(MAX_LEASE_WAIT_SECONDS):
+                async with asyncio.timeout(
+                    STARVING_LEASE_WAIT_SECONDS if is_store_starving else MAX_LEASE_WAIT_SECONDS
+                ):
                     stack.push_async_callback(self._release_lease, await self._acquire_lease())
             yield
 

@@ -66,9 +66,8 @@ class UpdateSender:
         async def attempt() -> int:
             nonlocal is_retry
             was_retry, is_retry = is_retry, True
-            async with (
-                self._relay.reserve_uplink() if self._relay and shared.is_uplink_slow else contextlib.nullcontext()
-            ):
+            relay = self._relay if shared.is_uplink_slow else None
+            async with relay.reserve_uplink(shared.head.response.is_starving) if relay else contextlib.nullcontext():
                 start_time = time.monotonic()
                 acknowledgement = await self._client.submit_update(update.header, update.payload, was_retry)
                 if self._has_large_updates and not was_retry:
