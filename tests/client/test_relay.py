@@ -12,14 +12,14 @@ from volary.client import relay as relay_module
 from volary.client import relay_server
 from volary.client.relay import Relay, RelayConfig
 from volary.client.store_client import StoreClient
-from volary.client.transport import Request, Transport
+from volary.client.transport import Request, Transport, _decode_refusal
 from volary.configuration import ClientConfig
 from volary.identity.certificates import get_relay_dns_name
 from volary.identity.tls import create_client_context
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import CHUNK_VALUE_COUNT, rank_candidates
 from volary.protocol.encoding import compute_hash
-from volary.protocol.errors import Reason, RefusalError
+from volary.protocol.errors import Reason, RefusalError, UnavailableError
 
 CHUNK_SIZE = 4 * CHUNK_VALUE_COUNT
 TRAINER_IDS = ("alpha/one", "alpha/two", "alpha/three", "beta/one")
@@ -119,6 +119,10 @@ async def test_relay_serves_only_current_trainers_of_its_bank_and_no_updates(ban
     del bank.clients[bank.urls[1]]
     await bank.follow_roster()
     assert await request_blob("alpha/two", "chunk") is Reason.NOT_A_MEMBER
+
+
+def test_deeply_nested_error_body_is_an_ordinary_failure():
+    assert isinstance(_decode_refusal(503, b'{"unknown":' + b"[" * 60_000), UnavailableError)
 
 
 async def test_uploads_take_turns(bank):

@@ -328,5 +328,5 @@ def _encode_query(query: msgspec.Struct) -> str:
 def _decode_json(body: bytes, response_type: type[T]) -> T:
     try:
         return msgspec.json.decode(body, type=response_type)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise IntegrityError(f"invalid response body: {error}") from error

@@ -215,6 +215,6 @@ class Transport:
 def _decode_refusal(status: int, body: Buffer) -> RefusalError | UnavailableError:
     try:
         refusal = msgspec.json.decode(body, type=Refusal)
-    except (msgspec.DecodeError, UnicodeDecodeError):
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
         return UnavailableError(f"HTTP status {status} without a reason code")
     return RefusalError(refusal.reason, refusal.message, refusal.expected)

@@ -21,7 +21,7 @@ _BASE_REASONS = frozenset({Reason.TOO_STALE, Reason.FUTURE_BASE})
 _PAYLOAD_REASONS = frozenset(
     {Reason.PAYLOAD_MALFORMED, Reason.PAYLOAD_TOO_LARGE, Reason.PAYLOAD_NOT_FINITE, Reason.LAYOUT_MISMATCH}
 )
-_RESTORED_REJECTIONS = frozenset({"stale", "payload_unavailable"})
+_RESTORED_REJECTIONS = frozenset({"stale", "payload_unavailable", "buffer_discarded"})
 """Rejections that say nothing against the work itself."""
 
 
