@@ -139,12 +139,17 @@ async def test_uploads_take_turns(bank):
 
 
 @pytest.mark.parametrize(
-    ("module", "name"), [(relay_server, "LEASE_SECONDS"), (relay_module, "MAX_LEASE_WAIT_SECONDS")]
+    ("module", "name", "is_starving"),
+    [
+        (relay_server, "LEASE_SECONDS", False),
+        (relay_module, "MAX_LEASE_WAIT_SECONDS", False),
+        (relay_module, "STARVING_LEASE_WAIT_SECONDS", True),
+    ],
 )
-async def test_unreleased_lease_does_not_block(bank, monkeypatch, module, name):
+async def test_unreleased_lease_does_not_block(bank, monkeypatch, module, name, is_starving):
     monkeypatch.setattr(relay_server, "LEASE_SECONDS", 600)
     monkeypatch.setattr(relay_module, "MAX_LEASE_WAIT_SECONDS", 600)
     monkeypatch.setattr(module, name, 0.3)
     first, second, _ = bank.relays.values()
-    async with asyncio.timeout(60) as timeout, first.reserve_uplink(), second.reserve_uplink():
+    async with asyncio.timeout(60) as timeout, first.reserve_uplink(), second.reserve_uplink(is_starving):
         assert not timeout.expired()

@@ -93,11 +93,10 @@ class Relay:
     @contextlib.asynccontextmanager
     async def reserve_uplink(self, is_store_starving: bool = False) -> AsyncIterator[None]:
         """Wait, for at most MAX_LEASE_WAIT_SECONDS, until no other trainer of the bank is uploading."""
+        timeout = STARVING_LEASE_WAIT_SECONDS if is_store_starving else MAX_LEASE_WAIT_SECONDS
         async with contextlib.AsyncExitStack() as stack:
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(
-                    STARVING_LEASE_WAIT_SECONDS if is_store_starving else MAX_LEASE_WAIT_SECONDS
-                ):
+                async with asyncio.timeout(timeout):
                     stack.push_async_callback(self._release_lease, await self._acquire_lease())
             yield
 
