@@ -34,6 +34,9 @@ from volary.store.ledger_view import (
 )
 from volary.store.metadata.interface import MAX_BATCH_SIZE, MetadataStore, RevisionEquals, Transaction, ValueCompare
 
+INBOX_WRITE_CONCURRENCY = 16
+"""Transactions in flight. At 160 ms each, 40 submits/s never wait for one another (journal/interleaving-test.md)."""
+
 
 class Ledger:
     def __init__(self, metadata: MetadataStore, load_roster: Callable[[str], Awaitable[Roster]]) -> None:
@@ -42,7 +45,9 @@ class Ledger:
         self._metadata = metadata
         self._load_roster = load_roster
         self._reads = Batcher(self._read_changes, concurrency=1, max_batch_size=2**31)
-        self._inbox_writes = Batcher(self._write_inbox_batch, concurrency=4, max_batch_size=MAX_BATCH_SIZE)
+        self._inbox_writes = Batcher(
+            self._write_inbox_batch, concurrency=INBOX_WRITE_CONCURRENCY, max_batch_size=MAX_BATCH_SIZE
+        )
         self._needs_reload = False
         self.refresh_time = float("-inf")
         """Monotonic time of the last successful read."""
