@@ -11,6 +11,7 @@ from volary.aggregation.state import RuleState
 
 ROUND_LENGTH_RATE = 0.3
 MAX_BOOST = 3.0
+MAX_REGULAR_INTERVAL = 4.0
 MAX_ROUND_SHARE = 0.5
 
 
@@ -19,6 +20,8 @@ class Arrivals(NamedTuple):
     round_length: float
     intervals: Table
     """Rounds since each trainer's previous update; 1 for its first."""
+    missed_rounds: Table
+    """The part of that interval, or of the time since version 0, beyond MAX_REGULAR_INTERVAL."""
 
     @property
     def round_share(self) -> float:
@@ -35,6 +38,10 @@ class Arrivals(NamedTuple):
         """Factors that partly restore the influence of slow trainers (journal/staleness-and-rates.md)."""
         return np.clip(np.sqrt(self.intervals), 1.0, MAX_BOOST)
 
+    def compute_influences(self, relative_norms: Table) -> Table:
+        """Return each trainer's norm per round, in median norms and at most 1."""
+        return np.minimum(relative_norms / self.masses, 1.0)
+
 
 def measure_arrivals(state: RuleState, previous_clocks: NDArray[np.int64], byzantine_count: int) -> Arrivals:
     """The round length follows the mean interval without the `byzantine_count` shortest and longest."""
@@ -45,4 +52,6 @@ def measure_arrivals(state: RuleState, previous_clocks: NDArray[np.int64], byzan
     typical_intervals = np.sort(intervals)[trimmed_count : update_count - trimmed_count]
     typical_interval = float(sum_in_order(typical_intervals)) / len(typical_intervals)
     round_length = state.round_length + ROUND_LENGTH_RATE * (typical_interval - state.round_length)
-    return Arrivals(clock, round_length, np.where(previous_clocks > 0, intervals / round_length, 1.0))
+    elapsed_rounds = (clock - previous_clocks) / round_length
+    missed_rounds = np.maximum(elapsed_rounds - MAX_REGULAR_INTERVAL, 0.0)
+    return Arrivals(clock, round_length, np.where(previous_clocks > 0, elapsed_rounds, 1.0), missed_rounds)

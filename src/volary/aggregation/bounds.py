@@ -9,7 +9,7 @@ from volary.aggregation.arithmetic import compute_median, divide_or_zero, sum_in
 from volary.aggregation.arrivals import Arrivals
 from volary.aggregation.kernels import Table, UpdateBatch
 
-CREDIT_PER_ROUND = 1.25
+CREDIT_PER_ROUND = 0.9
 """In median norms, like the next two."""
 MAX_SPENT_CREDIT = 4.0
 MAX_SAVED_CREDIT = 1.0

@@ -15,13 +15,27 @@ HISTORY_TYPE = np.dtype(
         ("clock", "<i8"),
         ("norm_credit", "<f4"),
         ("trust", "<f4"),
+        ("is_drifting", "?"),
+        ("backlog", "<f4"),
         ("opposition", "<f4"),
         ("drift", "<f4"),
         ("similarity", "<f4"),
     ]
 )
 """One row per trainer. `clock` is `RuleState.clock` after its last update, or 0 if it has sent none.
+`is_drifting` tells whether drift or opposition last lowered `trust`.
+`backlog`, from 0 to 1, measures the rounds that it has missed and not yet made up for.
 The last three fields are moving averages of the scores in `Evidence`."""
+
+
+class Trend(msgspec.Struct, frozen=True):
+    """The count sketch of a moving average of the deltas."""
+
+    values: bytes = b""
+    """Little-endian int16, in multiples of `unit`."""
+    unit: float = 0.0
+    mass: float = 0.0
+    """Sum of the moving average's coefficients, which rises from 0 to 1."""
 
 
 class RuleState(msgspec.Struct, frozen=True):
@@ -32,11 +46,12 @@ class RuleState(msgspec.Struct, frozen=True):
     gain: float
     """Step size per round."""
     oscillation: float = 0.0
-    trend: bytes = b""
-    """Count sketch of a moving average of the deltas: little-endian int16 values, in multiples of `trend_unit`."""
-    trend_unit: float = 0.0
-    trend_mass: float = 0.0
-    """Sum of the moving average's coefficients, which rises from 0 to 1."""
+    coherence: float = 0.2
+    """Moving average of the mean cosine between two updates of a buffer."""
+    short_trend: Trend = Trend()
+    """For the step size."""
+    long_trend: Trend = Trend()
+    """For the drift score."""
     histories: bytes = b""
     """Rows of HISTORY_TYPE, ordered by key."""
 
@@ -48,7 +63,7 @@ def decode_state(data: bytes, trainer_count: int, initial_gain: float) -> RuleSt
 def read_histories(state: RuleState, trainers: Sequence[str]) -> NDArray[np.void]:
     """Return a writable row for each of `trainers`. A trainer without a history is fully trusted."""
     histories = np.zeros(len(trainers), HISTORY_TYPE)
-    histories["key"], histories["trust"], histories["norm_credit"] = _compute_keys(trainers), 1, 1
+    histories["key"], histories["trust"] = _compute_keys(trainers), 1
     stored = np.frombuffer(state.histories, HISTORY_TYPE)
     is_known = np.isin(histories["key"], stored["key"])
     histories[is_known] = stored[np.searchsorted(stored["key"], histories["key"][is_known])]

@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from volary.aggregation.arrivals import Arrivals
 from volary.aggregation.evidence import Evidence
 from volary.aggregation.kernels import Table
 
@@ -18,7 +19,10 @@ COLLUDING = "colluding"
 
 MAX_SCORE = 4.0
 SCORE_RATE = 0.25
-"""Of the moving averages, per update."""
+"""Of the moving averages, per update; likewise the next."""
+DRIFT_RATE = 0.12
+MIN_JUDGED_INFLUENCE = 0.25
+"""Opposition and drift count in full from this norm per round, in median norms."""
 PENALTY_RATE = 0.5
 RECOVERY_RATE = 0.05
 """Relative rise of trust per round without evidence."""
@@ -29,33 +33,68 @@ MIN_WEIGHT = 0.05
 SIMILARITY_TOLERANCE = 1.6
 """One update's similarity is noisier than the moving average, so it counts only above this score."""
 
+BACKLOG_ALLOWANCE = 3.0
+"""A trainer that joins late or returns moves the model until its data is learned. That raises its drift threshold
+by up to this many times."""
+BACKLOG_ACCRUAL_ROUNDS = 15.0
+BACKLOG_CLEARING_ROUNDS = 70.0
+
 
 class Weighting(NamedTuple):
     weights: Table
     rejection_reasons: dict[int, str]
 
 
-def update_histories(histories: NDArray[np.void], evidence: Evidence, intervals: Table) -> None:
-    """Add `evidence` to the moving averages in `histories`, and lower or raise each trust."""
+def compute_prior_weights(histories: NDArray[np.void]) -> Table:
+    """Return the weights that the earlier buffers imply. None is 0."""
+    weights: Table = histories["trust"] * _discount_similarity(histories["similarity"].astype(np.float64))
+    return weights
+
+
+def judge_updates(
+    histories: NDArray[np.void], scores: Evidence, arrivals: Arrivals, relative_norms: Table, byzantine_count: int
+) -> Weighting:
+    """Add `scores` to `histories` in place, and return the weights. A score counts less for a small update."""
+    influences = arrivals.compute_influences(relative_norms)
+    judged_shares = np.minimum(influences / MIN_JUDGED_INFLUENCE, 1.0)
+    backlogs = np.minimum(histories["backlog"] + arrivals.missed_rounds / BACKLOG_ACCRUAL_ROUNDS, 1.0)
+    evidence = Evidence(
+        scores.opposition * judged_shares,
+        scores.drift * judged_shares / (1 + BACKLOG_ALLOWANCE * backlogs),
+        scores.similarity * influences,
+    )
+    _update_trusts(histories, evidence, arrivals.intervals)
+    histories["backlog"] = np.maximum(backlogs - relative_norms / BACKLOG_CLEARING_ROUNDS, 0.0)
+    return _compute_weights(histories, evidence.similarity, byzantine_count)
+
+
+def _update_trusts(histories: NDArray[np.void], evidence: Evidence, intervals: Table) -> None:
     for name, scores in evidence._asdict().items():
-        histories[name] += SCORE_RATE * (np.clip(scores, -MAX_SCORE, MAX_SCORE) - histories[name])
+        rate = DRIFT_RATE if name == "drift" else SCORE_RATE
+        histories[name] += rate * (np.clip(scores, -MAX_SCORE, MAX_SCORE) - histories[name])
     excesses = np.maximum(histories["opposition"], histories["drift"]).astype(np.float64) - 1
     recovery_factors = 1 + RECOVERY_RATE * np.minimum(intervals, MAX_RECOVERY_ROUNDS)
     factors = np.where(excesses > 0, 1 / (1 + PENALTY_RATE * np.abs(excesses)), recovery_factors)
     histories["trust"] = np.clip(histories["trust"] * factors, MIN_TRUST, 1.0)
+    np.copyto(histories["is_drifting"], histories["drift"] > histories["opposition"], where=excesses > 0)
 
 
-def compute_weights(histories: NDArray[np.void], evidence: Evidence, byzantine_count: int) -> Weighting:
+def _compute_weights(histories: NDArray[np.void], similarities: Table, byzantine_count: int) -> Weighting:
     """At most `byzantine_count` updates are rejected, so every version merges a majority of its buffer."""
     trusts = histories["trust"].astype(np.float64)
-    similarities = np.maximum(np.maximum(histories["similarity"], evidence.similarity / SIMILARITY_TOLERANCE), 1.0)
-    similarity_factors = 1 / (similarities * similarities * similarities)
+    similarity_factors = _discount_similarity(np.maximum(histories["similarity"], similarities / SIMILARITY_TOLERANCE))
     raw_weights = trusts * similarity_factors
     weights = np.maximum(raw_weights, MIN_WEIGHT)
     reasons = {}
     for index in np.argsort(raw_weights, kind="stable")[:byzantine_count].tolist():
         if raw_weights[index] < MIN_WEIGHT:
             weights[index] = 0
-            trust_reason = DRIFTING if histories["drift"][index] > histories["opposition"][index] else OPPOSED
+            trust_reason = DRIFTING if histories["is_drifting"][index] else OPPOSED
             reasons[index] = COLLUDING if similarity_factors[index] < trusts[index] else trust_reason
     return Weighting(weights, reasons)
+
+
+def _discount_similarity(scores: Table) -> Table:
+    excesses = np.maximum(scores, 1.0)
+    factors: Table = 1 / (excesses * excesses * excesses)
+    return factors

@@ -1,0 +1,62 @@
+# Step-size control
+
+## Problem
+
+The largest stable gain (the step per round, in mean updates) was about 1.5 without rebasing, 3.5 with it, and 1.2 with
+local Adam. Twice the stable gain destroys the model: AUPRC 69.5 at 1.5, 52.4 at 3 and 17.2 at 6. Nobody can tune this on
+a live consortium, and the step has no model and no data with which to measure a loss.
+
+Figures are AUPRC x 100 from virtual-time simulations at 100k parameters with 24 to 100 trainers, one or two seeds.
+
+## Options
+
+**1. Correlation of each delta with a moving average of earlier ones, per tensor.** This was the first guess, and it is
+unsafe. Logistic gradients are bounded, so an unstable run is a slow limit cycle in which successive deltas correlate
+*positively* (0.1 to 0.3). The controller reads that as progress and raises the gain further. Of eight settings, six ran to
+the cap of 64 and ended between 2 and 22, against 65 for a fixed gain. The other two matched the fixed gain.
+
+**2. A gain per tensor.** Four times the gain on the embedding table was faster early (35 against 28 after 6% of the run)
+and worse at the end (58.7 against 60.0), because the table overfits. It is also the tensor with the highest correlation,
+so a per-tensor controller would push exactly there. One gain serves all tensors; the contributor count in the merge
+already speeds up rarely touched coordinates.
+
+**3. Agreement that the trend does not explain.** Let *coherence* be the mean cosine between two updates of a buffer. It
+is 0.4 at the start and about 0 at convergence. It is also high during an oscillation, but then it does not follow the
+trend of the deltas. Coherence minus its part along the trend separates the cases, in the last third of a run:
+
+| Run | Gain | Transient coherence | State |
+|---|---|---|---|
+| Rebasing | 2 | -0.005 | Calm |
+| Rebasing | 4 | 0.004 to 0.010 | At the edge |
+| Rebasing | 7 | 0.07 to 0.08 | Oscillating |
+| No rebasing | 1.5 | -0.002 | Calm |
+| No rebasing | 3 | 0.29 to 0.35 | Oscillating |
+
+The gain falls in proportion to this. Early in a run the descent direction turns, which gives 0.03 to 0.05 without any
+oscillation, so 30% of the coherence is tolerated.
+
+**4. What raises the gain.** A constant slow rise keeps the gain at the edge of stability. AUPRC then dipped by up to 15
+points from one checkpoint to the next, which breaks both "reach and hold" and the 2-point promise. Instead the gain
+follows *persistence*, the share of the delta that continues the trend. It is positive in a descent and slightly negative
+in noise, so the gain anneals by itself. On the second generator with 60 trainers, the final AUPRC was 69.1 to 69.8 with
+annealing, 67.7 at a fixed gain of 1.5 and 65.0 at 2.5.
+
+Chosen: 3 and 4. Both use trimmed means over the updates, not the delta alone, so f attackers who repeat or undo the last
+delta cannot steer the gain: `step_runaway` and `step_collapse` cost no more than removing those trainers.
+
+## Sensitivity
+
+Sixteen combinations of the initial gain (2.5, 3.2), the two rates (0.05, 0.15 and 8, 20) and the tolerated share (0.1,
+0.3) ended between 73.0 and 74.3 with 100 trainers and between 69.7 and 71.1 with 30. Time to an AUPRC of 62 was 123 to
+151 s with 100 trainers. The defaults sit inside that range.
+
+With local Adam the controller settles at 0.7 to 1.5 and ends at 66.9, against 62.4 with the gain held at 2 or more, and
+62.7 for dense FedBuff. Adam stays about 7 points below SGD on this model at local rates from 0.002 to 0.02 and at
+every gain tried, so that gap is not the controller's.
+
+## Time is measured in rounds
+
+The design scaled the step by K / roster size. That is wrong when most of the roster is slow or offline, and when a
+backlog makes a buffer larger than K. The rule measures the round length from the intervals at which trainers reappear,
+counted in updates, and expresses the step and every time constant in rounds. No wall clock is involved, so a change in
+the arrival rate changes nothing.

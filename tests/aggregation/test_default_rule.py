@@ -1,0 +1,228 @@
+"""The default rule on a quadratic loss whose minimum differs by bank."""
+
+import numpy as np
+import pytest
+
+from tests.support.steps import StepChain, name_trainers
+from volary.aggregation.state import HISTORY_TYPE
+from volary.aggregation.step_size import INITIAL_GAIN
+from volary.codec.layout import Layout
+
+LAYOUT = Layout([("bias", (20,)), ("weight", (2000,))])
+USED_COORDINATE_COUNT = 1500
+TRAINER_COUNT, TRAINERS_PER_BANK = 40, 2
+ATTACKERS = (0, 2, 4, 6)
+HONEST = [index for index in range(TRAINER_COUNT) if index not in ATTACKERS]
+HONEST_PER_BUFFER = 12
+
+
+class Consortium:
+    """The attackers are in every buffer, and the others in every third. A round is three versions."""
+
+    def __init__(self, rule="default", curvature=0.3, delay=0):
+        self.chain = StepChain(LAYOUT, name_trainers(TRAINER_COUNT, TRAINERS_PER_BANK), len(ATTACKERS), rule)
+        self.rng, self.curvature, self.delay = np.random.default_rng(0), curvature, delay
+        self.is_used = np.arange(LAYOUT.size) < USED_COORDINATE_COUNT
+        self.minimum = self.draw_vector()
+        self.bank_offsets = np.array([0.2 * self.draw_vector() for _ in range(TRAINER_COUNT // TRAINERS_PER_BANK)])
+        self.bank_offsets -= self.bank_offsets.mean(axis=0)
+        self.models = [self.chain.model.copy()]
+
+    def draw_vector(self):
+        return self.rng.standard_normal(LAYOUT.size) * self.is_used
+
+    def compute_updates(self):
+        base = self.models[max(0, len(self.models) - 1 - self.delay)]
+        start = self.chain.manifest.version * HONEST_PER_BUFFER % len(HONEST)
+        return {
+            index: self.curvature
+            * (self.minimum + self.bank_offsets[index // TRAINERS_PER_BANK] + 0.3 * self.draw_vector() - base)
+            for index in [*ATTACKERS, *HONEST[start : start + HONEST_PER_BUFFER]]
+        }
+
+    def run_versions(self, version_count, attack=None):
+        """Return the mean weight of each trainer. `attack` maps (own update, the buffer's updates) to an update."""
+        weights = [[] for _ in range(TRAINER_COUNT)]
+        for _ in range(version_count):
+            updates = self.compute_updates()
+            poisoned = {index: attack(updates[index], updates) for index in ATTACKERS} if attack else {}
+            self.chain.commit_updates(updates | poisoned)
+            self.models.append(self.chain.model.copy())
+            for index in updates:
+                weights[index].append(self.chain.get_weights().get(index, 0.0))
+        return np.array([np.mean(values or [np.nan]) for values in weights])
+
+    def measure_error(self):
+        return np.linalg.norm(self.chain.model - self.minimum) / np.linalg.norm(self.minimum)
+
+
+def flip_sign(update, updates):
+    return -10 * update
+
+
+def get_reasons(consortium):
+    return {consortium.chain.get_reasons().get(index) for index in ATTACKERS}
+
+
+def test_honest_trainers_keep_their_weight_after_convergence():
+    consortium = Consortium()
+    assert consortium.run_versions(150).min() > 0.95
+    assert consortium.measure_error() < 0.1
+
+
+def test_opposed_trainers_are_rejected_and_recover():
+    consortium = Consortium()
+    weights = consortium.run_versions(15, flip_sign)
+    assert get_reasons(consortium) == {"opposed"}
+    assert weights[HONEST].min() > 0.99
+    assert consortium.run_versions(12)[list(ATTACKERS)].max() < 0.1
+    consortium.run_versions(300)
+    assert consortium.run_versions(3).min() > 0.99
+
+
+def test_unfiltered_rule_merges_the_same_attack_and_diverges():
+    filtered, unfiltered = Consortium(), Consortium("unfiltered")
+    filtered.run_versions(20, flip_sign)
+    assert unfiltered.run_versions(20, flip_sign).min() == 1
+    assert filtered.measure_error() < 0.2 < 2 < unfiltered.measure_error()
+
+
+def test_colluders_are_rejected_from_their_first_buffer():
+    consortium = Consortium()
+    consortium.run_versions(30)
+    shared_direction = consortium.draw_vector()
+    consortium.run_versions(1, lambda update, updates: shared_direction)
+    assert get_reasons(consortium) == {"colluding"}
+    assert consortium.run_versions(15)[HONEST].min() > 0.99
+    assert consortium.run_versions(3).min() > 0.99
+
+
+def test_copies_of_an_update_do_not_reject_its_author():
+    consortium, victim = Consortium(), HONEST[10]
+    consortium.run_versions(31)
+    newest = {victim: consortium.draw_vector()}
+
+    def copy_victim(update, updates):
+        newest[victim] = updates.get(victim, newest[victim])
+        return newest[victim]
+
+    assert consortium.run_versions(30, copy_victim)[victim] > 0.95
+
+
+def test_unopposed_constant_push_is_rejected_as_drift():
+    consortium = Consortium()
+    consortium.run_versions(90)
+    directions = {index: consortium.rng.standard_normal(LAYOUT.size) * ~consortium.is_used for index in ATTACKERS}
+    attackers = iter(ATTACKERS * 40)
+    consortium.run_versions(40, lambda update, updates: update + 0.3 * directions[next(attackers)])
+    assert get_reasons(consortium) == {"drifting"}
+
+
+def test_late_joiner_with_private_coordinates_keeps_its_weight():
+    consortium, joiner = Consortium(), HONEST[0]
+    private_minimum = consortium.rng.standard_normal(LAYOUT.size) * ~consortium.is_used
+    for version in range(210):
+        updates = consortium.compute_updates()
+        if joiner in updates and version < 90:
+            del updates[joiner]
+        elif joiner in updates:
+            updates[joiner] += 0.3 * (private_minimum - consortium.chain.model) * ~consortium.is_used
+        consortium.chain.commit_updates(updates)
+        consortium.models.append(consortium.chain.model.copy())
+        assert consortium.chain.get_trusts()[joiner] > 0.95
+    assert consortium.chain.model @ private_minimum > 0.1 * private_minimum @ private_minimum
+
+
+def test_at_most_f_updates_are_rejected():
+    consortium = Consortium()
+    consortium.run_versions(30)
+    updates, shared_direction = consortium.compute_updates(), consortium.draw_vector()
+    consortium.chain.commit_updates(updates | dict.fromkeys(list(updates)[:6], shared_direction))
+    assert len(consortium.chain.get_reasons()) <= len(ATTACKERS)
+    assert sum(weight <= 0.05 for weight in consortium.chain.get_weights().values()) >= 2
+
+
+def commit_variants(consortium, variants, staleness=None):
+    """Return the delta of one buffer with each of `variants` (updates by trainer) applied, from the same parent."""
+    chain, updates = consortium.chain, consortium.compute_updates()
+    manifest, record, deltas = chain.manifest, chain.record, []
+    for index, variant in enumerate(variants):
+        chain.manifest, chain.record = manifest, record
+        deltas.append(chain.commit_updates(updates | variant, staleness if index else None))
+    return deltas
+
+
+def test_norm_beyond_the_credit_gains_nothing():
+    consortium = Consortium()
+    direction = consortium.draw_vector()
+    large, huge = commit_variants(consortium, [{0: direction * factor} for factor in (2**4, 2**24)])
+    np.testing.assert_allclose(large, huge, atol=1e-3)
+
+
+def test_frequent_submitter_spends_the_same_norm_per_round():
+    consortium = Consortium(curvature=0.01)
+    consortium.run_versions(30)
+    consortium.run_versions(6, lambda update, updates: 100 * update)
+    probes = {index: np.zeros(LAYOUT.size) for index in (ATTACKERS[0], HONEST[0])}
+    zero, frequent, typical = commit_variants(
+        consortium, [probes, *({**probes, index: 100 * consortium.draw_vector()} for index in probes)]
+    )
+    assert np.linalg.norm(frequent - zero) < 0.4 * np.linalg.norm(typical - zero)
+
+
+def test_spike_is_limited_to_the_magnitudes_of_other_updates():
+    consortium, spike = Consortium(), np.zeros(LAYOUT.size)
+    spike[0] = 1000
+    plain, spiked = commit_variants(consortium, [{}, dict.fromkeys(ATTACKERS[:1], spike)])
+    assert abs(spiked - plain)[0] < 0.25 * np.abs(plain).max()
+
+
+def test_negligible_values_do_not_dilute_a_coordinate():
+    consortium = Consortium()
+    zeros, negligible = commit_variants(
+        consortium,
+        [{index: factor * consortium.draw_vector() for index in ATTACKERS} for factor in (0, 1e-6)],
+    )
+    np.testing.assert_allclose(zeros, negligible, atol=1e-3)
+
+
+def test_claimed_base_version_has_no_effect():
+    consortium = Consortium()
+    consortium.run_versions(8)
+    fresh, stale = commit_variants(consortium, [{}, {}], staleness=dict.fromkeys(ATTACKERS, 8))
+    np.testing.assert_array_equal(fresh, stale)
+
+
+def test_gain_falls_when_delay_causes_oscillation():
+    consortium = Consortium(curvature=1.0, delay=3)
+    consortium.run_versions(90)
+    assert consortium.chain.get_state().gain < INITIAL_GAIN / 2
+    assert consortium.measure_error() < 0.2
+
+
+def test_gain_rises_when_local_steps_are_small():
+    consortium = Consortium(curvature=0.002)
+    consortium.run_versions(45)
+    assert consortium.chain.get_state().gain > 2 * INITIAL_GAIN
+
+
+@pytest.mark.parametrize("factor", [2.0**-20, 2.0**20])
+def test_rule_is_scale_free(factor):
+    reference, scaled = Consortium(), Consortium()
+    for _ in range(12):
+        updates = reference.compute_updates()
+        updates |= {index: -updates[index] for index in ATTACKERS}
+        delta = reference.chain.commit_updates(updates)
+        scaled_delta = scaled.chain.commit_updates({index: update * factor for index, update in updates.items()})
+        np.testing.assert_array_equal(delta * factor, scaled_delta)
+        assert reference.chain.get_weights() == scaled.chain.get_weights()
+
+
+def test_history_follows_the_trainer_across_roster_changes():
+    consortium = Consortium(curvature=0.02)
+    consortium.run_versions(15, flip_sign)
+    members = consortium.chain.roster.members
+    members["bank/new"] = members.pop(consortium.chain.trainers[HONEST[-1]])
+    consortium.run_versions(1)
+    assert len(consortium.chain.get_state().histories) == (TRAINER_COUNT - 1) * HISTORY_TYPE.itemsize
+    assert np.flatnonzero(consortium.chain.get_trusts() < 0.1).tolist() == list(ATTACKERS)
