@@ -130,6 +130,18 @@ async def test_replica_without_a_quorum_says_so(tmp_path):
         assert (status.replicas[0].state, status.waiting_for) == ("no_quorum", "quorum")
 
 
+async def test_replica_that_cannot_call_its_peers_leaves_the_ranking(tmp_path, monkeypatch):
+    async def refuse_request(*_):
+        raise UnavailableError("blocked")
+
+    async with Cluster(tmp_path, replica_count=3) as cluster:
+        blocked, other = cluster.replicas[0], cluster.replicas[1]
+        await wait_until(lambda: other.peers.get_health(blocked.member_id).state == "ready")
+        monkeypatch.setattr(blocked.peers, "_request", refuse_request)
+        await wait_until(lambda: other.peers.get_health(blocked.member_id).state == "no_quorum")
+        assert blocked.publisher.is_ready
+
+
 async def test_retention_frees_space_when_a_new_snapshot_does_not_fit(tmp_path, monkeypatch):
     async def refuse_snapshot(*_):
         raise RefusalError(Reason.DISK_FULL, "no space left")

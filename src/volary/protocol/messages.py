@@ -127,7 +127,7 @@ class ReplicaHealth(msgspec.Struct, frozen=True):
     member_id: str
     url: str
     state: str
-    """`ready`, `starting` (not yet caught up), `no_quorum` (its etcd member has lost the majority), `disk_full`,
+    """`ready`, `starting` (not yet caught up), `no_quorum` (it or its etcd member has lost the majority), `disk_full`,
     `lagging` (it cannot index the head) or `unreachable`."""
     head_version: int | None = None
     is_metadata_leader: bool = False

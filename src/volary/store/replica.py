@@ -99,7 +99,8 @@ class Replica:
     def _get_state(self) -> str:
         if not self.publisher.is_caught_up:
             return "starting"
-        if not self.publisher.is_ready:
+        # Behind a one-way firewall etcd still works, but no blob can be stored, so steps must go to other replicas.
+        if not self.publisher.is_ready or len(self.peers.list_reachable_peers()) + 1 < self.membership.majority_size:
             return "no_quorum"
         return "disk_full" if self.is_disk_full else "lagging" if self.publisher.is_lagging else "ready"
 
