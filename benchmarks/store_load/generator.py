@@ -32,7 +32,8 @@ class Identity:
         self._sequence, self._update_id, self._version = 0, None, -1
 
     async def connect(self):
-        head = await self._client.poll_head()
+        """Open two connections, as a running trainer has: one for the long poll and one for transfers."""
+        head, _ = await asyncio.gather(self._client.poll_head(), self._client.poll_head())
         self._sequence, self._version = head.response.last_sequence, head.head.version
 
     async def submit_update(self):
@@ -109,7 +110,7 @@ async def generate_load(run, indices, rate, duration, history_path, wait_for_sta
             client = StoreClient(run.get_client_config(get_trainer_id(index)), CLIENT_TIMEOUT)
             identities.append(Identity(index, await stack.enter_async_context(client), payload, history, add_idle))
             add_idle(identities[-1])
-        await map_concurrently(Identity.connect, identities, concurrency=4)
+        await map_concurrently(Identity.connect, identities, concurrency=1)
         start_time = await asyncio.to_thread(wait_for_start)
         await map_concurrently(Identity.connect, identities, concurrency=4)
         gc.freeze()

@@ -89,7 +89,10 @@ def find_histogram_bound(metrics, name, share):
 async def create_report(run, history_paths):
     record, manifests = await collect_record(run, history_paths)
     metrics = await read_metrics(run)
-    first, *entries = [entry for entry in record.chain[WARM_UP_VERSION_COUNT:] if entry.time <= record.stop_time]
+    timely_entries = [entry for entry in record.chain[WARM_UP_VERSION_COUNT:] if entry.time <= record.stop_time]
+    if len(timely_entries) < 2:
+        raise SystemExit(f"{len(timely_entries)} versions committed after the warm-up; a rate needs at least 2")
+    first, *entries = timely_entries
     submits = [(record.submits[update.update_id], entry) for entry in entries for update in entry.updates]
     acknowledged = [(submit, record.acknowledgements[submit.update_id]) for submit, _ in submits]
     return {
