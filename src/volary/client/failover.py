@@ -81,7 +81,8 @@ class ReplicaSet:
         backoff, progress, stall_timeout = Backoff(timeout), get_progress(), STALL_TIMEOUT_SECONDS
         while True:
             errors: dict[str, VolaryError] = {}
-            for endpoint in self.rank_endpoints():
+            endpoints = self.rank_endpoints()
+            for endpoint in endpoints:
                 try:
                     result = await attempt(endpoint.url, stall_timeout)
                 except (UnavailableError, RefusalError, IntegrityError) as error:
@@ -102,7 +103,7 @@ class ReplicaSet:
             if get_progress() > progress:
                 progress = get_progress()
                 backoff.reset()
-            _raise_final_error(errors, backoff.is_expired)
+            _raise_final_error(errors, len(endpoints), backoff.is_expired)
             await backoff.wait()
 
     def _penalize_invalid_peers(self, errors: dict[str, VolaryError]) -> None:
@@ -111,10 +112,10 @@ class ReplicaSet:
                 self._endpoints[url].record_failure()
 
 
-def _raise_final_error(errors: dict[str, VolaryError], is_expired: bool) -> None:
-    """Raise the error that ends a call after one pass over the replicas, if there is one."""
+def _raise_final_error(errors: dict[str, VolaryError], replica_count: int, is_expired: bool) -> None:
+    """Raise the error that ends a call after one pass, which a busy replica may have ended early."""
     final_errors = [error for error in errors.values() if not is_transient(error)]
-    if 2 * len(final_errors) >= len(errors):
+    if 2 * len(final_errors) >= replica_count:
         raise max(final_errors, key=lambda error: isinstance(error, RefusalError))
     if is_expired:
         causes = "; ".join(f"{url}: {error}" for url, error in errors.items())
