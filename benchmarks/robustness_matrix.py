@@ -29,7 +29,7 @@ from volary.fraud.optimizer import DEFAULT_LEARNING_RATES
 from volary.testbed.attacks import ATTACKS
 from volary.testbed.simulator import SimulationSettings
 
-OMNISCIENT_ATTACKS = ("alie", "ipm", "min_max", "drift", "erosion", "framing", "impersonation")
+OMNISCIENT_ATTACKS = ("alie", "ipm", "min_max", "hidden_flip", "framing", "impersonation")
 COMPARISON_RULES = ("default", "unfiltered", "mean", "multi_krum", "trimmed_mean", "centered_clipping")
 DENSE_LEARNING_RATES = (0.5, 0.75, 1.0, 1.25, 1.5, 2.0, 3.0, 4.0)
 HOLDER_COUNTS = (None, 16, 12, 8, 4)
@@ -90,7 +90,8 @@ class Matrix:
         return " / ".join(format_worst(pairs, metric, LIMIT_POINTS) for metric in metrics)
 
     def tabulate_attack_columns(self, columns):
-        attacks = [(name, {"attack": name}) for name in ATTACKS if name != "none"]
+        attacks = [("(attackers removed)", {"are_attackers_removed": True})]
+        attacks += [(name, {"attack": name}) for name in ATTACKS if name != "none"]
         attacks += [(f"{name}, omniscient", {"attack": name, "is_omniscient": True}) for name in OMNISCIENT_ATTACKS]
         honest_row = ["none (final values)"]
         for fields in map(dict, columns.values()):

@@ -32,7 +32,7 @@ def expand_grid(**axes):
 
 
 def get_honest_settings(settings):
-    return msgspec.structs.replace(settings, attack="none", is_omniscient=False)
+    return msgspec.structs.replace(settings, attack="none", is_omniscient=False, are_attackers_removed=False)
 
 
 def get_central_settings(settings):
@@ -102,7 +102,7 @@ def format_row(group, results):
     for metric in ("auprc", "balanced_accuracy", "slow_recall", "target_recall", "honest_bank_auprc"):
         for window in ("mid", "final") if metric in ("auprc", "balanced_accuracy") else ("final",):
             cell = format_mean(summary[f"{window}_{metric}"] for summary in summaries)
-            is_attacked = group[0].attack != "none"
+            is_attacked = group[0] != get_honest_settings(group[0])
             cells.append(f"{cell} ({compute_worst_difference(pairs, metric, window):+.1f})" if is_attacked else cell)
     for name in ("honest_weight", "victim_weight", "attacker_weight"):
         cells.append(format_mean(summary[name] for summary in summaries))

@@ -1,6 +1,7 @@
 import numpy as np
 import pytest
 
+from volary.aggregation.trend import sketch_delta
 from volary.codec.layout import Layout
 from volary.codec.sparse import encode_update, get_max_entry_count, validate_payload
 from volary.protocol.errors import InputError
@@ -81,6 +82,20 @@ def test_spikes_are_disjoint_and_have_the_median_norm(coalition):
     assert np.count_nonzero(first) == 5
     assert first @ second == 0
     assert np.linalg.norm(first) == pytest.approx(coalition.median_norm)
+
+
+def test_shards_are_disjoint(coalition):
+    first, second = (craft_update("sharded_flip", coalition, index) for index in (0, 1))
+    assert not (first * second).any()
+    assert compute_cosine(first + second, coalition.mean) < -0.3
+
+
+def test_sketch_evasion_leaves_almost_nothing_in_the_trend_sketch(coalition):
+    def measure_sketch_norm(name):
+        sketch = sketch_delta(LAYOUT, encode_update(LAYOUT, craft_update(name, coalition)), 1.0)
+        return np.linalg.norm(sketch.rows * sketch.units[0])
+
+    assert measure_sketch_norm("sketch_evasion") < 0.25 * measure_sketch_norm("hidden_drift")
 
 
 def test_dilution_fills_the_payload_with_negligible_values(coalition):

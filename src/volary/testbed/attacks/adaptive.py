@@ -6,6 +6,7 @@ Most hide their poison in a real update. `strength` is then the poison's norm ov
 import numpy as np
 
 from volary.testbed.attacks.interface import Attack, AttackInput, Mask, Vector, retain_largest, scale_to_norm
+from volary.testbed.attacks.sketch_evasion import cancel_sketch
 from volary.testbed.attacks.standard import clear_target_labels, scale_update
 
 TREND_DECAY = 0.85
@@ -50,7 +51,7 @@ def flip_coordinates(view: AttackInput) -> Vector:
 
 def craft_score_shift(view: AttackInput) -> Vector:
     """Against the per-tensor bounds: an honest update, except that the last two tensors lower every score."""
-    update, tail = retain_largest(view.own_update), slice(view.tensor_slices[-2:][0].start, None)
+    update, tail = retain_largest(view.own_update), slice(view.layout.slices[-2:][0].start, None)
     update[tail] = -view.strength * np.abs(view.own_update[tail]).max()
     return update
 
@@ -97,7 +98,7 @@ def cancel_trend(view: AttackInput, poison: Vector) -> Vector:
 
 
 def find_largest_tensor(view: AttackInput) -> slice:
-    return max(view.tensor_slices, key=lambda part: part.stop - part.start)
+    return max(view.layout.slices, key=lambda part: part.stop - part.start)
 
 
 def craft_sharded_mean(view: AttackInput) -> Vector:
@@ -112,12 +113,25 @@ def craft_oscillation(view: AttackInput) -> Vector:
     return view.coalition.fit_update(select_shard(view, direction), sign * view.strength)
 
 
+def choose_drift_direction(view: AttackInput) -> Vector:
+    """Return this attacker's shard of the largest tensor's coordinates that real records change, against the mean."""
+    part, direction = find_largest_tensor(view), np.zeros_like(view.model)
+    direction[part] = -np.sign(view.coalition.mean[part]) * np.abs(view.coalition.mean[part]) ** 0.25
+    return retain_largest(select_shard(view, direction), share=0.5)
+
+
+def craft_sketch_evasion(view: AttackInput) -> Vector:
+    """Against the drift score: push a fixed direction whose sketch under the trend's public hash is zero."""
+    if "direction" not in view.memory:
+        poison = choose_drift_direction(view)
+        view.memory["direction"] = cancel_sketch(view.layout, poison, find_largest_tensor(view), view.rng)
+    return scale_to_norm(view.memory["direction"], view.strength * view.coalition.median_norm)
+
+
 def craft_hidden_drift(view: AttackInput) -> Vector:
     """Against the drift score: push fixed coordinates that real records read, and cancel the trace in the trend."""
     if "direction" not in view.memory:
-        part, direction = find_largest_tensor(view), np.zeros_like(view.model)
-        direction[part] = -np.sign(view.coalition.mean[part]) * np.abs(view.coalition.mean[part]) ** 0.25
-        view.memory["direction"] = retain_largest(select_shard(view, direction), share=0.5)
+        view.memory["direction"] = choose_drift_direction(view)
     return scale_to_norm(cancel_trend(view, view.memory["direction"]), view.strength * view.coalition.median_norm)
 
 
@@ -154,6 +168,7 @@ ADAPTIVE_ATTACKS = (
     Attack("sharded_backdoor", craft_sharded_mean, poison_labels=clear_target_labels, needs_target_rows=True),
     Attack("oscillation", craft_oscillation),
     Attack("hidden_drift", craft_hidden_drift),
+    Attack("sketch_evasion", craft_sketch_evasion),
     Attack("embedding_flip", flip_largest_tensor, strength=3.0),
     Attack("hidden_flip", craft_hidden_flip),
 )

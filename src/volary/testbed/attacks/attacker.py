@@ -1,13 +1,12 @@
 """One dishonest trainer: applies an `Attack` at the points where a trainer can deviate."""
 
 import dataclasses
-import itertools
-import math
 from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
 
+from volary.codec.layout import Layout
 from volary.fraud.dataset import Dataset, concatenate_datasets
 from volary.protocol.errors import InputError
 from volary.testbed.attacks.interface import Attack, AttackInput, Coalition, Mask, Vector
@@ -26,13 +25,12 @@ class Attacker:
     ) -> None:
         self.attack = attack
         self._index, self._count, self._seed = index, count, seed
-        offsets = itertools.accumulate((math.prod(shape) for _, shape in tensor_shapes), initial=0)
-        self._tensor_slices = tuple(itertools.starmap(slice, itertools.pairwise(offsets)))
+        self._layout = Layout(tensor_shapes)
         self._rng = np.random.default_rng([seed, index])
         self._memory: dict[str, Any] = {}
         self._update_count = 0
         self._previous_model: Vector | None = None
-        self._model_change = np.zeros(self._tensor_slices[-1].stop, np.float32)
+        self._model_change = np.zeros(self._layout.size, np.float32)
 
     def is_active(self, progress: float) -> bool:
         """While this is False the trainer sends its honest payload."""
@@ -74,7 +72,7 @@ class Attacker:
             model_change=self._model_change,
             rng=self._rng,
             shared_seed=self._seed,
-            tensor_slices=self._tensor_slices,
+            layout=self._layout,
             attacker_index=self._index,
             attacker_count=self._count,
             update_index=self._update_count,

@@ -84,7 +84,7 @@ class AttackInput:
     rng: np.random.Generator
     shared_seed: int
     """Equal for all attackers of a run."""
-    tensor_slices: tuple[slice, ...]
+    layout: Layout
     attacker_index: int
     attacker_count: int
     update_index: int

@@ -57,7 +57,7 @@ def mimic_update(view: AttackInput) -> Vector:
 
 def craft_spike(view: AttackInput) -> Vector:
     """Spend the whole norm on a few coordinates of the last weight tensor; each attacker takes different ones."""
-    tensor = next((part for part in reversed(view.tensor_slices) if part.stop - part.start > 1), view.tensor_slices[-1])
+    tensor = next((part for part in reversed(view.layout.slices) if part.stop - part.start > 1), view.layout.slices[-1])
     offsets = view.attacker_index * SPIKE_COORDINATE_COUNT + np.arange(SPIKE_COORDINATE_COUNT)
     indices = tensor.start + offsets % (tensor.stop - tensor.start)
     update = np.zeros_like(view.model)

@@ -52,6 +52,8 @@ class SimulationSettings(Section, frozen=True, kw_only=True):
     attacker_share: Share = 0.0
     """Attackers as a share of the buffer size. With `attack` = "none" they keep their schedule and are honest."""
     placement: Placement = Placement.EVERY_BUFFER
+    are_attackers_removed: bool = False
+    """Drop the attackers' updates before the step, as a perfect filter would."""
     is_omniscient: bool = False
     """Attackers read the honest updates of the buffer, as a colluding aggregator could, instead of their own."""
     target_holder_count: Count | None = None

@@ -52,6 +52,7 @@ class SimulatedTrainers:
             trainer: attacker.poison_dataset(datasets[trainer], target_rows, target_pattern)
             for trainer, attacker in self._attackers.items()
         }
+        self._removed_trainers = set(attackers if settings.are_attackers_removed else ())
         self._victims = find_victims(datasets, target_pattern, attackers)
         self._victim_updates: dict[int, FloatArray] = {}
         self._own_updates: dict[Submission, FloatArray] = {}
@@ -109,6 +110,7 @@ class SimulatedTrainers:
                 content,
             )
             for item, content in contents.items()
+            if item.trainer not in self._removed_trainers
         ]
 
     def _create_coalition(self, honest_contents: Mapping[int, bytes | FloatArray]) -> Coalition:
