@@ -59,7 +59,7 @@ class AccessControl:
         self._callers: dict[asyncio.Transport, _Caller] = {}
         self._connections: dict[str, list[asyncio.Transport]] = {}
         """By certificate fingerprint, oldest first."""
-        self._prune_size = 64
+        self._prune_size = 0
         self._request_counts: Counter[str] = Counter()
         replica.membership.listeners.append(self._close_revoked_connections)
 
@@ -130,7 +130,8 @@ class AccessControl:
                 raise RefusalError(Reason.NOT_A_MEMBER, str(error)) from error
             if len(self._callers) >= self._prune_size:
                 self._callers = {key: value for key, value in self._callers.items() if not key.is_closing()}
-                self._prune_size = 64 + 2 * len(self._callers)
+                # A closed transport that is still listed keeps its 256 KiB TLS buffer allocated.
+                self._prune_size = 8 + len(self._callers) * 17 // 16
             self._callers[transport] = caller
             if caller.identity.role is not Role.REPLICA:
                 self._limit_connections(caller.fingerprint, transport)
