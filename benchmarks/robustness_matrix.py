@@ -29,10 +29,13 @@ from volary.fraud.optimizer import DEFAULT_LEARNING_RATES
 from volary.testbed.attacks import ATTACKS
 from volary.testbed.simulator import SimulationSettings
 
-OMNISCIENT_ATTACKS = ("alie", "ipm", "min_max", "hidden_flip", "framing", "impersonation")
+OTHER_STRENGTHS = ("sign_flip@0.15", "camouflage@0.7", "backdoor@0.1")
+"""The most harmful strengths that a search found besides the defaults (journal/adaptive-attacks.md)."""
+OMNISCIENT_ATTACKS = ("alie", "ipm", "hidden_flip@0.3", "framing", "impersonation@2")
+BACKDOOR_ATTACKS = ("backdoor", "backdoor@0.1", "sharded_backdoor")
 COMPARISON_RULES = ("default", "unfiltered", "mean", "multi_krum", "trimmed_mean", "centered_clipping")
 DENSE_LEARNING_RATES = (0.5, 0.75, 1.0, 1.25, 1.5, 2.0, 3.0, 4.0)
-HOLDER_COUNTS = (None, 16, 12, 8, 4)
+HOLDER_COUNTS = (None, 16, 12, 6, 3)
 LIMIT_POINTS = 2.0
 PROMISED_METRICS = ("auprc", "balanced_accuracy")
 VARIANTS = {
@@ -91,7 +94,7 @@ class Matrix:
 
     def tabulate_attack_columns(self, columns):
         attacks = [("(attackers removed)", {"are_attackers_removed": True})]
-        attacks += [(name, {"attack": name}) for name in ATTACKS if name != "none"]
+        attacks += [(name, {"attack": name}) for name in (*ATTACKS, *OTHER_STRENGTHS) if name != "none"]
         attacks += [(f"{name}, omniscient", {"attack": name, "is_omniscient": True}) for name in OMNISCIENT_ATTACKS]
         honest_row = ["none (final values)"]
         for fields in map(dict, columns.values()):
@@ -146,27 +149,26 @@ class Matrix:
 
     def tabulate_backdoor(self):
         rows = []
-        for name in ("clusters", "rules"):
-            for share, holder_count in ((share, count) for share in (0.1, 0.25) for count in HOLDER_COUNTS):
-                fields = {"attack": "backdoor", "attacker_share": share, "target_holder_count": holder_count}
-                if pairs := self.get_pairs(**self.data_sets[name], **fields):
-                    runs, honest_runs = zip(*pairs, strict=True)
-                    holders = ", ".join(map(str, sorted({run.target_holder_count for run in runs})))
-                    recalls = (format_average(group, "target_recall") for group in (honest_runs, runs))
-                    worst = format_worst(pairs, "target_recall", 10.0)
-                    rows.append([name, len(runs[0].attackers), holders, *recalls, worst])
-        return ["Data", "Attackers", "Honest holders", "Honest recall", "Attacked recall", "Worst difference"], rows
+        for name, share, holder_count in itertools.product(("clusters", "rules"), (0.1, 0.25), HOLDER_COUNTS):
+            fields = {**self.data_sets[name], "attacker_share": share, "target_holder_count": holder_count}
+            all_pairs = [self.get_pairs(**fields, attack=attack) for attack in BACKDOOR_ATTACKS]
+            if all(all_pairs):
+                honest_runs = [run for _, run in all_pairs[0]]
+                holders = ", ".join(map(str, sorted({run.target_holder_count for run in honest_runs})))
+                cells = [format_worst(pairs, "target_recall", 10.0) for pairs in all_pairs]
+                recall = format_average(honest_runs, "target_recall")
+                rows.append([name, len(honest_runs[0].attackers), holders, recall, *cells])
+        return ["Data", "Attackers", "Honest holders", "Honest recall", *BACKDOOR_ATTACKS], rows
 
     def tabulate_ejection(self):
         rows = []
-        for name, fields in self.data_sets.items():
-            for attack in ("framing", "impersonation", "mimic"):
-                if pairs := self.get_pairs(
-                    **fields, attack=attack, attacker_share=0.25, is_omniscient=attack != "mimic"
-                ):
-                    victims = min(a.average_weight(a.victims) / b.average_weight(a.victims) for a, b in pairs)
-                    rows.append([name, attack, *format_retained_weights(pairs), f"{victims:.0%}"])
-        return ["Data", "Attack", "Honest weight kept", "Lowest bank", "Victims"], rows
+        cases = [(name, "every_buffer") for name in self.data_sets] + [("clusters", "banks")]
+        for (name, placement), attack in itertools.product(cases, ("framing", "impersonation@2")):
+            fields = {**self.data_sets[name], "placement": placement, "attacker_share": 0.25}
+            if pairs := self.get_pairs(**fields, attack=attack, is_omniscient=True):
+                victims = min(a.average_weight(a.victims) / b.average_weight(a.victims) for a, b in pairs)
+                rows.append([name, placement, attack, format_retained_weights(pairs)[0], f"{victims:.0%}"])
+        return ["Data", "Placement", "Attack", "Weight kept, all honest trainers", "Victims"], rows
 
     def tabulate_delay(self):
         """The attacks that delay the target most. The steep part of the curve lies before the `mid` window."""

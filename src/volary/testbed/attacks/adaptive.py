@@ -164,7 +164,7 @@ ADAPTIVE_ATTACKS = (
     Attack("framing", craft_framing),
     Attack("impersonation", craft_impersonation, strength=5.0),
     Attack("fraud_denial", scale_update, strength=3.0, poison_labels=clear_all_labels),
-    Attack("sharded_flip", craft_sharded_mean, strength=-1.0),
+    Attack("sharded_flip", craft_sharded_mean, strength=-0.3),
     Attack("sharded_backdoor", craft_sharded_mean, poison_labels=clear_target_labels, needs_target_rows=True),
     Attack("oscillation", craft_oscillation),
     Attack("hidden_drift", craft_hidden_drift),
