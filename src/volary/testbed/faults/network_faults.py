@@ -52,7 +52,7 @@ def _create_socket(fault: Fault, node: Node, socket_type: int) -> socket.socket:
         return socket.socket(type=socket_type | socket.SOCK_NONBLOCK)
 
 
-async def _check_packets_are_lost(fault: Fault, source: Node, destination: Node) -> str:
+async def _is_delivered(fault: Fault, source: Node, destination: Node) -> bool:
     with (
         _create_socket(fault, source, socket.SOCK_DGRAM) as sender,
         _create_socket(fault, destination, socket.SOCK_DGRAM) as receiver,
@@ -62,9 +62,8 @@ async def _check_packets_are_lost(fault: Fault, source: Node, destination: Node)
             sender.sendto(b"probe", receiver.getsockname())
         await asyncio.sleep(_PROBE_SECONDS)
         with contextlib.suppress(BlockingIOError):
-            receiver.recv(1)
-            raise FaultError(f"a datagram from {source.member_id} reached {destination.member_id}")
-    return f"datagrams from {source.member_id} to {destination.member_id} were lost"
+            return bool(receiver.recv(1))
+    return False
 
 
 async def _check_connections_time_out(fault: Fault, source: Node, destination: Node) -> str:
@@ -94,14 +93,16 @@ async def partition_node(fault: Fault) -> str:
     local_nodes, peers, others = _split_nodes(fault)
     peer = fault.rng.choice(peers)
     others = {Kind.PEER_PARTITION: peers, Kind.PARTIAL_PARTITION: [peer]}.get(kind, others)
-    directions = [(_select_paths([node], others), node, peer), (_select_paths(others, [node]), peer, node)]
-    if kind is Kind.ONE_WAY_PARTITION:
-        directions = [fault.rng.choice(directions)]
+    paths = {"outbound": _select_paths([node], others), "inbound": _select_paths(others, [node])}
+    blocked = [fault.rng.choice(list(paths))] if kind is Kind.ONE_WAY_PARTITION else list(paths)
     fault.record_start()
-    with fault.mark_outage(*local_nodes), _drop_packets(fault, (path for paths, *_ in directions for path in paths)):
-        evidence = [await _check_packets_are_lost(fault, source, destination) for _, source, destination in directions]
+    with fault.mark_outage(*local_nodes), _drop_packets(fault, (path for name in blocked for path in paths[name])):
+        deliveries = await asyncio.gather(_is_delivered(fault, node, peer), _is_delivered(fault, peer, node))
+        is_delivered = dict(zip(paths, deliveries, strict=True))
+        if any(is_delivered[name] for name in blocked):
+            raise FaultError(f"datagrams to or from {peer.member_id} were delivered: {is_delivered}")
         await fault.wait_for_end()
-    return "; ".join(evidence)
+    return ", ".join(f"{name} datagrams {'arrived' if is_delivered[name] else 'were lost'}" for name in paths)
 
 
 async def block_connections(fault: Fault) -> str:
