@@ -63,7 +63,7 @@ CASES = {
     "acknowledge_before_inbox_write": ({"update_lost", "update_unknown"}, {"faults": KILLS}),
     "submit_without_compare": ({"sequence_reused"}, {"faults": [create_fault("flood", "trainer", 5, 15, count=2)]}),
     "commit_without_compare": ({"version_decreased", "fork"}, {"faults": [create_fault("pause", "step", 8, 10)]}),
-    "skip_start_gate": ({"update_lost", "fork", "version_decreased"}, {"faults": OLD_MAJORITY, "duration_seconds": 50}),
+    "skip_start_gate": ({"update_lost", "fork", "store_halted"}, {"faults": OLD_MAJORITY, "duration_seconds": 50}),
     "commit_other_bytes": ({"wrong_version"}, {}),
     "accept_stale_updates": ({"stale_update_saved"}, {"faults": REPLAY}),
     "merge_stale_updates": ({"stale_merge"}, {"faults": REPLAY}),

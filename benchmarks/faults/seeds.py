@@ -67,7 +67,9 @@ def main():
     parser.add_argument("--scheduled-seeds", type=int, nargs="*", default=[])
     parser.add_argument("--random-seeds", type=int, nargs="*", default=[])
     parser.add_argument("--long-seeds", type=int, nargs="*", default=[])
-    parser.add_argument("--job-count", type=int, default=1, help="runs at one time; each needs 8 cores for 40 updates/s")
+    parser.add_argument(
+        "--job-count", type=int, default=1, help="runs at one time; each needs 8 cores for 40 updates/s"
+    )
     options = parser.parse_args()
     runs = [("faults", seed) for seed in options.scheduled_seeds]
     runs += [("long_faults", seed) for seed in options.long_seeds]

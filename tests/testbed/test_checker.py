@@ -100,6 +100,7 @@ def test_correct_run_has_no_violation():
         ([ModelEvent("a/1", 2, "m2", time=9)], set()),
         ([ModelEvent("a/1", 2, "other", time=9)], {"model_mismatch"}),
         ([RefusalEvent("a/1", "a1", "too_stale", time=9)], {"refused_update_saved"}),
+        ([RefusalEvent("probe", "", "halted", time=9)], {"store_halted"}),
         (save_update(base_version=2), set()),
         (save_update(base_version=1), {"stale_update_saved"}),
         (save_update(base_version=2, is_invalid=True), {"invalid_update_saved"}),

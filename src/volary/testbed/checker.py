@@ -62,6 +62,8 @@ def _check_acknowledgements(record: RunRecord) -> Iterator[Violation]:
         if update_id not in accounted_ids:
             message = f"update {update_id} of {acknowledgement.trainer} is in no version and is not pending"
             yield Violation(1, "update_lost", message)
+    if halt := next((event for event in record.select_events(RefusalEvent) if event.reason == Reason.HALTED), None):
+        yield Violation(1, "store_halted", f"{halt.trainer} was told that the store has lost confirmed data")
 
 
 def _check_admission(record: RunRecord) -> Iterator[Violation]:

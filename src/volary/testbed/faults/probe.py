@@ -14,9 +14,9 @@ from volary.identity.tls import create_client_context
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Snapshot
 from volary.protocol.encoding import decode_object
-from volary.protocol.errors import RefusalError, UnavailableError
+from volary.protocol.errors import Reason, RefusalError, UnavailableError
 from volary.protocol.messages import Head, HeadResponse, Outcome, Status
-from volary.testbed.history import HistoryWriter, ModelEvent, OutcomeEvent, ReadEvent, compute_model_hash
+from volary.testbed.history import HistoryWriter, ModelEvent, OutcomeEvent, ReadEvent, RefusalEvent, compute_model_hash
 
 _POLL_SECONDS = 0.5
 _RETRY_SECONDS = 0.1
@@ -60,7 +60,9 @@ class ReplicaProbe:
                     outcome = await self._get_json(f"/v1/updates/{update_id}", Outcome)
                     self._history.record_event(OutcomeEvent(self._reader, update_id, outcome.state, outcome.version))
                 await asyncio.sleep(_POLL_SECONDS)
-            except (RefusalError, UnavailableError):
+            except (RefusalError, UnavailableError) as error:
+                if isinstance(error, RefusalError) and error.reason is Reason.HALTED:
+                    self._history.record_event(RefusalEvent(self._reader, "", error.reason))
                 await asyncio.sleep(_RETRY_SECONDS)
 
     async def _record_head(self) -> None:
