@@ -36,6 +36,7 @@ class Consortium:
         start = self.chain.manifest.version * HONEST_PER_BUFFER % len(HONEST)
         return {
             index: self.curvature
+            * self.is_used
             * (self.minimum + self.bank_offsets[index // TRAINERS_PER_BANK] + 0.3 * self.draw_vector() - base)
             for index in [*ATTACKERS, *HONEST[start : start + HONEST_PER_BUFFER]]
         }
@@ -120,17 +121,17 @@ def test_unopposed_constant_push_is_rejected_as_drift():
 
 def test_late_joiner_with_private_coordinates_keeps_its_weight():
     consortium, joiner = Consortium(), HONEST[0]
-    private_minimum = consortium.rng.standard_normal(LAYOUT.size) * ~consortium.is_used
+    private_minimum = 0.1 * consortium.rng.standard_normal(LAYOUT.size) * ~consortium.is_used
     for version in range(210):
         updates = consortium.compute_updates()
         if joiner in updates and version < 90:
             del updates[joiner]
         elif joiner in updates:
-            updates[joiner] += 0.3 * (private_minimum - consortium.chain.model) * ~consortium.is_used
+            updates[joiner] += 0.9 * (private_minimum - consortium.chain.model) * ~consortium.is_used
         consortium.chain.commit_updates(updates)
         consortium.models.append(consortium.chain.model.copy())
         assert consortium.chain.get_trusts()[joiner] > 0.95
-    assert consortium.chain.model @ private_minimum > 0.1 * private_minimum @ private_minimum
+    assert consortium.chain.model @ private_minimum > 0.5 * private_minimum @ private_minimum
 
 
 def test_at_most_f_updates_are_rejected():

@@ -33,7 +33,7 @@ MIN_WEIGHT = 0.05
 SIMILARITY_TOLERANCE = 1.6
 """One update's similarity is noisier than the moving average, so it counts only above this score."""
 
-BACKLOG_ALLOWANCE = 3.0
+BACKLOG_ALLOWANCE = 5.0
 """A trainer that joins late or returns moves the model until its data is learned. That raises its drift threshold
 by up to this many times."""
 BACKLOG_ACCRUAL_ROUNDS = 15.0
