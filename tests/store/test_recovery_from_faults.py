@@ -15,7 +15,7 @@ from volary.identity.roster import add_members
 from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
-from volary.protocol.messages import UpdateState
+from volary.protocol.messages import Acknowledgement, UpdateState
 from volary.protocol.update import UpdateHeader, compute_update_id, encode_envelope
 from volary.store.blobs import Blob, BlobDirectory
 from volary.store.config import RetentionConfig
@@ -27,15 +27,20 @@ def shorten_intervals(monkeypatch):
     monkeypatch.setattr("volary.store.publisher.MAX_PUBLICATION_LAG_SECONDS", 1.0)
 
 
+async def set_max_staleness(cluster, max_staleness):
+    def edit_roster(roster):
+        return replace(roster, parameters=replace(roster.parameters, max_staleness=max_staleness))
+
+    await change_roster(cluster, edit_roster)
+
+
 async def test_stale_pending_update_does_not_block_exactly_k_trainers(tmp_path):
     async with Cluster(tmp_path) as cluster:
         await cluster.commit_versions(1)
         clients = [await cluster.connect(trainer) for trainer in cluster.trainer_ids[:3]]
         updates = [cluster.create_update(name, 2, min(index, 1)) for index, name in enumerate(cluster.trainer_ids[:3])]
         await clients[0].submit_update(*updates[0])
-        await change_roster(
-            cluster, lambda roster: replace(roster, parameters=replace(roster.parameters, max_staleness=0))
-        )
+        await set_max_staleness(cluster, 0)
         for client, update in zip(clients[1:], updates[1:], strict=True):
             await client.submit_update(*update)
         assert (await clients[0].poll_head(1, timeout=20)).head.version == 2
@@ -68,6 +73,65 @@ async def test_payload_collected_while_its_trainer_was_revoked_is_stored_again(t
         resumed.set()
         await wait_until(lambda: compute_update_id(header) in replica.ledger.view.pending)
         assert replica.blobs.directory.list_names(BlobKind.UPDATE) == {compute_update_id(header)}
+
+
+async def test_paused_collector_keeps_a_payload_that_was_admitted_again(tmp_path, monkeypatch):
+    async with Cluster(tmp_path) as cluster:
+        replica, trainer = cluster.replicas[0], cluster.trainer_ids[3]
+        member, is_dead = replica.membership.roster.members[trainer], replica.collector._is_dead
+        collect_payloads, decided, resumed = replica.collector.collect_payloads, asyncio.Event(), asyncio.Event()
+
+        async def decide_and_pause(update_id):
+            if result := await is_dead(update_id):
+                decided.set()
+                await resumed.wait()
+            return result
+
+        monkeypatch.setattr(replica.collector, "_is_dead", decide_and_pause)
+        header, payload = cluster.create_update(trainer)
+        update_id = compute_update_id(header)
+        await revoke_member(cluster, trainer)
+        await replica.blobs.store_locally(
+            Blob(BlobKind.UPDATE, update_id, memoryview(encode_envelope(header, payload)))
+        )
+        await decided.wait()
+        collection = asyncio.create_task(collect_payloads())
+        await change_roster(cluster, lambda roster: add_members(roster, {trainer: member}))
+        await (await cluster.connect(trainer)).submit_update(header, payload)
+        resumed.set()
+        await collection
+        await collect_payloads()
+        assert replica.blobs.directory.list_names(BlobKind.UPDATE) == {update_id}
+
+
+async def test_retry_does_not_inherit_a_refusal_from_before_it_began(tmp_path, monkeypatch):
+    async with Cluster(tmp_path) as cluster:
+        await cluster.commit_versions(1)
+        submissions, trainer = cluster.replicas[0].submissions, cluster.trainer_ids[3]
+        save_update, wait_for_save = submissions._save_update, submissions._wait_for_save
+        refused, waiting_ids = asyncio.Event(), []
+
+        async def refuse_and_pause(*arguments):
+            monkeypatch.setattr(submissions, "_save_update", save_update)
+            await set_max_staleness(cluster, 0)
+            try:
+                await save_update(*arguments)
+            finally:
+                await set_max_staleness(cluster, 1)
+                refused.set()
+                await wait_until(lambda: len(waiting_ids) >= 2)
+
+        async def record_waiter(update_id, *arguments):
+            waiting_ids.append(update_id)
+            await wait_for_save(update_id, *arguments)
+
+        monkeypatch.setattr(submissions, "_save_update", refuse_and_pause)
+        monkeypatch.setattr(submissions, "_wait_for_save", record_waiter)
+        client, update = await cluster.connect(trainer), cluster.create_update(trainer)
+        first_request = asyncio.create_task(client.submit_update(*update))
+        await refused.wait()
+        results = await asyncio.gather(first_request, client.submit_update(*update), return_exceptions=True)
+        assert results[1] == Acknowledgement(0, compute_update_id(update[0]), trainer, 1, 0)
 
 
 async def test_replica_that_cannot_index_a_head_ends_its_polls(tmp_path, monkeypatch):

@@ -66,7 +66,7 @@ class Submissions:
             payload = await receive_payload()
             task = self._find_save(update_id, header.trainer) or self._start_save(update_id, header, payload)
         if task is not None:
-            await self._wait_for_save(update_id, task)
+            await self._wait_for_save(update_id, header, task)
         logger.info("acknowledged", extra={"update_id": update_id, "trainer": header.trainer})
         epoch = self._ledger.view.control.epoch
         return Acknowledgement(epoch, update_id, header.trainer, header.sequence, header.base_version)
@@ -89,15 +89,25 @@ class Submissions:
         self._saves[header.trainer] = (update_id, task)
         return task
 
-    async def _wait_for_save(self, update_id: str, task: asyncio.Task[None]) -> None:
+    async def _wait_for_save(self, update_id: str, header: UpdateHeader, task: asyncio.Task[None]) -> None:
         """Ask the client to come back only while other saves succeed; otherwise it should fail over."""
         while True:
             saved_count = self._saved_count
             await asyncio.wait([task], timeout=RESPONSE_SECONDS)
             if task.done():
-                return task.result()
+                return await self._confirm_result(update_id, header, task)
             if self._saved_count > saved_count:
                 raise RefusalError(Reason.RATE_LIMITED, f"update {update_id} is received and queued; ask again")
+
+    async def _confirm_result(self, update_id: str, header: UpdateHeader, task: asyncio.Task[None]) -> None:
+        """`task` may have decided before this request began, under a roster that was replaced since."""
+        error = task.exception()
+        if not (isinstance(error, RefusalError) and error.reason in (Reason.TOO_STALE, Reason.NOT_A_MEMBER)):
+            task.result()
+        elif not await self._recheck(update_id, header):
+            raise RefusalError(
+                Reason.RATE_LIMITED, f"the roster changed while update {update_id} was saved; send again"
+            )
 
     async def _save_update(self, update_id: str, header: UpdateHeader, payload: bytes) -> None:
         async with self._slots:
