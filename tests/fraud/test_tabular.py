@@ -173,6 +173,41 @@ def test_timestamp_is_the_hour_of_the_day_in_both_formats(tmp_path):
         np.testing.assert_allclose(hours, [22.5, np.nan], rtol=1e-5)
 
 
+@pytest.mark.parametrize(
+    ("text", "expected_hour"),
+    [
+        ("3/1/2024 9:30", 9.5),
+        ("3/1/24 10:30 PM", 22.5),
+        ("3/1/24 12:30:00 AM", 0.5),
+        ("3/1/24 12:30\u202fPM", 12.5),
+        ("31.03.2024, 22:30", 22.5),
+        ("01-Mar-24 22:30", 22.5),
+        ("2024/03/01 22:30:59.123", 22.5),
+        ("2024-03-01 22:30:00 UTC", 22.5),
+        ("2024-03-02 00:30:00+02:00", 22.5),
+        ("2024-03-01T21:00:00-0330", 0.5),
+        ("2024-03-01 23:30:00+01", 22.5),
+    ],
+)
+def test_timestamp_in_a_spreadsheet_format_or_with_an_offset_gives_its_hour(tmp_path, text, expected_hour):
+    path = write_csv(tmp_path, f"time;is_fraud\n{text};0\n;1\n")
+    hours = np.sinh(read_dataset(path, infer_schema([path])).numeric[:, 0])
+    np.testing.assert_allclose(hours, [expected_hour, np.nan], rtol=1e-5)
+
+
+@pytest.mark.parametrize("text", ["3/1/2024", "30:15.2", "3/1/24 13:30 PM", "2024-03-01 24:00", "2024-03-01 10:00 CET"])
+def test_timestamp_without_a_definite_hour_is_refused(tmp_path, text):
+    schema = FeatureSchema(numeric_columns=("time",), timestamp_columns=("time",))
+    with pytest.raises(InputError, match="column 'time', row 3: expected a timestamp"):
+        read_dataset(write_csv(tmp_path, f"time;is_fraud\n3/1/24 9:30;0\n{text};1\n"), schema)
+
+
+def test_inferred_schema_omits_a_column_that_some_files_lack(tmp_path, caplog):
+    first = write_parquet(tmp_path, TYPED_COLUMNS | {"branch": ["a", "b", "c"]}, "first.parquet")
+    assert infer_schema([first, write_parquet(tmp_path, TYPED_COLUMNS, "second.parquet")]) == SCHEMA
+    assert "['branch'] are not features" in caplog.text
+
+
 def sample_sorted_stream(seed):
     """Each record's amount is its index. The last 200 of 50,000 records are the fraud."""
     schema = FeatureSchema(numeric_columns=("amount",))

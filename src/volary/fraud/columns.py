@@ -20,7 +20,12 @@ _NUMBER_PATTERNS = {
     mark: rf"^[+-]?((\d+|[1-9]\d{{0,2}}({group_mark}\d{{3}})+)(\{mark}\d*)?|\{mark}\d+)(e[+-]?\d+)?$"
     for mark, group_mark in _GROUP_MARKS.items()
 }
-_TIMESTAMP_PATTERN = r"^\d{4}-\d\d-\d\d[t ](?P<hour>[01]\d|2[0-3]):(?P<minute>[0-5]\d)(?::[\d.]+)?(?:z|\+00[:0]*)?$"
+_DATE_PATTERN = r"\d{1,4}[-/.] ?(?:\d\d?|[a-z]{3})[-/.] ?\d{1,4}"
+"""Only the time of day is used, so the order of day, month and year does not matter."""
+_TIMESTAMP_PATTERN = (
+    rf"^{_DATE_PATTERN}(?:t|,? +)(?P<hour>[01]?\d|2[0-3]):(?P<minute>[0-5]\d)(?::[\d.,]+)?(?: ?(?P<half_day>[ap])m)?"
+    r" ?(?:z|utc|(?P<sign>[+-])(?P<offset_hour>[01]\d):?(?P<offset_minute>[0-5]\d)?)?$"
+)
 
 
 class CellError(Exception):
@@ -110,18 +115,30 @@ def convert_numbers(values: pa.Array, decimal_mark: str | None) -> NDArray[np.fl
     return numbers
 
 
+def parse_minute_of_day(values: pa.Array) -> NDArray[np.float64]:
+    texts = normalize_text(values, _MISSING_NUMBERS)
+    parts = pc.extract_regex(texts, _TIMESTAMP_PATTERN)
+
+    def read_number(name: str) -> NDArray[np.float64]:
+        return to_numpy(pc.utf8_lpad(pc.struct_field(parts, name), 1, "0").cast(pa.float64()))
+
+    def match_field(name: str, text: str) -> NDArray[np.bool_]:
+        return to_numpy(pc.equal(pc.struct_field(parts, name), text).fill_null(False))
+
+    hours, is_24_hour = read_number("hour"), match_field("half_day", "")
+    is_invalid = (to_numpy(texts.is_valid()) & to_numpy(parts.is_null())) | (~is_24_hour & (hours > 12))
+    reject_cells(is_invalid, "expected a timestamp with date and time, such as 2024-03-01 22:30 or 3/1/24 10:30 PM")
+    hours = np.where(is_24_hour, hours, hours % 12 + 12 * match_field("half_day", "p"))
+    offsets = 60 * read_number("offset_hour") + read_number("offset_minute")
+    return (60 * hours + read_number("minute") - np.where(match_field("sign", "-"), -offsets, offsets)) % (24 * 60)
+
+
 def convert_timestamps(values: pa.Array) -> NDArray[np.float64]:
     """Return the hour of the day with its minutes, in UTC if the value has a time zone."""
-    if pa.types.is_timestamp(values.type):
-        values = values.cast(pa.timestamp(values.type.unit))
-        hours, minutes = pc.hour(values), pc.minute(values)
-    else:
-        texts = normalize_text(values, _MISSING_NUMBERS)
-        parts = pc.extract_regex(texts, _TIMESTAMP_PATTERN)
-        is_invalid = to_numpy(texts.is_valid()) & to_numpy(parts.is_null())
-        reject_cells(is_invalid, "expected a timestamp as YYYY-MM-DD HH:MM[:SS], in UTC or without a time zone")
-        hours, minutes = parts.flatten()
-    return to_numpy(pc.add(hours.cast(pa.float64()), pc.divide(minutes.cast(pa.float64()), 60)))
+    if not pa.types.is_timestamp(values.type):
+        return parse_minute_of_day(values) / 60
+    values = values.cast(pa.timestamp(values.type.unit))
+    return np.asarray((60 * to_numpy(pc.hour(values)) + to_numpy(pc.minute(values))) / 60, np.float64)
 
 
 def normalize_categories(values: pa.Array) -> tuple[pa.Array, NDArray[np.int32]]:

@@ -2,6 +2,7 @@
 
 import logging
 import re
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any, Literal, TypeAlias
@@ -69,15 +70,22 @@ def infer_schema(
 ) -> FeatureSchema:
     """Derive a schema from column names and types: text, integers and booleans are categorical.
 
-    Card and account identifiers, and columns of other types than these, floats, decimals and timestamps, are left out.
+    Floats, decimals and timestamps are numeric. Card and account identifiers, columns of other types, and columns
+    that some files lack are left out.
     """
     kinds: dict[str, ColumnKind] = {}
+    file_counts: Counter[str] = Counter()
     for path in paths:
         for name, kind in classify_columns(path, label_column, options or CsvOptions()).items():
             key = normalize_column_name(name)
+            file_counts[key] += 1
             kinds[key] = (
                 "unsupported" if is_identifier(name) else max(kind, kinds.get(key, kind), key=_KIND_PRECEDENCE.index)
             )
+
+    if partial_names := sorted(name for name in kinds if file_counts[name] < len(paths)):
+        logger.warning("columns %s are not features: some files lack them", partial_names)
+        kinds = {name: kind for name, kind in kinds.items() if name not in partial_names}
 
     def select_columns(*selected_kinds: ColumnKind) -> tuple[str, ...]:
         return tuple(sorted(name for name, kind in kinds.items() if kind in selected_kinds))
