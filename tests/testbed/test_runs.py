@@ -47,11 +47,11 @@ def raise_error(own_update, colluder_updates, model, rng):
 
 def write_data_directory(directory):
     generator = create_generator(seed=1, bank_count=4, mean_record_count=4000)
-    for bank in range(4):
-        (directory / f"bank{bank}").mkdir(parents=True)
+    for bank, bank_name in enumerate(["bank0", "Crédit Agricole", "bank=2", "testbed"]):
+        (directory / bank_name).mkdir(parents=True)
         for trainer in range(5):
             columns, _ = generator.generate_trainer_columns(bank, trainer)
-            pq.write_table(pa.table(columns), directory / f"bank{bank}" / f"site{trainer}.parquet")
+            pq.write_table(pa.table(columns), directory / bank_name / f"site{trainer}.parquet")
     pq.write_table(pa.table(generator.generate_test_columns(20_000)[0]), directory / "test.parquet")
 
 
@@ -153,7 +153,8 @@ def test_demo_without_etcd_says_so_and_stops_on_interrupt(tmp_path):
             processes = psutil.Process(launcher.pid).children(recursive=True)
         finally:
             launcher.send_signal(signal.SIGINT)
-        assert "embedded" in launcher.communicate()[0]
+        output = launcher.communicate()[0]
+    assert "embedded" in output and "exited unexpectedly" not in output
     assert launcher.returncode == 130
     assert len(processes) > 24
     assert find_survivors(processes, 0) == []

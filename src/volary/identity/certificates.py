@@ -32,8 +32,8 @@ MAX_MEMBER_ID_LENGTH = 64
 """The X.509 limit on a common name."""
 
 _CLOCK_SKEW_ALLOWANCE = timedelta(days=1)
-_NAME = r"[A-Za-z0-9][A-Za-z0-9._-]*"
-_MEMBER_ID_PATTERN = re.compile(f"({_NAME})/({_NAME})")
+NAME_PATTERN = r"[A-Za-z0-9][A-Za-z0-9._-]*"
+_MEMBER_ID_PATTERN = re.compile(f"({NAME_PATTERN})/({NAME_PATTERN})")
 _HOST_PATTERN = re.compile(r"[a-z0-9][a-z0-9._-]{0,252}")
 
 

@@ -79,5 +79,5 @@ class Node:
         self.exit_events.append(exit_event.result())
         self.set_outage("stopped", True)
         self.set_outage("paused", False)
-        if not self._is_exit_expected:
+        if not (self._is_exit_expected or self.pool.is_stopping):
             self.on_unexpected_exit(self, exit_event.result())

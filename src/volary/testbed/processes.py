@@ -53,6 +53,8 @@ class ProcessPool:
         self._handles = itertools.count()
         self._processes: dict[int, Process] = {}
         self._is_closed = False
+        self.is_stopping = False
+        """Whether the pool itself is killing its processes."""
 
     def spawn_process(self, spec: ProcessSpec) -> Process:
         """Return at once. The server handles a later signal after it has started the process."""
@@ -94,5 +96,6 @@ async def open_process_pool(preloaded_modules: Sequence[str] = ()) -> AsyncItera
     try:
         yield pool
     finally:
+        pool.is_stopping = True
         writer.close()
         await asyncio.gather(server.wait(), dispatcher)

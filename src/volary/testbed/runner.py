@@ -76,7 +76,7 @@ def run_scenario(scenario: Scenario, options: RunOptions, console: Console) -> R
         contextlib.closing(HistoryWriter(paths.history)) as history,
         threadpool_limits(1),
     ):
-        console.print(_describe_run(scenario, workload))
+        console.print(_describe_run(scenario, workload), soft_wrap=True)
         save_workload(workload, paths)
         try:
             measurements = asyncio.run(_Run(scenario, workload, paths, console).measure(network, history))
@@ -109,7 +109,7 @@ def _describe_run(scenario: Scenario, workload: Workload) -> str:
     attack = scenario.attack.name
     attackers = "no attacker" if attack == "none" else f"{len(topology.attackers)} of them attack with {attack}"
     return (
-        f"Replicas: {scenario.store.replica_count}. Aggregators: {scenario.store.aggregator_count}. "
+        f"Replicas: {scenario.store.replica_count}. Aggregators: {scenario.store.aggregator_count}.\n"
         f"Trainers: {len(topology.trainer_ids)} in {len(topology.trainers_by_bank)} banks, {attackers}.\n"
         f"Model: {workload.specification.parameter_count:,} parameters. K = {parameters.buffer_size}, "
         f"f = {parameters.max_byzantine_count}, S = {parameters.max_staleness}."

@@ -9,13 +9,13 @@ import numpy as np
 
 from volary.fraud.dataset import Dataset, concatenate_datasets
 from volary.fraud.model import ModelSpecification, design_model, encode_specification
-from volary.identity.certificates import parse_member_id
 from volary.protocol.errors import InputError
 from volary.protocol.roster import get_bank
 from volary.testbed.output import RunPaths
 from volary.testbed.scenario import Scenario
 from volary.testbed.synthetic import create_generator
 from volary.testbed.topology import Topology, create_topology
+from volary.testbed.trainer_files import find_trainer_files
 
 TEST_FILE_NAME = "test.parquet"
 
@@ -72,13 +72,9 @@ def _read_workload(scenario: Scenario, directory: Path) -> Workload:
         read_dataset,
     )  # pyarrow starts threads, so no forking parent loads it.
 
-    paths = {f"{path.parent.name}/{path.stem}": path for path in sorted(directory.glob("[!.]*/[!.]*.parquet"))}
-    if not paths:
-        raise InputError(f"{directory} has no <bank>/<trainer>.parquet files")
+    paths = find_trainer_files(directory)
     if not (directory / TEST_FILE_NAME).is_file():
         raise InputError(f"{directory} has no {TEST_FILE_NAME}")
-    for trainer_id in paths:
-        parse_member_id(trainer_id)
     schema = infer_schema(list(paths.values()))
 
     def read_trainer_data(trainer_id: str) -> Dataset:
