@@ -10,7 +10,7 @@ shared 32-core AMD EPYC machine at a load average near 19. Each is one run.
 
 ## Client
 
-The JSON gateway over aiohttp adds no dependency. In the design study each Python client lacked TLS, revision filters
+The JSON gateway over aiohttp adds no dependency. In early prototypes each Python client lacked TLS, revision filters
 or learner calls, or was synchronous.
 
 ## Batches

@@ -3,7 +3,7 @@
 ## Problem
 
 Raft assumes that a member never forgets what it acknowledged. Take a write that is on A and B while C is down. If A
-fails and B returns with an old or empty disk, B and C elect a leader without the write. In the design study, plain
+fails and B returns with an old or empty disk, B and C elect a leader without the write. In a prototype, plain
 etcd lost it in 12 of 12 trials, and in 19 of 24 when all three members were started together.
 `test_without_the_gate_an_old_disk_loses_an_acknowledged_write` reproduces the loss, and the test after it runs the
 same schedule with the gate.
@@ -61,7 +61,7 @@ request would be simpler, but a delayed duplicate would remove the healthy succe
 after the removal has committed, so a false suspicion cannot destroy the last copy.
 
 - `--strict-reconfig-check` is off. It refuses a learner while another member is down, and its 5 s health interval was
-  most of the 3.3 to 4.0 s per rejoin in the design study. Without it: 0.52 to 0.67 s, and 2.4 to 3.0 s at 80 ms round
+  most of the 3.3 to 4.0 s per rejoin in a prototype. Without it: 0.52 to 0.67 s, and 2.4 to 3.0 s at 80 ms round
   trips (8 x 2 rejoins each, small log).
 - A rejoin that needs a snapshot took 7.5 s (88,000 keys). The probable cause is that the member's own "publish" entry
   arrives inside the snapshot, so that etcd repeats it after its 7 s request timeout. Not worked around.

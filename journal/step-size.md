@@ -56,7 +56,7 @@ every gain tried, so that gap is not the controller's.
 
 ## Time is measured in rounds
 
-The design scaled the step by K / roster size. That is wrong when most of the roster is slow or offline, and when a
+The first design scaled the step by K / roster size. That is wrong when most of the roster is slow or offline, and when a
 backlog makes a buffer larger than K. The rule measures the round length from the intervals at which trainers reappear,
 counted in updates, and expresses the step and every time constant in rounds. No wall clock is involved, so a change in
 the arrival rate changes nothing.

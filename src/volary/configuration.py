@@ -1,5 +1,6 @@
 """Loading of TOML configuration files, and the sections that every node shares."""
 
+import os
 from pathlib import Path
 from typing import Annotated, Any, TypeVar
 
@@ -30,19 +31,21 @@ class ClientConfig(Section, frozen=True, kw_only=True):
 
 
 def load_config(path: Path, config_type: type[T]) -> T:
-    """Parse the TOML file at `path`. Relative paths in it are relative to its directory."""
+    """Parse the TOML file at `path`. Relative paths in it are relative to its directory, and `~` is expanded."""
 
     def decode_path(field_type: type, value: Any) -> Path:
         if field_type is not Path or not isinstance(value, str):
             raise TypeError(f"Expected a path string, got `{type(value).__name__}`")
-        return path.absolute().parent / value
+        return path.absolute().parent / os.path.expanduser(value)
 
     try:
         return msgspec.toml.decode(path.read_text("utf-8-sig"), type=config_type, dec_hook=decode_path)
-    except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
+    except OSError as error:
+        raise InputError(f"{path}: cannot read the TOML file: {error.strerror}") from error
+    except (UnicodeDecodeError, msgspec.DecodeError) as error:
         raise InputError(f"{path}: {error}") from error
 
 
-def save_config(path: Path, config: Section) -> None:
-    """Write `config` as TOML. A field that is None must have None as its default."""
-    path.write_bytes(msgspec.toml.encode(config, enc_hook=str))
+def save_config(path: Path, config: Section, comment: str = "") -> None:
+    """Write `config` as TOML, then `comment`. A field that is None must have None as its default."""
+    path.write_bytes(msgspec.toml.encode(config, enc_hook=str) + comment.encode())

@@ -97,7 +97,7 @@ def test_status_shows_pins_and_why_no_version_commits(cluster, run_volary, monke
     monkeypatch.setattr("volary.cli.inspection.STALL_SECONDS", 0.1)
     text = run_volary("status observer.toml --wait-for-version 2", exit_code=1)
     assert status["explanation"] in text and "0 of K = 9" in text and cluster.urls[0] in text
-    with pytest.raises(RefusalError, match="role_forbidden"):
+    with pytest.raises(InputError, match="needs role admin"):
         run_volary("unpin observer.toml 1")
     run_volary("unpin admin.toml 1")
     assert json.loads(run_volary("status observer.toml --json"))["pinned_versions"] == []

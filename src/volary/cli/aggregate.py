@@ -8,7 +8,9 @@ import typer
 from volary.aggregation.aggregator import propose_next_version, run_aggregator
 from volary.cli.service import run_until_signal
 from volary.client.store_client import StoreClient
-from volary.configuration import ClientConfig, load_config
+from volary.configuration import ClientConfig
+from volary.identity.node_config import load_node_config
+from volary.protocol.roster import Role
 
 
 def register_commands(app: typer.Typer) -> None:
@@ -23,7 +25,7 @@ def run_aggregate(
     thread_count: Annotated[int, typer.Option(min=1, help="Threads of the step.")] = 1,
 ) -> None:
     """Compute versions on this node and propose them. Replicas commit only what they recompute."""
-    config = load_config(config_path, ClientConfig)
+    config = load_node_config(config_path, ClientConfig, Role.AGGREGATOR)
 
     async def run_steps() -> None:
         async with StoreClient(config) as client:

@@ -13,8 +13,10 @@ from rich.table import Table
 from rich.text import Text
 
 from volary.client.store_client import StoreClient
-from volary.operations.node_files import load_client_config
+from volary.configuration import ClientConfig
+from volary.identity.node_config import load_node_config
 from volary.protocol.errors import InputError
+from volary.protocol.roster import Role
 
 T = TypeVar("T")
 
@@ -34,9 +36,13 @@ def report_system_errors() -> Iterator[None]:
         raise InputError(str(error)) from error
 
 
-def run_with_client(config_path: Path, timeout: float, operation: Callable[[StoreClient], Awaitable[T]]) -> T:
+def load_admin_config(path: Path) -> ClientConfig:
+    return load_node_config(path, ClientConfig, Role.ADMIN)
+
+
+def run_with_client(config: ClientConfig, timeout: float, operation: Callable[[StoreClient], Awaitable[T]]) -> T:
     async def run_operation() -> T:
-        async with StoreClient(load_client_config(config_path), timeout) as client:
+        async with StoreClient(config, timeout) as client:
             return await operation(client)
 
     with report_system_errors():

@@ -15,6 +15,7 @@ from volary.cli.common import (
     JsonOption,
     NodeConfigArgument,
     TimeoutOption,
+    load_admin_config,
     print_json,
     print_table,
     report_system_errors,
@@ -96,6 +97,12 @@ def create_consortium_directory(
         admin_path, *replica_paths = create_consortium(directory, initial_model, replicas, derive_parameters(0))
     if initial_model.skipped_names:
         typer.echo(f"Integer tensors stay local to each trainer: {', '.join(map(repr, initial_model.skipped_names))}")
+    if variance_names := [name for name in initial_model.tensors if name.rpartition(".")[2] == "running_var"]:
+        typer.echo(
+            f"warning: TorchTrainer cannot join this consortium, because {model} holds {variance_names[0]!r}. "
+            "For PyTorch, write the file with volary.trainer.pytorch.save_initial_model and create it again.",
+            err=True,
+        )
     typer.echo(f"Created {directory}. The admin's configuration is {admin_path}. Start each replica with:")
     for path in replica_paths:
         typer.echo(f"  volary store init {path} && volary store run {path}")
@@ -183,7 +190,7 @@ def show_roster(
     config: NodeConfigArgument, json: JsonOption = False, timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS
 ) -> None:
     """List the members and parameters."""
-    roster, _ = run_with_client(config, timeout, lambda client: client.get_roster())
+    roster, _ = run_with_client(load_client_config(config), timeout, lambda client: client.get_roster())
     if json:
         print_json(roster)
         return
@@ -215,7 +222,7 @@ def _resolve_targets(roster: Roster, targets: list[str]) -> set[str]:
 
 
 def _load_enrollment(config: Path, requests: list[Path], grant: Grant) -> Enrollment:
-    return Enrollment(load_client_config(config).credentials.authority_certificate.parent, requests, grant)
+    return Enrollment(load_admin_config(config).credentials.authority_certificate.parent, requests, grant)
 
 
 def _enroll_applicants(config: Path, timeout: float, enrollment: Enrollment, edit: Callable[[Roster], Roster]) -> None:
@@ -228,8 +235,9 @@ def _enroll_applicants(config: Path, timeout: float, enrollment: Enrollment, edi
 
 
 def _apply_edit(config: Path, timeout: float, edit: Callable[[Roster], Roster]) -> Roster:
-    signer = Signer(load_client_config(config).credentials)
-    roster = run_with_client(config, timeout, lambda client: change_roster(client, signer, edit))
+    admin_config = load_admin_config(config)
+    signer = Signer(admin_config.credentials)
+    roster = run_with_client(admin_config, timeout, lambda client: change_roster(client, signer, edit))
     _print_summary(roster)
     return roster
 

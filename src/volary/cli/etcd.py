@@ -5,7 +5,8 @@ from typing import Annotated
 import typer
 
 from volary.cli.store import ConfigArgument
-from volary.configuration import load_config
+from volary.identity.node_config import load_node_config
+from volary.protocol.roster import Role
 from volary.store.config import StoreConfig
 from volary.store.supervisor.administration import inspect_member, trust_member
 
@@ -19,7 +20,7 @@ def register_commands(app: typer.Typer) -> None:
 
 def inspect_directory(config_path: ConfigArgument) -> None:
     """Show the state of the etcd directory and its last log entry. The highest (term, index) is the newest log."""
-    state, summary = inspect_member(load_config(config_path, StoreConfig))
+    state, summary = inspect_member(load_node_config(config_path, StoreConfig, Role.REPLICA))
     typer.echo(f"state={state} term={summary.position.term} index={summary.position.last_index}")
 
 
@@ -31,7 +32,7 @@ def trust_directory(
     yes: Annotated[bool, typer.Option("--yes", help="Do not ask for confirmation.")] = False,
 ) -> None:
     """Override the start gate, when a majority of the directories is suspect or lost."""
-    config = load_config(config_path, StoreConfig)
+    config = load_node_config(config_path, StoreConfig, Role.REPLICA)
     if not yes:
         typer.confirm("If this log is not the newest, acknowledged updates are lost. Continue?", abort=True)
     trust_member(config, force_new_cluster=force_new_cluster)

@@ -1,14 +1,12 @@
-"""`volary status`, `outcome`, `dashboard` and `audit`: read-only views of the store."""
+"""`volary status`, `outcome` and `dashboard`: read-only views of the store."""
 
 import asyncio
 import contextlib
 import time
-from pathlib import Path
 from typing import Annotated
 
 import msgspec
 import typer
-from rich.console import Console
 
 from volary.cli.common import (
     DEFAULT_TIMEOUT_SECONDS,
@@ -20,14 +18,11 @@ from volary.cli.common import (
     run_with_client,
 )
 from volary.client.store_client import POLL_SECONDS, StoreClient
-from volary.identity.signatures import Signer
-from volary.operations.audit import AuditReport, AuditScope, audit_store
-from volary.operations.node_files import load_client_config, read_state_directory
+from volary.operations.node_files import load_client_config
 from volary.operations.viewer import serve_viewer
 from volary.protocol.encoding import Hash
 from volary.protocol.errors import InputError
 from volary.protocol.messages import Outcome, Status, UpdateState
-from volary.protocol.roster import Role
 
 STALL_SECONDS = 60
 """The longest gap between commits that promise 5 allows."""
@@ -37,7 +32,6 @@ def register_commands(app: typer.Typer) -> None:
     app.command("status")(show_status)
     app.command("outcome")(show_outcome)
     app.command("dashboard")(serve_dashboard)
-    app.command("audit")(run_audit)
 
 
 def show_status(
@@ -55,7 +49,7 @@ def show_status(
         is_reached = wait_for_version is None or await _wait_for_version(client, wait_for_version)
         return is_reached, await client.get_status()
 
-    is_reached, status = run_with_client(config, timeout, get_status)
+    is_reached, status = run_with_client(load_client_config(config), timeout, get_status)
     if json:
         print_json(status)
     else:
@@ -74,7 +68,7 @@ def show_outcome(
         msgspec.convert(update_id, Hash)
     except msgspec.ValidationError:
         raise InputError(f"update ID {update_id!r} is not 64 lowercase hexadecimal digits") from None
-    outcome = run_with_client(config, timeout, lambda client: client.get_outcome(update_id))
+    outcome = run_with_client(load_client_config(config), timeout, lambda client: client.get_outcome(update_id))
     if json:
         print_json(outcome)
     else:
@@ -94,44 +88,7 @@ def serve_dashboard(
             await asyncio.Event().wait()
 
     with contextlib.suppress(KeyboardInterrupt):
-        run_with_client(config, 0, serve_forever)
-
-
-def run_audit(
-    config: NodeConfigArgument,
-    recompute: Annotated[
-        list[int] | None,
-        typer.Option(min=1, metavar="VERSION", help="Recompute this version; repeatable. Default: all retained ones."),
-    ] = None,
-    state_directory: Annotated[
-        list[Path] | None,
-        typer.Option(help="Check this trainer's acknowledgements; repeatable. Default: CONFIG's, for a trainer."),
-    ] = None,
-    json: JsonOption = False,
-    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
-) -> None:
-    """Verify the chain from version 0, recompute versions, and check acknowledgements. Exits with 1 on a finding."""
-    role = Signer(load_client_config(config).credentials).identity.role
-    can_read_updates = role in (Role.REPLICA, Role.AGGREGATOR)
-    if recompute and not can_read_updates:
-        raise InputError(f"--recompute reads updates, which needs role replica or aggregator; {config} has role {role}")
-    if not state_directory and role is Role.TRAINER:
-        state_directory = [path for path in [read_state_directory(config)] if path is not None and path.exists()]
-    scope = AuditScope(
-        recomputed_versions=recompute or (None if can_read_updates else ()),
-        state_directories=state_directory or (),
-    )
-    with Console(stderr=True).status("Auditing") as spinner:
-
-        def report_progress(completed_count: int, total_count: int) -> None:
-            spinner.update(f"Auditing: {completed_count} of {total_count} versions")
-
-        report = run_with_client(config, timeout, lambda client: audit_store(client, scope, report_progress))
-    if json:
-        print_json(report)
-    else:
-        _print_report(report, can_read_updates)
-    raise typer.Exit(int(bool(report.findings)))
+        run_with_client(load_client_config(config), 0, serve_forever)
 
 
 async def _wait_for_version(client: StoreClient, expected_version: int) -> bool:
@@ -185,16 +142,3 @@ def _describe_outcome(outcome: Outcome) -> str:
             return f"pending, from {outcome.trainer}{remark}"
         case UpdateState.UNKNOWN:
             return "unknown: the store holds no update with this ID"
-
-
-def _print_report(report: AuditReport, can_read_updates: bool) -> None:
-    typer.echo(f"Chain             versions 0 to {report.head_version}, head {report.head_hash}")
-    typer.echo(f"Rosters           {report.roster_count}")
-    typer.echo(f"Outcomes          {report.merged_count} merged, {report.rejected_count} rejected")
-    remark = "" if can_read_updates else " (recomputation needs role replica or aggregator)"
-    typer.echo(f"Recomputed        {len(report.recomputed_versions)} versions{remark}")
-    typer.echo(f"Acknowledgements  {report.acknowledgement_count} checked, {report.pending_count} pending")
-    for finding in report.findings:
-        location = "" if finding.version is None else f" in version {finding.version}"
-        typer.echo(f"{finding.code}{location}: {finding.message}")
-    typer.echo(f"Audit failed: {len(report.findings)} findings." if report.findings else "Audit passed.")

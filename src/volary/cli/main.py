@@ -1,32 +1,39 @@
 """Entry point. A command's module is imported only when that command runs or is listed."""
 
 import importlib
+import importlib.metadata
 import sys
+from typing import Annotated
 
 import typer
 
 from volary.protocol.errors import VolaryError
 
 COMMAND_MODULES = {
-    "aggregate": "aggregate",
+    **dict.fromkeys(("demo", "testbed"), "testbed"),
     "consortium": "consortium",
-    **dict.fromkeys(("status", "outcome", "dashboard", "audit"), "inspection"),
-    **dict.fromkeys(("export", "pin", "unpin"), "versions"),
-    "demo": "testbed",
-    "etcd": "etcd",
-    "evaluate": "scoring",
-    "score": "scoring",
     "store": "store",
     "train": "train",
-    "testbed": "testbed",
+    "aggregate": "aggregate",
+    **dict.fromkeys(("status", "outcome", "dashboard"), "inspection"),
+    "audit": "audit",
+    **dict.fromkeys(("export", "pin", "unpin"), "versions"),
+    **dict.fromkeys(("evaluate", "score"), "scoring"),
+    "etcd": "etcd",
 }
 """Command name to the module in `volary.cli` whose `register_commands(app)` adds it."""
+
+
+def handle_options(version: Annotated[bool, typer.Option("--version", help="Print the release.")] = False) -> None:
+    if version:
+        typer.echo(f"volary {importlib.metadata.version('volary')}")
+        raise typer.Exit
 
 
 def create_app(command_name: str | None = None) -> typer.Typer:
     """Build the application with the module of `command_name`, or with every module if it names no command."""
     app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
-    app.callback(help="Serverless asynchronous federated training.")(lambda: None)
+    app.callback(invoke_without_command=True, help="Serverless asynchronous federated training.")(handle_options)
     is_known = command_name is not None and command_name in COMMAND_MODULES
     module_names = [COMMAND_MODULES[str(command_name)]] if is_known else dict.fromkeys(COMMAND_MODULES.values())
     for module_name in module_names:

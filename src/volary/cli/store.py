@@ -9,7 +9,9 @@ import typer
 
 from volary.cli.service import run_until_signal
 from volary.client.store_client import StoreClient
-from volary.configuration import ClientConfig, load_config
+from volary.configuration import ClientConfig
+from volary.identity.node_config import load_node_config
+from volary.protocol.roster import Role
 from volary.store.config import StoreConfig
 from volary.store.server import initialize_store, serve_store
 
@@ -26,14 +28,14 @@ def register_commands(app: typer.Typer) -> None:
 
 def initialize_replica(config_path: ConfigArgument) -> None:
     """Prepare a founding replica, once, before its first start. Never needed after a lost disk."""
-    config = load_config(config_path, StoreConfig)
+    config = load_node_config(config_path, StoreConfig, Role.REPLICA)
     initialize_store(config)
     typer.echo(f"Initialized {config.data_directory}")
 
 
 def run_replica(config_path: ConfigArgument) -> None:
     """Run a replica until SIGTERM or Ctrl-C."""
-    config = load_config(config_path, StoreConfig)
+    config = load_node_config(config_path, StoreConfig, Role.REPLICA)
 
     async def serve_forever() -> None:
         async with serve_store(config):
@@ -45,7 +47,7 @@ def run_replica(config_path: ConfigArgument) -> None:
 
 def recover_store(config_path: ConfigArgument) -> None:
     """Accept the loss that halted the store, and resume in a new epoch. Needs an admin's configuration."""
-    config = load_config(config_path, ClientConfig)
+    config = load_node_config(config_path, ClientConfig, Role.ADMIN)
 
     async def request_recovery() -> None:
         async with StoreClient(config) as client:

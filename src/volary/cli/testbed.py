@@ -23,6 +23,9 @@ OutputDirectory = Annotated[
 ]
 Seed = Annotated[int | None, typer.Option(min=0, max=2**53, help="Replaces the scenario's seed.")]
 
+_TOOLS_DIRECTORY = Path(sys.prefix).parent / ".tools" / "bin"
+"""Where `make install` puts etcd, beside the virtual environment."""
+
 
 def register_commands(app: typer.Typer) -> None:
     testbed = typer.Typer(no_args_is_help=True, help="Run a whole consortium on this machine.")
@@ -47,15 +50,17 @@ def run_testbed(
     scenario = _load_scenario(scenario_path, seed)
     if attack is not None:
         scenario = replace(scenario, attack=replace(scenario.attack, name=attack))
+    _append_search_directory("PATH", _TOOLS_DIRECTORY)
     if scenario.store.backend == "etcd" and shutil.which("etcd") is None:
         raise InputError(
-            f"{scenario_path} needs etcd on PATH: install it, or run `make setup` and add .tools/bin to PATH,"
+            f"{scenario_path} needs etcd on PATH: install it, or run `make install` and add .tools/bin to PATH,"
             ' or set `store.backend = "embedded"` and `store.replica_count = 1`'
         )
     if scenario.links is not None:
         enter_private_network()
     if ":" in scenario.attack.name:
-        _add_import_directory(os.getcwd())
+        sys.path.append(os.getcwd())
+        _append_search_directory("PYTHONPATH", Path.cwd())
     output_directory = output_directory or _name_output_directory(scenario_path)
     _run(scenario, RunOptions(output_directory=output_directory, data_directory=data_directory, keep_state=keep_state))
 
@@ -74,10 +79,9 @@ def _load_scenario(path: Path, seed: int | None) -> Scenario:
     return scenario if seed is None else replace(scenario, seed=seed)
 
 
-def _add_import_directory(directory: str) -> None:
-    """Let this process and the attackers import a user's attack from `directory`."""
-    sys.path.append(directory)
-    os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [os.environ.get("PYTHONPATH"), directory]))
+def _append_search_directory(variable: str, directory: Path) -> None:
+    """Extend a search path in the environment, which every node inherits."""
+    os.environ[variable] = os.pathsep.join(filter(None, [os.environ.get(variable), str(directory)]))
 
 
 def _name_output_directory(scenario_path: Path) -> Path:

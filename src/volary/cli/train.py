@@ -8,9 +8,10 @@ from typing import Annotated
 import typer
 from threadpoolctl import threadpool_limits
 
-from volary.configuration import load_config
 from volary.fraud.node import TrainConfig, run_node
+from volary.identity.node_config import load_node_config
 from volary.logs import configure_logging
+from volary.protocol.roster import Role
 
 
 def train_model(
@@ -18,7 +19,7 @@ def train_model(
     thread_count: Annotated[int, typer.Option(min=1, help="Threads for matrix products.")] = 1,
 ) -> None:
     """Train the reference fraud model on a Parquet or CSV file, until SIGINT, SIGTERM or `final_version`."""
-    config = load_config(config_path, TrainConfig)
+    config = load_node_config(config_path, TrainConfig, Role.TRAINER)
     configure_logging()
     stop = threading.Event()
 

@@ -10,12 +10,14 @@ from volary.cli.common import (
     AdminConfigArgument,
     NodeConfigArgument,
     TimeoutOption,
+    load_admin_config,
     report_system_errors,
     run_with_client,
 )
 from volary.client.download import download_version
 from volary.client.progress import show_progress
 from volary.operations.model_files import write_version
+from volary.operations.node_files import load_client_config
 from volary.protocol.errors import InputError
 
 VersionArgument = Annotated[int, typer.Argument(min=0)]
@@ -38,7 +40,9 @@ def export_version(
         raise InputError(f"{output} must name a file in an existing directory")
     with show_progress("Downloading") as report_progress:
         manifest, genesis, model = run_with_client(
-            config, timeout, lambda client: download_version(client, version, on_progress=report_progress)
+            load_client_config(config),
+            timeout,
+            lambda client: download_version(client, version, on_progress=report_progress),
         )
     with report_system_errors():
         write_version(output, manifest, genesis, model)
@@ -49,7 +53,7 @@ def pin_version(
     config: AdminConfigArgument, version: VersionArgument, timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS
 ) -> None:
     """Keep a version exportable regardless of retention."""
-    run_with_client(config, timeout, lambda client: client.pin_version(version))
+    run_with_client(load_admin_config(config), timeout, lambda client: client.pin_version(version))
     typer.echo(f"Pinned version {version}.")
 
 
@@ -57,5 +61,5 @@ def unpin_version(
     config: AdminConfigArgument, version: VersionArgument, timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS
 ) -> None:
     """Let retention delete a pinned version."""
-    run_with_client(config, timeout, lambda client: client.unpin_version(version))
+    run_with_client(load_admin_config(config), timeout, lambda client: client.unpin_version(version))
     typer.echo(f"Unpinned version {version}.")

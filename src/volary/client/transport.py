@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import socket
 import ssl
 import struct
@@ -180,6 +181,8 @@ class Transport:
         except aiohttp.ClientConnectorCertificateError as error:
             raise IntegrityError(f"certificate of {url} is not accepted: {error.certificate_error}") from error
         except (aiohttp.ClientError, HttpProcessingError, OSError) as error:
+            if isinstance(error, aiohttp.ClientConnectorError) and error.errno == errno.ECONNREFUSED:
+                raise UnavailableError("connection refused") from error
             raise UnavailableError(f"{type(error).__name__}: {error}") from error
 
     async def _exchange(self, url: str, request: Request, watchdog: _Watchdog) -> bytes:

@@ -49,7 +49,9 @@ def load_model(path: Path) -> tuple[FraudModel, int | None]:
             model = FraudModel(specification)
             for name, tensor in model.tensors.items():
                 tensor[:] = file.get_tensor(name)
-    except (OSError, TypeError, safetensors.SafetensorError, InputError) as error:
+    except safetensors.SafetensorError as error:
+        raise InputError(f"{path}: expected a safetensors file written by `volary export`: {error}") from error
+    except (OSError, TypeError, InputError) as error:
         raise InputError(f"{path}: {error}") from error
     version = metadata.get(VERSION_KEY, "")
     return model, int(version) if version.isdecimal() else None

@@ -17,6 +17,7 @@ from volary.fraud.monitor import HoldoutMonitor, is_holdout_sufficient
 from volary.fraud.optimizer import LocalOptimizer, OptimizerConfig
 from volary.fraud.training import WorkSchedule, run_training
 from volary.protocol.encoding import Count
+from volary.protocol.errors import InputError
 from volary.trainer import events
 from volary.trainer.config import TrainerConfig
 from volary.trainer.trainer import Trainer
@@ -34,7 +35,13 @@ class TrainConfig(TrainerConfig, frozen=True, kw_only=True):
 
 async def fetch_specification(config: TrainerConfig) -> ModelSpecification:
     async with StoreClient(config, timeout=config.timeout_seconds) as client:
-        return decode_specification((await fetch_genesis(client)).application)
+        genesis = await fetch_genesis(client)
+    if not genesis.application:
+        raise InputError(
+            f"consortium {genesis.name!r} was created with --model, and `volary train` needs one created with "
+            "--schema; train its model with volary.Trainer"
+        )
+    return decode_specification(genesis.application)
 
 
 def create_monitor(config: TrainConfig, model: FraudModel, holdout: Dataset) -> HoldoutMonitor | None:

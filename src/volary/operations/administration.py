@@ -44,8 +44,6 @@ class Grant:
 
 async def change_roster(client: StoreClient, signer: Signer, edit: Callable[[Roster], Roster]) -> Roster:
     """Apply `edit` to the current roster, again after each lost race, and return the roster that the store accepted."""
-    if signer.identity.role is not Role.ADMIN:
-        raise InputError(f"{signer.identity.member_id} has role {signer.identity.role}; this needs role admin")
     backoff = Backoff(client.timeout)
     while True:
         current, signed = await client.get_roster()

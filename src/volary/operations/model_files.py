@@ -37,7 +37,10 @@ def load_initial_model(path: Path) -> InitialModel:
             application = (file.metadata() or {}).get(APPLICATION_KEY, "")
         entries = dict(safetensors.deserialize(path.read_bytes()))  # type: ignore[no-untyped-call]
     except (OSError, safetensors.SafetensorError) as error:
-        raise InputError(f"{path}: cannot read it as safetensors: {error}") from error
+        raise InputError(
+            f"{path}: cannot read it as safetensors: {error}; "
+            "for PyTorch, write it with volary.trainer.pytorch.save_initial_model"
+        ) from error
     skipped_names = sorted(name for name, entry in entries.items() if entry["dtype"].startswith(_INTEGER_TYPE_PREFIXES))
     tensors = {name: _decode_tensor(name, entries[name]) for name in sorted(entries.keys() - skipped_names)}
     if not tensors:

@@ -1,6 +1,8 @@
 """A node's files. They share a directory and a stem: STEM.key, STEM.csr, STEM.crt and STEM.toml."""
 
+import itertools
 import shutil
+from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -23,6 +25,12 @@ from volary.trainer.config import TrainerConfig
 
 GENESIS_DIRECTORY_NAME = "genesis"
 PUBLIC_FILE_MODE = 0o644
+
+_DATA_TABLE_COMMENT = """
+# `volary train` also needs the table below; volary.Trainer does not accept it. The path is relative to this file.
+# [data]
+# path = "transactions.parquet"
+"""
 
 
 @dataclass(frozen=True)
@@ -100,7 +108,8 @@ def write_node_files(applicant: Applicant, roster: Roster, authority: Authority,
     if member.role is Role.REPLICA and directory.resolve() != genesis_directory.parent.resolve():
         shutil.copytree(genesis_directory, directory / GENESIS_DIRECTORY_NAME, dirs_exist_ok=True)
     if not applicant.get_path(".toml").exists():
-        save_config(applicant.get_path(".toml"), _create_node_config(applicant.path.stem, member, roster))
+        config = _create_node_config(applicant.path.stem, member, roster)
+        save_config(applicant.get_path(".toml"), config, _DATA_TABLE_COMMENT if member.role is Role.TRAINER else "")
 
 
 def _create_node_config(stem: str, member: Member, roster: Roster) -> Section:
@@ -109,26 +118,43 @@ def _create_node_config(stem: str, member: Member, roster: Roster) -> Section:
         certificate=Path(f"{stem}.crt"),
         private_key=Path(f"{stem}.key"),
     )
-    urls = tuple(str(replica.url) for replica in roster.select_members(Role.REPLICA).values())
+    urls = _list_replica_urls(roster)
     if member.role is Role.REPLICA:
-        seed_urls = tuple(url for url in urls if url != member.url and roster.number > 0)
-        return _create_store_config(credentials, Path(f"{stem}-data"), member, seed_urls)
+        return _create_store_config(credentials, Path(f"{stem}-data"), member, roster)
     if member.role is Role.TRAINER:
         return TrainerConfig(credentials=credentials, replica_urls=urls, state_directory=Path(f"{stem}-state"))
     return ClientConfig(credentials=credentials, replica_urls=urls)
 
 
-def _create_store_config(
-    credentials: Credentials, data_directory: Path, member: Member, seed_urls: tuple[str, ...]
-) -> StoreConfig:
-    """A replica with a loopback URL listens on loopback only. etcd's client port is the one below its peer port."""
+def _list_replica_urls(roster: Roster) -> tuple[str, ...]:
+    return tuple(str(replica.url) for replica in roster.select_members(Role.REPLICA).values())
+
+
+def _select_client_port(peer_url: str, roster: Roster) -> int:
+    """Return the highest port below that of `peer_url` that no replica on the same host uses."""
+    host, own_peer_port = parse_url(peer_url)
+
+    def list_ports(urls: Iterable[str | None]) -> set[int]:
+        return {port for other_host, port in map(parse_url, filter(None, urls)) if other_host == host}
+
+    peer_ports = list_ports(replica.peer_url for replica in roster.select_members(Role.REPLICA).values())
+    used_ports = peer_ports | list_ports(_list_replica_urls(roster))
+    client_ports: dict[int, int] = {}
+    for peer_port in sorted(peer_ports):
+        client_ports[peer_port] = next(port for port in itertools.count(peer_port, -1) if port not in used_ports)
+        used_ports.add(client_ports[peer_port])
+    return client_ports[own_peer_port]
+
+
+def _create_store_config(credentials: Credentials, data_directory: Path, member: Member, roster: Roster) -> StoreConfig:
+    """A replica with a loopback URL listens on loopback only."""
     host, port = parse_url(str(member.url))
     listen_host = "127.0.0.1" if host in ("127.0.0.1", "localhost") else "0.0.0.0"
     etcd = None
     if member.peer_url is not None:
-        peer_port = parse_url(member.peer_url)[1]
         etcd = EtcdConfig(
-            listen_client_url=f"https://127.0.0.1:{peer_port - 1}", listen_peer_url=f"https://{listen_host}:{peer_port}"
+            listen_client_url=f"https://127.0.0.1:{_select_client_port(member.peer_url, roster)}",
+            listen_peer_url=f"https://{listen_host}:{parse_url(member.peer_url)[1]}",
         )
     return StoreConfig(
         credentials=credentials,
@@ -137,5 +163,5 @@ def _create_store_config(
         listen_host=listen_host,
         listen_port=port,
         etcd=etcd,
-        seed_urls=seed_urls,
+        seed_urls=tuple(url for url in _list_replica_urls(roster) if url != member.url and roster.number > 0),
     )

@@ -54,13 +54,17 @@ class Replica:
         if config.etcd is None and list(self.membership.replicas) != [self.member_id]:
             raise InputError(f"without an [etcd] table, the roster's only replica must be {self.member_id}")
         directory = BlobDirectory(root / "blobs")
-        self.peers = Peers(self.member_id, self.membership, create_client_context(config.credentials))
-        self.blobs = ReplicatedBlobs(self.member_id, directory, self.membership, self.peers)
         self.supervisor: EtcdSupervisor | None = None
         if config.etcd is not None:
             self.supervisor = EtcdSupervisor(
-                config, self.member_id, lambda: self.membership.replicas, self.peers.call_supervisor
+                config,
+                self.member_id,
+                lambda: self.membership.replicas,
+                lambda member_id, body: self.peers.call_supervisor(member_id, body),
             )
+        # After the supervisor: if it refuses the configuration, no HTTP session is left open.
+        self.peers: Peers = Peers(self.member_id, self.membership, create_client_context(config.credentials))
+        self.blobs = ReplicatedBlobs(self.member_id, directory, self.membership, self.peers)
         self._metadata = self.supervisor.metadata if self.supervisor else SqliteMetadataStore(root / SQLITE_FILE_NAME)
         self.ledger = Ledger(self._metadata, self._load_roster)
         genesis_hash = compute_hash(self.genesis_data)

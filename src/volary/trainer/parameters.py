@@ -41,7 +41,7 @@ class ArrayParameters(ParameterAdapter):
         if not isinstance(arrays, Mapping):
             raise InputError(
                 f"parameters is a {type(arrays).__name__}, expected a mapping from tensor name to numpy array; "
-                "for a PyTorch module use volary.trainer.pytorch.ModuleParameters(module)"
+                "for a PyTorch module use volary.trainer.pytorch.TorchTrainer(config, module)"
             )
         self._arrays = arrays
 

@@ -9,7 +9,7 @@ from typing import Any, Self
 
 from numpy.typing import NDArray
 
-from volary.configuration import load_config
+from volary.identity.node_config import load_node_config
 from volary.identity.signatures import Signer
 from volary.protocol.chain import Genesis
 from volary.protocol.errors import InputError, VolaryError
@@ -45,7 +45,9 @@ class Trainer:
         observer: Observer | None = None,
         encoder: Encoder | None = None,
     ) -> None:
-        self.config = config if isinstance(config, TrainerConfig) else load_config(Path(config), TrainerConfig)
+        if not isinstance(config, TrainerConfig):
+            config = load_node_config(Path(config), TrainerConfig, Role.TRAINER)
+        self.config = config
         identity = Signer(self.config.credentials).identity
         if identity.role is not Role.TRAINER:
             raise InputError(f"{self.config.credentials.certificate}: role is {identity.role}, expected {Role.TRAINER}")

@@ -94,6 +94,11 @@ def collect_founder_nonces(reports: Mapping[str, Report]) -> frozenset[str]:
     return recorded_nonces or frozenset(report.nonce for report in reports.values() if report.nonce is not None)
 
 
+def is_first_start(reports: Mapping[str, Report]) -> bool:
+    """Return whether no replica that answered has a log."""
+    return {report.directory_state for report in reports.values()} <= {DirectoryState.INITIALIZED, DirectoryState.EMPTY}
+
+
 def _may_bootstrap(member_id: str, replica_ids: Collection[str], reports: Mapping[str, Report]) -> bool:
     """A cluster is created only if every replica answers that it has no log. A later `init` has a new nonce."""
     if any(report.founder_nonces for report in reports.values()):
@@ -101,7 +106,7 @@ def _may_bootstrap(member_id: str, replica_ids: Collection[str], reports: Mappin
     states = [report.directory_state for report in reports.values()]
     return (
         set(reports) == set(replica_ids)
-        and set(states) <= {DirectoryState.INITIALIZED, DirectoryState.EMPTY}
+        and is_first_start(reports)
         and states.count(DirectoryState.INITIALIZED) >= get_majority(len(replica_ids))
     )
 

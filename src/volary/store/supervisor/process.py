@@ -51,7 +51,10 @@ def find_binary(config: EtcdConfig) -> EtcdBinary:
     """Raise InputError unless the configured etcd runs and has a supported version."""
     path = config.binary or shutil.which("etcd")
     if path is None:
-        raise InputError("etcd.binary is not set and etcd is not on PATH; run scripts/install-etcd.sh")
+        raise InputError(
+            "etcd.binary is not set and etcd is not on PATH; install etcd 3.4.23 to 3.6, or run `make install` in a "
+            "clone and add its .tools/bin to PATH"
+        )
     try:
         output = subprocess.run([path, "--version"], capture_output=True, text=True, check=True, timeout=60).stdout
     except (OSError, subprocess.SubprocessError) as error:

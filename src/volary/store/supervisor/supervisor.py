@@ -15,7 +15,14 @@ from volary.store.metadata.etcd import EtcdMetadataStore
 from volary.store.metadata.gateway import EtcdGateway
 from volary.store.metadata.interface import MetadataStore
 from volary.store.supervisor.administration import lock_directory
-from volary.store.supervisor.decisions import Action, ExitCause, collect_founder_nonces, count_failures, decide_start
+from volary.store.supervisor.decisions import (
+    Action,
+    ExitCause,
+    collect_founder_nonces,
+    count_failures,
+    decide_start,
+    is_first_start,
+)
 from volary.store.supervisor.directory import MemberDirectory, get_directory_path
 from volary.store.supervisor.messages import DirectoryState, GetReport, Membership, Reply, Report, Request
 from volary.store.supervisor.peers import CallPeer, SupervisorPeers
@@ -156,7 +163,10 @@ class EtcdSupervisor:
             case Action.WAIT:
                 states = {key: reports[key].directory_state if key in reports else "no answer" for key in peer_urls}
                 others = ", ".join(f"{key}: {state}" for key, state in states.items() if key != member_id)
-                raise UnavailableError(f"the directory is {self._describe_directory()}; no quorum ({others})")
+                reason = f"the directory is {self._describe_directory()}; no quorum ({others})"
+                if is_first_start(reports):
+                    reason += "; a first start needs `volary store init` and `volary store run` at every replica"
+                raise UnavailableError(reason)
 
     async def _prepare_restart(self) -> dict[str, object]:
         await asyncio.to_thread(self._directory.write_checkpoint)

@@ -1,0 +1,76 @@
+"""`volary audit`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from rich.console import Console
+
+from volary.cli.common import (
+    DEFAULT_TIMEOUT_SECONDS,
+    JsonOption,
+    NodeConfigArgument,
+    TimeoutOption,
+    print_json,
+    run_with_client,
+)
+from volary.identity.signatures import Signer
+from volary.operations.audit import AuditReport, AuditScope, audit_store
+from volary.operations.node_files import load_client_config, read_state_directory
+from volary.protocol.errors import InputError
+from volary.protocol.roster import Role
+
+
+def register_commands(app: typer.Typer) -> None:
+    app.command("audit")(run_audit)
+
+
+def run_audit(
+    config: NodeConfigArgument,
+    recompute: Annotated[
+        list[int] | None,
+        typer.Option(min=1, metavar="VERSION", help="Recompute this version; repeatable. Default: all retained ones."),
+    ] = None,
+    state_directory: Annotated[
+        list[Path] | None,
+        typer.Option(help="Check this trainer's acknowledgements; repeatable. Default: CONFIG's, for a trainer."),
+    ] = None,
+    json: JsonOption = False,
+    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+) -> None:
+    """Verify the chain from version 0, recompute versions, and check acknowledgements. Exits with 1 on a finding."""
+    client_config = load_client_config(config)
+    role = Signer(client_config.credentials).identity.role
+    can_read_updates = role in (Role.REPLICA, Role.AGGREGATOR)
+    if recompute and not can_read_updates:
+        raise InputError(f"--recompute reads updates, which needs role replica or aggregator; {config} has role {role}")
+    if not state_directory and role is Role.TRAINER:
+        state_directory = [path for path in [read_state_directory(config)] if path is not None and path.exists()]
+    scope = AuditScope(
+        recomputed_versions=recompute or (None if can_read_updates else ()),
+        state_directories=state_directory or (),
+    )
+    with Console(stderr=True).status("Auditing") as spinner:
+
+        def report_progress(completed_count: int, total_count: int) -> None:
+            spinner.update(f"Auditing: {completed_count} of {total_count} versions")
+
+        report = run_with_client(client_config, timeout, lambda client: audit_store(client, scope, report_progress))
+    if json:
+        print_json(report)
+    else:
+        _print_report(report, can_read_updates)
+    raise typer.Exit(int(bool(report.findings)))
+
+
+def _print_report(report: AuditReport, can_read_updates: bool) -> None:
+    typer.echo(f"Chain             versions 0 to {report.head_version}, head {report.head_hash}")
+    typer.echo(f"Rosters           {report.roster_count}")
+    typer.echo(f"Outcomes          {report.merged_count} merged, {report.rejected_count} rejected")
+    remark = "" if can_read_updates else " (recomputation needs role replica or aggregator)"
+    typer.echo(f"Recomputed        {len(report.recomputed_versions)} versions{remark}")
+    typer.echo(f"Acknowledgements  {report.acknowledgement_count} checked, {report.pending_count} pending")
+    for finding in report.findings:
+        location = "" if finding.version is None else f" in version {finding.version}"
+        typer.echo(f"{finding.code}{location}: {finding.message}")
+    typer.echo(f"Audit failed: {len(report.findings)} findings." if report.findings else "Audit passed.")
