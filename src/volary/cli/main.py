@@ -24,16 +24,24 @@ COMMAND_MODULES = {
 """Command name to the module in `volary.cli` whose `register_commands(app)` adds it."""
 
 
-def handle_options(version: Annotated[bool, typer.Option("--version", help="Print the release.")] = False) -> None:
-    if version:
+def print_version(is_requested: bool) -> None:
+    if is_requested:
         typer.echo(f"volary {importlib.metadata.version('volary')}")
         raise typer.Exit
+
+
+def declare_options(
+    _version: Annotated[bool, typer.Option("--version", callback=print_version, help="Print the release.")] = False,
+) -> None:
+    """Declare the options that precede a command."""
 
 
 def create_app(command_name: str | None = None) -> typer.Typer:
     """Build the application with the module of `command_name`, or with every module if it names no command."""
     app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
-    app.callback(invoke_without_command=True, help="Serverless asynchronous federated training.")(handle_options)
+    app.callback(help="Serverless asynchronous federated training.")(declare_options)
+    if command_name == "--version":
+        return app
     is_known = command_name is not None and command_name in COMMAND_MODULES
     module_names = [COMMAND_MODULES[str(command_name)]] if is_known else dict.fromkeys(COMMAND_MODULES.values())
     for module_name in module_names:

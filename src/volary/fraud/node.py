@@ -58,7 +58,9 @@ def stop_at_version(final_version: int | None, stop: threading.Event, event: eve
 
 def run_node(config: TrainConfig, stop: threading.Event, on_ready: Callable[[], None] = lambda: None) -> None:
     """Train until `stop` is set. `on_ready` runs once the data and model are loaded, which `stop` cannot interrupt."""
+    logger.info("connecting to the store", extra={"replica_urls": config.replica_urls})
     model = FraudModel(asyncio.run(fetch_specification(config)))
+    logger.info("reading the data", extra={"path": str(config.data.path)})
     data = LocalData(config.data, model.specification.schema, np.random.default_rng())
     sample = data.draw_sample()
     optimizer = LocalOptimizer(model, sample.training, np.random.default_rng(), config.optimizer)
