@@ -76,7 +76,6 @@ Each has a test that failed before its fix.
 | A relay's deeply nested JSON error stopped its bank's other trainers | `RecursionError` is an invalid response |
 
 Seen by reading, not reproduced and not fixed:
-- A seal names `RULE_VERSION`. If every replica moves to a release with another one during a step, none can finish it.
 - After `delta_versions` is raised, replicas advertise deltas that they have deleted, until the head has moved on.
 - A changed outcome row in the index, as opposed to a lost one, is served as it is. `volary audit` reads the records.
 - Connections that never send a request are limited only by the 300 s idle timeout.

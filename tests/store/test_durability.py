@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from tests.support.cluster import OBSERVER_ID, Cluster, wait_until
+from volary.aggregation.step import RULE_VERSION
 from volary.client.download import download_version
 from volary.protocol.blobs import BlobKind
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
@@ -140,3 +141,11 @@ async def test_forged_witness_cannot_halt_the_store(tmp_path):
             await client.present_witness(Witness(msgspec.structs.replace(signed_head, body=forged_body)))
         assert caught.value.reason is Reason.SIGNATURE_INVALID
         assert (await cluster.commit_versions(1)).head.epoch == 0
+
+
+async def test_seal_of_a_release_that_no_longer_runs_is_finished(tmp_path, monkeypatch):
+    monkeypatch.setattr("volary.store.committer.RULE_VERSION", RULE_VERSION + 1)
+    monkeypatch.setattr("volary.store.turns.FOREIGN_RULE_TIMEOUT", 0.2)
+    async with Cluster(tmp_path) as cluster:
+        head = await cluster.commit_versions(1)
+        assert head.manifest.seal.rule_version == RULE_VERSION

@@ -148,6 +148,11 @@ class Ledger:
         amended = msgspec.structs.replace(seal, unavailable_ids=(*seal.unavailable_ids, *unavailable_ids))
         return await self._write_if_sealed(seal, (SEAL_KEY, encode_versioned(amended)))
 
+    async def replace_rule_version(self, seal: Seal, rule_version: int) -> bool:
+        """Let a release with another rule version finish `seal`, whose own release may no longer run anywhere."""
+        amended = msgspec.structs.replace(seal, rule_version=rule_version)
+        return await self._write_if_sealed(seal, (SEAL_KEY, encode_versioned(amended)))
+
     async def commit_version(self, seal: Seal, manifest_hash: str) -> bool:
         """The commit point. The manifest, record and delta are already on a majority."""
         head = LedgerHead(seal.version, manifest_hash, seal.cut)

@@ -3,6 +3,7 @@
 import time
 from collections.abc import Callable, Sequence
 
+from volary.aggregation.step import RULE_VERSION
 from volary.protocol.chain import rank_candidates
 from volary.protocol.messages import ReplicaHealth
 from volary.store.committer import Committer
@@ -11,6 +12,8 @@ from volary.store.ledger import Ledger
 SEAL_STAGGER_SECONDS = 0.3
 STEP_STAGGER_SECONDS = 3.0
 """Per rank among the ready replicas. A failed replica leaves the ranking after one missed heartbeat."""
+FOREIGN_RULE_TIMEOUT = 20.0
+"""During an upgrade, how long a seal of another rule version is left to the replicas that run it."""
 
 
 class Turns:
@@ -21,7 +24,7 @@ class Turns:
         self._ledger = ledger
         self._committer = committer
         self._list_health = list_health
-        self._opportunity: tuple[str, int] | None = None
+        self._opportunity: tuple[str, int, int] | None = None
         self._opportunity_time = 0.0
 
     async def take_turn(self) -> None:
@@ -29,12 +32,16 @@ class Turns:
         if view.can_seal() and self._is_own_turn("seal", SEAL_STAGGER_SECONDS):
             await self._committer.seal_buffer()
         if view.is_sealed and not view.control.is_halted and self._is_own_turn("step", STEP_STAGGER_SECONDS):
-            await self._committer.commit_sealed_buffer(view.seal)
+            if view.seal.rule_version == RULE_VERSION:
+                await self._committer.commit_sealed_buffer(view.seal)
+            elif time.monotonic() - self._opportunity_time >= FOREIGN_RULE_TIMEOUT:
+                await self._ledger.replace_rule_version(view.seal, RULE_VERSION)
 
     def _is_own_turn(self, action: str, stagger_seconds: float) -> bool:
-        version = self._ledger.view.head.version + 1
-        if self._opportunity != (action, version):
-            self._opportunity, self._opportunity_time = (action, version), time.monotonic()
+        view = self._ledger.view
+        version = view.head.version + 1
+        if self._opportunity != (opportunity := (action, version, view.seal.rule_version)):
+            self._opportunity, self._opportunity_time = opportunity, time.monotonic()
         replicas = self._list_health()
         ranking = rank_candidates((health.member_id for health in replicas if health.state == "ready"), str(version))
         own_id = replicas[0].member_id
