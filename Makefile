@@ -20,7 +20,7 @@ lint: .venv/installed-for-tests
 
 test: install lint
 	@scripts/install-chromium.sh
-	pytest --numprocesses auto --maxprocesses 6 --dist worksteal
+	pytest --numprocesses $$(nproc) --maxprocesses 6 --dist worksteal
 
 lock: .venv/installed-for-tests
 	.venv/bin/python -m pip freeze --exclude-editable | sed 's/+cpu$$//' > requirements.lock

@@ -61,5 +61,5 @@ def _describe_progress(replica: "Replica", trainer_count: int) -> tuple[str, str
     if trainer_count < buffer_size:
         explanation += f"; the roster has only {trainer_count} trainers, so add trainers or lower buffer_size"
     elif replica.pacing.is_starving:
-        explanation += "; every running trainer has been asked for its partial work"
+        explanation += "; any trainer that is running is asked for its partial work"
     return "updates", explanation
