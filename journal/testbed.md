@@ -59,3 +59,14 @@ has no netem, so links add no delay.
 All promises held, but versions came in pairs, 1 s and then 15 to 18 s apart, and acknowledgement p99 was 5.5 s. The
 request for partial work made all 900 idle trainers submit at once. That aligned their periods, so nothing arrived for the
 next 10 s and the request fired again. Trainers now answer it after a random delay.
+
+## Second full stand-in run (`b8445f3`, 400,000 test rows)
+
+No promise broken. Target at 169 s, AUPRC 0.781 (central 0.805), 38.5 merged updates/s, 7 cores in use. The tails were
+worse than the baseline's: acknowledgement p99 6.3 s against 2.7 s, and 22.6 s while two of five replicas were down; the
+longest commit gap, 21.5 s, was the start of all trainers at once. Other jobs held the machine's load average between 50
+and 85 on 32 cores for the second half, so the run cannot say how much of this is the store's. Rare-pattern recall was
+0.07 (central 0.33), and sign-flipping attackers kept a mean weight of 0.58.
+
+On the same commit `scenarios/attack.toml` with `sign_flip` ended 1.4, 1.8 and 1.9 AUPRC points below `--attack none`
+(seeds 0, 1, 2), and 0.1, 0.7 and 1.0 points below it in balanced accuracy.
