@@ -34,7 +34,8 @@ OTHER_STRENGTHS = ("sign_flip@0.15", "camouflage@0.7", "backdoor@0.1")
 OMNISCIENT_ATTACKS = ("alie", "ipm", "hidden_flip@0.3", "framing", "impersonation@2")
 BACKDOOR_ATTACKS = ("backdoor", "backdoor@0.1", "sharded_backdoor")
 COMPARISON_RULES = ("default", "unfiltered", "mean", "multi_krum", "trimmed_mean", "centered_clipping")
-DENSE_LEARNING_RATES = (0.5, 0.75, 1.0, 1.25, 1.5, 2.0, 3.0, 4.0)
+DENSE_SERVER_RATES = (0.5, 0.75, 1.0, 1.4, 2.0, 3.0, 4.0)
+DENSE_LOCAL_RATES = (0.4, 0.8)
 HOLDER_COUNTS = (None, 16, 12, 6, 3)
 LIMIT_POINTS = 2.0
 PROMISED_METRICS = ("auprc", "balanced_accuracy")
@@ -136,15 +137,23 @@ class Matrix:
         return ["Data", *header], rows
 
     def tabulate_speed(self):
+        """Dense FedBuff gets the pair of learning rates with its lowest mean time to target on each data set."""
         rows = []
         for name, fields in self.data_sets.items():
-            candidates = {"default": self.get_pairs(get_central_settings, **fields)}
-            for is_rebasing, rate in itertools.product((False, True), DENSE_LEARNING_RATES):
-                dense_fields = {"rule": "dense_fedbuff", "server_learning_rate": rate, "is_rebasing": is_rebasing}
-                candidates[f"dense FedBuff{' with rebasing' * is_rebasing}, rate {rate}"] = self.get_pairs(
-                    get_central_settings, **fields, **dense_fields
-                )
-            rows += [[name, label, *format_convergence(pairs)] for label, pairs in candidates.items() if pairs]
+            if pairs := self.get_pairs(get_central_settings, **fields):
+                rows.append([name, "default", *format_convergence(pairs)])
+            for is_rebasing in (False, True):
+                dense_fields = {**fields, "rule": "dense_fedbuff", "is_rebasing": is_rebasing}
+                candidates = {
+                    f"server rate {server_rate}, local rate {local_rate}": self.get_pairs(
+                        get_central_settings, **dense_fields, server_learning_rate=server_rate, learning_rate=local_rate
+                    )
+                    for server_rate, local_rate in itertools.product(DENSE_SERVER_RATES, DENSE_LOCAL_RATES)
+                }
+                if all(candidates.values()):
+                    best = min(candidates, key=lambda key: rank_convergence(candidates[key]))
+                    label = f"dense FedBuff{' with rebasing' * is_rebasing}, {best}"
+                    rows.append([name, label, *format_convergence(candidates[best])])
         return ["Data", "Rule", *CONVERGENCE_HEADER], rows
 
     def tabulate_backdoor(self):
@@ -235,6 +244,10 @@ def format_retained_weights(pairs):
 
 def compute_mean_time(pairs):
     return statistics.fmean(run.find_time_to_target(central.curve[-1].auprc) or math.inf for run, central in pairs)
+
+
+def rank_convergence(pairs):
+    return compute_mean_time(pairs), -sum(run.average_metric("auprc", "final") for run, _ in pairs)
 
 
 def format_convergence(pairs):

@@ -56,7 +56,7 @@ and measures drift against a longer trend. "Omniscient" attackers read the hones
   merge by contributor count restores the direction. This keeps a weight near 1 for the backdoor.
 - **Copying the victim.** Similarity is symmetric, so copies of an honest update lower its weight too. Copiers in one
   bank do not count against each other, but all count against the victim.
-- **The public hash.** About 370 probes reveal enough of the trend sketch's hash to pair each poisoned coordinate with
+- **The public hash.** About 350 probes reveal enough of the trend sketch's hash to pair each poisoned coordinate with
   one that cancels it. The drift score then sees nothing. The harm stayed under 2 points in these runs.
 
 ## Wrong guesses
