@@ -184,7 +184,7 @@ def test_negligible_values_do_not_dilute_a_coordinate():
         consortium,
         [{index: factor * consortium.draw_vector() for index in ATTACKERS} for factor in (0, 1e-6)],
     )
-    np.testing.assert_allclose(zeros, negligible, atol=1e-3)
+    assert np.linalg.norm(zeros - negligible) < 0.01 * np.linalg.norm(zeros)
 
 
 def test_claimed_base_version_has_no_effect():

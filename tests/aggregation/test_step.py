@@ -20,8 +20,8 @@ SEEDED = settings(max_examples=12, deadline=None, derandomize=True, database=Non
 SMALL_LAYOUT = Layout([("weight", (30,)), ("bias", (1,))])
 GOLDEN_HASHES = {
     1: {
-        "default": "68cd847d6d89aec3",
-        "unfiltered": "2be512ca96cbb292",
+        "default": "c52d5ed63bf12889",
+        "unfiltered": "6dc31d25bbe4a5f6",
         "mean": "f091c58082d5c9f6",
         "multi_krum": "939f60434f80d851",
         "trimmed_mean": "a7cd57f17638cf68",

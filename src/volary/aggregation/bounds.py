@@ -13,7 +13,6 @@ CREDIT_PER_ROUND = 0.9
 """In median norms, like the next two."""
 MAX_SPENT_CREDIT = 4.0
 MAX_SAVED_CREDIT = 1.0
-SHAPE_MARGIN = 1.5
 MIN_SHAPE_BOUND = 0.05
 """Share of an update's norm that any tensor or coordinate may take, even if no other update changes it."""
 
@@ -60,4 +59,4 @@ def _bound_shapes(batch: UpdateBatch, norms: Table, byzantine_count: int) -> tup
 def _compute_tensor_bounds(values: Table, norms: Table, byzantine_count: int) -> Table:
     """Per tensor, the (f+1)-th largest share of an update's norm is at most that of some honest update."""
     shares = np.sort(divide_or_zero(values, norms[:, None]), axis=0)[-1 - byzantine_count]
-    return np.outer(norms, np.maximum(SHAPE_MARGIN * shares, MIN_SHAPE_BOUND))
+    return np.outer(norms, np.maximum(shares, MIN_SHAPE_BOUND))

@@ -19,29 +19,37 @@ TRIMMED_SHARE = 0.11
 """Above the share of the votes that 10% of the trainers hold."""
 MIN_VOTER_COUNT = 3
 
-OPPOSITION_THRESHOLD = 0.15
-"""In multiples of the typical root mean square of the cosines between banks, like SIMILARITY_THRESHOLD."""
-OPPOSITION_DEVIATIONS = 1.5
-"""The threshold rises by this many typical absolute deviations of the buffer, like DRIFT_DEVIATIONS."""
 AGREEMENT_SHARE = 0.8
-"""While banks agree, opposition is measured from this share of the typical agreement."""
+"""While the typical agreement is positive, a shortfall is measured from this share of it."""
+
+
+class Threshold(NamedTuple):
+    base: float
+    trainer_share: float
+    """Over sqrt(round length): each of fewer trainers has a larger effect on the model and the others."""
+    deviations: float
+    """Times the typical absolute deviation in the buffer, so that the threshold follows the heterogeneity."""
+
+
+OPPOSITION_THRESHOLD = Threshold(0.05, 1.5, 1.5)
+TREND_THRESHOLD = Threshold(0.012, 0.12, 0.9)
+REVERSAL_SHARE = 0.65
+"""Like AGREEMENT_SHARE, for the cosine with the trend."""
+LONG_TREND_ROUNDS = 10.0
 
 SIMILARITY_THRESHOLD = 1.15
+"""In multiples of the typical root mean square of the cosines between banks, like OPPOSITION_THRESHOLD."""
 IGNORED_WEIGHT_RATIO = 5.0
 """A voter with at most 1 / this of an update's weight adds nothing to its similarity."""
 DISCOUNT_PER_VOTER = 0.03
 """Of the most similar voter, which is ignored from 34 voters on."""
 
-DRIFT_THRESHOLD = 0.012
-DRIFT_SHARE = 0.09
-"""The threshold rises by this over sqrt(round length): one of fewer trainers is a larger part of the trend."""
-DRIFT_DEVIATIONS = 0.9
-LONG_TREND_ROUNDS = 10.0
-
 
 class Evidence(NamedTuple):
     opposition: Table
-    """Other banks' updates point against the update."""
+    """Other banks' updates point against the update. Trimming omits the votes of f colluders, for or against."""
+    reversal: Table
+    """The update points against the model's movement. In a small buffer this is less noisy than opposition."""
     drift: Table
     """The model keeps moving along the update, and the trainer asks for more: an honest loss would level off."""
     similarity: Table
@@ -71,11 +79,11 @@ def collect_evidence(
     votes = arrivals.masses * weights
     pair_votes = is_voter * votes[voters]
     cosine_scale = math.sqrt(_find_typical(compute_weighted_mean(cosines * cosines, pair_votes), votes))
-    return Evidence(
-        _score_opposition(compute_trimmed_mean(cosines, pair_votes, TRIMMED_SHARE), votes, cosine_scale),
-        _score_drift(trend_cosines, votes, arrivals.round_length),
-        divide_or_zero(_measure_similarity(comparison, is_voter, weights), SIMILARITY_THRESHOLD * cosine_scale),
-    )
+    agreements = divide_or_zero(compute_trimmed_mean(cosines, pair_votes, TRIMMED_SHARE), cosine_scale)
+    opposition = _score_opposition(agreements, votes, arrivals.round_length)
+    reversal, drift = _score_trend(trend_cosines, votes, arrivals.round_length)
+    similarity = divide_or_zero(_measure_similarity(comparison, is_voter, weights), SIMILARITY_THRESHOLD * cosine_scale)
+    return Evidence(opposition, reversal, drift, similarity)
 
 
 def _find_typical(values: Table, votes: Table) -> float:
@@ -83,23 +91,30 @@ def _find_typical(values: Table, votes: Table) -> float:
     return float(compute_trimmed_mean(values, votes, 0.25))
 
 
-def _score_opposition(agreements: Table, votes: Table, cosine_scale: float) -> Table:
-    """`agreements` are trimmed means, which omit colluders' support of an attacker and their votes against others."""
-    typical_agreement = _find_typical(agreements, votes)
-    deviation = _find_typical(np.abs(agreements - typical_agreement), votes)
-    shortfalls = min(typical_agreement, AGREEMENT_SHARE * typical_agreement) - agreements
-    return divide_or_zero(shortfalls, OPPOSITION_THRESHOLD * cosine_scale + OPPOSITION_DEVIATIONS * deviation)
+def _find_reference(values: Table, votes: Table, threshold: Threshold, round_length: float) -> tuple[float, float]:
+    """Return the typical value, and the distance from it that scores 1."""
+    typical_value = _find_typical(values, votes)
+    deviation = _find_typical(np.abs(values - typical_value), votes)
+    unit = threshold.base + threshold.trainer_share / math.sqrt(round_length) + threshold.deviations * deviation
+    return typical_value, unit
 
 
-def _score_drift(trend_cosines: Table, votes: Table, round_length: float) -> Table:
-    """At convergence merged trainers undo their own noise, so the typical cosine is negative.
+def _score_opposition(agreements: Table, votes: Table, round_length: float) -> Table:
+    typical_agreement, unit = _find_reference(agreements, votes, OPPOSITION_THRESHOLD, round_length)
+    return (min(typical_agreement, AGREEMENT_SHARE * typical_agreement) - agreements) / unit
 
-    A rejected trainer's cosine is 0. Measured from a negative reference, it would never recover.
+
+def _score_trend(trend_cosines: Table, votes: Table, round_length: float) -> tuple[Table, Table]:
+    """Return reversal and drift. Neither may follow from a low weight, or an honest trainer would never recover.
+
+    The model moves away from a trainer whose weight falls, so reversal counts only in a common descent. At
+    convergence merged trainers undo their own noise and the typical cosine is negative, while a rejected trainer's
+    is 0, so drift is measured from 0 at least.
     """
-    typical_cosine = _find_typical(trend_cosines, votes)
-    deviation = _find_typical(np.abs(trend_cosines - typical_cosine), votes)
-    threshold = DRIFT_THRESHOLD + DRIFT_SHARE / math.sqrt(round_length) + DRIFT_DEVIATIONS * deviation
-    return (trend_cosines - max(typical_cosine, 0.0)) / threshold
+    typical_cosine, unit = _find_reference(trend_cosines, votes, TREND_THRESHOLD, round_length)
+    descent_share = min(max(2 * typical_cosine / unit - 1, 0.0), 1.0)
+    reversal = descent_share * (REVERSAL_SHARE * typical_cosine - trend_cosines) / unit
+    return reversal, (trend_cosines - max(typical_cosine, 0.0)) / unit
 
 
 def _measure_similarity(comparison: Comparison, is_voter: NDArray[np.bool_], weights: Table) -> Table:

@@ -18,14 +18,15 @@ HISTORY_TYPE = np.dtype(
         ("is_drifting", "?"),
         ("backlog", "<f4"),
         ("opposition", "<f4"),
+        ("reversal", "<f4"),
         ("drift", "<f4"),
         ("similarity", "<f4"),
     ]
 )
 """One row per trainer. `clock` is `RuleState.clock` after its last update, or 0 if it has sent none.
-`is_drifting` tells whether drift or opposition last lowered `trust`.
+`is_drifting` tells whether it was drift that last lowered `trust`.
 `backlog`, from 0 to 1, measures the rounds that it has missed and not yet made up for.
-The last three fields are moving averages of the scores in `Evidence`."""
+The last four fields are moving averages of the scores in `Evidence`."""
 
 
 class Trend(msgspec.Struct, frozen=True):

@@ -1,4 +1,4 @@
-"""Turns evidence into weights. Opposition and drift lower a trainer's trust, which then recovers slowly.
+"""Turns evidence into weights. Opposition, reversal and drift lower a trainer's trust, which then recovers slowly.
 
 Similarity lowers only the current weight: banks that meet a new fraud pattern together look like colluders until
 the model has learned it.
@@ -22,8 +22,10 @@ SCORE_RATE = 0.25
 """Of the moving averages, per update; likewise the next."""
 DRIFT_RATE = 0.12
 MIN_JUDGED_INFLUENCE = 0.25
-"""Opposition and drift count in full from this norm per round, in median norms."""
-PENALTY_RATE = 0.5
+"""Scores that lower trust count in full from this norm per round, in median norms."""
+OPPOSITION_PENALTY = 1.0
+DRIFT_PENALTY = 0.35
+"""Lower, because the trend lags: the score stays high for some rounds after the weight has fallen."""
 RECOVERY_RATE = 0.05
 """Relative rise of trust per round without evidence."""
 MAX_RECOVERY_ROUNDS = 10.0
@@ -60,6 +62,7 @@ def judge_updates(
     backlogs = np.minimum(histories["backlog"] + arrivals.missed_rounds / BACKLOG_ACCRUAL_ROUNDS, 1.0)
     evidence = Evidence(
         scores.opposition * judged_shares,
+        scores.reversal * judged_shares,
         scores.drift * judged_shares / (1 + BACKLOG_ALLOWANCE * backlogs),
         scores.similarity * influences,
     )
@@ -72,11 +75,13 @@ def _update_trusts(histories: NDArray[np.void], evidence: Evidence, intervals: T
     for name, scores in evidence._asdict().items():
         rate = DRIFT_RATE if name == "drift" else SCORE_RATE
         histories[name] += rate * (np.clip(scores, -MAX_SCORE, MAX_SCORE) - histories[name])
-    excesses = np.maximum(histories["opposition"], histories["drift"]).astype(np.float64) - 1
+    oppositions = np.maximum(histories["opposition"], histories["reversal"]).astype(np.float64)
+    drift_penalties = DRIFT_PENALTY * (histories["drift"].astype(np.float64) - 1)
+    penalties = np.maximum(np.maximum(OPPOSITION_PENALTY * (oppositions - 1), drift_penalties), 0.0)
     recovery_factors = 1 + RECOVERY_RATE * np.minimum(intervals, MAX_RECOVERY_ROUNDS)
-    factors = np.where(excesses > 0, 1 / (1 + PENALTY_RATE * np.abs(excesses)), recovery_factors)
+    factors = np.where(penalties > 0, 1 / (1 + penalties), recovery_factors)
     histories["trust"] = np.clip(histories["trust"] * factors, MIN_TRUST, 1.0)
-    np.copyto(histories["is_drifting"], histories["drift"] > histories["opposition"], where=excesses > 0)
+    np.copyto(histories["is_drifting"], penalties == drift_penalties, where=penalties > 0)
 
 
 def _compute_weights(histories: NDArray[np.void], similarities: Table, byzantine_count: int) -> Weighting:
