@@ -13,7 +13,7 @@ from volary.fraud.model import Floats, FraudModel
 from volary.protocol.errors import InputError
 
 DEFAULT_STEP_COUNT = 32
-DEFAULT_LEARNING_RATES = {"sgd": 0.4, "adam": 0.002}
+DEFAULT_LEARNING_RATES = {"sgd": 0.8, "adam": 0.002}
 FRAUD_FRACTION = 0.25
 """Share of fraud in every batch, whatever the local fraud rate."""
 
