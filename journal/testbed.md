@@ -70,3 +70,4 @@ and 85 on 32 cores for the second half, so the run cannot say how much of this i
 
 On the same commit `scenarios/attack.toml` with `sign_flip` ended 1.4, 1.8 and 1.9 AUPRC points below `--attack none`
 (seeds 0, 1, 2), and 0.1, 0.7 and 1.0 points below it in balanced accuracy.
+On `80f1a6f`, with the revised rule, seed 2 ends 0.7 points below (0.814 against 0.821), at an attacker weight of 0.06.
