@@ -12,7 +12,15 @@ from benchmarks.consortium_run.plan import get_machine_paths
 from volary.fraud.baselines import Baselines
 from volary.protocol.roster import Role, get_bank
 from volary.testbed.display import write_plot
-from volary.testbed.history import AppliedEvent, FaultEvent, RefusalEvent, read_chain, read_history
+from volary.testbed.history import (
+    AppliedEvent,
+    FaultEvent,
+    NodeEvent,
+    RefusalEvent,
+    StartEvent,
+    read_chain,
+    read_history,
+)
 from volary.testbed.record import RunRecord
 from volary.testbed.report import Measurements, create_report
 
@@ -27,12 +35,22 @@ def summarize_values(values):
     return {"count": len(samples), "mean": round(float(np.mean(samples)), 3), "p50": median, "p99": p99, "max": maximum}
 
 
+def merge_histories(histories):
+    """Order all events by time. Trainers wait for the start time, so for promise 5 they are up from then on."""
+    events = list(itertools.chain.from_iterable(histories))
+    start_time = next(event.time for event in events if isinstance(event, StartEvent))
+    for index, event in enumerate(events):
+        if isinstance(event, NodeEvent) and event.role is Role.TRAINER and event.time < start_time:
+            events[index] = msgspec.structs.replace(event, time=start_time)
+    return sorted(events, key=lambda event: event.time)
+
+
 def write_report(run):
     """Write report.json, details.json and auprc.png, and return the first two."""
     plan, observer_index = run.plan, len(run.plan.hosts)
     machine_paths = [get_machine_paths(run.paths, index) for index in range(len(plan.machines))]
     results = [msgspec.json.decode(paths.report.read_bytes(), type=MachineResult) for paths in machine_paths]
-    events = sorted((event for paths in machine_paths for event in read_history(paths.history)), key=lambda e: e.time)
+    events = merge_histories([read_history(paths.history) for paths in machine_paths])
     record = RunRecord(events, read_chain(machine_paths[observer_index].chain))
     measurements = Measurements(
         record=record,

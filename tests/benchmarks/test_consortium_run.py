@@ -6,11 +6,15 @@ import numpy as np
 import pytest
 
 from benchmarks.consortium_run import plan
+from benchmarks.consortium_run.report import merge_histories
 from benchmarks.consortium_run.trainer import encode_flipped_draft
 from volary.codec.layout import Layout
 from volary.codec.sparse import decode_sparse, encode_with_feedback
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Role, get_bank
+from volary.testbed.checker import find_violations
+from volary.testbed.history import ChainEntry, NodeEvent, StartEvent, StopEvent
+from volary.testbed.record import RunRecord
 from volary.trainer.accumulator import UpdateDraft
 
 HOSTS = [f"replica{index}.invalid" for index in range(5)]
@@ -55,3 +59,14 @@ def test_in_place_sign_flip_negates_the_honest_update_and_keeps_its_residual():
     np.testing.assert_array_equal(indices, honest_indices)
     np.testing.assert_allclose(flipped_values, -8 * honest_values, rtol=1e-5)
     np.testing.assert_allclose(values, residual, atol=1e-5)
+
+
+@pytest.mark.parametrize(("idle_seconds", "expected_codes"), [(59, []), (61, ["commit_gap"])])
+def test_commit_gaps_count_from_the_start_time(idle_seconds, expected_codes):
+    histories = [
+        [NodeEvent("store/replica", Role.REPLICA, True, time=0)],
+        [StartEvent(buffer_size=1, max_staleness=1, replica_count=1, time=100), StopEvent(time=100 + idle_seconds)],
+        [NodeEvent("bank/trainer", Role.TRAINER, True, time=1)],
+    ]
+    record = RunRecord(merge_histories(histories), [ChainEntry(0, "genesis", None, 2)])
+    assert [violation.code for violation in find_violations(record)] == expected_codes
