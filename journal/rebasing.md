@@ -40,7 +40,7 @@ Tried and dropped, in other configurations of the same simulation:
 | Start from the model minus the trainer's average update (midpoint correction of client drift) | Within 1.5 points; balanced accuracy 3 to 6 higher; slower early; one more model-sized vector |
 | Control variate from the trainer's own average update | 1 to 2 points higher at gain 1.5, unstable at gain 3; one more model-sized vector |
 | Residual decay 0, 0.5, 0.75, 0.9, 1 | 58.5, 62.2, 63.8, 65.0, 65.3: 0.9 stays |
-| Local SGD rate 0.1, 0.3, 0.6 | 68.1 and 71.1 for the first two; 0.6 adds another 3. Sharp directions are already saturated, so a higher local rate speeds up only the flat ones. The default became 0.4 |
+| Local SGD rate 0.1, 0.3, 0.6 | 68.1 and 71.1 for the first two; 0.6 adds another 3. Sharp directions are already saturated, so a higher local rate speeds up only the flat ones. The default became 0.4, and later 0.8 |
 
 ## In the product
 
@@ -52,3 +52,16 @@ hold an AUPRC of 62, which is 79% of central:
 | Dense FedBuff, rates 0.75, 1, 1.5, 2 | 616, 486, 992, never | 70.6, 71.9, 72.0, 47.8 |
 | Default rule, `is_rebasing=false` | 292 | 74.8 |
 | Default rule | 118 | 76.7 |
+
+The final rule, mean of seeds 4 and 5, which were not used for tuning:
+
+| | 100 trainers: seconds | Final AUPRC | 30 trainers: seconds | Final AUPRC |
+|---|---|---|---|---|
+| Dense FedBuff, best of rates 0.75, 1, 1.25 | 474 | 73.1 | 537 | 70.3 |
+| Default rule, `is_rebasing=false` | 280 | 74.6 | 335 | 71.2 |
+| Default rule, local rate 0.4 | 278 | 73.3 | 331 | 68.9 |
+| Default rule, local rate 0.8 | 131 | 74.9 | 210 | 71.6 |
+
+Dense FedBuff uses the local rate of 0.8 too. Without rebasing the rule is 1.6 to 1.7 times as fast as FedBuff, so it
+meets the target of 2 only with rebasing. A local rate of 1.0 was slightly faster again, but on the ULB data the worst
+seed under attack then lost 3.4 points mid-run, against 1.6 at 0.4.

@@ -13,7 +13,7 @@ Figures are AUPRC x 100 from virtual-time simulations at 100k parameters with 24
 **1. Correlation of each delta with a moving average of earlier ones, per tensor.** This was the first guess, and it is
 unsafe. Logistic gradients are bounded, so an unstable run is a slow limit cycle in which successive deltas correlate
 *positively* (0.1 to 0.3). The controller reads that as progress and raises the gain further. Of eight settings, six ran to
-the cap of 64 and ended between 2 and 22, against 65 for a fixed gain. The other two matched the fixed gain.
+or near the cap of 64 and ended between 2 and 22, against 65 for a fixed gain. The other two matched the fixed gain.
 
 **2. A gain per tensor.** Four times the gain on the embedding table was faster early (35 against 28 after 6% of the run)
 and worse at the end (58.7 against 60.0), because the table overfits. It is also the tensor with the highest correlation,

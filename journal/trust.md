@@ -1,0 +1,84 @@
+# Trust: which updates to down-weight
+
+Figures are AUPRC x 100 from virtual-time simulations at 100k parameters with f/K = 25%, as the change against the same
+schedule with honest attackers. Removing the attackers' data costs 0.2 to 1.2 points by itself with 100 trainers, and 1.3
+to 2.2 with 30. Tuning used seeds 0 to 3 of `clusters`, the ULB data and a third generator that is not in the repository.
+The `rules` generator was not run or read until the defaults were fixed.
+
+## What the cosines show
+
+The design's vote counts how many other banks oppose an update. The first step was to record statistics of the cosines
+with the attackers held at fixed weights.
+
+- Early, honest updates agree (cosine 0.1) and flipped ones do not (-0.07). Any vote works.
+- At convergence honest updates sum to zero, so their agreement is about -0.01, **and so is a sign flipper's**. A vote can
+  then only eject honest banks whose data is unusual. This is the cause of both the ejections on the ULB data and the
+  late sleepers.
+- Yet sign flipping at convergence is not harmless. The attackers ascend their own loss in coordinates that few others
+  touch, nobody pushes back, and AUPRC fell from 72 to 43. What gives them away is the model's movement: their cosine
+  with the trend of the deltas is 0.1 to 0.7, against at most 0.06 for honest trainers. An honest loss is bounded below,
+  so an honest trainer cannot keep asking for more of the same.
+- Label flippers and backdoors resemble each other 2 to 4 times as much as honest banks do, even while rejected.
+
+That gave the scores opposition, drift and similarity. Reversal came later: with K = 12 opposition was too noisy, sign
+flippers kept 80% of their weight through the descent, and time to target was 264 s against 177 s. Comparing with the
+trend instead of with nine voters brought it to 198 s; without the attackers' data it is 204 s.
+
+## What each part gains
+
+100 trainers, mean of seeds 4 and 5, final AUPRC. In parentheses, the attackers' mean weight in %.
+
+| Rule | Sign flip | Label flip | ALIE | Late sleeper | Replay | Backdoor: recall |
+|---|---|---|---|---|---|---|
+| Bounds only | -3.9 | -1.3 | -4.5 | -0.9 | -1.0 | -22 |
+| Without similarity | -0.5 (12) | -0.1 (11) | -0.7 (9) | -0.4 | 0.0 (8) | -22 (100) |
+| Without reversal | -0.7 (23) | -0.2 (27) | -0.5 (2) | -0.4 | 0.0 (7) | Within 4 (20) |
+| Without drift | -0.6 (15) | -0.1 (4) | -0.5 (2) | -0.9 | -0.2 (52) | Within 4 (20) |
+| Without opposition | -0.5 (12) | -0.1 (4) | -0.5 (2) | -0.4 | 0.0 (7) | Within 4 (20) |
+| **All** | -0.5 (12) | -0.1 (4) | -0.5 (2) | -0.4 | 0.0 (7) | Within 4 (20) |
+
+Opposition adds nothing against these attacks once reversal exists. It stays because reversal uses the public hash of the
+trend, which an attacker can evade, and because reversal is off at convergence. Drift gains little in 60 rounds, but the
+damage that it stops grows with time.
+
+With no attacker, honest trainers keep 99.8% of their weight, and the rule ends 0.1 below `unfiltered` with 100 trainers
+and 0.6 with 30. On the ULB data they keep about 98%.
+
+## Traps for honest trainers
+
+Each of these was found by a test or a long run, after the attack results already looked good.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A rejected honest trainer never recovered | Merged trainers undo their own noise, so the typical cosine with the trend is negative and an unmerged trainer's 0 looked like drift | Measure drift from 0 at least |
+| Trainers that joined late kept 25% of their weight (30 trainers) or 81% (100) | Learning a newcomer's data is drift for about 50 rounds | A higher threshold after missed rounds: 95% and 100% |
+| A whole honest bank was rejected | Its weight fell, the model moved away from it, and that counted as reversal | Reversal counts only during a common descent |
+| One bank in ten kept 20% to 40% | Each of few banks is cancelled by the others | Thresholds widen with 1 / sqrt(round length): the honest mean rose from 95.7% to 99.6% |
+| Attackers that oppose or copy four victims left them 30% and 8% | Rejected colluders still voted | Voters count with their prior weight: the victims keep over 90% |
+
+Similarity never lowers trust, because banks that meet a new fraud pattern look the same. When a pattern appeared halfway
+through a run, its recall went from 14 to 81 by the next checkpoint, against 82 unfiltered.
+
+## Tried and dropped
+
+| Option | Result |
+|---|---|
+| Signed squares, the median or the lower quantile of the cosines | No better separation than the trimmed mean |
+| Similarity of a trainer's consecutive updates | Honest 0.7, sign flip 0.6 to 0.9 |
+| Dividing drift by sqrt(trust), so that evidence does not fade with the weight | 0.2 points better under sign flipping, and halves the weight of a trainer that is recovering |
+| Crediting a trainer for undoing its own last update (a curvature test) | Clear at full weight (-0.04), invisible at the low weight where it is needed (-0.005 against 0.006) |
+| Penalizing one update's opposition at once | Honest trainers lost 1% to 4% of their weight and up to 1.4 points; no gain |
+| Reversal at convergence too | Stops the sharded backdoor, but honest weight is 91% with Adam and 92% on the ULB data |
+| Trend horizons of 2.5, 10 and 30 rounds | Highest honest drift on ULB 1.07, 0.66, 0.59; a camouflaged attacker's 0.85, 1.04, 0.96 |
+
+## Not solved
+
+- **A bank's private features.** In a consortium of ten banks, one colluding bank that unlearns its own data cost 2 to 11
+  points, depending on the seed, and more with earlier versions of the rule. No other bank holds the evidence. To first
+  order it is the mirror image of an honest bank learning its data.
+- **The same symmetry slows recovery.** Trainers rejected for a 12-round episode in mid-run were back at full weight
+  within about 120 rounds. Trainers rejected from the start, who then turned honest, had 20% and 54% after 215 rounds.
+- **Sharded backdoor.** Colluders that send disjoint parts of one direction have no similarity. They cost 7 to 19 points
+  of recall across the versions tried, bounded only by the norm budget. The holdout alarm covers the rest.
+- **Copiers within one bank** are not compared with each other, so they keep their weight and lower their victim's. This
+  needs an aggregator that leaks updates.
