@@ -13,6 +13,7 @@ import contextlib
 import ipaddress
 import json
 import multiprocessing
+import sys
 import tempfile
 import time
 from pathlib import Path
@@ -37,7 +38,7 @@ def create_tensors(parameter_count, seed=0):
     return {"weight": np.random.default_rng(seed).standard_normal(parameter_count, np.float32)}
 
 
-def run_trainer(config, arguments, events):
+def run_trainer(config, arguments, events, start_delay):
     def record_event(fields):
         events.put({"trainer": config.state_directory.name, "time": time.time(), **msgspec.to_builtins(fields)})
 
@@ -45,6 +46,7 @@ def run_trainer(config, arguments, events):
         relay.Relay.reserve_uplink = lambda *_: contextlib.nullcontext()
     parameters = create_tensors(arguments.parameter_count, seed=int(arguments.mode == "join"))
     rng = np.random.default_rng()
+    time.sleep(start_delay)
     with volary.Trainer(config, parameters, record_event) as trainer:
         record_event({"event": "joined", "version": trainer.synchronize()})
         while True:
@@ -90,7 +92,8 @@ def start_trainers(cluster, network, arguments, events, stack):
             state_directory=cluster.directory / f"trainer{index}",
             relay=None if arguments.no_relay else RelayConfig(url=relay_url, peer_urls=relay_urls),
         )
-        process = multiprocessing.get_context("spawn").Process(target=run_trainer, args=(config, arguments, events))
+        trainer_arguments = (config, arguments, events, index * arguments.start_interval)
+        process = multiprocessing.get_context("spawn").Process(target=run_trainer, args=trainer_arguments)
         with network.enter_site("bank"):
             process.start()
         stack.callback(process.join)
@@ -164,6 +167,8 @@ async def run_benchmark(arguments, network, directory):
             await other_banks.commit_periodically(1)
             events += [queue.get() for _ in range(queue.qsize())]
             summary = summarize_events(events, other_banks, start_time)
+            progress = {name: summary[name] for name in ("head_version", "last_applied_version")}
+            print(json.dumps({"seconds": round(time.time() - start_time), **progress}), file=sys.stderr)
             if arguments.mode == "join" and summary["seconds_to_catch_up"]:
                 break
         traffic = network.read_traffic()["bank"]
@@ -177,6 +182,7 @@ def main():
     parser.add_argument("--trainer-count", type=int, default=6)
     parser.add_argument("--link-mbps", type=float, default=2)
     parser.add_argument("--work-period", type=float, default=55, help="seconds between the trainers' submits")
+    parser.add_argument("--start-interval", type=float, default=0, help="seconds between the trainers' starts")
     parser.add_argument("--version-count", type=int)
     parser.add_argument("--no-relay", action="store_true")
     parser.add_argument("--no-lease", action="store_true")

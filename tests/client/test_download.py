@@ -7,7 +7,15 @@ import pytest
 from tests.support.cluster import Cluster, wait_until
 from tests.support.trainers import SINGLE_UPDATE
 from volary.client import progress
-from volary.client.download import LocalModel, Position, download_version, fetch_genesis, follow_route, plan_route
+from volary.client.download import (
+    MIN_SEARCH_CHUNK_COUNT,
+    LocalModel,
+    Position,
+    download_version,
+    fetch_genesis,
+    follow_route,
+    plan_route,
+)
 from volary.client.store_client import ForkError
 from volary.codec.sparse import apply_delta
 from volary.protocol.blobs import BlobKind
@@ -73,6 +81,33 @@ async def test_large_model_downloads_only_what_it_lacks(tmp_path):
         for model in (seeded, interrupted):
             assert model.values.tobytes() == models[9].tobytes()
             assert model.position == Position(0, 9, head.head.hash)
+
+
+async def test_older_snapshot_is_continued_if_this_trainer_or_its_bank_began_it(tmp_path):
+    tensors = {"weight": np.random.default_rng(0).standard_normal(MIN_SEARCH_CHUNK_COUNT * CHUNK_VALUE_COUNT, "f4")}
+    retention = RetentionConfig(snapshot_interval=2)
+    async with Cluster(tmp_path, parameters=SINGLE_UPDATE, tensors=tensors, retention=retention) as cluster:
+        await cluster.commit_versions(4)
+        await wait_until(lambda: {2, 4} <= cluster.replicas[0].snapshots.by_version.keys())
+        client = await cluster.connect(cluster.admin_id)
+        head, genesis = await client.poll_head(), await fetch_genesis(client)
+
+        async def get_start_version(cached_versions):
+            names = {name for version in cached_versions for name in (await client.get_snapshot(version)).chunk_hashes}
+
+            async def fetch_cached_chunk(name, _):
+                return await client.get_blob(BlobKind.CHUNK, name) if name in names else None
+
+            return (await plan_route(client, LocalModel(genesis), head, 4, fetch_cached_chunk)).start[0].version
+
+        assert [await get_start_version(versions) for versions in ([], [2], [2, 4])] == [4, 2, 4]
+
+        _, _, values = await download_version(client, 2)
+        values[-CHUNK_VALUE_COUNT:] = 0
+        interrupted = LocalModel(genesis, values)
+        route = await advance_model(client, interrupted, head)
+        assert (len(route.chunks), len(route.steps)) == (1, 2)
+        assert interrupted.values.tobytes() == (await download_version(client, 4))[2].tobytes()
 
 
 async def test_snapshot_replaces_larger_deltas_and_abandoned_epochs(tmp_path):

@@ -13,6 +13,7 @@ from volary.client import relay_server
 from volary.client.relay import Relay, RelayConfig
 from volary.client.store_client import StoreClient
 from volary.client.transport import Request, Transport, _decode_refusal
+from volary.codec.snapshot import compress_chunk
 from volary.configuration import ClientConfig
 from volary.identity.certificates import get_relay_dns_name
 from volary.identity.tls import create_client_context
@@ -22,6 +23,7 @@ from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
 
 CHUNK_SIZE = 4 * CHUNK_VALUE_COUNT
+COMPRESSED_CHUNK_SIZE = len(compress_chunk(np.random.default_rng(0).standard_normal(CHUNK_VALUE_COUNT, "f4").tobytes()))
 TRAINER_IDS = ("alpha/one", "alpha/two", "alpha/three", "beta/one")
 
 
@@ -54,7 +56,7 @@ class Bank:
         assert {compute_hash(blob) for blob in blobs} == {name}
 
     def count_downloaded_chunks(self):
-        return round(self.link.byte_counts["down"] / CHUNK_SIZE)
+        return round(self.link.byte_counts["down"] / COMPRESSED_CHUNK_SIZE)
 
 
 @pytest.fixture
@@ -72,15 +74,31 @@ async def test_each_blob_crosses_the_link_once(bank):
     assert all(relay.cache.size <= 2 * CHUNK_SIZE for relay in bank.relays.values())
 
 
+@pytest.mark.parametrize("is_in_progress", [False, True])
+async def test_chunk_that_a_lower_ranked_trainer_downloads_is_shared(bank, is_in_progress):
+    name = bank.names[0]
+    *other_urls, last_url = rank_candidates(bank.urls, name)
+    assert await bank.relays[other_urls[1]].fetch_cached_chunk(name, CHUNK_SIZE) is None
+    assert not any(relay.cache.has_blob(BlobKind.CHUNK, name) for relay in bank.relays.values())
+
+    bank.link.bytes_per_second = COMPRESSED_CHUNK_SIZE / 1.5
+    download = asyncio.create_task(bank.relays[last_url].cache.get_blob(BlobKind.CHUNK, name))
+    await asyncio.wait([download], timeout=0.01 if is_in_progress else None)
+    await bank.fetch_chunk(name, bank.urls)
+    await download
+    assert bank.count_downloaded_chunks() == 1
+
+
 async def test_slow_link_is_not_a_relay_failure(bank, monkeypatch):
     monkeypatch.setattr(relay_module, "GRACE_SECONDS", 1.5)
-    bank.link.bytes_per_second = CHUNK_SIZE / 2.5
+    bank.link.bytes_per_second = COMPRESSED_CHUNK_SIZE / 2.5
     await bank.fetch_chunk(bank.names[0], bank.urls)
     assert bank.count_downloaded_chunks() == 1
 
 
+@pytest.mark.parametrize("claims_cached", [False, True])
 @pytest.mark.parametrize("fault", ["dead", "alters", "oversizes", "withholds", "trickles", "hangs"])
-async def test_faulty_relay_is_replaced_by_the_next(bank, monkeypatch, fault):
+async def test_faulty_relay_is_replaced_by_the_next(bank, monkeypatch, fault, claims_cached):
     monkeypatch.setattr(relay_module, "GRACE_SECONDS", 1.0)
     faulty_url, *other_urls = rank_candidates(bank.urls, bank.names[0])
     progress, released = itertools.count(), asyncio.Event()
@@ -93,6 +111,7 @@ async def test_faulty_relay_is_replaced_by_the_next(bank, monkeypatch, fault):
         raise RefusalError(Reason.RATE_LIMITED, "in progress", next(progress) if fault == "trickles" else 0)
 
     bank.relays[faulty_url].cache.get_blob = get_blob
+    bank.relays[faulty_url].cache.has_blob = lambda *_: claims_cached
     if fault == "dead":
         await bank.servers[faulty_url].aclose()
     await bank.fetch_chunk(bank.names[0], other_urls)

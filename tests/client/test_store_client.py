@@ -12,6 +12,7 @@ from tests.support.proxy import Proxy
 from tests.support.trainers import SINGLE_UPDATE
 from volary.client import failover
 from volary.client.store_client import ForkError, StoreClient
+from volary.codec.snapshot import compress_chunk
 from volary.configuration import ClientConfig
 from volary.identity.roster import compute_roster_hash
 from volary.identity.signatures import Signer
@@ -110,7 +111,7 @@ async def test_slow_transfers_outlast_the_stall_timeout_and_resume(tmp_path, sho
         name = (await client.get_snapshot(0)).chunk_hashes[0]
         proxy.bytes_per_second, proxy.cut_thresholds["down"] = 2**19, 0.7 * 2**20
         assert compute_hash(await client.get_blob(BlobKind.CHUNK, name)) == name
-        assert 2**20 < proxy.byte_counts["down"] < 1.4 * 2**20
+        assert 0.8 * 2**20 < proxy.byte_counts["down"] < 2**20
         assert proxy.connection_count == 3
 
         sent_size = proxy.byte_counts["up"]
@@ -128,7 +129,8 @@ async def test_peer_without_replica_role_receives_no_request(cluster):
 
 async def test_altered_blob_is_fetched_from_another_replica(cluster):
     name = (await (await cluster.connect(cluster.admin_id)).get_snapshot(0)).chunk_hashes[0]
-    async with serve_bodies(cluster, cluster.replica_ids[0], {f"/v1/blobs/chunk/{name}": b"altered"}) as (url, paths):
+    bodies = {f"/v1/blobs/chunk/{name}": compress_chunk(bytes(8))}
+    async with serve_bodies(cluster, cluster.replica_ids[0], bodies) as (url, paths):
         client = await connect_in_order(cluster, [url, *cluster.urls])
         assert compute_hash(await client.get_blob(BlobKind.CHUNK, name)) == name
         assert len(paths) == 1

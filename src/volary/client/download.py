@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import threading
-from collections import deque
+from collections import Counter, deque
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from typing import TypeAlias
@@ -22,10 +22,14 @@ from volary.protocol.errors import InputError, Reason, RefusalError
 
 FetchBlob: TypeAlias = Callable[[BlobKind, str, int], Awaitable[bytes]]
 """(kind, name, size) -> verified bytes."""
+FetchCachedChunk: TypeAlias = Callable[[str, int], Awaitable[bytes | None]]
+"""(name, size) -> the verified chunk, or None if no trainer of the bank has cached it or is downloading it."""
 ProgressCallback: TypeAlias = Callable[[int, int], None]
 """Receives the transferred and the total byte count."""
 
 PREFETCH_COUNT = 2
+MIN_SEARCH_CHUNK_COUNT = 8
+"""With fewer missing chunks, only the newest snapshot is considered."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -76,8 +80,12 @@ class Route:
     steps: list[tuple[Position, Manifest]]
 
     @property
+    def delta_size(self) -> int:
+        return sum(manifest.delta_size for _, manifest in self.steps)
+
+    @property
     def size(self) -> int:
-        return sum(size for _, _, size in self.chunks) + sum(manifest.delta_size for _, manifest in self.steps)
+        return sum(size for _, _, size in self.chunks) + self.delta_size
 
 
 class _ChainSegment:
@@ -102,8 +110,17 @@ class _ChainSegment:
         return self._entries[first - self._first_version : last - self._first_version + 1]
 
 
-async def plan_route(client: StoreClient, model: LocalModel, head: VerifiedHead, version: int) -> Route:
-    """Return the cheapest route to `version`: deltas alone, or the missing chunks of a snapshot and later deltas."""
+async def plan_route(
+    client: StoreClient,
+    model: LocalModel,
+    head: VerifiedHead,
+    version: int,
+    fetch_cached_chunk: FetchCachedChunk | None = None,
+) -> Route:
+    """Return the cheapest route to `version`: deltas alone, or the missing chunks of a snapshot and later deltas.
+
+    The chunks of a snapshot that another trainer of the bank is downloading count as free.
+    """
     chain, routes = _ChainSegment(client, head), []
     position, oldest_version = model.position, head.response.oldest_version
     if position is not None and oldest_version <= position.version < version:
@@ -114,14 +131,38 @@ async def plan_route(client: StoreClient, model: LocalModel, head: VerifiedHead,
                 return routes[0]
         elif position.epoch == head.head.epoch:
             raise ForkError(f"version {position.version} with hash {position.hash} is not an ancestor of the head")
-    snapshots = [await client.get_snapshot(version)]
-    if position is None and oldest_version == 0 and snapshots[0].version > 0:
-        snapshots.append(model.genesis.snapshot)
     held = await asyncio.to_thread(describe_snapshot, 0, model.values)
-    for snapshot in snapshots:
+
+    async def create_route(snapshot: Snapshot) -> Route:
         start, *steps = await chain.get_entries(snapshot.version, version)
-        routes.append(Route(_list_missing_chunks(model, held, snapshot), start, steps))
-    return min(routes, key=lambda route: route.size)
+        return Route(_list_missing_chunks(model, held, snapshot), start, steps)
+
+    snapshot_routes = [await create_route(snapshot := await client.get_snapshot(version))]
+    if position is None and oldest_version == 0 and snapshot.version > 0:
+        routes.append(await create_route(model.genesis.snapshot))
+    newest = snapshot_routes[0]
+    if len(newest.chunks) >= MIN_SEARCH_CHUNK_COUNT:
+        max_delta_size = newest.delta_size + (newest.size - newest.delta_size) // 2
+        with contextlib.suppress(RefusalError):
+            while snapshot.version > oldest_version:
+                route = await create_route(snapshot := await client.get_snapshot(snapshot.version - 1))
+                if route.delta_size > max_delta_size:
+                    break
+                snapshot_routes.append(route)
+    best = min([*routes, *snapshot_routes], key=lambda route: route.size)
+    if fetch_cached_chunk is None or len(snapshot_routes) == 1:
+        return best
+    return await _find_shared_route(snapshot_routes, best.size, fetch_cached_chunk) or best
+
+
+async def _find_shared_route(routes: Sequence[Route], max_size: int, fetch_chunk: FetchCachedChunk) -> Route | None:
+    """Return the first route with under `max_size` bytes of deltas whose first unique chunk the bank holds."""
+    counts = Counter(chunk for route in routes for chunk in route.chunks)
+    for route in routes:
+        chunk = next((chunk for chunk in route.chunks if counts[chunk] == 1), None)
+        if chunk is not None and route.delta_size < max_size and await fetch_chunk(*chunk[1:]) is not None:
+            return route
+    return None
 
 
 def _list_missing_chunks(model: LocalModel, held: Snapshot, snapshot: Snapshot) -> list[tuple[int, str, int]]:

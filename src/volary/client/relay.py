@@ -7,10 +7,10 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterable
 
 from volary.client.failover import Endpoint
-from volary.client.relay_server import HOLD_SECONDS, BlobCache, RelayServer
+from volary.client.relay_server import CACHED_ONLY_QUERY, HOLD_SECONDS, BlobCache, RelayServer
 from volary.client.store_client import StoreClient
 from volary.client.transport import Request, Transport
 from volary.configuration import Credentials, Section
@@ -79,16 +79,20 @@ class Relay:
 
     async def fetch_blob(self, kind: BlobKind, name: str, size: int = _MAX_CHAIN_BLOB_SIZE) -> bytes:
         """Return a verified blob of at most `size` bytes."""
-        for endpoint in self._rank_peers(name):
-            start_time = time.monotonic()
-            try:
-                data = await self._fetch_from_peer(endpoint.url, kind, name, size)
-            except (VolaryError, TimeoutError) as error:
-                _record_failure(endpoint, error, start_time)
-            else:
-                endpoint.record_success()
-                return data
-        return await self.cache.get_blob(kind, name)
+        data = await self.fetch_cached_chunk(name, size) if kind is BlobKind.CHUNK else None
+        if data is None:
+            data = await self._fetch_from_any(self._rank_peers(name), kind, name, size)
+        return await self.cache.get_blob(kind, name) if data is None else data
+
+    async def fetch_cached_chunk(self, name: str, size: int) -> bytes | None:
+        """Return the chunk if any trainer of the bank has cached it or is downloading it.
+
+        While trainers start, each reaches a different set of peers, so the first-ranked one may not be the downloader.
+        """
+        if self.cache.has_blob(BlobKind.CHUNK, name):
+            return await self.cache.get_blob(BlobKind.CHUNK, name)
+        peers = self._select_peers(url for url in rank_candidates(self._endpoints, name) if url != self._config.url)
+        return await self._fetch_from_any(peers, BlobKind.CHUNK, name, size, is_cached_only=True)
 
     @contextlib.asynccontextmanager
     async def reserve_uplink(self, is_store_starving: bool = False) -> AsyncIterator[None]:
@@ -103,21 +107,41 @@ class Relay:
     def _rank_peers(self, key: str) -> list[Endpoint]:
         """Return the peers without a penalty that rank before this trainer."""
         urls = rank_candidates(self._endpoints, key)
-        endpoints = [self._endpoints[url] for url in urls[: urls.index(self._config.url)]]
-        return [endpoint for endpoint in endpoints if endpoint.penalty_end <= time.monotonic()]
+        return self._select_peers(urls[: urls.index(self._config.url)])
+
+    def _select_peers(self, urls: Iterable[str]) -> list[Endpoint]:
+        """Return the endpoints of `urls` that have no penalty."""
+        return [self._endpoints[url] for url in urls if self._endpoints[url].penalty_end <= time.monotonic()]
 
     def _get_min_rate(self) -> float:
         """Return half the rate that the slowest link sustains per download, or half this trainer's own if lower."""
         assert self._client.roster is not None
         return min(self._client.roster.parameters.downlink_bytes_per_second, self.cache.bytes_per_second) / 2
 
-    async def _fetch_from_peer(self, url: str, kind: BlobKind, name: str, size: int) -> bytes:
-        request = Request("GET", f"/v1/blobs/{kind}/{name}", wait_seconds=HOLD_SECONDS, max_size=size)
+    async def _fetch_from_any(
+        self, peers: Iterable[Endpoint], kind: BlobKind, name: str, size: int, is_cached_only: bool = False
+    ) -> bytes | None:
+        path = f"/v1/blobs/{kind}/{name}" + (f"?{CACHED_ONLY_QUERY}" if is_cached_only else "")
+        for endpoint in peers:
+            start_time = time.monotonic()
+            try:
+                data = await self._fetch_from_peer(endpoint.url, path, size)
+                verify_blob(kind, name, data)
+            except (VolaryError, TimeoutError) as error:
+                is_miss = is_cached_only and isinstance(error, RefusalError) and error.reason is Reason.NOT_FOUND
+                if not is_miss or time.monotonic() - start_time > HOLD_SECONDS:
+                    _record_failure(endpoint, error, start_time)
+            else:
+                endpoint.record_success()
+                return data
+        return None
+
+    async def _fetch_from_peer(self, url: str, path: str, size: int) -> bytes:
+        request = Request("GET", path, wait_seconds=HOLD_SECONDS, max_size=size)
         deadline = asyncio.get_running_loop().time() + GRACE_SECONDS
         async with asyncio.timeout_at(deadline) as timeout:
             while isinstance(result := await self._send_request(url, request), int):
                 timeout.reschedule(deadline + min(result, size) / self._get_min_rate())
-        verify_blob(kind, name, result)
         return result
 
     async def _send_request(self, url: str, request: Request) -> bytes | int:

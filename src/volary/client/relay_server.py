@@ -25,6 +25,8 @@ from volary.protocol.roster import Role
 HOLD_SECONDS = 1.0
 """A relay answers within this time, with the result or with `rate_limited` and its progress."""
 LEASE_SECONDS = 8.0
+CACHED_ONLY_QUERY = "is_cached_only=true"
+"""With this query string a relay starts no download: it answers `not_found` unless `BlobCache.has_blob`."""
 
 _RELAYED_KINDS = frozenset({BlobKind.CHAIN, BlobKind.DELTA, BlobKind.CHUNK})
 _MAX_DOWNLOAD_COUNT = 16
@@ -51,6 +53,10 @@ class BlobCache:
         self._client = client
         self._blobs: OrderedDict[tuple[BlobKind, str], bytes] = OrderedDict()
         self._downloads: dict[tuple[BlobKind, str], _Download] = {}
+
+    def has_blob(self, kind: BlobKind, name: str) -> bool:
+        """Return whether the blob is cached or its download is in progress."""
+        return (kind, name) in self._blobs or (kind, name) in self._downloads
 
     async def get_blob(self, kind: BlobKind, name: str, timeout: float | None = None) -> bytes:
         """After `timeout` raise RefusalError(`rate_limited`) with the bytes received; the download continues."""
@@ -91,8 +97,8 @@ class BlobCache:
     async def _download_blob(self, kind: BlobKind, name: str, received: bytearray) -> bytes:
         start_time = time.monotonic()
         data = await self._client.get_blob(kind, name, received)
-        if len(data) >= 2**16:
-            self.bytes_per_second = len(data) / max(time.monotonic() - start_time, 1e-3)
+        if len(received) >= 2**16:
+            self.bytes_per_second = len(received) / max(time.monotonic() - start_time, 1e-3)
         self._blobs[kind, name] = data
         self.size += len(data)
         while self.size > self.max_size:
@@ -174,6 +180,8 @@ class RelayServer:
             case "GET", ["v1", "blobs", kind, name] if _HASH_PATTERN.fullmatch(name):
                 if kind not in _RELAYED_KINDS:
                     raise RefusalError(Reason.ROLE_FORBIDDEN, f"blobs of kind {kind!r} are not relayed")
+                if request.query_string == CACHED_ONLY_QUERY and not self._cache.has_blob(BlobKind(kind), name):
+                    raise RefusalError(Reason.NOT_FOUND, f"{kind} blob {name} is not cached")
                 return await self._cache.get_blob(BlobKind(kind), name, HOLD_SECONDS)
             case "PUT", ["v1", "upload-lease"]:
                 await self.lease.acquire_lease(member_id)

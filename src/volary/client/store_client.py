@@ -9,6 +9,7 @@ import msgspec
 
 from volary.client.failover import ReplicaSet
 from volary.client.transport import MIN_RESUMABLE_SIZE, Request, Transport
+from volary.codec.snapshot import decompress_chunk
 from volary.configuration import ClientConfig
 from volary.identity.certificates import REPLICA_DNS_NAME
 from volary.identity.signatures import Verifier
@@ -156,13 +157,17 @@ class StoreClient:
         return manifests
 
     async def get_blob(self, kind: BlobKind, name: str, received: bytearray | None = None) -> bytes:
-        """Download and verify a blob. `received` holds the bytes so far, so that a later call resumes."""
+        """Download and verify a blob. `received` holds the bytes transferred, so that a later call resumes."""
         partial = bytearray() if received is None else received
-        request = Request("GET", f"/v1/blobs/{kind}/{quote(name, safe='')}", received=partial)
+        is_compressed = kind is BlobKind.CHUNK
+        query = "?is_compressed=true" if is_compressed else ""
+        request = Request("GET", f"/v1/blobs/{kind}/{quote(name, safe='')}{query}", received=partial)
 
         async def attempt(url: str, stall_timeout: float) -> bytes:
             try:
                 data = await self._transport.send_request(url, request, stall_timeout)
+                if is_compressed:
+                    data = decompress_chunk(data)
                 verify_blob(kind, name, data)
             except (IntegrityError, RefusalError) as error:
                 if isinstance(error, IntegrityError) or error.reason is Reason.BAD_REQUEST:

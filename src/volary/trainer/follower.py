@@ -108,7 +108,8 @@ class ModelFollower:
             raise _convert_missing_blob(error) from error
 
     async def _download_head(self, head: VerifiedHead) -> None:
-        route = await plan_route(self._shared.client, self._model, head, head.head.version)
+        fetch_cached_chunk = self._relay.fetch_cached_chunk if self._relay else None
+        route = await plan_route(self._shared.client, self._model, head, head.head.version, fetch_cached_chunk)
         total_size = route.size
         with show_progress(f"Downloading version {head.head.version}") as report_progress:
             async with contextlib.aclosing(follow_route(self._model, route, self._fetch_blob)) as transferred_sizes:

@@ -1,5 +1,6 @@
 """The endpoints that trainers, aggregators and operators call."""
 
+import asyncio
 import time
 from collections.abc import Collection
 
@@ -8,6 +9,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
+from volary.codec.snapshot import compress_chunk
 from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import Count, Hash, decode_object
 from volary.protocol.errors import Reason, RefusalError
@@ -56,6 +58,10 @@ class _VersionPath(msgspec.Struct):
 class BlobPath(msgspec.Struct):
     kind: BlobKind
     name: Hash
+
+
+class _BlobQuery(msgspec.Struct):
+    is_compressed: bool = False
 
 
 class _ManifestQuery(msgspec.Struct):
@@ -173,13 +179,17 @@ class MemberApi:
         return create_json_response(self._replica.chain.get_manifests(query.first, query.last))
 
     async def _get_blob(self, request: web.Request) -> web.StreamResponse:
-        path = parse_fields(request.match_info, BlobPath)
+        path, query = parse_fields(request.match_info, BlobPath), parse_fields(request.query, _BlobQuery)
+        if query.is_compressed and path.kind is not BlobKind.CHUNK:
+            raise RefusalError(Reason.BAD_REQUEST, f"is_compressed requires kind {BlobKind.CHUNK}, not {path.kind}")
         if path.kind is BlobKind.UPDATE:
             self._access.check_role(request, _UPDATE_READERS)
         try:
             data = await self._replica.blobs.read_blob(path.kind, path.name)
         except BlobMissingError as error:
             raise RefusalError(Reason.NOT_FOUND, str(error)) from error
+        if query.is_compressed:
+            data = await asyncio.to_thread(compress_chunk, data)
         response = await self._downloads.send_blob(request, data)
         self._metrics.sent_bytes.labels(path.kind).inc(response.content_length or 0)
         return response
