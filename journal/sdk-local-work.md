@@ -25,6 +25,19 @@ subtract, which would turn the whole model into work. A flag marks that window, 
 0.08 s, background CPU 0.03 s. A loop that calls `synchronize` and `should_submit` without news pays 2 to 4 us. The
 whole process, with the user's 200 MB, peaks at 701 MB. The relay's cache adds up to a quarter of a model.
 
+The whole process cannot reach three models: the user's parameters, the newest model and the combined vector are three
+before the interpreter's 100 MB.
+
+## Passes over the model
+
+A trainer that holds version 0 was seen to take 3.5 s from its first head to `applied 0`, with 24 trainers starting on
+8 cores. The guess was redundant passes. There are two, and both are needed: a copy of the parameters into the SDK's
+model, and a hash of it (0.05 s at 50M). The copy takes 0.03 s into memory that the virtual machine has used before,
+and 0.24 to 0.50 s otherwise with the same number of page faults, which points to the host's first-touch cost.
+
+A submit is 0.04 to 0.07 s to check and add the parameters, 0.07 s to encode, and 0.08 s to load the model. Fusing the
+decay and the subtraction block by block gained nothing (29 ms against 28 ms, medians of 20), so it was not adopted.
+
 ## Work while an update is pending
 
 Moving each period's work to the residual and resetting the parameters sums N steps from the same point, which
