@@ -24,7 +24,7 @@ which removes any gain from lying about it. S still bounds staleness.
 Slow trainers are boosted by the square root of the rounds since their last update, which the rule observes and no trainer
 can claim. In the final rule (seeds 4 and 5) the boost raises slow banks' recall from 25 to 40 with 100 trainers and from
 52 to 62 with 30, and final AUPRC by 0.8 and 0.6. A linear boost gained another 0 to 2 points of recall and was noisier.
-The recall is still far below central training (61 and 71). With 4 slow banks among 300 it is about 7 after 28 rounds.
+The recall is still far below central training (61 and 71). With 4 slow banks among 300 it is 4 to 7 after 28 rounds.
 
 ## A norm budget per round
 

@@ -21,7 +21,7 @@ with the attackers held at fixed weights.
 - Label flippers and backdoors resemble each other 2 to 4 times as much as honest banks do, even while rejected.
 
 That gave the scores opposition, drift and similarity. Reversal came later: with K = 12 opposition was too noisy, sign
-flippers kept 80% of their weight through the descent, and time to target was 264 s against 177 s. Comparing with the
+flippers kept 80% of their weight over the first 20 rounds, and time to target was 264 s against 177 s. Comparing with the
 trend instead of with nine voters brought it to 198 s; without the attackers' data it is 204 s.
 
 ## What each part gains
@@ -43,6 +43,10 @@ damage that it stops grows with time.
 
 With no attacker, honest trainers keep 99.8% of their weight, and the rule ends 0.1 below `unfiltered` with 100 trainers
 and 0.6 with 30. On the ULB data they keep about 98%.
+
+With 1,200 trainers (K = 480, 28 rounds, one seed) sign flipping costs 0.7 and label flipping 1.0; the attackers keep 3% of
+their weight and honest trainers 99.5%. With an opposition threshold that did not follow the buffer's spread, sign
+flippers kept 79% there and cost 2.1.
 
 ## Traps for honest trainers
 
