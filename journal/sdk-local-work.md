@@ -67,7 +67,8 @@ has begun. A change that the sample misses is still sent; only its declared base
 
 At first every idle trainer answered at once. With 1,000 trainers, 850 updates arrived where about 100 were missing,
 which aligned the work periods and starved the next buffer too. Each trainer now waits a random time of up to 8 s,
-scaled by the spare trainers per missing update, and not at all on a slow uplink.
+scaled by the spare trainers per missing update, and not at all if its last upload took 3 s or more
+([full-scale-run.md](full-scale-run.md) has the reason for that value).
 
 One run each of the stand-in scenario cut to 200 trainers, K = 80, 200 s, no faults:
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import time
 
 from volary.client.relay import Relay
@@ -32,7 +33,8 @@ class UpdateSender:
         self._relay = relay
         self._has_custom_encoder = has_custom_encoder
         self._recovered_update = shared.outbox
-        self._has_large_updates = shared.is_uplink_slow = get_max_payload_size(layout) >= LARGE_UPDATE_SIZE
+        self._has_large_updates = get_max_payload_size(layout) >= LARGE_UPDATE_SIZE
+        shared.upload_seconds = math.inf if self._has_large_updates else 0.0
 
     async def run(self) -> None:
         while True:
@@ -66,12 +68,12 @@ class UpdateSender:
         async def attempt() -> int:
             nonlocal is_retry
             was_retry, is_retry = is_retry, True
-            relay = self._relay if shared.is_uplink_slow else None
+            relay = self._relay if shared.upload_seconds > _FAST_UPLOAD_SECONDS else None
             async with relay.reserve_uplink(shared.head.response.is_starving) if relay else contextlib.nullcontext():
                 start_time = time.monotonic()
                 acknowledgement = await self._client.submit_update(update.header, update.payload, was_retry)
                 if self._has_large_updates and not was_retry:
-                    shared.is_uplink_slow = time.monotonic() - start_time > _FAST_UPLOAD_SECONDS
+                    shared.upload_seconds = time.monotonic() - start_time
             return acknowledgement.epoch
 
         epoch = await shared.call_store("submit", attempt)

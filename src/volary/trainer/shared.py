@@ -39,8 +39,8 @@ class SharedState:
         """Work that returns to the residual at the user's next call."""
         self.is_model_requested = False
         self.is_work_requested = False
-        self.is_uplink_slow = False
-        """Updates are large, and the last upload, if any, was not fast."""
+        self.upload_seconds = 0.0
+        """The duration of the last upload: 0 if updates are small, else infinite before the first."""
         self.outages: dict[str, tuple[float, UnavailableError]] = {}
         """By activity: when it began to fail, and its last error."""
         self.error: BaseException | None = None

@@ -12,6 +12,11 @@ from volary.retry import SYSTEM_RANDOM
 from volary.trainer.shared import SharedState
 
 MAX_DELAY_SECONDS = 8.0
+SLOW_UPLOAD_SECONDS = 3.0
+"""Six shorter uploads after the longest delay end about when six uploads of 1 MB at 2 Mbit/s do without one.
+
+A lower value would also match the uploads of a burst at the store, whose trainers would then cause the next burst.
+"""
 _FILL_SECONDS = 3.0
 """The buffer fills within this time if every trainer of the roster is up."""
 
@@ -31,7 +36,7 @@ async def follow_starvation(shared: SharedState) -> None:
     while True:
         await shared.wait_until(is_starving)
         response, roster = shared.head.response, shared.client.roster
-        if roster is not None and not shared.is_uplink_slow:
+        if roster is not None and shared.upload_seconds < SLOW_UPLOAD_SECONDS:
             trainer_count = len(roster.select_members(Role.TRAINER))
             max_delay = compute_max_delay(trainer_count, response.pending_count, response.parameters.buffer_size)
             with contextlib.suppress(TimeoutError):
