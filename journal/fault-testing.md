@@ -38,9 +38,9 @@ No run of the unchanged system showed a safety violation.
 
 ### Memory
 
-A sampler in the replica showed more `SSLProtocol` objects than descriptors (274 against about 200), and a heap of 124 MB
-with 86 MB in use. Each connection has a 256 KiB buffer. The table of callers kept closed transports until it had doubled,
-and glibc raises its mmap threshold after the first free, so the buffers came from a heap that never shrank.
+A sampler in the replica showed more `SSLProtocol` objects than descriptors (274 against about 200), and a heap of 124
+MB with 86 MB in use. Each connection has a 256 KiB buffer. The table of callers kept closed transports until it had
+doubled, and glibc raises its mmap threshold after the first free, so the buffers came from a heap that never shrank.
 
 | Change | Resident memory |
 |---|---|
@@ -56,13 +56,14 @@ remaining rise is probably heap fragmentation. Both later soaks ran with the sam
 
 - The checker missed one of two runs without the start gate. Two replicas formed a quorum without the newest writes, and
   clients halted it. The third replica then returned, and its log won, so no update was lost in the end. The SDK retries
-  `halted` silently, so the history showed only a 24 s gap. The per-replica clients now record that refusal, and 4 of 4 further runs were
-  reported.
+  `halted` silently, so the history showed only a 24 s gap. The per-replica clients now record that refusal, and 4 of 4
+  further runs were reported.
 - "Acknowledge before replication" needs the trainers' disks wiped too. Otherwise they upload the lost payload again.
 - "Commit without the compare" cannot fork two racing replicas, since they compute the same bytes. It does harm only
   when a paused step writes an old head, so that case pauses the step process.
 - Acknowledgement p99 for a paused replica first read 13 s. It counted trainers whose own bank was partitioned.
-- Three runs on one 8-core machine reached 22 to 32 updates/s. They passed, but the figures are from one run per machine.
+- Three runs on one 8-core machine reached 22 to 32 updates/s. They passed, but the figures are from one run per
+  machine.
 - With all six relays of a 2 Mbit/s bank withholding, and the trainers then restarted while several versions behind,
   nothing committed for 159 s: the first `synchronize()` waits for the head, and the bank downloaded each delta six
   times. Those trainers are not honest, so this is outside the promise, and it is not fixed.
