@@ -54,6 +54,20 @@ With local Adam the controller settles at 0.7 to 1.5 and ends at 66.9, against 6
 62.7 for dense FedBuff. Adam stays about 7 points below SGD on this model at local rates from 0.002 to 0.02 and at
 every gain tried, so that gap is not the controller's.
 
+The cause is Adam's preconditioner, which each bank estimates from its own gradients. The banks' updates then cancel at a
+point that is not the minimum of the pooled loss. With 30 trainers, seed 0, where SGD ends at 76.0:
+
+| Local Adam | Final AUPRC |
+|---|---|
+| Defaults: rate 0.002, epsilon 1e-6, beta1 0.9 | 66.0 |
+| Embedding rate times 0.15 or 5 (the first guess was overfitting) | 67.3, 65.2 |
+| beta1 0.01 | 66.5 |
+| Rate 0.01, epsilon 0.01 | 72.5 |
+| Rate 0.03, epsilon 0.03, beta1 0.5, embedding rate 0.009 | 75.6 |
+
+A large epsilon closes the gap by turning Adam into SGD with momentum, so the constants stay: `adam` remains a test of the
+rule under a real adaptive optimizer, and the central baseline uses it too. SGD is the default.
+
 ## Time is measured in rounds
 
 The first design scaled the step by K / roster size. That is wrong when most of the roster is slow or offline, and when a
