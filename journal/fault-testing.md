@@ -31,7 +31,7 @@ drops new connections until one is used.
 | Killing the step process in a step ended the whole replica | The first run, at 36 s. Under uvloop, `communicate(b"")` raises RuntimeError on a closed pipe | Close the pipe and wait. The fault now adds 0.2 s |
 | Promise 5 broke after a crash on 2 Mbit/s | 69 s without a commit: the trainers downloaded up to 120 s of deltas again before their first submit | Deltas that took over 0.5 s stay on disk until the next checkpoint: 69 s to 23 s. Rejected: a checkpoint per delta (200 MB every 12 s), and training on the old checkpoint (the loop would see a lower version) |
 | A relay that never grants the upload lease cost 22 s per update | Six trainers, 1 MB updates, 3 gaps each. Honest relay: 40 s. Lying relay: 57 to 58 s | Wait 8 s while the store starves: 43 to 48 s with the lying relay, 39 to 42 s with an honest one |
-| A replica behind an outbound firewall stayed in the step ranking | etcd works over inbound connections, so it reported `ready`, and every fifth version waited 3 s. Added gap: 2.7 s, and 4.8 s on 2 cores | It reports `no_quorum` when it cannot call a majority |
+| A replica behind an outbound firewall stayed in the step ranking | etcd works over inbound connections, so it reported `ready`, and every fifth version waited 3 s. Added gap: 2.7 s, and 4.8 s on 2 cores | It reports `no_quorum` when it cannot call a majority. The worst added gap did not fall (2.6 and 2.9 s), since detection takes 1.5 s; the change only stops the delay from recurring, which was not measured |
 | A replica's memory grew in the soak | 184, 222, 242, 253, 261, 281 MB per 5 minutes | See below |
 
 No run of the unchanged system showed a safety violation.
