@@ -61,7 +61,7 @@ class AttackingTrainer:
         honest_payload = encode_with_feedback(draft.layout, draft.values)
         if not self._attacker.is_active(progress):
             return honest_payload, draft.base_version
-        payload = encode_update(draft.layout, self.craft_update(own_update, draft.model), self._attacker.attack.density)
+        payload = encode_update(draft.layout, self.craft_update(own_update, draft.model))
         versions = draft.base_version, draft.head_version, draft.max_staleness
         return payload, self._attacker.claim_base_version(*versions, progress)
 

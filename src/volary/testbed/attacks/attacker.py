@@ -9,7 +9,7 @@ import numpy as np
 from volary.codec.layout import Layout
 from volary.fraud.dataset import Dataset, concatenate_datasets
 from volary.protocol.errors import InputError
-from volary.testbed.attacks.interface import Attack, AttackInput, Coalition, Mask, Vector
+from volary.testbed.attacks.interface import Attack, AttackInput, Coalition, Vector
 
 TARGET_ROW_SHARE = 0.33
 """Rows of the target pattern that a backdoor adds per own row, so that batches hold as many as they hold frauds."""
@@ -36,12 +36,6 @@ class Attacker:
         """While this is False the trainer sends its honest payload."""
         return self.attack.craft_update is not None and (self.attack.schedule is None or self.attack.schedule(progress))
 
-    def poison_labels(self, is_fraud: Mask, is_target: Mask, progress: float) -> Mask:
-        """Return the labels to train on. `is_target` marks the frauds of the pattern that a backdoor hides."""
-        if self.attack.poison_labels is None or not self.is_active(progress):
-            return is_fraud
-        return self.attack.poison_labels(is_fraud, is_target)
-
     def poison_dataset(self, dataset: Dataset, target_rows: Dataset, target_pattern: int) -> Dataset:
         """Return the data to train on while the attack is active. `target_rows` are frauds of `target_pattern`."""
         if self.attack.poison_labels is None:
@@ -58,7 +52,7 @@ class Attacker:
         return max(0, head_version - min(self.attack.claimed_staleness, max(0, max_staleness - STALENESS_MARGIN)))
 
     def create_update(self, own_update: Vector, coalition: Coalition, model: Vector, progress: float) -> Vector:
-        """Return the update to encode at `attack.density`, with no error feedback.
+        """Return the update to encode, with no error feedback.
 
         `own_update` is what the honest encoder would receive. `coalition` holds at least one update.
         """

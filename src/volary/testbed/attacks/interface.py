@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from volary.codec.layout import Layout
 from volary.codec.selection import Segment, select_largest
-from volary.codec.sparse import DEFAULT_DENSITY, get_max_entry_count
+from volary.codec.sparse import get_max_entry_count
 
 Vector: TypeAlias = NDArray[np.float32]
 Mask: TypeAlias = NDArray[np.bool_]
@@ -105,8 +105,6 @@ class Attack:
     """(is_fraud, is_target_pattern) -> labels to train on."""
     schedule: Callable[[float], bool] | None = None
     """Progress of the run in [0, 1] -> whether the attack is active."""
-    density: float = DEFAULT_DENSITY
-    """Passed to the encoder. The store's payload size limit still applies."""
     claimed_staleness: int | None = None
     """The base version that the attacker claims is the head minus this, kept within the staleness limit."""
     needs_target_rows: bool = False

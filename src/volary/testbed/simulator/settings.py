@@ -44,7 +44,7 @@ class SimulationSettings(Section, frozen=True, kw_only=True):
     """Only for `dense_fedbuff`."""
     step_function: str = "volary.aggregation.step:run_step"
     buffer_size: PositiveCount | None = None
-    """None: the roster's default. Likewise for the next two."""
+    """None: the roster's default; likewise for the next two."""
     max_byzantine_count: Count | None = None
     downlink_bytes_per_second: PositiveCount | None = None
 

@@ -100,7 +100,7 @@ class SimulatedTrainers:
             attacker = self._attackers[submission.trainer]
             if attacker.is_active(progress):
                 update = attacker.create_update(own_update, coalition, model, progress)
-                contents[submission] = self._encode_attack(update, attacker.attack.density)
+                contents[submission] = self._encode_attack(update)
                 base_versions[submission] = attacker.claim_base_version(
                     submission.base_version, head_version, self._max_staleness, progress
                 )
@@ -129,7 +129,7 @@ class SimulatedTrainers:
         update[indices] = values
         return update
 
-    def _encode_attack(self, update: FloatArray, density: float) -> bytes | FloatArray:
+    def _encode_attack(self, update: FloatArray) -> bytes | FloatArray:
         """Values that the store would refuse as not finite are replaced, so that the attacker stays in the buffer."""
         update = np.nan_to_num(update)
-        return update if self._settings.rule == DENSE_FEDBUFF else encode_update(self._layout, update, density)
+        return update if self._settings.rule == DENSE_FEDBUFF else encode_update(self._layout, update)
