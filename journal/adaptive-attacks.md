@@ -16,7 +16,8 @@ A perfect filter (`are_attackers_removed=true`) scores -1.2 / -1.0, because the 
 2-point allowance is therefore spent before the rule makes any mistake.
 
 ## Search
-Rule 1 is commit bbbcd66 (seed 0). Rule 2 is d6dbdbf (seed 1), which calibrates opposition on the buffer's own spread
+Local SGD had a rate of 0.4 in this search. Rule 1 is commit bbbcd66 (seed 0).
+Rule 2 is d6dbdbf (seed 1), which calibrates opposition on the buffer's own spread
 and measures drift against a longer trend. "Omniscient" attackers read the honest updates of the buffer.
 
 | Attack | Stage targeted | Strengths tried | Worst on rule 1 | Worst on rule 2 |
@@ -77,3 +78,20 @@ and measures drift against a longer trend. "Omniscient" attackers read the hones
 - A backdoor that only relabels the attackers' few records of the pattern is diluted among their legitimate records. The
   attackers therefore add records of the pattern until a batch holds as many of them as of frauds.
 - A single checkpoint is too noisy for a 2-point limit, so figures are means over a tenth of the run.
+
+## The final rule
+Commit 80f1a6f added the reversal score and doubled the local learning rate. Its results on new seeds and on the unseen
+generator are in docs/robustness.md. The whole-bank losses of 5 to 15 points did not recur (worst -2.7), but those are
+different seeds, and the size of that loss depends on how private the colluding banks' features are.
+
+A last search with 15 further attack strengths, on seed 100 with both placements, found nothing beyond -1.8 on `clusters`.
+On `rules` it found `sign_camouflage@0.3` at -2.2 and `score_shift@3` at -2.1 in balanced accuracy. In the same search
+attacks often beat the honest run on `rules`, by up to 1.5 points, and the recall of slow banks' patterns ranged from 26 to
+71. A 2-point limit is close to that data set's noise at 1,500 s. The run length was not changed after seeing this.
+
+The unseen generator exposed one attack that tuning on `clusters` had dismissed: `score_shift` costs 0.5 points of balanced
+accuracy there and 4.2 on `rules`. Tripling the run length showed that `sketch_evasion` is the one attack of six whose harm
+keeps growing. Rotating the trend's hash, with two overlapping sketches, is the obvious next step; it was not tried.
+
+Judging the last version alone instead of the window means gives 0 misses in 270 attacked runs on `clusters`, 4 in 252 on
+`rules` and 2 in 252 on ULB.
