@@ -159,6 +159,12 @@ def normalize_categories(values: pa.Array) -> tuple[pa.Array, NDArray[np.int32]]
     return pc.replace_substring_regex(texts, r"^\+?(-?)0*(\d+)(\.0+|,00?)?$", r"\1\2"), to_numpy(encoded.indices)
 
 
+def reject_grouped_categories(values: pa.Array) -> None:
+    """In a CSV file, "2.066" may be code 2066 as a spreadsheet formats it. Three groups are left to IP addresses."""
+    is_grouped = match_pattern(cast_values(values, pa.string()), r"^ *[1-9]\d{0,2}([.,'\x{2019}]\d{3}){1,2} *$")
+    reject_cells(is_grouped, "the category may have a thousands separator; save codes without one, or use Parquet")
+
+
 def convert_categories(values: pa.Array) -> NDArray[np.uint64]:
     """Return the key of each value: an integer is its own key."""
     if pa.types.is_integer(values.type):

@@ -113,10 +113,12 @@ def convert_column(schema: FeatureSchema, name: str, values: pa.Array, decimal_m
     return columns.convert_numbers(values, decimal_mark)
 
 
-def encode_batch(path: Path, schema: FeatureSchema, batch: RawBatch, decimal_mark: str | None) -> Dataset:
+def encode_batch(path: Path, schema: FeatureSchema, batch: RawBatch, decimal_mark: str | None, is_csv: bool) -> Dataset:
     converted = {}
     for name, values in batch.columns.items():
         try:
+            if is_csv and name in schema.categorical_columns:
+                columns.reject_grouped_categories(values)
             converted[name] = convert_column(schema, name, values, decimal_mark)
         except columns.CellError as error:
             raise InputError(
@@ -137,7 +139,7 @@ def stream_dataset(
         decimal_mark = decimal_mark or columns.find_decimal_mark(batch.columns[name] for name in schema.numeric_columns)
         if decimal_mark is None and file.delimiter in (",", None):
             decimal_mark = "."
-        yield encode_batch(path, schema, batch, decimal_mark)
+        yield encode_batch(path, schema, batch, decimal_mark, is_csv=file.delimiter is not None)
 
 
 def read_dataset(path: Path, schema: FeatureSchema, options: CsvOptions | None = None) -> Dataset:
