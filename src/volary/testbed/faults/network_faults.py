@@ -137,6 +137,8 @@ async def lose_acknowledgements(fault: Fault) -> str:
                 await fault.wait_for_end()
                 return f"{len(list_records())} acknowledgements were sent and dropped"
         await wait_for_effect(fault.follow_log("acknowledged"), "a trainer that submits to this replica")
+        # Right after an acknowledgement its trainer is pending, and cannot submit until it receives the outcome.
+        await asyncio.sleep(fault.rng.uniform(0, _LOSS_SECONDS))
     raise FaultError(f"the replica saved no update during {_MAX_ATTEMPT_COUNT} interruptions of its responses")
 
 
