@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 import itertools
+import time
 
 import numpy as np
 import pytest
@@ -78,7 +79,7 @@ async def test_each_blob_crosses_the_link_once(bank):
 async def test_chunk_that_a_lower_ranked_trainer_downloads_is_shared(bank, is_in_progress):
     name = bank.names[0]
     *other_urls, last_url = rank_candidates(bank.urls, name)
-    assert await bank.relays[other_urls[1]].fetch_cached_chunk(name, CHUNK_SIZE) is None
+    assert await bank.relays[other_urls[1]].fetch_cached_blob(BlobKind.CHUNK, name, CHUNK_SIZE) is None
     assert not any(relay.cache.has_blob(BlobKind.CHUNK, name) for relay in bank.relays.values())
 
     bank.link.bytes_per_second = COMPRESSED_CHUNK_SIZE / 1.5
@@ -94,6 +95,27 @@ async def test_slow_link_is_not_a_relay_failure(bank, monkeypatch):
     bank.link.bytes_per_second = COMPRESSED_CHUNK_SIZE / 2.5
     await bank.fetch_chunk(bank.names[0], bank.urls)
     assert bank.count_downloaded_chunks() == 1
+
+
+@pytest.mark.parametrize("is_catching_up", [False, True])
+async def test_earlier_fast_downloads_excuse_a_stall_only_during_a_catch_up(bank, monkeypatch, is_catching_up):
+    monkeypatch.setattr(relay_module, "GRACE_SECONDS", 1.0)
+    name = bank.names[0]
+    first_url, second_url, _ = rank_candidates(bank.urls, name)
+    first, second = bank.relays[first_url], bank.relays[second_url]
+    second.is_catching_up = is_catching_up
+    await bank.fetch_chunk(name, [first_url])
+    await bank.fetch_chunk(name, [second_url])
+    get_blob, resume_time = first.cache.get_blob, time.monotonic() + 2.5
+
+    async def get_blob_after_stall(*arguments):
+        if time.monotonic() < resume_time:
+            raise RefusalError(Reason.RATE_LIMITED, "in progress", 0)
+        return await get_blob(*arguments)
+
+    first.cache.get_blob = get_blob_after_stall
+    await bank.fetch_chunk(name, [second_url])
+    assert bank.count_downloaded_chunks() == (1 if is_catching_up else 2)
 
 
 @pytest.mark.parametrize("claims_cached", [False, True])

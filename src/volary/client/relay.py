@@ -27,6 +27,9 @@ logger = logging.getLogger(__name__)
 
 GRACE_SECONDS = 6.0
 """A relay may fall this far behind the minimum rate, which covers its own failover between replicas."""
+MAX_CREDIT_SECONDS = 60.0
+"""During a catch-up, the time by which a relay was ahead of the minimum rate extends its later deadlines by up to this
+much. The link is saturated then, so single downloads stall, and replacing their relays would add more downloads."""
 MAX_LEASE_WAIT_SECONDS = 22.0
 """Five other trainers' uploads at 50M parameters and 2 Mbps."""
 STARVING_LEASE_WAIT_SECONDS = 8.0
@@ -57,6 +60,8 @@ class Relay:
         for url in (config.url, *config.peer_urls):
             parse_url(url)
         self.cache = BlobCache(client, config.cache_size or max(_MIN_CACHE_SIZE, model_size // 4))
+        self.is_catching_up = False
+        self._credit_seconds: dict[str, float] = {}
         self._config = config
         self._client = client
         self._member_id = member_id
@@ -79,20 +84,21 @@ class Relay:
 
     async def fetch_blob(self, kind: BlobKind, name: str, size: int = _MAX_CHAIN_BLOB_SIZE) -> bytes:
         """Return a verified blob of at most `size` bytes."""
-        data = await self.fetch_cached_chunk(name, size) if kind is BlobKind.CHUNK else None
+        is_bulk = kind is BlobKind.CHUNK or (kind is BlobKind.DELTA and self.is_catching_up)
+        data = await self.fetch_cached_blob(kind, name, size) if is_bulk else None
         if data is None:
             data = await self._fetch_from_any(self._rank_peers(name), kind, name, size)
         return await self.cache.get_blob(kind, name) if data is None else data
 
-    async def fetch_cached_chunk(self, name: str, size: int) -> bytes | None:
-        """Return the chunk if any trainer of the bank has cached it or is downloading it.
+    async def fetch_cached_blob(self, kind: BlobKind, name: str, size: int) -> bytes | None:
+        """Return the blob if any trainer of the bank has cached it or is downloading it.
 
         While trainers start, each reaches a different set of peers, so the first-ranked one may not be the downloader.
         """
-        if self.cache.has_blob(BlobKind.CHUNK, name):
-            return await self.cache.get_blob(BlobKind.CHUNK, name)
+        if self.cache.has_blob(kind, name):
+            return await self.cache.get_blob(kind, name)
         peers = self._select_peers(url for url in rank_candidates(self._endpoints, name) if url != self._config.url)
-        return await self._fetch_from_any(peers, BlobKind.CHUNK, name, size, is_cached_only=True)
+        return await self._fetch_from_any(peers, kind, name, size, is_cached_only=True)
 
     @contextlib.asynccontextmanager
     async def reserve_uplink(self, is_store_starving: bool = False) -> AsyncIterator[None]:
@@ -138,11 +144,23 @@ class Relay:
 
     async def _fetch_from_peer(self, url: str, path: str, size: int) -> bytes:
         request = Request("GET", path, wait_seconds=HOLD_SECONDS, max_size=size)
-        deadline = asyncio.get_running_loop().time() + GRACE_SECONDS
-        async with asyncio.timeout_at(deadline) as timeout:
-            while isinstance(result := await self._send_request(url, request), int):
-                timeout.reschedule(deadline + min(result, size) / self._get_min_rate())
+        if not self.is_catching_up:
+            self._credit_seconds.clear()
+        loop = asyncio.get_running_loop()
+        start_time, received_size = loop.time(), 0
+        deadline = start_time + GRACE_SECONDS + self._credit_seconds.get(url, 0.0)
+        try:
+            async with asyncio.timeout_at(deadline) as timeout:
+                while isinstance(result := await self._send_request(url, request), int):
+                    timeout.reschedule(deadline + min(result, size) / self._get_min_rate())
+            received_size = len(result)
+        finally:
+            if self.is_catching_up:
+                self._add_credit(url, received_size / self._get_min_rate() - (loop.time() - start_time))
         return result
+
+    def _add_credit(self, url: str, seconds: float) -> None:
+        self._credit_seconds[url] = min(max(0.0, self._credit_seconds.get(url, 0.0) + seconds), MAX_CREDIT_SECONDS)
 
     async def _send_request(self, url: str, request: Request) -> bytes | int:
         """Return the response body, or the relay's progress if it asks to repeat the request."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 import time
 
@@ -19,6 +20,8 @@ from volary.trainer.state import VectorFile
 logger = logging.getLogger(__name__)
 
 _STARVATION_HEAD_AGE_SECONDS = 8.0
+_CATCH_UP_SECONDS = 30.0
+"""A route longer than this at `downlink_bytes_per_second` is a catch-up. No single delta is."""
 _SMALL_BUFFER_SIZE = 128
 _SHORT_POLL_SECONDS = 2.0
 """Notices a paused replica sooner. Used where the next commit may depend on this one trainer: while the store may
@@ -108,9 +111,12 @@ class ModelFollower:
             raise _convert_missing_blob(error) from error
 
     async def _download_head(self, head: VerifiedHead) -> None:
-        fetch_cached_chunk = self._relay.fetch_cached_chunk if self._relay else None
+        fetch_cached_chunk = functools.partial(self._relay.fetch_cached_blob, BlobKind.CHUNK) if self._relay else None
         route = await plan_route(self._shared.client, self._model, head, head.head.version, fetch_cached_chunk)
         total_size = route.size
+        if self._relay is not None:
+            downlink_rate = head.response.parameters.downlink_bytes_per_second
+            self._relay.is_catching_up = total_size > _CATCH_UP_SECONDS * downlink_rate
         with show_progress(f"Downloading version {head.head.version}") as report_progress:
             async with contextlib.aclosing(follow_route(self._model, route, self._fetch_blob)) as transferred_sizes:
                 async for transferred_size in transferred_sizes:
