@@ -67,3 +67,12 @@ remaining rise is probably heap fragmentation. Both later soaks ran with the sam
 - With all six relays of a 2 Mbit/s bank withholding, and the trainers then restarted while several versions behind,
   nothing committed for 159 s: the first `synchronize()` waits for the head, and the bank downloaded each delta six
   times. Those trainers are not honest, so this is outside the promise, and it is not fixed.
+
+## A fault that had no effect
+
+In `--scheduled-seeds 0 --random-seeds 101 102 103 104` at f151f24 there was no violation, but the run failed: one
+`lost_acknowledgement` never took effect. Earlier faults had left that replica with five trainers. Each attempt began
+right after an acknowledgement, when that trainer was pending and could not submit. Attempts now start after a random
+delay; the attempt count, the interval and the success condition are unchanged. The same seeds pass at 04b3ab0 with 219
+faults and a longest commit gap of 5.0 s. The window that an attempt must hit is still short at a replica with one
+trainer, so this error can recur. It cannot cause a false pass.
