@@ -23,10 +23,10 @@ from rich.console import Console
 from benchmarks.consortium_run.machine import Machine
 from benchmarks.consortium_run.plan import Run, prepare_run
 from benchmarks.consortium_run.report import write_report
+from volary.limits import raise_descriptor_limit
 from volary.protocol.errors import VolaryError
 from volary.testbed.baseline_process import write_baselines
 from volary.testbed.display import print_summary
-from volary.testbed.network import raise_descriptor_limit
 from volary.testbed.output import RunPaths
 
 

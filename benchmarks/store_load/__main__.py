@@ -26,7 +26,8 @@ from benchmarks.store_load.generator import generate_load
 from benchmarks.store_load.local import FIRST_PORT, run_locally
 from benchmarks.store_load.report import create_report
 from benchmarks.store_load.setup import Run, prepare_run
-from volary.testbed.network import enter_private_network, raise_descriptor_limit
+from volary.limits import raise_descriptor_limit
+from volary.testbed.network import enter_private_network
 
 CONNECT_SECONDS = 3
 

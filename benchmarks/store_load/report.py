@@ -32,9 +32,7 @@ async def read_chain(client, version):
     async def read_entry(data):
         manifest = decode_object(data, Manifest)
         record = decode_object(await client.get_blob(BlobKind.CHAIN, manifest.record_hash), VersionRecord)
-        merged = tuple(events.MergedEntry(u.update_id, u.trainer, u.base_version, u.weight) for u in record.merged)
-        rejected = tuple(events.RejectedEntry(u.update_id, u.trainer, u.reason) for u in record.rejected)
-        entry = events.ChainEntry(manifest.version, compute_hash(data), manifest.parent, math.inf, merged, rejected)
+        entry = events.create_chain_entry(manifest, compute_hash(data), record, math.inf)
         return entry, manifest
 
     return zip(*await map_concurrently(read_entry, await client.get_manifests(0, version)), strict=True)

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import fcntl
-import resource
 from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
@@ -14,6 +13,7 @@ from volary.files import create_directory
 from volary.identity.genesis import read_genesis_directory
 from volary.identity.signatures import Signer
 from volary.identity.tls import create_server_context
+from volary.limits import raise_descriptor_limit
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Role
 from volary.store.api.access import AccessControl
@@ -48,8 +48,7 @@ async def serve_store(config: StoreConfig) -> AsyncIterator[Replica]:
         raise InputError(
             f"{config.data_directory} holds no store: restore it, or run `volary store init` for a new one"
         )
-    _, max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
+    raise_descriptor_limit()
     async with contextlib.AsyncExitStack() as stack:
         stack.enter_context(_lock_directory(config.data_directory))
         replica = Replica(config)

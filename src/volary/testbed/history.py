@@ -8,7 +8,7 @@ from typing import TypeAlias
 
 import msgspec
 
-from volary.protocol.chain import Snapshot
+from volary.protocol.chain import Manifest, Snapshot, VersionRecord
 from volary.protocol.encoding import compute_hash
 from volary.protocol.messages import UpdateState
 from volary.protocol.roster import Role
@@ -175,6 +175,14 @@ class ChainEntry(msgspec.Struct, frozen=True):
     @property
     def updates(self) -> tuple[MergedEntry | RejectedEntry, ...]:
         return (*self.merged, *self.rejected)
+
+
+def create_chain_entry(
+    manifest: Manifest, version_hash: str, record: VersionRecord, read_time: float, model_hash: str | None = None
+) -> ChainEntry:
+    merged = tuple(MergedEntry(u.update_id, u.trainer, u.base_version, u.weight) for u in record.merged)
+    rejected = tuple(RejectedEntry(u.update_id, u.trainer, u.reason) for u in record.rejected)
+    return ChainEntry(manifest.version, version_hash, manifest.parent, read_time, merged, rejected, model_hash)
 
 
 class HistoryWriter:

@@ -22,11 +22,10 @@ from volary.protocol.errors import IntegrityError, Reason, RefusalError, Unavail
 from volary.testbed.history import (
     ChainEntry,
     HistoryWriter,
-    MergedEntry,
     OutcomeEvent,
     ReadEvent,
-    RejectedEntry,
     compute_model_hash,
+    create_chain_entry,
 )
 
 MONITOR_ID = "testbed/monitor"
@@ -121,14 +120,10 @@ class ChainMonitor:
         manifest = decode_object(encoded_manifest, Manifest)
         record = decode_object(await self._client.get_blob(BlobKind.CHAIN, manifest.record_hash), VersionRecord)
         delta = manifest.delta_hash and await self._client.get_blob(BlobKind.DELTA, manifest.delta_hash)
-        merged = tuple(MergedEntry(u.update_id, u.trainer, u.base_version, u.weight) for u in record.merged)
-        rejected = tuple(RejectedEntry(u.update_id, u.trainer, u.reason) for u in record.rejected)
         async with self._chain_changed:
             if delta:
                 apply_delta(self._layout, self.model.flat, delta)
             version_hash = compute_hash(encoded_manifest)
             model_hash = compute_model_hash(describe_snapshot(manifest.version, self.model.flat))
-            self.chain.append(
-                ChainEntry(manifest.version, version_hash, manifest.parent, read_time, merged, rejected, model_hash)
-            )
+            self.chain.append(create_chain_entry(manifest, version_hash, record, read_time, model_hash))
             self._chain_changed.notify_all()

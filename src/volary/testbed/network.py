@@ -11,7 +11,6 @@ to it with a token bucket filter on both ends. The kernel removes all of it when
 import contextlib
 import itertools
 import os
-import resource
 import shutil
 import socket
 import subprocess
@@ -192,12 +191,6 @@ def enter_private_network() -> None:
     environment = os.environ | {_PRIVATE_NETWORK_MARKER: str(os.getpid())}
     sys.stdout.flush()
     os.execve(prefix[0], [*prefix, sys.executable, *sys.orig_argv[1:]], environment)
-
-
-def raise_descriptor_limit() -> None:
-    """Allow as many open files as the hard limit does: a replica holds a connection from every trainer."""
-    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
 
 
 def _is_network_private() -> bool:

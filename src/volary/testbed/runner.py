@@ -16,6 +16,7 @@ from threadpoolctl import threadpool_limits
 from volary.client.store_client import StoreClient
 from volary.fraud.baselines import Baselines
 from volary.fraud.model_files import save_model
+from volary.limits import raise_descriptor_limit
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Role
 from volary.testbed.attacks import load_attack
@@ -35,7 +36,7 @@ from volary.testbed.history import (
     write_chain,
 )
 from volary.testbed.monitor import MONITOR_ID, ChainMonitor
-from volary.testbed.network import Network, ShapedNetwork, raise_descriptor_limit
+from volary.testbed.network import Network, ShapedNetwork
 from volary.testbed.nodes import Node
 from volary.testbed.output import RunPaths, claim_output_directory
 from volary.testbed.process_server import ExitEvent, ProcessSpec
