@@ -33,7 +33,15 @@ def test_records_are_reproducible_and_encode_alike_from_a_file(name, tmp_path):
     np.testing.assert_array_equal(stored.numeric, generated.numeric)
     np.testing.assert_array_equal(stored.categorical, generated.categorical)
     for dataset in (other.generate_trainer_data(2, 1), first.generate_trainer_data(2, 0), first.generate_test_data(9)):
-        assert not np.array_equal(dataset.numeric[0], generated.numeric[0])
+        assert not np.array_equal(dataset.numeric[0], generated.numeric[0], equal_nan=True)
+
+
+@pytest.mark.parametrize("name", GENERATORS)
+def test_single_record_has_every_column(name):
+    generator = create_generator(name, seed=0, bank_count=1, mean_record_count=1)
+    columns, _ = generator.generate_test_columns(1)
+    expected_columns = (*generator.schema.feature_columns, generator.schema.label_column)
+    assert {column: values.shape for column, values in columns.items()} == dict.fromkeys(expected_columns, (1,))
 
 
 def test_merchant_frequencies_follow_a_power_law():
@@ -48,8 +56,9 @@ def test_unknown_generator_is_refused():
         create_generator("unknown", seed=0, bank_count=1)
 
 
-def test_pooled_training_clearly_beats_the_best_single_bank():
-    generator = create_generator(seed=0, bank_count=8, mean_record_count=30_000)
+@pytest.mark.parametrize("name", ["clusters", "profiles"])
+def test_pooled_training_clearly_beats_the_best_single_bank(name):
+    generator = create_generator(name, seed=0, bank_count=8, mean_record_count=30_000)
     banks = {f"bank{bank}": generator.generate_trainer_data(bank, 0) for bank in range(8)}
     baselines = compute_baselines(design_model(generator.schema, 50_000), banks, generator.generate_test_data(20_000))
     assert 0.8 * baselines.central.auprc > baselines.best_single_bank.auprc + 0.1 > 0.25

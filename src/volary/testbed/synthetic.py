@@ -5,11 +5,16 @@ from collections.abc import Sequence
 from volary.protocol.errors import InputError
 from volary.testbed.synthetic_base import DEFAULT_MEAN_RECORD_COUNT, SyntheticGenerator
 from volary.testbed.synthetic_clusters import ClusterGenerator
+from volary.testbed.synthetic_profiles import ProfileGenerator
 from volary.testbed.synthetic_rules import RuleGenerator
 
 __all__ = ["DEFAULT_MEAN_RECORD_COUNT", "GENERATORS", "SyntheticGenerator", "create_generator"]
 
-GENERATORS: dict[str, type[SyntheticGenerator]] = {"clusters": ClusterGenerator, "rules": RuleGenerator}
+GENERATORS: dict[str, type[SyntheticGenerator]] = {
+    "clusters": ClusterGenerator,
+    "rules": RuleGenerator,
+    "profiles": ProfileGenerator,
+}
 
 
 def create_generator(
