@@ -171,6 +171,34 @@ def test_frequent_submitter_spends_the_same_norm_per_round():
     assert np.linalg.norm(frequent - zero) < 0.4 * np.linalg.norm(typical - zero)
 
 
+def test_first_update_of_a_slow_trainer_may_spend_the_credit_since_version_0():
+    consortium, slow = Consortium(curvature=0.01), HONEST[0]
+    for _ in range(24):
+        consortium.chain.commit_updates({i: update for i, update in consortium.compute_updates().items() if i != slow})
+    probes = {index: np.zeros(LAYOUT.size) for index in (slow, HONEST[1])}
+    zero, first, typical = commit_variants(
+        consortium, [probes, *({**probes, index: 100 * consortium.draw_vector()} for index in probes)]
+    )
+    assert 4 < np.linalg.norm(first - zero) / np.linalg.norm(typical - zero) < 12
+
+
+def test_f_large_updates_cannot_raise_the_norm_bound():
+    """The attackers return after a pause, so they hold over a quarter of the buffer's votes."""
+    consortium = Consortium(curvature=0.01)
+    honest = HONEST[:HONEST_PER_BUFFER]
+    for version in range(30):
+        indices = honest if version % 6 else HONEST
+        consortium.chain.commit_updates({index: consortium.draw_vector() for index in indices})
+    updates = {index: consortium.draw_vector() for index in [*honest, *ATTACKERS]}
+    parent = consortium.chain.manifest, consortium.chain.record
+    norms = []
+    for factor in (2**6, 2**20):
+        consortium.chain.manifest, consortium.chain.record = parent
+        poisoned = {index: factor * updates[index] for index in ATTACKERS}
+        norms.append(np.linalg.norm(consortium.chain.commit_updates(updates | poisoned)))
+    assert norms[1] == pytest.approx(norms[0], rel=0.01)
+
+
 def test_spike_is_limited_to_the_magnitudes_of_other_updates():
     consortium, spike = Consortium(), np.zeros(LAYOUT.size)
     spike[0] = 1000

@@ -1,4 +1,5 @@
 import dataclasses
+from pathlib import Path
 
 import msgspec
 import numpy as np
@@ -19,14 +20,14 @@ from volary.protocol.errors import InputError
 SEEDED = settings(max_examples=12, deadline=None, derandomize=True, database=None)
 SMALL_LAYOUT = Layout([("weight", (30,)), ("bias", (1,))])
 GOLDEN_HASHES = {
-    1: {
-        "default": "c52d5ed63bf12889",
-        "unfiltered": "6dc31d25bbe4a5f6",
-        "mean": "f091c58082d5c9f6",
-        "multi_krum": "939f60434f80d851",
-        "trimmed_mean": "a7cd57f17638cf68",
-        "centered_clipping": "4ed533eb60337b91",
-    }
+    2: {
+        "default": "041f5ab3040b1510",
+        "unfiltered": "6b5e8d64f6f6eedd",
+        "mean": "8eedeb2eec0f5f47",
+        "multi_krum": "e4b799282f3a7e72",
+        "trimmed_mean": "74725435eb3d0538",
+        "centered_clipping": "a4cf5da245904cba",
+    },
 }
 
 
@@ -65,6 +66,16 @@ def check_outcomes(chain, indices):
 def test_chain_hash_matches_the_rule_version(rule):
     """Replicas on different releases must agree: if a change to a rule alters this hash, raise RULE_VERSION."""
     assert compute_hash(encode_object(run_chain(rule, 12).manifest))[:16] == GOLDEN_HASHES[RULE_VERSION][rule]
+
+
+def test_chain_continues_from_the_state_of_rule_version_1():
+    """The file is the last `rule_state` of run_chain("default", 12) in release 0.1.0."""
+    chain = StepChain(LAYOUT, name_trainers(12, 2), 2)
+    chain.record = VersionRecord(rule_state=(Path(__file__).parent / "data" / "rule_state_1.bin").read_bytes())
+    assert chain.get_state().gain == 1.517935025264239
+    chain.commit_input(chain.create_input(create_payloads(range(8))))
+    assert chain.get_state().clock == 96 + 8
+    assert chain.get_reasons() == {0: "opposed"}
 
 
 @pytest.mark.parametrize("rule", RULE_NAMES)

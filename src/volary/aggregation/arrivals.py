@@ -19,7 +19,7 @@ class Arrivals(NamedTuple):
     clock: int
     round_length: float
     intervals: Table
-    """Rounds since each trainer's previous update; 1 for its first."""
+    """Rounds since each trainer's previous update. For its first: since version 0, and at least 1."""
     missed_rounds: Table
     """The part of that interval, or of the time since version 0, beyond MAX_REGULAR_INTERVAL."""
 
@@ -39,7 +39,7 @@ class Arrivals(NamedTuple):
         return np.clip(np.sqrt(self.intervals), 1.0, MAX_BOOST)
 
     def compute_influences(self, relative_norms: Table) -> Table:
-        """Return each trainer's norm per round, in median norms and at most 1."""
+        """Return each trainer's norm per round, in typical norms and at most 1."""
         return np.minimum(relative_norms / self.masses, 1.0)
 
 
@@ -54,4 +54,5 @@ def measure_arrivals(state: RuleState, previous_clocks: NDArray[np.int64], byzan
     round_length = state.round_length + ROUND_LENGTH_RATE * (typical_interval - state.round_length)
     elapsed_rounds = (clock - previous_clocks) / round_length
     missed_rounds = np.maximum(elapsed_rounds - MAX_REGULAR_INTERVAL, 0.0)
-    return Arrivals(clock, round_length, np.where(previous_clocks > 0, elapsed_rounds, 1.0), missed_rounds)
+    min_intervals = np.where(previous_clocks > 0, 0.0, 1.0)
+    return Arrivals(clock, round_length, np.maximum(elapsed_rounds, min_intervals), missed_rounds)

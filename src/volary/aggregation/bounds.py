@@ -5,16 +5,20 @@ from typing import NamedTuple
 
 import numpy as np
 
-from volary.aggregation.arithmetic import compute_median, divide_or_zero, sum_in_order
+from volary.aggregation.arithmetic import compute_median, compute_quantile, divide_or_zero, sum_in_order
 from volary.aggregation.arrivals import Arrivals
 from volary.aggregation.kernels import Table, UpdateBatch
 
 CREDIT_PER_ROUND = 0.9
-"""In median norms, like the next two."""
-MAX_SPENT_CREDIT = 4.0
+"""In typical norms, like the next two."""
+MAX_SPENT_CREDIT = 10.0
 MAX_SAVED_CREDIT = 1.0
 MIN_SHAPE_BOUND = 0.05
 """Share of an update's norm that any tensor or coordinate may take, even if no other update changes it."""
+MAX_SHAPE_SLACK = 4.0
+"""An update that spends 1 / n of its credit may concentrate n times as much on a tensor or coordinate, up to this."""
+UPPER_QUARTILE_SHARE = 0.8
+"""Of the upper quartile of the norms. That replaces the median when most trainers have little left to learn."""
 
 
 class Bounds(NamedTuple):
@@ -22,7 +26,7 @@ class Bounds(NamedTuple):
     """[update, tensor], like `limits`; both are arguments of the kernels."""
     limits: Table
     relative_norms: Table
-    """Upper bound of each scaled update's norm, in median norms."""
+    """Upper bound of each scaled update's norm, in typical norms."""
     norm_credits: Table
     """What each trainer has left."""
 
@@ -34,11 +38,12 @@ def compute_norms(batch: UpdateBatch) -> Table:
 def compute_bounds(batch: UpdateBatch, arrivals: Arrivals, norm_credits: Table, byzantine_count: int) -> Bounds:
     """A token bucket per trainer limits norm per round, so submitting more often gains no influence."""
     norms = compute_norms(batch)
-    median_norm = compute_median(norms)
+    typical_norm = _find_typical_norm(norms, arrivals.masses, byzantine_count)
     credits = np.minimum(norm_credits + CREDIT_PER_ROUND * arrivals.intervals, MAX_SPENT_CREDIT)
-    relative_norms = np.minimum(divide_or_zero(norms * arrivals.boosts, median_norm), credits)
-    shape_scales, limits = _bound_shapes(batch, norms, byzantine_count)
-    scales = shape_scales * divide_or_zero(relative_norms * median_norm, norms)[:, None]
+    relative_norms = np.minimum(divide_or_zero(norms * arrivals.boosts, typical_norm), credits)
+    slacks = np.clip(divide_or_zero(credits, relative_norms), 1.0, MAX_SHAPE_SLACK)
+    shape_scales, limits = _bound_shapes(batch, norms, slacks, byzantine_count)
+    scales = shape_scales * divide_or_zero(relative_norms * typical_norm, norms)[:, None]
     return Bounds(scales, limits, relative_norms, np.minimum(credits - relative_norms, MAX_SAVED_CREDIT))
 
 
@@ -48,11 +53,17 @@ def skip_bounds(batch: UpdateBatch, arrivals: Arrivals, norm_credits: Table) -> 
     return Bounds(arrivals.boosts[:, None], np.array(math.inf), relative_norms, norm_credits)
 
 
-def _bound_shapes(batch: UpdateBatch, norms: Table, byzantine_count: int) -> tuple[Table, Table]:
+def _find_typical_norm(norms: Table, masses: Table, byzantine_count: int) -> float:
+    """The result is at most the norm of some honest update."""
+    upper_quartile = min(compute_quantile(norms, masses, 0.75), float(np.sort(norms)[-1 - byzantine_count]))
+    return max(compute_median(norms), UPPER_QUARTILE_SHARE * upper_quartile)
+
+
+def _bound_shapes(batch: UpdateBatch, norms: Table, slacks: Table, byzantine_count: int) -> tuple[Table, Table]:
     """Return the scales and limits that bound each tensor's L2 and maximum norm."""
-    limits = _compute_tensor_bounds(batch.statistics.max_magnitudes, norms, byzantine_count)
+    limits = slacks[:, None] * _compute_tensor_bounds(batch.statistics.max_magnitudes, norms, byzantine_count)
     tensor_norms = np.sqrt(batch.compute_statistics(limits).squared_norms)
-    max_tensor_norms = _compute_tensor_bounds(tensor_norms, norms, byzantine_count)
+    max_tensor_norms = slacks[:, None] * _compute_tensor_bounds(tensor_norms, norms, byzantine_count)
     return np.minimum(divide_or_zero(max_tensor_norms, tensor_norms), 1.0), limits
 
 

@@ -37,8 +37,9 @@ REVERSAL_SHARE = 0.65
 """Like AGREEMENT_SHARE, for the cosine with the trend."""
 LONG_TREND_ROUNDS = 10.0
 
-SIMILARITY_THRESHOLD = 1.15
-"""In multiples of the typical root mean square of the cosines between banks, like OPPOSITION_THRESHOLD."""
+SIMILARITY_THRESHOLD = Threshold(0.1, 0.0, 1.5)
+MAX_SIMILARITY = 1.15
+"""The highest threshold. Like OPPOSITION_THRESHOLD, in multiples of the typical root mean square of the cosines."""
 IGNORED_WEIGHT_RATIO = 5.0
 """A voter with at most 1 / this of an update's weight adds nothing to its similarity."""
 DISCOUNT_PER_VOTER = 0.03
@@ -82,8 +83,9 @@ def collect_evidence(
     agreements = divide_or_zero(compute_trimmed_mean(cosines, pair_votes, TRIMMED_SHARE), cosine_scale)
     opposition = _score_opposition(agreements, votes, arrivals.round_length)
     reversal, drift = _score_trend(trend_cosines, votes, arrivals.round_length)
-    similarity = divide_or_zero(_measure_similarity(comparison, is_voter, weights), SIMILARITY_THRESHOLD * cosine_scale)
-    return Evidence(opposition, reversal, drift, similarity)
+    similarities = divide_or_zero(_measure_similarity(comparison, is_voter, weights), cosine_scale)
+    typical_similarity, unit = _find_reference(similarities, votes, SIMILARITY_THRESHOLD, arrivals.round_length)
+    return Evidence(opposition, reversal, drift, similarities / min(typical_similarity + unit, MAX_SIMILARITY))
 
 
 def _find_typical(values: Table, votes: Table) -> float:

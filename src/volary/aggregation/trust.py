@@ -22,7 +22,7 @@ SCORE_RATE = 0.25
 """Of the moving averages, per update; likewise the next."""
 DRIFT_RATE = 0.12
 MIN_JUDGED_INFLUENCE = 0.25
-"""Scores that lower trust count in full from this norm per round, in median norms."""
+"""Scores that lower trust count in full from this norm per round, in typical norms."""
 OPPOSITION_PENALTY = 1.0
 DRIFT_PENALTY = 0.35
 """Lower, because the trend lags: the score stays high for some rounds after the weight has fallen."""
