@@ -8,6 +8,7 @@ import numpy as np
 
 from volary.codec.sparse import encode_with_feedback
 from volary.configuration import load_config
+from volary.fraud.emphasis import PatternEmphasis
 from volary.fraud.model import FraudModel, decode_specification
 from volary.fraud.optimizer import LocalOptimizer
 from volary.fraud.training import WorkSchedule, run_training
@@ -35,7 +36,8 @@ def run_trainer(config_path, plan_path, machine_directory, start_time):
     plan, paths = load_config(Path(plan_path), TrainerPlan), RunPaths(Path(machine_directory))
     model = FraudModel(decode_specification(paths.specification.read_bytes()))
     dataset = map_dataset(paths.get_dataset_directory(plan.member_id))
-    optimizer = LocalOptimizer(model, dataset, np.random.default_rng([plan.seed, plan.index]), plan.optimizer)
+    rng = np.random.default_rng([plan.seed, plan.index])
+    optimizer = LocalOptimizer(model, dataset, rng, plan.optimizer)
     writer = HistoryWriter(paths.history)
     observer = functools.partial(record_trainer_event, writer, plan.member_id)
     encoder = None
@@ -47,4 +49,5 @@ def run_trainer(config_path, plan_path, machine_directory, start_time):
         if plan.attack is not None and plan.attack.is_in_every_buffer:
             join_every_buffer(trainer, optimizer, plan.step_count)
         schedule = WorkSchedule(step_count=plan.step_count, work_period_seconds=plan.work_period_seconds)
-        run_training(trainer, optimizer, schedule, ModelRecorder(writer, plan.member_id, model))
+        recorder = ModelRecorder(writer, plan.member_id, model)
+        run_training(trainer, optimizer, schedule, recorder, emphasis=PatternEmphasis(optimizer, rng))

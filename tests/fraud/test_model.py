@@ -10,7 +10,7 @@ from volary.fraud.dataset import encode_columns
 from volary.fraud.metrics import evaluate_model
 from volary.fraud.model import FraudModel, decode_specification, design_model, encode_specification
 from volary.fraud.model_files import create_initial_model, load_model, save_model
-from volary.fraud.optimizer import FRAUD_FRACTION, LocalOptimizer, OptimizerConfig
+from volary.fraud.optimizer import LocalOptimizer, OptimizerConfig
 from volary.fraud.schema import FeatureSchema, Scaling, compute_text_keys, expand_numbers, hash_categories
 from volary.protocol.errors import InputError
 
@@ -72,19 +72,21 @@ def test_features_are_bounded_and_distinguish_missing_from_zero():
 
 
 def test_gradients_match_finite_differences():
-    dataset = create_dataset(MIXED, row_count=128)
+    dataset = create_dataset(MIXED, row_count=512)
     optimizer = create_optimizer(dataset)
     model = optimizer.model
     gradient = np.zeros_like(model.flat)
-    features, rows = model.encode_inputs(dataset)
+    (batch,) = optimizer.sampler.draw_batches(model, 1)
+    batch.is_visible[::3, 0] = False
+    features, rows, is_visible, labels, logit_offsets = batch
     layers = model.split_layers(gradient[model.embedding.size :])
-    input_gradient = optimizer.compute_gradients(features, rows, dataset.labels, layers)
-    np.add.at(FraudModel(model.specification, gradient).embedding, rows, input_gradient.reshape(*rows.shape, -1))
+    input_gradient = optimizer.compute_gradients(batch, layers).reshape(*rows.shape, -1)
+    np.add.at(FraudModel(model.specification, gradient).embedding, rows[is_visible], input_gradient[is_visible])
 
     def compute_loss(flat):
-        scores = FraudModel(model.specification, flat).compute_activations(features, rows)[-1][:, 0]
-        logits = scores + np.log(FRAUD_FRACTION / (1 - FRAUD_FRACTION))
-        return np.mean(np.logaddexp(0, logits) - dataset.labels * logits)
+        scores = FraudModel(model.specification, flat).compute_activations(features, rows, is_visible)[-1][:, 0]
+        logits = scores + logit_offsets
+        return np.mean(np.logaddexp(0, logits) - labels * logits)
 
     for name in model.tensors:
         direction = FraudModel(model.specification, np.zeros(model.flat.size))
@@ -104,12 +106,14 @@ def test_training_separates_imbalanced_classes_at_any_scale(name, schema, scale)
 
 
 @pytest.mark.parametrize("name", ["sgd", "adam"])
-def test_update_touches_only_embedding_rows_of_the_data(name):
+def test_update_touches_only_embedding_rows_of_repeated_categories(name):
     dataset = create_dataset(MIXED, row_count=50)
     optimizer = create_optimizer(dataset, name=name)
     model = optimizer.model
     update = FraudModel(model.specification, optimizer.compute_update(model.flat.copy()))
-    assert set(np.flatnonzero(update.embedding.any(axis=1))) == set(model.encode_inputs(dataset)[1].ravel())
+    hashes, counts = np.unique(dataset.categorical, return_counts=True)
+    assert counts.min() == 1
+    assert set(np.flatnonzero(update.embedding.any(axis=1))) == set(hashes[counts > 1] % len(model.embedding))
 
 
 @pytest.mark.parametrize("label", [False, True])

@@ -146,10 +146,14 @@ class FraudModel:
         """Return the numeric features and embedding row indices of `dataset`."""
         return expand_numbers(dataset.numeric), (dataset.categorical % len(self.embedding)).astype(np.intp)
 
-    def compute_activations(self, features: Floats, embedding_rows: NDArray[np.intp]) -> list[Floats]:
-        """Return the input of each layer, then the log-likelihood ratios of fraud as one column."""
-        embedded = self.embedding.take(embedding_rows, axis=0).reshape(len(features), -1)
-        activations = [np.concatenate([features, embedded], axis=1)]
+    def compute_activations(
+        self, features: Floats, embedding_rows: NDArray[np.intp], is_visible: NDArray[np.bool_] | None = None
+    ) -> list[Floats]:
+        """Return the input of each layer, then the outputs as one column. Rows that are not visible read as zeros."""
+        embedded = self.embedding.take(embedding_rows, axis=0)
+        if is_visible is not None:
+            embedded[~is_visible] = 0
+        activations = [np.concatenate([features, embedded.reshape(len(features), -1)], axis=1)]
         for index, (bias, weight) in enumerate(self.layers, 1):
             output = activations[-1] @ weight
             output += bias

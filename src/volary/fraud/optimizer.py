@@ -1,4 +1,4 @@
-"""Local training: class-balanced batches, SGD or Adam, and updates of only the embedding rows that a batch reads."""
+"""Local training: SGD or Adam, and updates of only the embedding rows that a batch reads."""
 
 import math
 from typing import Annotated, Literal
@@ -8,21 +8,19 @@ import numpy as np
 from numpy.typing import NDArray
 
 from volary.configuration import Section
+from volary.fraud.batches import Batch, BatchSampler
 from volary.fraud.dataset import Dataset
 from volary.fraud.model import Floats, FraudModel
-from volary.protocol.errors import InputError
 
 DEFAULT_STEP_COUNT = 32
-DEFAULT_LEARNING_RATES = {"sgd": 0.8, "adam": 0.002}
-FRAUD_FRACTION = 0.25
-"""Share of fraud in every batch, whatever the local fraud rate."""
+DEFAULT_LEARNING_RATES = {"sgd": 0.6, "adam": 0.01}
+DEFAULT_SHARED_MOMENT_SHARE = 0.97
 
-_MAX_GRADIENT_NORM = 2.0
-_EMBEDDING_RATE_FACTORS = {"sgd": 4.0, "adam": 2.0}
+_MAX_GRADIENT_NORM = 1.5
+_EMBEDDING_RATE_FACTORS = {"sgd": 4.0, "adam": 1.0}
 _ADAM_DECAYS = (0.9, 0.99)
 _ADAM_EPSILON = 1e-6
 _EMBEDDING_ADAM_EPSILON = 1e-3
-_PREFETCHED_ROW_COUNT = 2048
 
 
 class OptimizerConfig(Section, frozen=True, kw_only=True):
@@ -30,6 +28,9 @@ class OptimizerConfig(Section, frozen=True, kw_only=True):
     learning_rate: Annotated[float, msgspec.Meta(gt=0, le=100)] | None = None
     """None selects DEFAULT_LEARNING_RATES[name]."""
     batch_size: Annotated[int, msgspec.Meta(ge=4, le=65_536)] = 128
+    shared_moment_share: Annotated[float, msgspec.Meta(ge=0, le=1)] = DEFAULT_SHARED_MOMENT_SHARE
+    """Adam blends each second moment with this share of their mean. At 0, plain Adam, a bank that lacks a pattern
+    amplifies its small gradients against it, which costs about 10 points of AUPRC (journal/local-loss.md)."""
 
 
 class LocalOptimizer:
@@ -48,15 +49,15 @@ class LocalOptimizer:
         self._row_moments = np.zeros(len(model.embedding) * is_adam, np.float32)
         self.set_dataset(dataset)
 
+    @property
+    def dataset(self) -> Dataset:
+        return self.sampler.dataset
+
     def set_dataset(self, dataset: Dataset) -> None:
-        """Train on `dataset` from the next step on. An absent class contributes no rows to a batch."""
-        if not len(dataset):
-            raise InputError("the training data has no rows")
-        self.dataset = dataset
-        fraud_count = round(self.config.batch_size * FRAUD_FRACTION)
-        self._prior_log_odds = math.log(fraud_count / (self.config.batch_size - fraud_count))
-        strata = (dataset.labels, fraud_count), (~dataset.labels, self.config.batch_size - fraud_count)
-        self._strata = [(np.flatnonzero(mask).astype(np.uint32), count) for mask, count in strata if mask.any()]
+        """Train on `dataset` from the next step on, with no pattern emphasized."""
+        self.sampler = BatchSampler(dataset, self.config.batch_size, self._rng)
+        self.gradient_norm_factor = 1.0
+        """Scales the norm at which gradients are clipped."""
 
     def compute_update(self, base: Floats, step_count: int = DEFAULT_STEP_COUNT) -> Floats:
         """Overwrite the model with `base`, train it, and return the difference."""
@@ -68,35 +69,15 @@ class LocalOptimizer:
         """Run `step_count` steps. A step whose gradient is not finite changes nothing."""
         gradient = np.empty_like(self.model.dense)
         gradient_layers = self.model.split_layers(gradient)
-        prefetch_count = max(1, _PREFETCHED_ROW_COUNT // self.config.batch_size)
-        for start in range(0, step_count, prefetch_count):
-            batch_count = min(prefetch_count, step_count - start)
-            draws = [rows[self._rng.integers(len(rows), size=(batch_count, count))] for rows, count in self._strata]
-            sample = self.dataset.select_rows(np.hstack(draws).ravel())
-            features, embedding_rows = self.model.encode_inputs(sample)
-            batch_size = len(sample) // batch_count
-            with np.errstate(over="ignore", invalid="ignore"):
-                for offset in range(0, len(sample), batch_size):
-                    batch = slice(offset, offset + batch_size)
-                    input_gradient = self.compute_gradients(
-                        features[batch], embedding_rows[batch], sample.labels[batch], gradient_layers
-                    )
-                    self._apply_gradients(gradient, embedding_rows[batch], input_gradient)
+        with np.errstate(over="ignore", invalid="ignore"):
+            for batch in self.sampler.draw_batches(self.model, step_count):
+                self._apply_gradients(gradient, batch, self.compute_gradients(batch, gradient_layers))
 
-    def compute_gradients(
-        self,
-        features: Floats,
-        embedding_rows: NDArray[np.intp],
-        labels: NDArray[np.bool_],
-        gradient_layers: list[tuple[Floats, Floats]],
-    ) -> Floats:
-        """Fill `gradient_layers` with the gradient of the mean logistic loss; return that of the embedded inputs.
-
-        The loss adds the batch's prior log odds to the output, so the output itself carries no class prior.
-        """
-        *inputs, outputs = self.model.compute_activations(features, embedding_rows)
-        probabilities = 0.5 + 0.5 * np.tanh(0.5 * (outputs + self._prior_log_odds))
-        errors: Floats = np.subtract(probabilities, labels[:, None], dtype=np.float32)
+    def compute_gradients(self, batch: Batch, gradient_layers: list[tuple[Floats, Floats]]) -> Floats:
+        """Fill `gradient_layers` with the gradient of the mean logistic loss; return that of the embedded inputs."""
+        *inputs, outputs = self.model.compute_activations(batch.features, batch.embedding_rows, batch.is_visible)
+        probabilities = 0.5 + 0.5 * np.tanh(0.5 * (outputs + batch.logit_offsets[:, None]))
+        errors: Floats = np.subtract(probabilities, batch.labels[:, None], dtype=np.float32)
         errors /= self.config.batch_size
         for index in reversed(range(len(inputs))):
             bias_gradient, weight_gradient = gradient_layers[index]
@@ -105,22 +86,24 @@ class LocalOptimizer:
             if index:
                 errors = np.dot(errors, self.model.layers[index][1].T)
                 errors *= inputs[index] > 0
-        input_gradient: Floats = errors @ self.model.layers[0][1][features.shape[1] :].T
+        input_gradient: Floats = errors @ self.model.layers[0][1][batch.features.shape[1] :].T
         return input_gradient
 
-    def _apply_gradients(self, gradient: Floats, embedding_rows: NDArray[np.intp], input_gradient: Floats) -> None:
+    def _apply_gradients(self, gradient: Floats, batch: Batch, input_gradient: Floats) -> None:
         norm = math.sqrt(float(gradient @ gradient) + float(np.vdot(input_gradient, input_gradient)))
         if not math.isfinite(norm):
             return
         self.step_count += 1
-        clip_factor = _MAX_GRADIENT_NORM / max(norm, _MAX_GRADIENT_NORM)
+        max_norm = _MAX_GRADIENT_NORM * self.gradient_norm_factor
+        clip_factor = max_norm / max(norm, max_norm)
         if self.config.name == "adam":
             self._precondition_gradient(gradient, clip_factor)
         else:
             gradient *= clip_factor * self.learning_rate
         self.model.dense -= gradient
-        if embedding_rows.size:
-            self._update_embedding(embedding_rows.ravel(), input_gradient * clip_factor)
+        if len(visible := np.flatnonzero(batch.is_visible)):
+            row_gradients = input_gradient.reshape(batch.is_visible.size, -1).take(visible, axis=0)
+            self._update_embedding(batch.embedding_rows.take(visible), row_gradients * clip_factor)
 
     def _precondition_gradient(self, gradient: Floats, clip_factor: float) -> None:
         """Replace `gradient` with Adam's step."""
@@ -129,7 +112,8 @@ class LocalOptimizer:
         first_moment, second_moment = self._moments
         first_moment += first_rate * (gradient - first_moment)
         second_moment += second_rate * (gradient * gradient + _ADAM_EPSILON**2 - second_moment)
-        np.divide(first_moment, np.sqrt(second_moment), out=gradient)
+        share = self.config.shared_moment_share
+        np.divide(first_moment, np.sqrt((1 - share) * second_moment + share * second_moment.mean()), out=gradient)
         gradient *= self.learning_rate
 
     def _update_embedding(self, embedding_rows: NDArray[np.intp], input_gradient: Floats) -> None:

@@ -9,6 +9,7 @@ from typing import Annotated, Protocol
 import msgspec
 
 from volary.configuration import Section
+from volary.fraud.emphasis import PatternEmphasis
 from volary.fraud.optimizer import DEFAULT_STEP_COUNT
 from volary.protocol.encoding import PositiveCount
 from volary.protocol.errors import UnavailableError
@@ -44,13 +45,18 @@ def run_training(
     schedule: WorkSchedule | None = None,
     monitor: VersionMonitor | None = None,
     stop: threading.Event | None = None,
+    emphasis: PatternEmphasis | None = None,
 ) -> None:
     """Train until `stop` is set. An outage of the store delays the loop but does not end it."""
     schedule, stop = schedule or WorkSchedule(), stop or threading.Event()
     while not stop.is_set():
         try:
             trainer.synchronize()
+            if emphasis is not None:
+                emphasis.start_update()
             _run_local_work(trainer, optimizer, schedule, stop)
+            if emphasis is not None:
+                emphasis.finish_update()
             # Only a completed submit leaves exactly a version in the parameters, without local work.
             if _submit_work(trainer, stop) and monitor is not None and trainer.version is not None:
                 monitor.check_version(trainer.version)

@@ -8,6 +8,7 @@ import numpy as np
 
 from volary.codec.snapshot import describe_snapshot
 from volary.configuration import load_config
+from volary.fraud.emphasis import PatternEmphasis
 from volary.fraud.model import FraudModel, decode_specification
 from volary.fraud.optimizer import LocalOptimizer
 from volary.fraud.training import Optimizer, WorkSchedule, run_training
@@ -28,7 +29,8 @@ def run_trainer(config_path: str, plan_path: str) -> None:
     paths = RunPaths(plan.output_directory)
     model = FraudModel(decode_specification(paths.specification.read_bytes()))
     dataset = map_dataset(paths.get_dataset_directory(plan.member_id))
-    optimizer = LocalOptimizer(model, dataset, np.random.default_rng([plan.seed, plan.index]), plan.optimizer)
+    rng = np.random.default_rng([plan.seed, plan.index])
+    optimizer = LocalOptimizer(model, dataset, rng, plan.optimizer)
     attacker = None if plan.attack is None else AttackingTrainer(plan, plan.attack, optimizer)
     writer = history.HistoryWriter(paths.history)
     observer = functools.partial(record_trainer_event, writer, plan.member_id)
@@ -37,7 +39,9 @@ def run_trainer(config_path: str, plan_path: str) -> None:
         if attacker is not None and plan.attack is not None and plan.attack.is_in_every_buffer:
             join_every_buffer(trainer, attacker, plan.step_count)
         schedule = WorkSchedule(step_count=plan.step_count, work_period_seconds=plan.work_period_seconds)
-        run_training(trainer, attacker or optimizer, schedule, ModelRecorder(writer, plan.member_id, model))
+        emphasis = PatternEmphasis(optimizer, rng) if attacker is None else None
+        recorder = ModelRecorder(writer, plan.member_id, model)
+        run_training(trainer, attacker or optimizer, schedule, recorder, emphasis=emphasis)
 
 
 @dataclass(frozen=True)

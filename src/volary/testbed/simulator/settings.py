@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from volary.configuration import Section
-from volary.fraud.optimizer import DEFAULT_STEP_COUNT
+from volary.fraud.optimizer import DEFAULT_SHARED_MOMENT_SHARE, DEFAULT_STEP_COUNT
 from volary.identity.roster import derive_parameters
 from volary.protocol.encoding import Count, PositiveCount
 from volary.protocol.roster import Parameters
@@ -28,6 +28,11 @@ class SimulationSettings(Section, frozen=True, kw_only=True):
     parameter_count: PositiveCount = 100_000
     optimizer: Literal["sgd", "adam"] = "sgd"
     learning_rate: Positive | None = None
+    shared_moment_share: Share = DEFAULT_SHARED_MOMENT_SHARE
+    is_emphasizing: bool = True
+    """Honest trainers concentrate on the patterns that the model misses."""
+    batch_seed: Count = 0
+    """Changes only the batches. Runs that differ in it alone show the noise of a comparison."""
     local_step_count: PositiveCount = DEFAULT_STEP_COUNT
     is_rebasing: bool = True
     """Local work moves onto each newer version, as in the SDK. False: it stays on its first version, as in FedBuff."""

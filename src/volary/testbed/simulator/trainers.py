@@ -7,6 +7,7 @@ import numpy as np
 from volary.codec.layout import FloatArray, Layout
 from volary.codec.sparse import decode_sparse, encode_update, encode_with_feedback
 from volary.fraud.dataset import Dataset, concatenate_datasets
+from volary.fraud.emphasis import PatternEmphasis
 from volary.fraud.model import FraudModel, ModelSpecification
 from volary.fraud.optimizer import LocalOptimizer, OptimizerConfig
 from volary.protocol.update import BufferEntry
@@ -34,11 +35,17 @@ class SimulatedTrainers:
         self._trainer_ids = settings.get_trainer_ids()
         self._max_staleness = settings.derive_parameters().max_staleness
         self._model = FraudModel(specification)
-        config = OptimizerConfig(name=settings.optimizer, learning_rate=settings.learning_rate)
-        self._optimizers = [
-            LocalOptimizer(self._model, dataset, np.random.default_rng([settings.seed, index, 3]), config)
-            for index, dataset in enumerate(datasets)
-        ]
+        config = OptimizerConfig(
+            name=settings.optimizer,
+            learning_rate=settings.learning_rate,
+            shared_moment_share=settings.shared_moment_share,
+        )
+        self._optimizers, self._emphases = [], []
+        for index, dataset in enumerate(datasets):
+            batch_rng, probe_rng = np.random.default_rng([settings.seed, index, 3, settings.batch_seed]).spawn(2)
+            self._optimizers.append(LocalOptimizer(self._model, dataset, batch_rng, config))
+            self._emphases.append(PatternEmphasis(self._optimizers[-1], probe_rng))
+        self._working_trainers: set[int] = set()
         self._residuals, self._local_changes = np.zeros((2, len(datasets), self._layout.size), np.float32)
         self._contents: dict[Submission, bytes | FloatArray] = {}
         attack = load_attack(settings.attack)
@@ -61,6 +68,7 @@ class SimulatedTrainers:
     def run_work(self, work: LocalWork, base: FloatArray) -> None:
         trainer = work.trainer
         optimizer, residual = self._optimizers[trainer], self._residuals[trainer]
+        is_active = False
         if attacker := self._attackers.get(trainer):
             is_active = attacker.is_active(work.start_time / self._settings.duration_seconds)
             dataset = self._poisoned_datasets[trainer] if is_active else self._datasets[trainer]
@@ -69,10 +77,15 @@ class SimulatedTrainers:
         change = self._local_changes[trainer]
         with np.errstate(over="ignore", invalid="ignore"):
             np.add(base, change, out=self._model.flat)
+            if self._settings.is_emphasizing and not is_active and trainer not in self._working_trainers:
+                self._emphases[trainer].start_update()
             optimizer.run_steps(work.step_count)
             np.subtract(self._model.flat, base, out=change)
         if work.submission is None:
+            self._working_trainers.add(trainer)
             return
+        self._working_trainers.discard(trainer)
+        self._emphases[trainer].finish_update()
         if np.isfinite(change).all():
             residual += change
         change.fill(0)

@@ -7,9 +7,10 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from volary.fraud.clustering import cluster_rows
 from volary.fraud.dataset import Dataset
 from volary.fraud.schema import FeatureSchema
-from volary.testbed.partition import cluster_rows, deal_clusters
+from volary.testbed.partition import deal_clusters
 from volary.testbed.simulator.settings import SimulationSettings
 from volary.testbed.synthetic import create_generator
 

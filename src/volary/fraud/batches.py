@@ -1,0 +1,87 @@
+"""Training batches: class-balanced, with a margin on fraud and with rare categories hidden (journal/local-loss.md)."""
+
+import math
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from volary.fraud.dataset import Dataset
+from volary.fraud.model import Floats, FraudModel
+from volary.protocol.errors import InputError
+
+FRAUD_FRACTION = 0.25
+"""Share of fraud in every batch, whatever the local fraud rate."""
+FRAUD_MARGIN = 6.0
+"""In log odds. The few holders of a pattern keep raising its score after they fit it, as all other banks lower it."""
+
+_PREFETCHED_ROW_COUNT = 2048
+_MAX_CATEGORY_COUNT = np.iinfo(np.uint8).max
+
+
+class Batch(NamedTuple):
+    features: Floats
+    embedding_rows: NDArray[np.intp]
+    is_visible: NDArray[np.bool_]
+    """Shaped like `embedding_rows`. A hidden category is embedded as zeros, and its row is not trained."""
+    labels: NDArray[np.bool_]
+    logit_offsets: Floats
+    """The loss adds these to the outputs."""
+
+
+class BatchSampler:
+    """An absent class contributes no rows to a batch.
+
+    A category that occurs n times in `dataset` is hidden with probability 1 / n, so that the model cannot memorize
+    records by their rare categories.
+    """
+
+    def __init__(self, dataset: Dataset, batch_size: int, rng: np.random.Generator) -> None:
+        if not len(dataset):
+            raise InputError("the training data has no rows")
+        self.dataset = dataset
+        self.fraud_rows = np.flatnonzero(dataset.labels).astype(np.uint32)
+        self.legitimate_rows = np.flatnonzero(~dataset.labels).astype(np.uint32)
+        self._rng = rng
+        fraud_count = round(batch_size * FRAUD_FRACTION)
+        self._prior_log_odds = math.log(fraud_count / (batch_size - fraud_count))
+        self._fraud_count = fraud_count if len(self.fraud_rows) else 0
+        self._legitimate_count = batch_size - fraud_count if len(self.legitimate_rows) else 0
+        self._category_counts = _count_categories(dataset)
+        self.weight_frauds(np.ones(len(self.fraud_rows)), np.zeros(len(self.fraud_rows)))
+
+    def weight_frauds(self, weights: NDArray[np.float64], extra_margins: NDArray[np.float64]) -> None:
+        """Draw each of `fraud_rows` in proportion to its weight, and add to its margin."""
+        self._cumulative_weights = np.cumsum(weights)
+        self._fraud_offsets = (self._prior_log_odds - FRAUD_MARGIN - extra_margins).astype(np.float32)
+
+    def draw_batches(self, model: FraudModel, batch_count: int) -> Iterator[Batch]:
+        prefetch_count = max(1, _PREFETCHED_ROW_COUNT // (self._fraud_count + self._legitimate_count))
+        for start in range(0, batch_count, prefetch_count):
+            rows, offsets = self._draw_rows(min(prefetch_count, batch_count - start))
+            sample = self.dataset.select_rows(rows.ravel())
+            counts = self._category_counts[rows.ravel()]
+            is_visible = self._rng.random(counts.shape, np.float32) * counts >= 1
+            fields = Batch(*model.encode_inputs(sample), is_visible, sample.labels, offsets.ravel())
+            for first_row in range(0, rows.size, rows.shape[1]):
+                yield Batch._make(field[first_row : first_row + rows.shape[1]] for field in fields)
+
+    def _draw_rows(self, batch_count: int) -> tuple[NDArray[np.uint32], Floats]:
+        """Return row indices and logit offsets, indexed [batch, position]."""
+        draws = self._rng.random((batch_count, self._fraud_count)) * self._cumulative_weights[-1:].sum()
+        frauds = np.searchsorted(self._cumulative_weights, draws)
+        legitimate = self._rng.integers(len(self.legitimate_rows), size=(batch_count, self._legitimate_count))
+        rows = np.hstack([self.fraud_rows[frauds], self.legitimate_rows[legitimate]])
+        offsets = np.full(rows.shape, self._prior_log_odds, np.float32)
+        offsets[:, : self._fraud_count] = self._fraud_offsets[frauds]
+        return rows, offsets
+
+
+def _count_categories(dataset: Dataset) -> NDArray[np.uint8]:
+    """Return how often each entry of `dataset.categorical` occurs in its column, up to _MAX_CATEGORY_COUNT."""
+    counts = np.empty(dataset.categorical.shape, np.uint8)
+    for index, column in enumerate(dataset.categorical.T):
+        _, inverse, column_counts = np.unique(column, return_inverse=True, return_counts=True)
+        counts[:, index] = np.minimum(column_counts, _MAX_CATEGORY_COUNT)[inverse]
+    return counts
