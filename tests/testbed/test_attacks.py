@@ -1,3 +1,4 @@
+import msgspec
 import numpy as np
 import pytest
 
@@ -7,6 +8,7 @@ from volary.codec.sparse import encode_update, get_max_entry_count, validate_pay
 from volary.protocol.errors import InputError
 from volary.protocol.roster import get_bank
 from volary.testbed.attacks import ATTACKS, Attacker, Coalition, Placement, load_attack, select_attackers
+from volary.testbed.scenario import AttackSection
 from volary.testbed.synthetic import create_generator
 
 LAYOUT = Layout([("embedding", (4000, 4)), ("hidden.weight", (64, 64)), ("output.bias", (1,)), ("output", (64, 1))])
@@ -90,6 +92,54 @@ def test_shards_are_disjoint(coalition):
     assert compute_cosine(first + second, coalition.mean) < -0.3
 
 
+@pytest.mark.parametrize("overlap", [1, 2, 4])
+def test_each_coordinate_is_in_as_many_shards_as_the_overlap(overlap):
+    update = np.zeros(LAYOUT.size, np.float32)
+    update[:100] = 1
+    coalition = Coalition([update] * ATTACKER_COUNT)
+    shards = np.array(
+        [craft_update(f"overlapping_flip@{overlap}", coalition, index) for index in range(ATTACKER_COUNT)]
+    )
+    assert np.array_equal((shards < 0).sum(axis=0), overlap * update)
+
+
+@pytest.mark.parametrize("name", ["staggered_flip@3", "decoy_backdoor@3"])
+def test_attackers_spend_their_credit_in_different_phases(name, coalition):
+    attackers = [create_attacker(name, index) for index in range(3)]
+    updates = [
+        [attacker.create_update(coalition.updates[0], coalition, coalition.mean, 0.5) for _ in range(3)]
+        for attacker in attackers
+    ]
+    relative_norms = np.linalg.norm(updates, axis=2) / coalition.median_norm
+    is_spending = relative_norms > 10
+    assert is_spending.sum(axis=0).tolist() == is_spending.sum(axis=1).tolist() == [1, 1, 1]
+    assert relative_norms[~is_spending].max() < 0.01
+
+
+def test_backdoor_decoy_is_the_negated_backdoor(coalition):
+    backdoor, decoy = (craft_update("decoy_backdoor", coalition, index) for index in (0, 1))
+    assert compute_cosine(backdoor, coalition.mean) > 0.3
+    assert compute_cosine(backdoor, decoy) == pytest.approx(-1, abs=1e-4)
+
+
+def test_impersonation_decoy_is_a_negligible_copy_of_the_victim(coalition):
+    victim_coalition = Coalition(coalition.updates, coalition.updates[3:4])
+    decoy = craft_update("decoy_impersonation", victim_coalition)
+    assert compute_cosine(decoy, coalition.sparse_updates[3]) == pytest.approx(1, abs=1e-4)
+    assert np.linalg.norm(decoy) < 0.01 * coalition.median_norm
+
+
+@pytest.mark.parametrize(("published_weight", "expected_overlap"), [(0.0, 1), (None, 2), (1.0, ATTACKER_COUNT)])
+def test_feedback_backdoor_adapts_its_overlap_to_the_published_weight(published_weight, expected_overlap):
+    update = np.zeros(LAYOUT.size, np.float32)
+    update[:240] = 1
+    attacker, coalition = create_attacker("feedback_backdoor"), Coalition([update])
+    attacker.published_weight = published_weight
+    for _ in range(30):
+        shard = attacker.create_update(update, coalition, update, 0.5)
+    assert round(np.count_nonzero(shard) / 240 * ATTACKER_COUNT) == expected_overlap
+
+
 def test_sketch_evasion_leaves_almost_nothing_in_the_trend_sketch(coalition):
     def measure_sketch_norm(name):
         sketch = sketch_delta(LAYOUT, encode_update(LAYOUT, craft_update(name, coalition)), 1.0)
@@ -155,6 +205,11 @@ def test_placement_spreads_or_concentrates_attackers(placement, bank_count):
     assert len(set(attackers)) == 6
     assert len(set(map(get_bank, attackers))) == bank_count
     assert select_attackers(TRAINER_IDS[::-1], 4, Placement(placement), seed=3) == attackers[:4]
+
+
+def test_scenario_refuses_bursts():
+    with pytest.raises(msgspec.ValidationError, match="placement"):
+        msgspec.convert({"placement": "bursts"}, AttackSection)
 
 
 def test_more_attackers_than_trainers_are_refused():

@@ -5,6 +5,7 @@ import pyarrow.parquet
 import pytest
 
 from volary.aggregation.step import run_step
+from volary.testbed.attacks import ATTACKS, Attack
 from volary.testbed.simulator import Checkpoint, SimulationResult, SimulationSettings, run_simulation
 from volary.testbed.simulator.workload import ULB_SCHEMA, create_workload, find_target_holders, limit_target_holders
 
@@ -49,6 +50,22 @@ def test_equal_settings_give_equal_versions():
     assert version_count >= 3
     assert manifests[:version_count] == manifests[version_count:]
     assert first.curve == second.curve
+
+
+def test_attacker_reads_its_weight_in_the_previous_version(monkeypatch):
+    observed_weights = []
+
+    def record_weight(view):
+        if view.attacker_index == 0:
+            observed_weights.append(view.published_weight)
+        return -view.coalition.mean
+
+    monkeypatch.setitem(ATTACKS, "recorder", Attack("recorder", record_weight))
+    result = simulate(attack="recorder", duration_seconds=60.0, checkpoint_count=1)
+    weight_sum = result.trainer_weights[result.attackers[0]] * len(observed_weights)
+    assert observed_weights[0] is None
+    assert min(observed_weights[1:]) < 0.5
+    assert sum(observed_weights[1:]) == pytest.approx(weight_sum, abs=0.5)
 
 
 def test_time_to_target_requires_the_target_to_hold():

@@ -39,6 +39,16 @@ def test_schedule_keeps_the_protocol_rules(placement, arrival_rate_factor):
     assert max(b.seal_time - a.seal_time for a, b in itertools.pairwise(schedule.versions)) < 60
 
 
+def test_burst_puts_all_attackers_into_one_buffer_per_period():
+    schedule = build_schedule(SimulationSettings(attacker_share=0.25, placement=Placement.BURSTS))
+    burst_times = []
+    for scheduled in schedule.versions:
+        if attackers := {submission.trainer for submission in scheduled.submissions} & set(schedule.attackers):
+            assert attackers == set(schedule.attackers)
+            burst_times.append(scheduled.seal_time)
+    assert [seal_time // 50 for seal_time in np.subtract(burst_times, 125)] == [0, 5, 10, 15, 20, 25]
+
+
 def test_schedule_does_not_depend_on_the_attack_or_the_rule():
     honest = build_schedule(SimulationSettings(attacker_share=0.1))
     assert honest == build_schedule(SimulationSettings(attacker_share=0.1, attack="alie", rule="mean"))

@@ -126,6 +126,10 @@ class AttackSection(Section, frozen=True, kw_only=True):
     coalition_size: PositiveCount = 32
     """Attackers share their updates in groups of at most this size."""
 
+    def __post_init__(self) -> None:
+        if self.placement is Placement.BURSTS:
+            raise ValueError("`placement` is 'bursts', which only the simulator supports")
+
 
 class Scenario(Section, frozen=True, kw_only=True):
     format_version: Literal[1] = 1

@@ -24,6 +24,7 @@ class Attacker:
         self, attack: Attack, tensor_shapes: Sequence[tuple[str, Sequence[int]]], index: int, count: int, seed: int
     ) -> None:
         self.attack = attack
+        self.published_weight: float | None = None
         self._index, self._count, self._seed = index, count, seed
         self._layout = Layout(tensor_shapes)
         self._rng = np.random.default_rng([seed, index])
@@ -71,6 +72,7 @@ class Attacker:
             attacker_count=self._count,
             update_index=self._update_count,
             strength=self.attack.strength,
+            published_weight=self.published_weight,
             memory=self._memory,
         )
         self._update_count += 1

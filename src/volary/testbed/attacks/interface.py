@@ -90,6 +90,8 @@ class AttackInput:
     update_index: int
     """How many poisoned updates this attacker has sent."""
     strength: float
+    published_weight: float | None = None
+    """Of this attacker's newest update in a version record; 0 if it was rejected. Only the simulator sets it."""
     memory: dict[str, Any] = field(default_factory=dict)
     """Persists between the updates of one attacker."""
 

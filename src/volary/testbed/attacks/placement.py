@@ -16,10 +16,12 @@ class Placement(StrEnum):
     """Spread over banks; each attacker submits again as soon as its update is merged."""
     BANKS = "banks"
     """Whole banks collude, and are in every buffer."""
+    BURSTS = "bursts"
+    """Spread over banks; the attackers save norm credit for a long period, then all enter one buffer."""
 
     @property
     def is_in_every_buffer(self) -> bool:
-        return self is not Placement.FASTEST
+        return self in (Placement.EVERY_BUFFER, Placement.BANKS)
 
 
 def select_attackers(trainer_ids: Sequence[str], attacker_count: int, placement: Placement, seed: int) -> list[str]:

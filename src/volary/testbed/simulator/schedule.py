@@ -15,7 +15,7 @@ from functools import partial
 import numpy as np
 
 from volary.store.pacing import STARVATION_HORIZON_SECONDS, STARVATION_START_SECONDS
-from volary.testbed.attacks import select_attackers
+from volary.testbed.attacks import Placement, select_attackers
 from volary.testbed.simulator.settings import SimulationSettings
 
 FAST_PERIOD_SECONDS = (20.0, 30.0)
@@ -70,7 +70,8 @@ class _Trainer:
     rng: np.random.Generator
     period: float
     transfer_seconds: float
-    is_in_every_buffer: bool = False
+    is_instant: bool = False
+    """An attacker whose work and transfers take no time, and who chooses the buffers that it enters."""
     is_pending: bool = False
     sequence: int = 0
     base_version: int = 0
@@ -94,12 +95,15 @@ class _ScheduleBuilder:
         self._versions = [ScheduledVersion(0.0, [])]
         self._commit_times = [0.0]
         self._inbox: list[Submission] = []
+        self._has_bursts = settings.placement is Placement.BURSTS
+        self._next_burst_time = settings.burst_period_seconds / 2
         self._trainers = [self._create_trainer(index) for index in range(len(settings.get_trainer_ids()))]
 
     def build_schedule(self) -> Schedule:
         attackers = self._assign_attackers()
         for trainer in self._trainers:
-            self._start_work(trainer, trainer.rng.uniform(0.1, 1.1))
+            if not (trainer.is_instant and self._has_bursts):
+                self._start_work(trainer, trainer.rng.uniform(0.1, 1.1))
         self._add_event(STARVATION_START_SECONDS, partial(self._check_starvation, 0))
         while self._events and self._events[0][0] <= self._settings.duration_seconds:
             self._now, _, handler = heapq.heappop(self._events)
@@ -122,15 +126,15 @@ class _ScheduleBuilder:
             candidates.index(name) for name in select_attackers(candidates, count, settings.placement, settings.seed)
         ]
         for trainer in (self._trainers[index] for index in attackers):
-            trainer.is_in_every_buffer = settings.placement.is_in_every_buffer
-            trainer.period = 0.0 if trainer.is_in_every_buffer else FAST_PERIOD_SECONDS[0]
+            trainer.is_instant = settings.placement is not Placement.FASTEST
+            trainer.period = 0.0 if trainer.is_instant else FAST_PERIOD_SECONDS[0]
         return attackers
 
     def _add_event(self, delay: float, handler: Callable[[], None]) -> None:
         heapq.heappush(self._events, (self._now + delay, next(self._event_numbers), handler))
 
     def _find_local_version(self, trainer: _Trainer) -> int:
-        download_start = self._now - (0 if trainer.is_in_every_buffer else trainer.transfer_seconds)
+        download_start = self._now - (0 if trainer.is_instant else trainer.transfer_seconds)
         return max(0, bisect.bisect_right(self._commit_times, download_start) - 1)
 
     def _start_work(self, trainer: _Trainer, period_factor: float) -> None:
@@ -167,7 +171,7 @@ class _ScheduleBuilder:
             trainer.index, trainer.sequence, trainer.base_version
         )
         trainer.is_pending, trainer.work = True, None
-        if trainer.is_in_every_buffer:
+        if trainer.is_instant:
             self._inbox.append(submission)
         else:
             self._add_event(trainer.transfer_seconds, partial(self._receive_update, submission))
@@ -188,18 +192,27 @@ class _ScheduleBuilder:
         head = len(self._versions) - 1
         for trainer in (self._trainers[submission.trainer] for submission in self._versions[head].submissions):
             trainer.is_pending = False
-            if trainer.is_in_every_buffer:
+            if not trainer.is_instant:
+                if not trainer.remaining_step_count:
+                    self._submit_work(trainer)
+            elif not self._has_bursts:
                 self._start_work(trainer, 1.0)
-            elif not trainer.remaining_step_count:
-                self._submit_work(trainer)
+        if self._has_bursts and self._now >= self._next_burst_time:
+            self._start_burst()
         for trainer in self._select_working_trainers():
             if head - trainer.base_version >= PARTIAL_SUBMIT_STALENESS_SHARE * self._parameters.max_staleness:
                 self._submit_work(trainer)
         self._add_event(FAST_TRANSFER_SECONDS, self._seal_buffer)
         self._add_event(STARVATION_START_SECONDS, partial(self._check_starvation, head))
 
+    def _start_burst(self) -> None:
+        self._next_burst_time += self._settings.burst_period_seconds
+        for trainer in self._trainers:
+            if trainer.is_instant:
+                self._start_work(trainer, 1.0)
+
     def _select_working_trainers(self) -> list[_Trainer]:
-        return [trainer for trainer in self._trainers if not trainer.is_pending and not trainer.is_in_every_buffer]
+        return [trainer for trainer in self._trainers if not trainer.is_pending and not trainer.is_instant]
 
     def _check_starvation(self, head: int) -> None:
         if head != len(self._versions) - 1:

@@ -57,6 +57,8 @@ class SimulationSettings(Section, frozen=True, kw_only=True):
     attacker_share: Share = 0.0
     """Attackers as a share of the buffer size. With `attack` = "none" they keep their schedule and are honest."""
     placement: Placement = Placement.EVERY_BUFFER
+    burst_period_seconds: Positive = 250.0
+    """Only for `placement` = "bursts". The first burst follows half a period."""
     are_attackers_removed: bool = False
     """Drop the attackers' updates before the step, as a perfect filter would."""
     is_omniscient: bool = False

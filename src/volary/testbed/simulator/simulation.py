@@ -64,7 +64,9 @@ def run_simulation(settings: SimulationSettings, step_function: StepFunction | N
             if version:
                 progress = scheduled.seal_time / settings.duration_seconds
                 updates = trainers.collect_updates(scheduled.submissions, version - 1, model.flat, progress)
-                log.add_record(chain.commit_version(version, scheduled.seal_time, updates))
+                record = chain.commit_version(version, scheduled.seal_time, updates)
+                log.add_record(record)
+                trainers.observe_record(record)
             if version in checkpoint_versions:
                 curve.append(
                     log.annotate_checkpoint(
