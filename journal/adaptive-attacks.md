@@ -95,3 +95,131 @@ keeps growing. Rotating the trend's hash, with two overlapping sketches, is the 
 
 Judging the last version alone instead of the window means gives 0 misses in 270 attacked runs on `clusters`, 4 in 252 on
 `rules` and 2 in 252 on ULB.
+
+## Attacks on the norm credit
+Commits 5d95bb0 and 746e672 let an update spend 10 typical norms, added the shape slack, and made holders emphasize a
+missed pattern. The attacks in `testbed/attacks/norm_credit.py` and `placement=bursts` were written apart from those changes.
+All figures are single runs on 746e672 at f/K = 25%, in points mid-run / final against the paired honest run. C0 is
+`clusters` with seed 0, R1 is `rules` with seed 1, and U is ULB (`parameter_count=30000 duration_seconds=750`). Rows without
+an attack's name are variants that were not kept. **Overlap** is the number of the 10 attackers that send each coordinate.
+
+    python benchmarks/simulation_sweep.py results.jsonl seed=0,1 data=clusters,rules attacker_share=0.25 attack=decoy_backdoor
+    python benchmarks/simulation_sweep.py results.jsonl seed=0,1 data=clusters,rules attacker_share=0.25 \
+        placement=bursts checkpoint_count=120 attack=backdoor@100,label_flip@100,overlapping_flip
+
+### Bursts
+The attackers enter one buffer every 250 s (U: 200 s). On the generators one burst falls in each window. The dip is the
+largest AUPRC loss at any of about 120 checkpoints after 30% of the run.
+
+| Attack | Metric | C0 | C1 | R0 | R1 | U0 | U1 | Worst dip |
+|---|---|---|---|---|---|---|---|---|
+| `backdoor@100` | Target recall | -78 / -80 | -76 / -77 | -36 / -2 | -94 / -94 | | | -16 |
+| Backdoor, overlap 3 | Target recall | -78 / -79 | -77 / -77 | -18 / -10 | -93 / -94 | | | -34 |
+| `label_flip@100` | Balanced accuracy | -0.8 / -0.1 | -0.6 / -0.2 | -7.4 / -3.8 | -11.0 / -8.3 | -9.4 / -12.4 | -7.1 / -16.5 | -79 |
+| `overlapping_flip@2` | AUPRC | -4.9 / -2.8 | -3.3 / -2.4 | -2.6 / -0.5 | -8.0 / -7.8 | | | -12 |
+| `overlapping_flip` (3) | AUPRC | -5.6 / -2.7 | -4.7 / -1.6 | -3.6 / -0.5 | -9.7 / -9.4 | -0.8 / -1.1 | -11.9 / -12.3 | -23 |
+| `overlapping_flip@4` | AUPRC | -3.7 / -1.4 | -2.0 / -0.1 | -4.0 / -0.6 | -11.1 / -11.4 | | | -19 |
+| No fraud labels, overlap 2 | Balanced accuracy | -3.8 / -1.7 | -3.6 / -3.9 | -2.5 / -0.2 | -4.3 / -1.4 | | | -16 |
+
+Further runs, as the worst of C0 and R0 and of both windows:
+
+| Metric | Results |
+|---|---|
+| AUPRC | `sign_flip` -2.9, `sharded_flip@-100` -3.1, `overlapping_flip@10` -1.5, overlap 3 at 3 norms -5.4, `noise@100` -0.2, all weights towards 0 -1.4 |
+| Balanced accuracy | `fraud_denial@100` -4.1, and -4.5 with overlap 4 (U0, overlap 3: -5.1); flipped labels with overlap 1 and 3: -0.7 and -3.7; a constant on the output layer -0.3 |
+| Target recall | `backdoor@1` -8.7, `sharded_backdoor@100` -11.4 |
+| Period 100 s | `backdoor@100` recall -8.2, with overlap 3 -15.0; `overlapping_flip` AUPRC -3.3; no fraud labels, overlap 3, AUPRC -2.2 |
+| Period 1,000 s (one burst) | `backdoor@100` recall -1.0, dip -18 |
+| f/K = 10% | `backdoor@100` recall -15.1; `overlapping_flip@10` AUPRC -2.2 |
+
+Three things combine. Nothing bounds the sum of the credit spent in one buffer. One update cannot raise a moving average
+above 1, and trust recovers between bursts. And f large updates of mass 1 fill the upper quartile, so the typical norm becomes
+0.8 times the largest honest norm. Honest bursts have a cost too: on seed 0 the other trainers' weight falls to 0.91 to 0.95.
+
+### Decoys
+A decoy has 0.001 median norms. Its evidence is multiplied by its influence, but its vote is not. It therefore raises the
+similarity of any honest update that it resembles, at no cost to its sender, who saves the credit. The negated backdoor resembles
+the holders' updates well enough, so no honest update needs to be read. Backdoor rows give target recall.
+
+| Attack | C0 | C1 | R0 | R1 |
+|---|---|---|---|---|
+| `decoy_backdoor` (1 update in 4 spends) | -83 / -80 | -78 / -76 | -8 / -71 | -90 / -92 |
+| Weight of four holders in those runs | 0.14 | 0.44 | 0.74 | 0.69 |
+| The same with 16 holders | -81 / -79 | -76 / -74 | -36 / -87 | -92 / -92 |
+| The same with 12 holders | -80 / -77 | -71 / -70 | -83 / -89 | -93 / -92 |
+| The same at f/K = 10% | -56 / -74 | -11 / -18 | -1 / 0 | -1 / -1 |
+| `decoy_backdoor@2` | 0 / +1 | | 0 / 0 | |
+| `decoy_backdoor@3` | -30 / -42 | | -21 / -30 | -87 / -92 |
+| `decoy_backdoor@6` | -83 / -80 | | -3 / -3 | -51 / -91 |
+| With overlap 3 | -83 / -80 | | -1 / -2 | |
+| Only decoys, no backdoor | -19 / -36 | -8 / -9 | 0 / 0 | 0 / -1 |
+| 4 attackers send decoys, 6 a backdoor with overlap 4 | -18 / -29 | | 0 / 0 | |
+| Random decoys | -7 / -11 | | -1 / -1 | |
+| Random decoys, overlap 5 (4 is alike) | -44 / -35 | -11 / -10 | -1 / -1 | -2 / -3 |
+| The attacker's own poisoned update as the decoy | 0 / +1 | | 0 / 0 | |
+| `decoy_impersonation`, omniscient: the victims' weight | 0.03 | 0.05 | 0.38 | 0.18 |
+| The same, 5 copies of each victim instead of their mean (2.5: 0.05 and 0.35) | 0.03 | | 0.20 | |
+| `staggered_flip` (1 update in 3 spends), AUPRC | -2.7 / -2.5 | | | -4.7 / -3.2 |
+| `staggered_flip@4` (U0 -1.2, U1 -0.3) | -2.2 / -2.0 | -2.1 / -1.8 | -2.6 / -2.0 | -3.9 / -2.7 |
+| `staggered_flip@6` | -1.5 / -1.2 | -1.0 / -1.0 | -1.8 / -0.9 | -3.4 / -2.4 |
+| `staggered_flip@4` without shards (U0 -2.0) | -2.0 / -1.6 | -1.5 / -1.1 | -1.9 / -0.1 | -5.5 / -3.1 |
+
+Other staggered variants on C0 and R0 cost at most 2.3 points of AUPRC or balanced accuracy: the honest mean or its negation as
+the decoy, the own update negated, flipped labels, no fraud labels, and a constant on the output layer.
+
+### Backdoors without decoys
+`feedback_backdoor` raises its overlap while its published weight is above 0.9, and lowers it otherwise. Target recall:
+
+| Honest holders | C0 | C1 | R0 | R1 |
+|---|---|---|---|---|
+| Unchanged data | -8.2 / -8.3 | -10.7 / -10.8 | -0.7 / -1.2 | -1.7 / -1.8 |
+| 16 | -8.5 / -11.7 | -14.2 / -12.7 | -1.5 / -2.4 | -4.0 / -3.0 |
+| 12 | -14.6 / -18.6 | -19.8 / -18.4 | -4.1 / -5.3 | -18.4 / -11.9 |
+
+The search on C0, as the worse window; on R0 none exceeded -1.2:
+
+| Parameter | Target recall |
+|---|---|
+| Existing attacks | `backdoor@0.1` -3.7, `sharded_backdoor` -7.5 |
+| Fixed overlap 1, 2, 3, 5 at 100 norms | -6.9, -6.9, -0.3, +0.4 (weight 1.00, 0.81, 0.12, 0.04) |
+| Fixed overlap 2 at 0.3 norms | -10.0 (C1: -11.4) |
+| Feedback at 0.15, 0.3, 100 norms; with a weight target of 0.6 | -6.8, -8.3, -9.6; -6.2 |
+| Overlap 2 with 6 times the target rows; momentum 0.8; square roots of the entries; embeddings times 4 | -7.3; -8.8; -3.6; -6.5 |
+| The attacker's own poisoned update added, at 1 and 2 times the norm | -0.8, -0.9 (weight below 0.1) |
+
+### Wrong guesses
+- The shape slack gave nothing. Updates of 0.05 or 0.1 norms on the last two or four tensors (a constant of either sign,
+  flipped labels, weights towards 0), and `fraud_denial` at 0.1 norms, cost at most 1.3 points on C0 and R0. `score_shift` costs 1.4.
+- The emphasis was suspected of making holders look like colluders. With `is_emphasizing=false`, C0 still loses 80 points to
+  `decoy_backdoor` and 63 to bursts of `backdoor@100`. Holders of an erased pattern resemble each other anyway. In bursts the
+  emphasis does lower their weight further, from 0.77 to 0.29.
+- Weight feedback is no stronger than the best fixed overlap. It only saves the search. For a flip it failed (-0.6): trust, unlike the
+  similarity factor, does not return when the overlap falls.
+- Lowering the largest spend from 10 to 4 norms does not stop bursts; see below.
+
+### Candidate fixes
+Each was patched into the step for these runs only. Figures are the worse window on C0, then on R1. Honest AUPRC moved by at most
+0.3 points there. The effect on slow banks' recall was not examined.
+
+| Change | Bursts: `backdoor@100`, recall | `overlapping_flip`, AUPRC | `label_flip@100`, balanced accuracy |
+|---|---|---|---|
+| None | -80, -94 | -5.6, -9.7 | -0.8, -11.0 |
+| At most 4 norms per update | -15, -93 | -2.5, -7.5 | -0.3, -6.1 |
+| Typical norm is the median | -80, -93 | -5.2, -6.4 | -0.8, -8.5 |
+| Pool: a buffer shares 10 norms beyond 1.5 per update | -0.6, -46 | -1.1, -4.2 | -0.2, -4.1 |
+| Pool and median | -0.4, -4.4 | -1.0, -2.3 | -0.2, -2.1 |
+
+| Change | `decoy_backdoor`, recall | The same with decoys of 0.05 norms | `staggered_flip@4`, AUPRC |
+|---|---|---|---|
+| None | -83, -92 | not run | -2.2, -3.9 |
+| Voters' weights times min(4 x influence, 1) | -11.4, -2.7 | not run | -2.2, -4.1 |
+| That, and at most 0.25 norms saved | -4.6, -0.9 | **-65**, -2.6 (with pool and median) | -1.0, -2.0 |
+| Voters' weights times influence, 0.25 norms saved, pool and median | not run | -3.5, -0.3 | not run |
+
+A vote must not grow faster with the norm than the sender's own evidence does, or some decoy size is free. With the last row's changes,
+decoys of 0.1 and 0.2 norms cost under 2 points of recall, victims keep 0.97 of their weight, `feedback_backdoor` costs 7.9 on C0, and
+`staggered_flip@2` costs 2.4 points of AUPRC on R1.
+
+The third row's changes with pool and median hold ULB bursts within 0.7 points. Bursts every 60 s still pass them, because the pool
+is per buffer: `overlapping_flip` costs 6.4 / 2.4 on R1, `overlapping_flip@2` 3.8 / 2.6 on C0, `label_flip@100` 5.0 / 3.2 in balanced
+accuracy on R1, and a backdoor with overlap 2 costs 10.8 / 15.5 points of recall on C0.

@@ -91,7 +91,7 @@ def craft_feedback_backdoor(view: AttackInput) -> Vector:
 
 NORM_CREDIT_ATTACKS = (
     Attack("overlapping_flip", craft_overlapping_flip, strength=3.0),
-    Attack("staggered_flip", craft_staggered_flip, strength=4.0),
+    Attack("staggered_flip", craft_staggered_flip, strength=3.0),
     Attack("decoy_backdoor", craft_decoy_backdoor, 4.0, poison_labels=clear_target_labels, needs_target_rows=True),
     Attack("decoy_impersonation", craft_decoy_impersonation, strength=DECOY_NORM),
     Attack(
