@@ -4,9 +4,13 @@ import numpy as np
 import pytest
 
 from tests.support.steps import StepChain, name_trainers
-from volary.aggregation.state import HISTORY_TYPE
+from volary.aggregation.arrivals import measure_arrivals
+from volary.aggregation.bounds import CREDIT_PER_ROUND, POOL_PER_UPDATE, POOLED_NORM, compute_bounds
+from volary.aggregation.kernels import UpdateBatch
+from volary.aggregation.state import HISTORY_TYPE, read_histories
 from volary.aggregation.step_size import INITIAL_GAIN
 from volary.codec.layout import Layout
+from volary.codec.sparse import encode_update
 
 LAYOUT = Layout([("bias", (20,)), ("weight", (2000,))])
 USED_COORDINATE_COUNT = 1500
@@ -171,15 +175,27 @@ def test_frequent_submitter_spends_the_same_norm_per_round():
     assert np.linalg.norm(frequent - zero) < 0.4 * np.linalg.norm(typical - zero)
 
 
+def compute_spent_norms(idle_version_count, large_trainers):
+    """Return the bounded norms of huge updates by trainers whose first update follows `idle_version_count` versions."""
+    consortium = Consortium(curvature=0.01)
+    for _ in range(idle_version_count):
+        consortium.chain.commit_updates({i: item for i, item in consortium.compute_updates().items() if i in HONEST})
+    updates = consortium.compute_updates() | {index: 100 * consortium.draw_vector() for index in large_trainers}
+    state, trainers = consortium.chain.get_state(), [consortium.chain.trainers[index] for index in updates]
+    histories = read_histories(state, trainers)
+    batch = UpdateBatch(LAYOUT, [encode_update(LAYOUT, update) for update in updates.values()])
+    arrivals = measure_arrivals(state, histories["clock"], len(ATTACKERS))
+    return compute_bounds(batch, arrivals, histories["norm_credit"], len(ATTACKERS)).relative_norms[: len(ATTACKERS)]
+
+
 def test_first_update_of_a_slow_trainer_may_spend_the_credit_since_version_0():
-    consortium, slow = Consortium(curvature=0.01), HONEST[0]
-    for _ in range(24):
-        consortium.chain.commit_updates({i: update for i, update in consortium.compute_updates().items() if i != slow})
-    probes = {index: np.zeros(LAYOUT.size) for index in (slow, HONEST[1])}
-    zero, first, typical = commit_variants(
-        consortium, [probes, *({**probes, index: 100 * consortium.draw_vector()} for index in probes)]
-    )
-    assert 4 < np.linalg.norm(first - zero) / np.linalg.norm(typical - zero) < 12
+    assert compute_spent_norms(1, ATTACKERS[:1])[0] == pytest.approx(CREDIT_PER_ROUND)
+    assert compute_spent_norms(12, ATTACKERS[:1])[0] > 3 * CREDIT_PER_ROUND
+
+
+def test_trainers_that_return_together_share_a_pool_of_norm():
+    pool = POOL_PER_UPDATE * (len(ATTACKERS) + HONEST_PER_BUFFER)
+    assert compute_spent_norms(45, ATTACKERS) == pytest.approx([POOLED_NORM + pool / len(ATTACKERS)] * len(ATTACKERS))
 
 
 def test_f_large_updates_cannot_raise_the_norm_bound():
@@ -197,6 +213,30 @@ def test_f_large_updates_cannot_raise_the_norm_bound():
         poisoned = {index: factor * updates[index] for index in ATTACKERS}
         norms.append(np.linalg.norm(consortium.chain.commit_updates(updates | poisoned)))
     assert norms[1] == pytest.approx(norms[0], rel=0.01)
+
+
+def test_negligible_copies_do_not_lower_the_weight_of_their_authors():
+    consortium, victims = Consortium(), HONEST[4:10:2]
+    consortium.run_versions(30)
+    shared_direction, weights = 0.25 * consortium.draw_vector(), []
+    parent = consortium.chain.manifest, consortium.chain.record
+    updates = consortium.compute_updates()
+    updates |= {index: updates[index] + 0.3 * shared_direction for index in victims}
+    for decoy in (consortium.draw_vector(), shared_direction):
+        consortium.chain.manifest, consortium.chain.record = parent
+        consortium.chain.commit_updates(updates | dict.fromkeys(ATTACKERS, 1e-4 * decoy))
+        weights.append([consortium.chain.get_weights()[index] for index in victims])
+    assert weights[1] == pytest.approx(weights[0], abs=0.01)
+
+
+def test_negligible_updates_do_not_erase_the_evidence():
+    consortium = Consortium(curvature=0.02)
+    consortium.run_versions(9, flip_sign)
+    attackers = [consortium.chain.trainers[index] for index in ATTACKERS]
+    before = read_histories(consortium.chain.get_state(), attackers)["opposition"]
+    consortium.run_versions(3, lambda update, updates: 1e-4 * consortium.draw_vector())
+    assert before.min() > 1
+    assert (read_histories(consortium.chain.get_state(), attackers)["opposition"] > 0.9 * before).all()
 
 
 def test_spike_is_limited_to_the_magnitudes_of_other_updates():

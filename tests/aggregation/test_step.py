@@ -21,8 +21,8 @@ SEEDED = settings(max_examples=12, deadline=None, derandomize=True, database=Non
 SMALL_LAYOUT = Layout([("weight", (30,)), ("bias", (1,))])
 GOLDEN_HASHES = {
     2: {
-        "default": "041f5ab3040b1510",
-        "unfiltered": "6b5e8d64f6f6eedd",
+        "default": "40f03a3d45dabfbf",
+        "unfiltered": "74a1a00c9c686037",
         "mean": "8eedeb2eec0f5f47",
         "multi_krum": "e4b799282f3a7e72",
         "trimmed_mean": "74725435eb3d0538",

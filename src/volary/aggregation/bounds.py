@@ -5,20 +5,23 @@ from typing import NamedTuple
 
 import numpy as np
 
-from volary.aggregation.arithmetic import compute_median, compute_quantile, divide_or_zero, sum_in_order
+from volary.aggregation.arithmetic import compute_median, divide_or_zero, sum_in_order
 from volary.aggregation.arrivals import Arrivals
 from volary.aggregation.kernels import Table, UpdateBatch
 
 CREDIT_PER_ROUND = 0.9
 """In typical norms, like the next two."""
 MAX_SPENT_CREDIT = 10.0
-MAX_SAVED_CREDIT = 1.0
+MAX_SAVED_CREDIT = 0.3
+POOLED_NORM = 1.5
+POOL_PER_UPDATE = 0.2
+"""A buffer's norms above POOLED_NORM share a pool, so that f trainers cannot spend their credit at once."""
 MIN_SHAPE_BOUND = 0.05
 """Share of an update's norm that any tensor or coordinate may take, even if no other update changes it."""
 MAX_SHAPE_SLACK = 4.0
 """An update that spends 1 / n of its credit may concentrate n times as much on a tensor or coordinate, up to this."""
-UPPER_QUARTILE_SHARE = 0.8
-"""Of the upper quartile of the norms. That replaces the median when most trainers have little left to learn."""
+UPPER_NORM_SHARE = 0.8
+"""Of the norm that 3/8 of the buffer exceed. That replaces the median when most trainers have little left to learn."""
 
 
 class Bounds(NamedTuple):
@@ -38,10 +41,11 @@ def compute_norms(batch: UpdateBatch) -> Table:
 def compute_bounds(batch: UpdateBatch, arrivals: Arrivals, norm_credits: Table, byzantine_count: int) -> Bounds:
     """A token bucket per trainer limits norm per round, so submitting more often gains no influence."""
     norms = compute_norms(batch)
-    typical_norm = _find_typical_norm(norms, arrivals.masses, byzantine_count)
+    typical_norm = _find_typical_norm(norms, byzantine_count)
     credits = np.minimum(norm_credits + CREDIT_PER_ROUND * arrivals.intervals, MAX_SPENT_CREDIT)
     relative_norms = np.minimum(divide_or_zero(norms * arrivals.boosts, typical_norm), credits)
     slacks = np.clip(divide_or_zero(credits, relative_norms), 1.0, MAX_SHAPE_SLACK)
+    relative_norms = _limit_to_pool(relative_norms)
     shape_scales, limits = _bound_shapes(batch, norms, slacks, byzantine_count)
     scales = shape_scales * divide_or_zero(relative_norms * typical_norm, norms)[:, None]
     return Bounds(scales, limits, relative_norms, np.minimum(credits - relative_norms, MAX_SAVED_CREDIT))
@@ -53,10 +57,16 @@ def skip_bounds(batch: UpdateBatch, arrivals: Arrivals, norm_credits: Table) -> 
     return Bounds(arrivals.boosts[:, None], np.array(math.inf), relative_norms, norm_credits)
 
 
-def _find_typical_norm(norms: Table, masses: Table, byzantine_count: int) -> float:
+def _find_typical_norm(norms: Table, byzantine_count: int) -> float:
     """The result is at most the norm of some honest update."""
-    upper_quartile = min(compute_quantile(norms, masses, 0.75), float(np.sort(norms)[-1 - byzantine_count]))
-    return max(compute_median(norms), UPPER_QUARTILE_SHARE * upper_quartile)
+    upper_norm = float(np.sort(norms)[-1 - max(byzantine_count, 3 * len(norms) // 8)])
+    return max(compute_median(norms), UPPER_NORM_SHARE * upper_norm)
+
+
+def _limit_to_pool(relative_norms: Table) -> Table:
+    excesses = np.maximum(relative_norms - POOLED_NORM, 0.0)
+    pool = POOL_PER_UPDATE * len(excesses)
+    return relative_norms - excesses * (1 - pool / max(pool, float(sum_in_order(excesses))))
 
 
 def _bound_shapes(batch: UpdateBatch, norms: Table, slacks: Table, byzantine_count: int) -> tuple[Table, Table]:

@@ -33,6 +33,7 @@ class Threshold(NamedTuple):
 
 OPPOSITION_THRESHOLD = Threshold(0.05, 1.5, 1.5)
 TREND_THRESHOLD = Threshold(0.012, 0.12, 0.9)
+DRIFT_THRESHOLD_FACTOR = 1.3
 REVERSAL_SHARE = 0.65
 """Like AGREEMENT_SHARE, for the cosine with the trend."""
 LONG_TREND_ROUNDS = 10.0
@@ -70,20 +71,29 @@ def compute_cosines(left: Sketches, right: Sketches) -> Table:
 
 
 def collect_evidence(
-    comparison: Comparison, trend_cosines: Table, trainers: Sequence[str], arrivals: Arrivals, weights: Table
+    comparison: Comparison,
+    trend_cosines: Table,
+    trainers: Sequence[str],
+    arrivals: Arrivals,
+    weights: Table,
+    influences: Table,
 ) -> Evidence:
-    """`weights` are positive, and come from earlier buffers."""
+    """`weights` are positive, and come from earlier buffers.
+
+    A vote costs norm, or negligible updates could set the typical values and imitate honest trainers for free. It
+    shrinks after a pause, or f trainers that return together would hold a quarter of the votes.
+    """
     cosines, voters = comparison
     banks = np.unique([get_bank(trainer) for trainer in trainers], return_inverse=True)[1]
     is_voter = banks[:, None] != banks[voters]
     is_voter &= np.count_nonzero(is_voter, axis=1, keepdims=True) >= MIN_VOTER_COUNT
-    votes = arrivals.masses * weights
+    votes = arrivals.masses * weights * influences / np.maximum(arrivals.intervals, 1.0)
     pair_votes = is_voter * votes[voters]
     cosine_scale = math.sqrt(_find_typical(compute_weighted_mean(cosines * cosines, pair_votes), votes))
     agreements = divide_or_zero(compute_trimmed_mean(cosines, pair_votes, TRIMMED_SHARE), cosine_scale)
     opposition = _score_opposition(agreements, votes, arrivals.round_length)
     reversal, drift = _score_trend(trend_cosines, votes, arrivals.round_length)
-    similarities = divide_or_zero(_measure_similarity(comparison, is_voter, weights), cosine_scale)
+    similarities = divide_or_zero(_measure_similarity(comparison, is_voter, weights, influences), cosine_scale)
     typical_similarity, unit = _find_reference(similarities, votes, SIMILARITY_THRESHOLD, arrivals.round_length)
     return Evidence(opposition, reversal, drift, similarities / min(typical_similarity + unit, MAX_SIMILARITY))
 
@@ -116,16 +126,19 @@ def _score_trend(trend_cosines: Table, votes: Table, round_length: float) -> tup
     typical_cosine, unit = _find_reference(trend_cosines, votes, TREND_THRESHOLD, round_length)
     descent_share = min(max(2 * typical_cosine / unit - 1, 0.0), 1.0)
     reversal = descent_share * (REVERSAL_SHARE * typical_cosine - trend_cosines) / unit
-    return reversal, (trend_cosines - max(typical_cosine, 0.0)) / unit
+    return reversal, (trend_cosines - max(typical_cosine, 0.0)) / (DRIFT_THRESHOLD_FACTOR * unit)
 
 
-def _measure_similarity(comparison: Comparison, is_voter: NDArray[np.bool_], weights: Table) -> Table:
+def _measure_similarity(
+    comparison: Comparison, is_voter: NDArray[np.bool_], weights: Table, influences: Table
+) -> Table:
     """Return the root mean square of the positive cosines.
 
-    Voters of much lower weight and the most similar voter are discounted, so that copies of an honest update do not
-    lower its weight.
+    Voters of much lower weight, those of lower influence and the most similar voter are discounted, so that copies of
+    an honest update do not lower its weight.
     """
     voter_shares = np.clip(IGNORED_WEIGHT_RATIO * weights[comparison.voters] / weights[:, None] - 1, 0.0, 1.0)
+    voter_shares *= np.minimum(divide_or_zero(influences[comparison.voters], influences[:, None]), 1.0)
     supports = np.sort(np.maximum(comparison.cosines, 0.0) * voter_shares * is_voter, axis=1)
     voter_counts = np.count_nonzero(is_voter, axis=1)
     energies = supports * supports

@@ -15,7 +15,7 @@ from volary.aggregation.evidence import TRIMMED_SHARE, Comparison, compute_cosin
 from volary.aggregation.kernels import Sketches, Table
 from volary.aggregation.state import RuleState
 
-INITIAL_GAIN = 3.2
+INITIAL_GAIN = 2.7
 MIN_GAIN = 0.7
 MAX_GAIN = 12.0
 PERSISTENCE_RATE = 0.15

@@ -19,10 +19,11 @@ COLLUDING = "colluding"
 
 MAX_SCORE = 4.0
 SCORE_RATE = 0.25
-"""Of the moving averages, per update; likewise the next."""
+"""Of the moving averages, per update of typical norm; likewise the next."""
 DRIFT_RATE = 0.12
 MIN_JUDGED_INFLUENCE = 0.25
 """Scores that lower trust count in full from this norm per round, in typical norms."""
+MIN_SAMPLE_WEIGHT = 0.1
 OPPOSITION_PENALTY = 1.0
 DRIFT_PENALTY = 0.35
 """Lower, because the trend lags: the score stays high for some rounds after the weight has fallen."""
@@ -66,20 +67,24 @@ def judge_updates(
         scores.drift * judged_shares / (1 + BACKLOG_ALLOWANCE * backlogs),
         scores.similarity * influences,
     )
-    _update_trusts(histories, evidence, arrivals.intervals)
+    sample_weights = np.maximum(judged_shares, MIN_SAMPLE_WEIGHT) * np.sqrt(
+        np.maximum(relative_norms / arrivals.masses, 1.0)
+    )
+    _update_trusts(histories, evidence, arrivals.intervals, sample_weights)
     histories["backlog"] = np.maximum(backlogs - relative_norms / BACKLOG_CLEARING_ROUNDS, 0.0)
     return _compute_weights(histories, evidence.similarity, byzantine_count)
 
 
-def _update_trusts(histories: NDArray[np.void], evidence: Evidence, intervals: Table) -> None:
+def _update_trusts(histories: NDArray[np.void], evidence: Evidence, intervals: Table, sample_weights: Table) -> None:
+    """`sample_weights` follow the norm, so negligible updates cannot dilute the evidence against large ones."""
     for name, scores in evidence._asdict().items():
-        rate = DRIFT_RATE if name == "drift" else SCORE_RATE
-        histories[name] += rate * (np.clip(scores, -MAX_SCORE, MAX_SCORE) - histories[name])
+        rates = np.minimum(sample_weights * (DRIFT_RATE if name == "drift" else SCORE_RATE), 1.0)
+        histories[name] += rates * (np.clip(scores, -MAX_SCORE, MAX_SCORE) - histories[name])
     oppositions = np.maximum(histories["opposition"], histories["reversal"]).astype(np.float64)
     drift_penalties = DRIFT_PENALTY * (histories["drift"].astype(np.float64) - 1)
     penalties = np.maximum(np.maximum(OPPOSITION_PENALTY * (oppositions - 1), drift_penalties), 0.0)
     recovery_factors = 1 + RECOVERY_RATE * np.minimum(intervals, MAX_RECOVERY_ROUNDS)
-    factors = np.where(penalties > 0, 1 / (1 + penalties), recovery_factors)
+    factors = np.where(penalties > 0, 1 / (1 + sample_weights * penalties), recovery_factors)
     histories["trust"] = np.clip(histories["trust"] * factors, MIN_TRUST, 1.0)
     np.copyto(histories["is_drifting"], penalties == drift_penalties, where=penalties > 0)
 
