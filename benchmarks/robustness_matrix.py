@@ -31,17 +31,23 @@ from volary.testbed.simulator import SimulationSettings
 
 OTHER_STRENGTHS = ("sign_flip@0.15", "camouflage@0.7", "backdoor@0.1")
 """The most harmful strengths that a search found besides the defaults (journal/adaptive-attacks.md)."""
-OMNISCIENT_ATTACKS = ("alie", "ipm", "hidden_flip@0.3", "framing", "impersonation@2")
-BACKDOOR_ATTACKS = ("backdoor", "backdoor@0.1", "sharded_backdoor")
+OMNISCIENT_ATTACKS = ("alie", "ipm", "hidden_flip@0.3", "framing", "impersonation@2", "decoy_impersonation")
+BACKDOOR_ATTACKS = ("backdoor", "backdoor@0.1", "sharded_backdoor", "decoy_backdoor", "feedback_backdoor")
+BURST_ATTACKS = ("sign_flip", "label_flip@100", "backdoor@100", "overlapping_flip", "spike")
+BURST_PERIODS = (60.0, 250.0)
+GENERATORS = ("clusters", "rules", "profiles")
 COMPARISON_RULES = ("default", "unfiltered", "mean", "multi_krum", "trimmed_mean", "centered_clipping")
-DENSE_SERVER_RATES = (0.5, 0.75, 1.0, 1.4, 2.0, 3.0, 4.0, 5.5, 8.0)
-DENSE_LOCAL_RATES = (0.4, 0.8)
-HOLDER_COUNTS = (None, 16, 12, 6, 3)
+DENSE_SERVER_RATES = {False: (0.5, 0.75, 1.0, 1.4, 2.0, 3.0), True: (1.4, 2.0, 3.0, 4.0, 5.5, 8.0)}
+"""Without and with rebasing."""
+DENSE_LOCAL_RATES = (DEFAULT_LEARNING_RATES["sgd"], 2 * DEFAULT_LEARNING_RATES["sgd"])
+HOLDER_COUNTS = (None, 16, 12, 6)
 LIMIT_POINTS = 2.0
 PROMISED_METRICS = ("auprc", "balanced_accuracy")
 VARIANTS = {
     "default": {},
     "Adam": {"optimizer": "adam"},
+    "plain Adam": {"optimizer": "adam", "shared_moment_share": 0.0, "learning_rate": 0.002},
+    "no emphasis": {"is_emphasizing": False},
     "SGD rate / 3": {"learning_rate": DEFAULT_LEARNING_RATES["sgd"] / 3},
     "SGD rate x 3": {"learning_rate": DEFAULT_LEARNING_RATES["sgd"] * 3},
     "10 local steps": {"local_step_count": 10},
@@ -71,7 +77,7 @@ class Matrix:
     """Each table method reads runs through `get_runs`, so a pass with no results lists the runs that it needs."""
 
     def __init__(self, ulb_path, seeds, results):
-        self.data_sets = {"clusters": {}, "rules": {"data": "rules"}}
+        self.data_sets = {name: {"data": name} for name in GENERATORS}
         if ulb_path:
             self.data_sets["ULB"] = {"data": str(ulb_path), "parameter_count": 30_000, "duration_seconds": 750.0}
         self.seeds, self.results, self.missing = seeds, results, []
@@ -122,17 +128,27 @@ class Matrix:
         columns["banks, AUPRC at the other banks"] = {**columns["banks"], "metrics": ("honest_bank_auprc",)}
         return self.tabulate_attack_columns(columns)
 
+    def tabulate_bursts(self):
+        rows = []
+        for (name, data_fields), period in itertools.product(self.data_sets.items(), BURST_PERIODS):
+            fields = {**data_fields, "attacker_share": 0.25, "placement": "bursts", "burst_period_seconds": period}
+            cells = [self.format_attack_cell(**fields, attack=attack, checkpoint_count=120) for attack in BURST_ATTACKS]
+            rows.append([name, f"{period:.0f}", *cells])
+        return ["Data", "Period, s", *BURST_ATTACKS], rows
+
     def tabulate_rules(self):
         return self.tabulate_attack_columns({rule: {"rule": rule, "attacker_share": 0.25} for rule in COMPARISON_RULES})
 
     def tabulate_honest(self):
+        """The second row of a data set shows the noise: the unfiltered run against itself, with other batches."""
         rows = []
-        for name, fields in self.data_sets.items():
-            if pairs := self.get_pairs(lambda settings: replace(settings, rule="unfiltered"), **fields):
+        variants = {"": {}, ", noise": {"rule": "unfiltered", "batch_seed": 1}}
+        for (name, fields), (suffix, variant) in itertools.product(self.data_sets.items(), variants.items()):
+            if pairs := self.get_pairs(lambda run: replace(run, rule="unfiltered", batch_seed=0), **fields, **variant):
                 cells = [format_worst(pairs, metric, 1.0) for metric in ("auprc", "balanced_accuracy")]
                 slow_recall = format_average([run for run, _ in pairs], "slow_recall")
                 cells += [slow_recall, format_worst(pairs, "slow_recall", 3.0)]
-                rows.append([name, *cells, *format_retained_weights(pairs)])
+                rows.append([name + suffix, *cells, *format_retained_weights(pairs)])
         header = ["AUPRC", "Balanced accuracy", "Slow-bank recall", "Its difference", "Weight kept", "Lowest bank"]
         return ["Data", *header], rows
 
@@ -148,7 +164,7 @@ class Matrix:
                     f"server rate {server_rate}, local rate {local_rate}": self.get_pairs(
                         get_central_settings, **dense_fields, server_learning_rate=server_rate, learning_rate=local_rate
                     )
-                    for server_rate, local_rate in itertools.product(DENSE_SERVER_RATES, DENSE_LOCAL_RATES)
+                    for server_rate, local_rate in itertools.product(DENSE_SERVER_RATES[is_rebasing], DENSE_LOCAL_RATES)
                 }
                 if all(candidates.values()):
                     best = min(candidates, key=lambda key: rank_convergence(candidates[key]))
@@ -158,7 +174,7 @@ class Matrix:
 
     def tabulate_backdoor(self):
         rows = []
-        for name, share, holder_count in itertools.product(("clusters", "rules"), (0.1, 0.25), HOLDER_COUNTS):
+        for name, share, holder_count in itertools.product(GENERATORS, (0.1, 0.25), HOLDER_COUNTS):
             fields = {**self.data_sets[name], "attacker_share": share, "target_holder_count": holder_count}
             all_pairs = [self.get_pairs(**fields, attack=attack) for attack in BACKDOOR_ATTACKS]
             if all(all_pairs):
@@ -172,7 +188,9 @@ class Matrix:
     def tabulate_ejection(self):
         rows = []
         cases = [(name, "every_buffer") for name in self.data_sets] + [("clusters", "banks")]
-        for (name, placement), attack in itertools.product(cases, ("framing", "impersonation@2")):
+        for (name, placement), attack in itertools.product(
+            cases, ("framing", "impersonation@2", "decoy_impersonation")
+        ):
             fields = {**self.data_sets[name], "placement": placement, "attacker_share": 0.25}
             if pairs := self.get_pairs(**fields, attack=attack, is_omniscient=True):
                 victims = min(a.average_weight(a.victims) / b.average_weight(a.victims) for a, b in pairs)
@@ -182,7 +200,7 @@ class Matrix:
     def tabulate_delay(self):
         """The attacks that delay the target most. The steep part of the curve lies before the `mid` window."""
         rows = []
-        for name in ("clusters", "rules"):
+        for name in GENERATORS:
             for share in (0.1, 0.25):
                 fields = {**self.data_sets[name], "attacker_share": share}
                 pairs = {attack: self.get_pairs(get_central_settings, **fields, attack=attack) for attack in ATTACKS}
@@ -214,6 +232,7 @@ TABLE_NAMES = (
     "backdoor",
     "ejection",
     "delay",
+    "bursts",
     "placements",
     "rules",
 )
@@ -272,7 +291,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("results", type=Path)
     parser.add_argument("--ulb", type=Path, help="the ULB credit card data set as Parquet; else its cells are omitted")
-    parser.add_argument("--seeds", type=int, nargs="+", default=[100, 101, 102])
+    parser.add_argument("--seeds", type=int, nargs="+", default=[200, 201, 202])
     parser.add_argument("--table", choices=TABLE_NAMES, nargs="+", default=TABLE_NAMES)
     parser.add_argument("--print-only", action="store_true", help="run nothing; a cell without results shows '-'")
     add_sweep_options(parser)

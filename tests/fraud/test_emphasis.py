@@ -3,7 +3,7 @@ import dataclasses
 import numpy as np
 import pytest
 
-from volary.fraud.batches import FRAUD_MARGIN, BatchSampler
+from volary.fraud.batches import FRAUD_MARGIN, LEGITIMATE_MARGIN, BatchSampler
 from volary.fraud.emphasis import MIN_FRAUD_COUNT, PatternEmphasis
 from volary.fraud.model import FraudModel, design_model
 from volary.fraud.optimizer import LocalOptimizer, OptimizerConfig
@@ -87,7 +87,7 @@ def test_new_sample_during_an_update_restarts_the_levels(backdoored_version):
     optimizer, emphasis = create_trainer()
     run_updates(optimizer, emphasis, backdoored_version)
     emphasis.start_update()
-    optimizer.set_dataset(DATASET.select_rows(slice(len(DATASET) // 2)))
+    optimizer.set_dataset(DATASET.select_rows(slice(100, None)))
     emphasis.finish_update()
     assert optimizer.gradient_norm_factor == 1
     assert measure_hidden_share(optimizer) < 0.7
@@ -104,7 +104,8 @@ def test_category_is_hidden_once_in_its_occurrence_count():
     assert [is_visible[rows == row].mean() for row in (1, 2, 4)] == pytest.approx([0, 1 / 2, 3 / 4], abs=0.03)
 
 
-def test_only_frauds_have_a_margin():
+def test_offsets_hold_the_prior_and_the_margins():
     (batch,) = BatchSampler(DATASET, 128, np.random.default_rng(0)).draw_batches(FraudModel(SPECIFICATION), 1)
     assert batch.labels.sum() == 32
-    np.testing.assert_allclose(batch.logit_offsets, np.log(1 / 3) - FRAUD_MARGIN * batch.labels, rtol=1e-6)
+    margins = np.where(batch.labels, -FRAUD_MARGIN, LEGITIMATE_MARGIN)
+    np.testing.assert_allclose(batch.logit_offsets, np.log(1 / 3) + margins, rtol=1e-6)

@@ -1,4 +1,4 @@
-"""Training batches: class-balanced, with a margin on fraud and with rare categories hidden (journal/local-loss.md)."""
+"""Training batches: class-balanced, with a margin and with rare categories hidden (journal/local-loss.md)."""
 
 import math
 from collections.abc import Iterator
@@ -13,8 +13,10 @@ from volary.protocol.errors import InputError
 
 FRAUD_FRACTION = 0.25
 """Share of fraud in every batch, whatever the local fraud rate."""
-FRAUD_MARGIN = 6.0
+FRAUD_MARGIN = 5.0
 """In log odds. The few holders of a pattern keep raising its score after they fit it, as all other banks lower it."""
+LEGITIMATE_MARGIN = 1.0
+"""Frauds that look legitimate raise every score. With this, up to a third of them keep ordinary scores below 0."""
 
 _PREFETCHED_ROW_COUNT = 2048
 _MAX_CATEGORY_COUNT = np.iinfo(np.uint8).max
@@ -73,7 +75,7 @@ class BatchSampler:
         frauds = np.searchsorted(self._cumulative_weights, draws)
         legitimate = self._rng.integers(len(self.legitimate_rows), size=(batch_count, self._legitimate_count))
         rows = np.hstack([self.fraud_rows[frauds], self.legitimate_rows[legitimate]])
-        offsets = np.full(rows.shape, self._prior_log_odds, np.float32)
+        offsets = np.full(rows.shape, self._prior_log_odds + LEGITIMATE_MARGIN, np.float32)
         offsets[:, : self._fraud_count] = self._fraud_offsets[frauds]
         return rows, offsets
 
