@@ -51,3 +51,28 @@ the descent is steepest. It is now 0.
 Per tensor, the bound is the (f+1)-th largest share of an update's norm. Margins of 1.5, 1.0 and 0.7 on that bound lost
 12, 9 and 9 points of recall to the sharded backdoor, and ended at 72.9, 72.9 and 72.6 with 30 honest trainers. There is
 no margin. The minimum of 5% exists because a tensor that f or fewer updates touch would otherwise never change.
+
+## Rule version 2: what the bounds cost slow banks
+
+Once the [local loss](local-loss.md) let slow banks' patterns be learned, the bounds showed a cost: on `rules`, mid-run
+recall was 15 to 21 points below `unfiltered`. Means of seeds 0 to 3, each row on top of the one before:
+
+| Change | Slow banks' recall on `rules`, mid-run / final |
+|---|---|
+| Version 1 | 52 / 69 |
+| Spend up to 10 norms instead of 4 | 64 / 74 |
+| A first update earns credit from version 0; an update below its credit gets slack on the shape bounds | 66 / 77 |
+| `unfiltered` | 72 / 77 |
+
+A boost with exponent 0.75, up to 5, gained another 4 to 6 points of final recall, but then the credit binds again and
+attackers have more reason to pause. Two unfiltered runs that differ only in their batches are up to 8 points apart on
+this measure.
+
+On ULB most trainers fit their four frauds exactly, so the median norm collapsed and slow holders were clipped up to
+100-fold. Following 0.8 times the upper quartile gained 0.4 of AUPRC, but f large updates then made the bound the largest
+honest norm. The norm that 3/8 of the buffer exceed keeps about half of the gain.
+
+**Wrong guess:** that a per-trainer budget bounds the harm. Attackers that pause together spend 100 norms in one buffer,
+and erased a pattern at full weight; at the old cap of 4 they did so too ([attacks](adaptive-attacks.md)). Norm above 1.5 now
+comes from a pool of 0.2 per update, which costs slow banks about 1.5 points of recall. A pool of 0.15 above 1.2 took
+another point off the worst burst and 3 off that recall.

@@ -65,8 +65,9 @@ point that is not the minimum of the pooled loss. With 30 trainers, seed 0, wher
 | Rate 0.01, epsilon 0.01 | 72.5 |
 | Rate 0.03, epsilon 0.03, beta1 0.5, embedding rate 0.009 | 75.6 |
 
-A large epsilon closes the gap by turning Adam into SGD with momentum, so the constants stay: `adam` remains a test of the
-rule under a real adaptive optimizer, and the central baseline uses it too. SGD is the default.
+A large epsilon closes the gap by turning Adam into SGD with momentum, so it was first left out. A form without a unit
+later became the default of `adam` ([local loss](local-loss.md)). With that loss, an initial gain of 2.7 instead of 3.2
+gained 0.2 points mid-run on `rules` and cost 2 to 5 s of the time to target.
 
 ## Time is measured in rounds
 

@@ -86,3 +86,32 @@ through a run, its recall went from 14 to 81 by the next checkpoint, against 82 
   of recall across the versions tried, bounded only by the norm budget. The holdout alarm covers the rest.
 - **Copiers within one bank** are not compared with each other, so they keep their weight and lower their victim's. This
   needs an aggregator that leaks updates.
+
+## Rule version 2: votes must cost norm
+
+The [second round of attacks](adaptive-attacks.md) broke the vote in two ways. Figures are on `rules`, seeds 0 and 1.
+
+**Negligible updates voted in full.** Tiny copies of the holders' direction made the holders look like colluders, and tiny
+random updates diluted the moving averages. Votes and similarities now scale linearly with the voter's norm per round, and an
+average advances with the norm spent. `decoy_backdoor` went from -71 to -92 points of recall to -1, and to about -5 on
+`clusters`. A full vote from a quarter of the typical norm was evaded at once, with decoys of 0.05.
+
+**Attackers that return together held 27% of the votes,** against a trim of 11%, and so set the typical values by which they
+were judged.
+
+| `overlapping_flip` every 60 s | AUPRC, mid-run / final | Attackers' weight |
+|---|---|---|
+| No change | -5.0 / -3.2 | 0.74 |
+| Trim 20% | -5.0 / -3.0 | 0.74 |
+| Averages advance in proportion to the norm, not its root | -4.5 / -2.9 | 0.67 |
+| Their votes removed by an oracle | -1.1 / -0.9 | 0.07 |
+| **A vote is divided by the rounds since the last update** | -1.0 / -0.7 | 0.09 |
+
+The oracle run located the cause after the first two guesses had failed. Scaling the similarity of large updates by their
+norm to the power 0.3 caught burst backdoors sooner, but took 7% of honest slow trainers' weight; dropped. The drift
+threshold rose by 30%, which raised the worst honest weight in these runs from 90% to 93% and cost up to 0.5 points under attack.
+
+`label_flip` in bursts every 60 s keeps a weight near 0.9 on `rules` and costs 2 to 3 points mid-run, with the oracle too.
+
+Rotating the trend's hash was considered again and not built. The state is public, so an attacker would recompute its
+cancelling entries for each new hash.

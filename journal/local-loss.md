@@ -1,0 +1,87 @@
+# The local loss and optimizer
+
+## Problem
+
+With a plain logistic loss the federation reached 90% of central AUPRC on `rules`, and local Adam 85% on `clusters`. Runs
+on `rules` differed by two points with the moment at which a rare pattern was learned, which is the whole allowance of
+promise 4. Most misses under attack were therefore slow and noisy convergence, not a failure of the filter.
+
+Figures are AUPRC x 100, mid-run / final, from the simulator's defaults with no attacker, as means of seeds 0 to 2. They
+were taken with a C copy of the local step, which is 2 to 3 times as fast and is not in the repository.
+
+## Each change by itself
+
+| Change | `clusters` | `rules` | Slow banks' final recall | Seconds to 62 |
+|---|---|---|---|---|
+| None: rate 0.8, clip 2 | 76.6 / 77.9 | 80.3 / 81.5 | 48, 29 | 117, 167 |
+| Margin on frauds of 1, 2, 3 | 77.1, 77.4, 77.5 / 78.7 at 3 | 80.3, 81.4, 81.3 / 81.6 | 54, 29 | 89, 147 |
+| Hide 30% of all categories | 77.4 / 78.5 | 81.0 / 83.1 | 44, 58 | 170, 155 |
+| Hide a category of count n with probability 3 / (n + 2) | 77.2 / 78.9 | 81.0 / 83.4 | 44, 54 | 183, 155 |
+| Embedding rate times 1 instead of 4 | 77.2 / 78.6 | 80.6 / 83.0 | 44, 46 | 196, 216 |
+| Weight decay 0.0003; on embedding rows 0.003 | 76.7; 77.2 final | 80.7; 77.0 final | Lower | Slower |
+| Half of each batch fraud | 77.0 / 78.2 | 79.0 / 80.0 | 48, 34 | 145, 196 |
+| A margin per record that grows while the version misses it | 76.6 / 77.9 | 81.0 / 81.3 | 52, 29 | 105, 162 |
+| The same, and draw those records more often | 76.3 / 77.6 | 77.6 / 79.3 | 53, 27 | 105, 192 |
+
+Two causes showed. A trainer sees each of its 350 frauds about 180 times, and the model memorizes them by device or
+merchant; the loss then vanishes before the pattern is learned. And the holders of a pattern stop pushing once they fit it,
+while every other bank keeps pushing it down. Hiding rare categories treats the first, and a margin the second. Anything
+keyed on single records chases the frauds that look legitimate.
+
+## Together
+
+Probability 1 / n keeps the speed that the stronger variants lose, because a compromised merchant occurs about five times.
+
+| Margin | Rate, clip | `clusters` | `rules` | Seconds to 62 |
+|---|---|---|---|---|
+| 3 | 0.8, 2 | 78.4 / 79.5 | 81.3 / 83.3 | 105, 147 |
+| 3 | 1.4, 2 | 78.9 / 79.9 | **2.1 / 16.4** | 105, never |
+| 6 | 0.8, 2 | 78.8 / 79.8 | 82.5 / 83.8 | 93, 126 |
+| 6 | 0.8, 1 | 78.4 / 79.5 | 83.2 / 84.1 | 93, 73 |
+| 6 | 0.5, 2 | 78.1 / 79.4 | 83.0 / 84.2 | 105, 85 |
+| 6 | 1.6, 0.25 | 77.2 / 78.7 | 81.1 / 80.7 | 113, 150 |
+| 10 | 0.5, 2 | 78.4 / 79.6 | 83.0 / 84.2 | 93, 85 |
+
+The default is a margin of 6 at rate 0.6 and clip 1.5. The longest step, rate times clip, matters most on `rules`: of 64
+first-layer units, 45 stay alive at 0.9, 35 at 1.5 and 11 at 3. A low clip is no cure, because it also removes the larger
+gradients of the banks that have something to teach.
+
+**Wrong guess:** that centring the numeric inputs in the first layer's step would remove that limit. It cost 3 points
+mid-run on `rules`, and the gain fell to 2 instead of rising to 4. The probable cause is that the bias must then cancel the
+weights' change exactly, which a sparse 3-bit update cannot do.
+
+## The decision threshold
+
+On `rules`, `score_shift` and `label_flip` moved balanced accuracy by 2 to 3 points with AUPRC intact. Raising all scores by
+2 showed why: balanced accuracy fell from 95 to 50. Frauds that look legitimate, 6% of them, hold ordinary scores at about
+-0.8, just under the threshold; at 14% every record would be flagged. This was so before the margin too.
+
+| Option | Balanced accuracy, `clusters` / `rules` | Worst of the two attacks on `rules` |
+|---|---|---|
+| Margin of 6 on frauds | 92.7 / 94.5 | -2.0 |
+| 8 on frauds, -2 on legitimate records | 94.4 / 53.6 | |
+| **5 on frauds, 1 on legitimate records** | 91.8 / 95.4 | -0.6 |
+| 8 and -1, and 5 more on an eighth of the legitimate records | 91.8 / 95.3 | -0.4 |
+
+The chosen shift costs 0.3 to 0.7 of mid-run AUPRC on `rules`. Lowering the score's offset would be free, but would move
+the scores of stored models.
+
+## Adam
+
+Each bank divides by its own second moments. A bank that lacks a pattern has small but steady gradients against it, and
+Adam scales them up to full steps. Blending the second moments with their mean removes that, and unlike a fixed epsilon it
+has no unit. Seeds 0 and 1, with the margin and hidden categories:
+
+| Share of the mean | Rate | `clusters` | `rules` |
+|---|---|---|---|
+| 0 (plain Adam) | 0.002 | 63.6 / 67.5 | 64.6 / 73.2 |
+| 0.5 | 0.007 | 71.7 / 73.8 | 75.6 / 79.8 |
+| 0.9 | 0.013 | 76.1 / 77.6 | 76.5 / 80.6 |
+| **0.97** | 0.01 | 77.2 / 78.8 | 78.0 / 81.6 |
+| 0, with an epsilon of 0.01 | 0.01 | 71.6 / 73.0 | 76.3 / 79.7 |
+
+At 0.97 little adaptivity is left: it damps the largest coordinates and normalizes the rest together. The bias of plain
+Adam is not solved, only avoided, so the robustness matrix keeps a row for it.
+
+**Unexpected:** the blend also improved central training, from 78.1 to 80.6 on `clusters` and from 86.4 to 87.4 on `rules`
+(seeds 0 to 3, share 0.9). The baselines use it, so every target that is a share of central AUPRC became harder.
