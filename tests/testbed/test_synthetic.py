@@ -56,7 +56,7 @@ def test_unknown_generator_is_refused():
         create_generator("unknown", seed=0, bank_count=1)
 
 
-@pytest.mark.parametrize("name", ["clusters", "profiles"])
+@pytest.mark.parametrize("name", ["clusters", "profiles", "journeys"])
 def test_pooled_training_clearly_beats_the_best_single_bank(name):
     generator = create_generator(name, seed=0, bank_count=8, mean_record_count=30_000)
     banks = {f"bank{bank}": generator.generate_trainer_data(bank, 0) for bank in range(8)}

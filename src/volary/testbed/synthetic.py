@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from volary.protocol.errors import InputError
 from volary.testbed.synthetic_base import DEFAULT_MEAN_RECORD_COUNT, SyntheticGenerator
 from volary.testbed.synthetic_clusters import ClusterGenerator
+from volary.testbed.synthetic_journeys import JourneyGenerator
 from volary.testbed.synthetic_profiles import ProfileGenerator
 from volary.testbed.synthetic_rules import RuleGenerator
 
@@ -14,6 +15,7 @@ GENERATORS: dict[str, type[SyntheticGenerator]] = {
     "clusters": ClusterGenerator,
     "rules": RuleGenerator,
     "profiles": ProfileGenerator,
+    "journeys": JourneyGenerator,
 }
 
 
