@@ -17,6 +17,7 @@ import numpy as np
 from volary.store.pacing import STARVATION_HORIZON_SECONDS, STARVATION_START_SECONDS
 from volary.testbed.attacks import Placement, select_attackers
 from volary.testbed.simulator.settings import SimulationSettings
+from volary.trainer.starvation import SLOW_UPLOAD_SECONDS, compute_max_delay
 
 FAST_PERIOD_SECONDS = (20.0, 30.0)
 SLOW_PERIOD_SECONDS = (60.0, 900.0)
@@ -215,10 +216,20 @@ class _ScheduleBuilder:
         return [trainer for trainer in self._trainers if not trainer.is_pending and not trainer.is_instant]
 
     def _check_starvation(self, head: int) -> None:
+        """As in the SDK, trainers on fast links answer after random delays, so that their work periods do not align."""
         if head != len(self._versions) - 1:
             return
-        projected_count = len(self._inbox) * max(1.0, STARVATION_HORIZON_SECONDS / (self._now - self._commit_times[-1]))
-        if projected_count < self._parameters.buffer_size:
-            for trainer in self._select_working_trainers():
-                self._submit_work(trainer)
-        self._add_event(STARVATION_POLL_SECONDS, partial(self._check_starvation, head))
+        pending_count, buffer_size = len(self._inbox), self._parameters.buffer_size
+        elapsed_seconds = self._now - self._commit_times[-1]
+        if pending_count * max(1.0, STARVATION_HORIZON_SECONDS / elapsed_seconds) >= buffer_size:
+            self._add_event(STARVATION_POLL_SECONDS, partial(self._check_starvation, head))
+            return
+        max_delay = compute_max_delay(len(self._trainers), pending_count, buffer_size)
+        for trainer in self._select_working_trainers():
+            delay = trainer.rng.uniform(0, max_delay) if trainer.transfer_seconds < SLOW_UPLOAD_SECONDS else 0.0
+            self._add_event(delay, partial(self._answer_starvation, trainer, head))
+
+    def _answer_starvation(self, trainer: _Trainer, head: int) -> None:
+        """The request ends with the seal."""
+        if head == len(self._versions) - 1 and not trainer.is_pending:
+            self._submit_work(trainer)
