@@ -27,6 +27,7 @@ from simulation_sweep import (
 
 from volary.fraud.optimizer import DEFAULT_LEARNING_RATES
 from volary.testbed.attacks import ATTACKS
+from volary.testbed.attacks.standard import STANDARD_ATTACKS
 from volary.testbed.simulator import SimulationSettings
 
 OTHER_STRENGTHS = ("sign_flip@0.15", "camouflage@0.7", "backdoor@0.1")
@@ -35,11 +36,13 @@ OMNISCIENT_ATTACKS = ("alie", "ipm", "hidden_flip@0.3", "framing", "impersonatio
 BACKDOOR_ATTACKS = ("backdoor", "backdoor@0.1", "sharded_backdoor", "decoy_backdoor", "feedback_backdoor")
 BURST_ATTACKS = ("sign_flip", "label_flip@100", "backdoor@100", "overlapping_flip", "spike")
 BURST_PERIODS = (60.0, 250.0)
-GENERATORS = ("clusters", "rules", "profiles")
+GENERATORS = ("clusters", "rules", "profiles", "journeys")
+DETAILED_GENERATORS = ("clusters", "journeys")
+"""These also get a tuned dense FedBuff, and backdoors with fewer holders."""
 COMPARISON_RULES = ("default", "unfiltered", "mean", "multi_krum", "trimmed_mean", "centered_clipping")
 DENSE_SERVER_RATES = {False: (0.5, 0.75, 1.0, 1.4, 2.0, 3.0), True: (1.4, 2.0, 3.0, 4.0, 5.5, 8.0)}
 """Without and with rebasing."""
-DENSE_LOCAL_RATES = (DEFAULT_LEARNING_RATES["sgd"], 2 * DEFAULT_LEARNING_RATES["sgd"])
+DENSE_LOCAL_RATES = (DEFAULT_LEARNING_RATES["sgd"], 1.6 * DEFAULT_LEARNING_RATES["sgd"])
 HOLDER_COUNTS = (None, 16, 12, 6)
 LIMIT_POINTS = 2.0
 PROMISED_METRICS = ("auprc", "balanced_accuracy")
@@ -99,10 +102,10 @@ class Matrix:
             return "-"
         return " / ".join(format_worst(pairs, metric, LIMIT_POINTS) for metric in metrics)
 
-    def tabulate_attack_columns(self, columns):
+    def tabulate_attack_columns(self, columns, names=(*ATTACKS, *OTHER_STRENGTHS), omniscient_names=OMNISCIENT_ATTACKS):
         attacks = [("(attackers removed)", {"are_attackers_removed": True})]
-        attacks += [(name, {"attack": name}) for name in (*ATTACKS, *OTHER_STRENGTHS) if name != "none"]
-        attacks += [(f"{name}, omniscient", {"attack": name, "is_omniscient": True}) for name in OMNISCIENT_ATTACKS]
+        attacks += [(name, {"attack": name}) for name in names if name != "none"]
+        attacks += [(f"{name}, omniscient", {"attack": name, "is_omniscient": True}) for name in omniscient_names]
         honest_row = ["none (final values)"]
         for fields in map(dict, columns.values()):
             metrics = fields.pop("metrics", PROMISED_METRICS)
@@ -137,7 +140,8 @@ class Matrix:
         return ["Data", "Period, s", *BURST_ATTACKS], rows
 
     def tabulate_rules(self):
-        return self.tabulate_attack_columns({rule: {"rule": rule, "attacker_share": 0.25} for rule in COMPARISON_RULES})
+        columns = {rule: {"rule": rule, "attacker_share": 0.25} for rule in COMPARISON_RULES}
+        return self.tabulate_attack_columns(columns, [attack.name for attack in STANDARD_ATTACKS], ())
 
     def tabulate_honest(self):
         """The second row of a data set shows the noise: the unfiltered run against itself, with other batches."""
@@ -158,7 +162,7 @@ class Matrix:
         for name, fields in self.data_sets.items():
             if pairs := self.get_pairs(get_central_settings, **fields):
                 rows.append([name, "default", *format_convergence(pairs)])
-            for is_rebasing in (False, True):
+            for is_rebasing in (False, True) if name in DETAILED_GENERATORS else ():
                 dense_fields = {**fields, "rule": "dense_fedbuff", "is_rebasing": is_rebasing}
                 candidates = {
                     f"server rate {server_rate}, local rate {local_rate}": self.get_pairs(
@@ -175,6 +179,8 @@ class Matrix:
     def tabulate_backdoor(self):
         rows = []
         for name, share, holder_count in itertools.product(GENERATORS, (0.1, 0.25), HOLDER_COUNTS):
+            if holder_count and name not in DETAILED_GENERATORS:
+                continue
             fields = {**self.data_sets[name], "attacker_share": share, "target_holder_count": holder_count}
             all_pairs = [self.get_pairs(**fields, attack=attack) for attack in BACKDOOR_ATTACKS]
             if all(all_pairs):
@@ -291,7 +297,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("results", type=Path)
     parser.add_argument("--ulb", type=Path, help="the ULB credit card data set as Parquet; else its cells are omitted")
-    parser.add_argument("--seeds", type=int, nargs="+", default=[200, 201, 202])
+    parser.add_argument("--seeds", type=int, nargs="+", default=[300, 301, 302])
     parser.add_argument("--table", choices=TABLE_NAMES, nargs="+", default=TABLE_NAMES)
     parser.add_argument("--print-only", action="store_true", help="run nothing; a cell without results shows '-'")
     add_sweep_options(parser)

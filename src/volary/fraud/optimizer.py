@@ -13,11 +13,12 @@ from volary.fraud.dataset import Dataset
 from volary.fraud.model import Floats, FraudModel
 
 DEFAULT_STEP_COUNT = 32
-DEFAULT_LEARNING_RATES = {"sgd": 0.6, "adam": 0.01}
+DEFAULT_LEARNING_RATES = {"sgd": 1.0, "adam": 0.01}
 DEFAULT_SHARED_MOMENT_SHARE = 0.97
 
 _MAX_GRADIENT_NORM = 1.5
-_EMBEDDING_RATE_FACTORS = {"sgd": 4.0, "adam": 1.0}
+_MAX_MEAN_INPUT_ENERGY = 4.0
+_EMBEDDING_RATE_FACTORS = {"sgd": 2.5, "adam": 1.0}
 _ADAM_DECAYS = (0.9, 0.99)
 _ADAM_EPSILON = 1e-6
 _EMBEDDING_ADAM_EPSILON = 1e-3
@@ -31,6 +32,20 @@ class OptimizerConfig(Section, frozen=True, kw_only=True):
     shared_moment_share: Annotated[float, msgspec.Meta(ge=0, le=1)] = DEFAULT_SHARED_MOMENT_SHARE
     """Adam blends each second moment with this share of their mean. At 0, plain Adam, a bank that lacks a pattern
     amplifies its small gradients against it, which costs about 10 points of AUPRC (journal/local-loss.md)."""
+
+
+def damp_mean_direction(features: Floats, bias_gradient: Floats, weight_gradient: Floats) -> None:
+    """Shrink the first layer's gradient along the mean input, in place (journal/local-loss.md).
+
+    Inputs are not centred, and the curvature in that direction grows with the mean's squared norm. Undamped, it limits
+    the learning rate of all other directions, and a step beyond the limit leaves hidden units inactive for good.
+    """
+    mean_input, numeric_gradient = features.mean(axis=0), weight_gradient[: features.shape[1]]
+    energy = 1 + float(mean_input @ mean_input)
+    if energy > _MAX_MEAN_INPUT_ENERGY:
+        excess = (bias_gradient + mean_input @ numeric_gradient) * ((1 - _MAX_MEAN_INPUT_ENERGY / energy) / energy)
+        bias_gradient -= excess
+        numeric_gradient -= mean_input[:, None] * excess
 
 
 class LocalOptimizer:
@@ -71,7 +86,9 @@ class LocalOptimizer:
         gradient_layers = self.model.split_layers(gradient)
         with np.errstate(over="ignore", invalid="ignore"):
             for batch in self.sampler.draw_batches(self.model, step_count):
-                self._apply_gradients(gradient, batch, self.compute_gradients(batch, gradient_layers))
+                input_gradient = self.compute_gradients(batch, gradient_layers)
+                damp_mean_direction(batch.features, *gradient_layers[0])
+                self._apply_gradients(gradient, batch, input_gradient)
 
     def compute_gradients(self, batch: Batch, gradient_layers: list[tuple[Floats, Floats]]) -> Floats:
         """Fill `gradient_layers` with the gradient of the mean logistic loss; return that of the embedded inputs."""
