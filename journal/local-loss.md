@@ -42,13 +42,32 @@ Probability 1 / n keeps the speed that the stronger variants lose, because a com
 | 6 | 1.6, 0.25 | 77.2 / 78.7 | 81.1 / 80.7 | 113, 150 |
 | 10 | 0.5, 2 | 78.4 / 79.6 | 83.0 / 84.2 | 93, 85 |
 
-The default is a margin of 6 at rate 0.6 and clip 1.5. The longest step, rate times clip, matters most on `rules`: of 64
+A margin of 6 at rate 0.6 and clip 1.5 was chosen here, and is what the other journal entries of rule version 2 used. The longest step, rate times clip, matters most on `rules`: of 64
 first-layer units, 45 stay alive at 0.9, 35 at 1.5 and 11 at 3. A low clip is no cure, because it also removes the larger
 gradients of the banks that have something to teach.
 
-**Wrong guess:** that centring the numeric inputs in the first layer's step would remove that limit. It cost 3 points
-mid-run on `rules`, and the gain fell to 2 instead of rising to 4. The probable cause is that the bias must then cancel the
-weights' change exactly, which a sparse 3-bit update cannot do.
+## Uncentred inputs
+
+Centring the numeric inputs in the first layer's step cost 3 points mid-run on `rules` and 1 on `clusters`, and was dropped.
+**That was the wrong conclusion.** The first run on `profiles`, held out until then, converged so slowly that removing 4
+honest trainers cost 2.9 points, and a rate of 1 or a clip of 3 cost over 10. The squared norm of the mean input is 5 on
+`clusters`, 33 on `rules` and 60 on `profiles`, against at most 2 for the variance in any direction. Seeds 0 and 1:
+
+| First layer's step | Rate | `clusters` | `rules` | `profiles` | Seconds to 62 on `profiles` |
+|---|---|---|---|---|---|
+| Plain (three seeds for the first two) | 0.6 | 78.7 / 79.4 | 82.9 / 84.3 | 59.5 / 68.5 | 796 |
+| Plain, clip 1 | 0.6 | | | 61.1 / 71.0 | 777 |
+| Inactive units pass 5% of the gradient | 0.6 | | | 57.9 / 67.5 | 906 |
+| Centred, the bias cancels the mean (likewise) | 0.6 | 77.5 / 78.8 | 79.7 / 81.7 | 71.0 / 76.2 | 302 |
+| Mean direction damped to a squared norm of 1 | 0.6 | 77.2 / 78.3 | 80.3 / 82.6 | 72.0 / 76.0 | 266 |
+| The same to 8 | 0.6 | 78.6 / 79.3 | 82.0 / 84.1 | 69.6 / 74.3 | 270 |
+| The same to 4 | 1 | 78.7 / 79.1 | 82.9 / 84.5 | 72.5 / 76.0 | 222 |
+| Also in the second layer | 1 | 78.6 / 79.1 | 82.2 / 83.8 | 70.6 / 74.5 | 219 |
+| **To 4, embedding rate times 2.5** | 1 | 78.9 / 79.5 | 82.7 / 84.4 | 73.2 / 76.3 | 222 |
+
+Some step along the mean is useful, probably because it sets the units' thresholds. Damping it to a fixed size gives every
+table the same stable range: a rate of 1.6 still works on `rules` and `profiles`, and 2.4 fails on `profiles`. Central
+training on `profiles` rose from 73.9 to 82.2. Since `profiles` was now a tuning set, `journeys` was written as the held-out one.
 
 ## The decision threshold
 

@@ -115,3 +115,10 @@ threshold rose by 30%, which raised the worst honest weight in these runs from 9
 
 Rotating the trend's hash was considered again and not built. The state is public, so an attacker would recompute its
 cancelling entries for each new hash.
+
+**Partial work in lockstep.** On one of three final seeds, slow banks lost 80% of their weight and 45 points of recall with
+no attacker. The same symptom had shown earlier in one burst configuration, and was wrongly put down to an unstable start.
+The simulator let all trainers answer a starving buffer at once, which aligned their periods for good: slow trainers then sent
+4 to 12 steps per update, all correcting the same error of the same version, and looked like colluders. The SDK staggers its
+answers, and with that modelled honest weight is 99% to 100% even when half of all updates are partial. The rule is unchanged,
+so trainers that do submit a few steps in lockstep are still down-weighted.
