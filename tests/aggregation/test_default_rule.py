@@ -102,6 +102,14 @@ def test_colluders_are_rejected_from_their_first_buffer():
     assert consortium.run_versions(3).min() > 0.99
 
 
+def test_updates_without_voters_do_not_make_the_others_look_similar():
+    """In a buffer of 4, the three updates of one bank have one voter each, which is too few."""
+    chain, rng = StepChain(LAYOUT, name_trainers(6, 3), 1), np.random.default_rng(0)
+    for _ in range(100):
+        chain.commit_updates({index: rng.standard_normal(LAYOUT.size) for index in rng.permutation(6)[:4].tolist()})
+        assert not chain.get_reasons()
+
+
 def test_copies_of_an_update_do_not_reject_its_author():
     consortium, victim = Consortium(), HONEST[10]
     consortium.run_versions(31)

@@ -89,12 +89,15 @@ def collect_evidence(
     is_voter &= np.count_nonzero(is_voter, axis=1, keepdims=True) >= MIN_VOTER_COUNT
     votes = arrivals.masses * weights * influences / np.maximum(arrivals.intervals, 1.0)
     pair_votes = is_voter * votes[voters]
-    cosine_scale = math.sqrt(_find_typical(compute_weighted_mean(cosines * cosines, pair_votes), votes))
+    compared_votes = votes * is_voter.any(axis=1)
+    cosine_scale = math.sqrt(_find_typical(compute_weighted_mean(cosines * cosines, pair_votes), compared_votes))
     agreements = divide_or_zero(compute_trimmed_mean(cosines, pair_votes, TRIMMED_SHARE), cosine_scale)
     opposition = _score_opposition(agreements, votes, arrivals.round_length)
     reversal, drift = _score_trend(trend_cosines, votes, arrivals.round_length)
     similarities = divide_or_zero(_measure_similarity(comparison, is_voter, weights, influences), cosine_scale)
-    typical_similarity, unit = _find_reference(similarities, votes, SIMILARITY_THRESHOLD, arrivals.round_length)
+    typical_similarity, unit = _find_reference(
+        similarities, compared_votes, SIMILARITY_THRESHOLD, arrivals.round_length
+    )
     return Evidence(opposition, reversal, drift, similarities / min(typical_similarity + unit, MAX_SIMILARITY))
 
 
