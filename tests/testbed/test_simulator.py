@@ -26,14 +26,14 @@ def simulate(step_function=None, **overrides):
 
 
 def test_default_rule_withstands_an_attack_that_breaks_the_unfiltered_run():
-    honest, attacked = simulate(), simulate(attack="label_flip")
-    unfiltered = simulate(attack="label_flip", rule="unfiltered")
-    for metric in ("auprc", "balanced_accuracy"):
-        assert attacked.average_metric(metric, "final") > honest.average_metric(metric, "final") - 0.02
+    honest, unfiltered = simulate(), simulate(attack="label_flip@3", rule="unfiltered")
+    for attacked in (simulate(attack="label_flip"), simulate(attack="label_flip@3")):
+        for metric in ("auprc", "balanced_accuracy"):
+            assert attacked.average_metric(metric, "final") > honest.average_metric(metric, "final") - 0.02
+        assert attacked.average_weight(attacked.get_honest_trainers()) > 0.95
+        assert attacked.average_weight(attacked.attackers) < 0.5
     assert honest.average_metric("auprc", "final") > 0.6
     assert unfiltered.average_metric("auprc", "final") < honest.average_metric("auprc", "final") - 0.1
-    assert attacked.average_weight(attacked.get_honest_trainers()) > 0.95
-    assert attacked.average_weight(attacked.attackers) < 0.5
 
 
 def test_equal_settings_give_equal_versions():
