@@ -223,3 +223,23 @@ decoys of 0.1 and 0.2 norms cost under 2 points of recall, victims keep 0.97 of 
 The third row's changes with pool and median hold ULB bursts within 0.7 points. Bursts every 60 s still pass them, because the pool
 is per buffer: `overlapping_flip` costs 6.4 / 2.4 on R1, `overlapping_flip@2` 3.8 / 2.6 on C0, `label_flip@100` 5.0 / 3.2 in balanced
 accuracy on R1, and a backdoor with overlap 2 costs 10.8 / 15.5 points of recall on C0.
+
+## Rule version 2 on unseen seeds
+One old attack became much worse. With whole banks colluding, `embedding_flip` costs 3.0, 8.5 and 12.8 points mid-run on seeds
+300 to 302, where release 0.1.0 loses at most 3.7. The other banks' records lose under 1. The rule is not the cause. Worst of
+seeds 301 and 302:
+
+| Variant | AUPRC mid-run / final |
+|---|---|
+| Release 0.2.0 | -12.8 / -9.1 |
+| Without the 30% higher drift threshold (the first guess) | -11.3 / -8.1 |
+| Rule version 1 with the new local training | -12.1 / -8.8 |
+| No margin | -16.0 / -11.4 |
+| No hidden categories | -8.7 / -4.9 |
+
+Hiding rare categories explains about half. Presumably it moves the attackers' norm from rows that nothing reads again to the
+rows that identify their own bank. A bound per embedding row on what one bank may change is the next thing to try. The higher drift
+threshold should be reconsidered too: the false alarms that motivated it came from the simulator's lockstep ([trust](trust.md)).
+
+With 1,000 local steps on 20,000 records the new local training ends 8 points below 32 steps, where the old one lost 2 on other
+seeds. That was not investigated.
