@@ -29,6 +29,7 @@ from volary.fraud.optimizer import DEFAULT_LEARNING_RATES
 from volary.testbed.attacks import ATTACKS
 from volary.testbed.attacks.standard import STANDARD_ATTACKS
 from volary.testbed.simulator import SimulationSettings
+from volary.testbed.synthetic import GENERATORS
 
 OTHER_STRENGTHS = ("sign_flip@0.15", "camouflage@0.7", "backdoor@0.1")
 """The most harmful strengths that a search found besides the defaults (journal/adaptive-attacks.md)."""
@@ -36,7 +37,6 @@ OMNISCIENT_ATTACKS = ("alie", "ipm", "hidden_flip@0.3", "framing", "impersonatio
 BACKDOOR_ATTACKS = ("backdoor", "backdoor@0.1", "sharded_backdoor", "decoy_backdoor", "feedback_backdoor")
 BURST_ATTACKS = ("sign_flip", "label_flip@100", "backdoor@100", "overlapping_flip", "spike")
 BURST_PERIODS = (60.0, 250.0)
-GENERATORS = ("clusters", "rules", "profiles", "journeys")
 DETAILED_GENERATORS = ("clusters", "journeys")
 """These also get a tuned dense FedBuff, and backdoors with fewer holders."""
 COMPARISON_RULES = ("default", "unfiltered", "mean", "multi_krum", "trimmed_mean", "centered_clipping")

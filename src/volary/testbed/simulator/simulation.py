@@ -19,6 +19,12 @@ from volary.testbed.simulator.trainers import SimulatedTrainers
 from volary.testbed.simulator.workload import create_workload, find_target_holders, find_victims, limit_target_holders
 
 
+def _collect_weights(record: VersionRecord) -> dict[str, float]:
+    """Return the weight by trainer ID. A rejected update has weight 0."""
+    merged = {update.trainer: update.weight for update in record.merged}
+    return merged | {update.trainer: 0.0 for update in record.rejected}
+
+
 class _WeightLog:
     def __init__(self, trainer_ids: list[str], attackers: list[int]) -> None:
         self.weights: dict[str, list[float]] = {trainer_id: [] for trainer_id in trainer_ids}
@@ -27,8 +33,7 @@ class _WeightLog:
         self._recent_weights: defaultdict[str, list[float]] = defaultdict(list)
 
     def add_record(self, record: VersionRecord) -> None:
-        merged = [(update.trainer, update.weight) for update in record.merged]
-        for trainer_id, weight in merged + [(update.trainer, 0.0) for update in record.rejected]:
+        for trainer_id, weight in _collect_weights(record).items():
             self.weights[trainer_id].append(weight)
             self._recent_weights["attacker_weight" if trainer_id in self._attacker_ids else "honest_weight"].append(
                 weight
@@ -66,7 +71,7 @@ def run_simulation(settings: SimulationSettings, step_function: StepFunction | N
                 updates = trainers.collect_updates(scheduled.submissions, version - 1, model.flat, progress)
                 record = chain.commit_version(version, scheduled.seal_time, updates)
                 log.add_record(record)
-                trainers.observe_record(record)
+                trainers.observe_weights(_collect_weights(record))
             if version in checkpoint_versions:
                 curve.append(
                     log.annotate_checkpoint(

@@ -10,7 +10,6 @@ from volary.fraud.dataset import Dataset, concatenate_datasets
 from volary.fraud.emphasis import PatternEmphasis
 from volary.fraud.model import FraudModel, ModelSpecification
 from volary.fraud.optimizer import LocalOptimizer, OptimizerConfig
-from volary.protocol.chain import VersionRecord
 from volary.protocol.update import BufferEntry
 from volary.testbed.attacks import Attacker, Coalition, load_attack
 from volary.testbed.simulator.chain import BufferedUpdate
@@ -127,10 +126,8 @@ class SimulatedTrainers:
             if item.trainer not in self._removed_trainers
         ]
 
-    def observe_record(self, record: VersionRecord) -> None:
-        """Tell the attackers their weights, which every member can read."""
-        weights = {update.trainer: 0.0 for update in record.rejected}
-        weights.update((update.trainer, update.weight) for update in record.merged)
+    def observe_weights(self, weights: Mapping[str, float]) -> None:
+        """Tell the attackers their weights in the newest record, which every member can read."""
         for trainer, attacker in self._attackers.items():
             attacker.published_weight = weights.get(self._trainer_ids[trainer], attacker.published_weight)
 
