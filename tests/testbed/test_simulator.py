@@ -76,7 +76,7 @@ def test_time_to_target_requires_the_target_to_hold():
     assert (result.average_metric("auprc", "mid"), result.average_metric("auprc", "final")) == (0.7, 0.85)
 
 
-@pytest.mark.parametrize("data", ["clusters", "rules", "profiles", "journeys"])
+@pytest.mark.parametrize("data", ["clusters", "rules", "profiles", "journeys", "checkouts"])
 def test_slow_patterns_occur_only_at_slow_banks(data):
     settings = msgspec.structs.replace(SMALL_RUN, data=data)
     workload = create_workload(settings)

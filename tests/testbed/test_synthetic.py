@@ -44,6 +44,14 @@ def test_single_record_has_every_column(name):
     assert {column: values.shape for column, values in columns.items()} == dict.fromkeys(expected_columns, (1,))
 
 
+@pytest.mark.parametrize("name", GENERATORS)
+def test_numeric_columns_vary_and_are_not_infinite(name):
+    generator = create_generator(name, seed=0, bank_count=8)
+    columns, _ = generator.generate_test_columns(5000)
+    for column in generator.schema.numeric_columns:
+        assert 0 < np.nanstd(columns[column]) < np.inf, column
+
+
 def test_merchant_frequencies_follow_a_power_law():
     merchants = create_generator(seed=0, bank_count=8).generate_test_columns(200_000)[0]["merchant"]
     counts = np.sort(np.bincount(merchants))[::-1][:1000]

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 from volary.protocol.errors import InputError
 from volary.testbed.synthetic_base import DEFAULT_MEAN_RECORD_COUNT, SyntheticGenerator
+from volary.testbed.synthetic_checkouts import CheckoutGenerator
 from volary.testbed.synthetic_clusters import ClusterGenerator
 from volary.testbed.synthetic_journeys import JourneyGenerator
 from volary.testbed.synthetic_profiles import ProfileGenerator
@@ -16,6 +17,7 @@ GENERATORS: dict[str, type[SyntheticGenerator]] = {
     "rules": RuleGenerator,
     "profiles": ProfileGenerator,
     "journeys": JourneyGenerator,
+    "checkouts": CheckoutGenerator,
 }
 
 

@@ -81,6 +81,10 @@ class SyntheticGenerator(ABC):
         normalized: NDArray[np.float64] = shares / shares.sum(axis=1, keepdims=True)
         return normalized
 
+    def _draw_unreported_patterns(self, rng: np.random.Generator, banks: NDArray[np.int64]) -> list[int]:
+        """Return one pattern per element of `banks`, in that bank's proportions, for fraud that is labelled 0."""
+        return [rng.choice(PATTERN_COUNT, p=self._pattern_shares[bank]) for bank in banks]
+
     def get_pattern_holders(self, pattern: int) -> list[int]:
         """Return the indices of the banks at which `pattern` occurs."""
         return [int(bank) for bank in np.flatnonzero(self._pattern_shares[:, pattern])]

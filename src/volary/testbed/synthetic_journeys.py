@@ -57,8 +57,8 @@ class JourneyGenerator(SyntheticGenerator):
     ) -> Columns:
         row_count, shape = len(banks), (_STEP_COUNT, len(banks))
         active_patterns = np.where(rng.random(row_count) < self._false_dispute_shares[banks], -1, patterns)
-        for row in np.flatnonzero((patterns < 0) & (rng.random(row_count) < _UNREPORTED_FRAUD_SHARE)):
-            active_patterns[row] = rng.choice(PATTERN_COUNT, p=self._pattern_shares[banks[row]])
+        unreported_rows = np.flatnonzero((patterns < 0) & (rng.random(row_count) < _UNREPORTED_FRAUD_SHARE))
+        active_patterns[unreported_rows] = self._draw_unreported_patterns(rng, banks[unreported_rows])
         card_regimes = self._bank_regimes[banks, draw_zipf_ranks(rng, self._bank_regimes.shape[1], row_count)]
         switch_steps = rng.integers(_STEP_COUNT - _MIN_FRAUD_STEP_COUNT + 1, size=row_count) * (active_patterns >= 0)
         elapsed_steps = np.arange(_STEP_COUNT)[:, None] - switch_steps

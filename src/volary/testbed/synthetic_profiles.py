@@ -123,8 +123,8 @@ class ProfileGenerator(SyntheticGenerator):
         events = PATTERN_COUNT + draw_zipf_ranks(rng, _BENIGN_EVENT_COUNT, len(banks))
         is_fraud = patterns >= 0
         events[is_fraud] = patterns[is_fraud]
-        for row in np.flatnonzero(~is_fraud & (draws < _UNREPORTED_FRAUD_SHARE)):
-            events[row] = rng.choice(PATTERN_COUNT, p=self._pattern_shares[banks[row]])
+        unreported_rows = np.flatnonzero(~is_fraud & (draws < _UNREPORTED_FRAUD_SHARE))
+        events[unreported_rows] = self._draw_unreported_patterns(rng, banks[unreported_rows])
         rows = np.flatnonzero(np.where(is_fraud, draws >= _UNDETECTABLE_SHARE, draws < _BENIGN_EVENT_SHARE))
         return rows, events[rows]
 
