@@ -1,36 +1,46 @@
 """Measure the false alarms of the holdout monitor, and how soon it detects a targeted backdoor.
 
-Usage: python benchmarks/holdout_alarm.py [--seeds 10 11 12]
+Usage: python benchmarks/holdout_alarm.py [--generators clusters rules] [--seeds 10 11 12] [--recordings DIRECTORY]
 
 24 trainers in 12 banks train by unfiltered averaging of 8 updates. After 100 versions the run continues for 200 honest
 versions, or for 60 in which 1 or 2 of the 8 updates label one pattern legitimate.
+
+With --recordings, the holdout ranks of each run are saved, and later calls replay them through the current detector
+without training. Delete the directory after a change to training or to a generator.
 """
 
 import argparse
-import copy
 import dataclasses
 import statistics
+from pathlib import Path
 
 import numpy as np
 
 from volary.fraud.dataset import concatenate_datasets
 from volary.fraud.metrics import evaluate_model
 from volary.fraud.model import FraudModel, design_model
-from volary.fraud.monitor import RegressionDetector
+from volary.fraud.monitor import RegressionDetector, compute_log_ranks
 from volary.fraud.optimizer import LocalOptimizer
 from volary.fraud.sampling import draw_sample
-from volary.testbed.synthetic import create_generator
+from volary.testbed.synthetic import GENERATORS, create_generator
 
 BUFFER_SIZE = 8
 TARGET_PATTERN = 0
+MIN_TARGET_CASE_COUNT = 5
+COMMON_VERSION_COUNT = 100
+BRANCH_VERSION_COUNTS = {0: 200, 1: 60, 2: 60}
+"""By the number of poisoned updates per version."""
 
 
 class Federation:
-    def __init__(self, seed):
+    def __init__(self, generator_name, seed):
         self.rng = np.random.default_rng(seed)
-        generator = create_generator(seed=seed, bank_count=12, mean_record_count=60_000)
+        generator = create_generator(generator_name, seed=seed, bank_count=12, mean_record_count=60_000)
         self.specification = design_model(generator.schema, 200_000, seed)
-        self.test = generator.generate_test_data()
+        test = generator.generate_test_data()
+        self.test = test.select_rows(
+            (test.patterns == TARGET_PATTERN) | (~test.labels & (np.arange(len(test)) < 10_000))
+        )
         datasets = [generator.generate_trainer_data(bank, trainer) for bank in range(12) for trainer in range(2)]
         samples = [draw_sample([dataset], generator.schema, self.rng) for dataset in datasets]
         self.holdouts = [sample.holdout for sample in samples]
@@ -43,9 +53,9 @@ class Federation:
         poisoned = dataclasses.replace(rows, labels=rows.labels & ~is_target).select_rows(is_kept)
         self.attacker = LocalOptimizer(model, poisoned, self.rng)
 
-    def run_versions(self, model, detectors, version_count, attacker_count):
-        """Return alarms[version, trainer], and the target's recall in each trainer's last good version."""
-        alarms, last_good = [], [model.flat.copy()] * len(detectors)
+    def run_versions(self, model, version_count, attacker_count):
+        """Return log_ranks[version, case] of all holdouts in order, and the target's recall in each version."""
+        log_ranks, recalls = [], []
         previous = model.flat.copy()
         for _ in range(version_count):
             honest = self.rng.choice(self.optimizers, BUFFER_SIZE - attacker_count, replace=False)
@@ -53,43 +63,85 @@ class Federation:
             updates += [self.attacker.compute_update(model.flat) for _ in range(attacker_count)]
             previous = model.flat.copy()
             model.flat += np.mean(updates, axis=0)
-            verdicts = [detector.check_model(model) for detector in detectors]
-            alarms.append([verdict.is_alarm for verdict in verdicts])
-            current = model.flat.copy()
-            last_good = [current if item.is_good else flat for item, flat in zip(verdicts, last_good, strict=True)]
-        return np.array(alarms), np.array([self.measure_recall(flat) for flat in last_good])
-
-    def measure_recall(self, flat):
-        return evaluate_model(FraudModel(self.specification, flat), self.test).pattern_recalls[TARGET_PATTERN]
+            log_ranks.append(np.concatenate([compute_log_ranks(model, holdout)[0] for holdout in self.holdouts]))
+            recalls.append(evaluate_model(model, self.test).pattern_recalls[TARGET_PATTERN])
+        return log_ranks, recalls
 
 
-def measure_seed(seed):
-    federation = Federation(seed)
-    model, detectors = FraudModel(federation.specification), list(map(RegressionDetector, federation.holdouts))
-    early_alarms, _ = federation.run_versions(model, detectors, 100, 0)
-    print(f"seed {seed}: target recall at version 100 is {federation.measure_recall(model.flat):.2f}")
-    is_holder = np.array([(holdout.patterns == TARGET_PATTERN).sum() >= 5 for holdout in federation.holdouts])
-    for attacker_count, version_count in ((0, 200), (1, 60), (2, 60)):
+def record_run(generator_name, seed):
+    """Return the arrays that `replay_branch` reads. Each branch includes the common versions."""
+    federation = Federation(generator_name, seed)
+    model = FraudModel(federation.specification)
+    common_log_ranks, common_recalls = federation.run_versions(model, COMMON_VERSION_COUNT, 0)
+    recording = {
+        "case_counts": np.array([holdout.labels.sum() for holdout in federation.holdouts]),
+        "target_case_counts": np.array([(holdout.patterns == TARGET_PATTERN).sum() for holdout in federation.holdouts]),
+    }
+    for attacker_count, version_count in BRANCH_VERSION_COUNTS.items():
         branch = FraudModel(federation.specification, model.flat.copy())
-        alarms, recalls = federation.run_versions(branch, copy.deepcopy(detectors), version_count, attacker_count)
-        if attacker_count:
-            delays = [int(column.argmax()) + 1 for column in alarms.T[is_holder] if column.any()]
-            median_delay = statistics.median(delays) if delays else None
-            summary = f"{len(delays)} of {is_holder.sum()} holders alarm, median after {median_delay} versions"
-        else:
-            alarms = np.vstack([early_alarms, alarms])
-            summary = (
-                f"{alarms.any(axis=0).sum()} of {len(detectors)} trainers ever alarm, {alarms.mean():.2%} of checks"
-            )
-        print(
-            f"seed {seed}, {attacker_count} attackers: {summary}; target recall"
-            f" {federation.measure_recall(branch.flat):.2f}, in holders' last good {np.median(recalls[is_holder]):.2f}",
-            flush=True,
-        )
+        log_ranks, recalls = federation.run_versions(branch, version_count, attacker_count)
+        recording[f"log_ranks_{attacker_count}"] = np.array(common_log_ranks + log_ranks)
+        recording[f"recalls_{attacker_count}"] = np.array(common_recalls + recalls)
+    return recording
+
+
+def load_or_record_run(generator_name, seed, directory):
+    if directory is None:
+        return record_run(generator_name, seed)
+    path = directory / f"{generator_name}-{seed}.npz"
+    if not path.exists():
+        directory.mkdir(parents=True, exist_ok=True)
+        np.savez_compressed(path, **record_run(generator_name, seed))
+    with np.load(path) as arrays:
+        return dict(arrays)
+
+
+def replay_branch(recording, attacker_count):
+    """Return alarms[trainer, version], and the index of each trainer's last good version."""
+    alarms, last_good_indices = [], []
+    boundaries = np.cumsum(recording["case_counts"])[:-1]
+    for log_ranks in np.split(recording[f"log_ranks_{attacker_count}"], boundaries, axis=1):
+        verdicts = list(map(RegressionDetector(log_ranks.shape[1]).check_log_ranks, log_ranks))
+        alarms.append([verdict.is_alarm for verdict in verdicts])
+        last_good_indices.append(max(index for index, verdict in enumerate(verdicts) if verdict.is_good))
+    return np.array(alarms), np.array(last_good_indices)
+
+
+def summarize_branch(recordings, attacker_count):
+    """Pool the trainers of all `recordings`. Recalls are medians over the holders of the target pattern."""
+    alarms, is_holder, final_recalls, last_good_recalls = [], [], [], []
+    for recording in recordings:
+        run_alarms, last_good_indices = replay_branch(recording, attacker_count)
+        recalls = recording[f"recalls_{attacker_count}"]
+        alarms.extend(run_alarms)
+        is_holder.extend(recording["target_case_counts"] >= MIN_TARGET_CASE_COUNT)
+        final_recalls.extend([recalls[-1]] * len(run_alarms))
+        last_good_recalls.extend(recalls[last_good_indices])
+    alarms = np.array(alarms)
+    if attacker_count:
+        delays = [int(row.argmax()) + 1 for row in alarms[is_holder, COMMON_VERSION_COUNT:] if row.any()]
+        median_delay = statistics.median(delays) if delays else None
+        summary = f"{len(delays)} of {sum(is_holder)} holders alarm, median after {median_delay} versions"
+    else:
+        summary = f"{alarms.any(axis=1).sum()} of {len(alarms)} trainers ever alarm, {alarms.mean():.3%} of checks"
+    final_recall, last_good_recall = np.median(np.array([final_recalls, last_good_recalls])[:, is_holder], axis=1)
+    return f"{summary}; target recall {final_recall:.2f}, in holders' last good {last_good_recall:.2f}"
+
+
+def print_summary(title, recordings):
+    for attacker_count in BRANCH_VERSION_COUNTS:
+        print(f"{title}, {attacker_count} attackers: {summarize_branch(recordings, attacker_count)}", flush=True)
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--generators", nargs="+", choices=sorted(GENERATORS), default=["clusters"])
     parser.add_argument("--seeds", type=int, nargs="+", default=[10, 11, 12])
-    for seed in parser.parse_args().seeds:
-        measure_seed(seed)
+    parser.add_argument("--recordings", type=Path, metavar="DIRECTORY")
+    arguments = parser.parse_args()
+    all_recordings = []
+    for name in arguments.generators:
+        for seed in arguments.seeds:
+            all_recordings.append(load_or_record_run(name, seed, arguments.recordings))
+            print_summary(f"{name}, seed {seed}", all_recordings[-1:])
+    print_summary("all runs", all_recordings)

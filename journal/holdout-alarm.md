@@ -4,7 +4,7 @@
 Attackers who label one pattern legitimate cut its recall from about 0.7 to 0.2. A trainer has no pattern labels, only
 14 to 700 held-out fraud cases, and honest recall on one pattern moves by 0.15 between versions.
 
-## Detector
+## First detector
 Compared on recorded runs of `benchmarks/holdout_alarm.py`'s federation, seeds 0 to 2: 72 trainers over 300 honest
 versions, and 16 holders of the pattern with 1 or 2 poisoned updates in 8. All rows but the first need at least 3 or 4
 lost cases.
@@ -24,7 +24,6 @@ can hold an alarm until an operator resets it.
 **Wrong guess:** that the last row would hold on new seeds. On seeds 10 to 12, with the alarm now held until recovery,
 16 trainers had a false alarm, in 2.4% of checks. Raising the share of cases from 5% to 8% gave 3 trainers and 1.0%,
 and lowered detection at 2 in 8 from 15 of 15 holders to 13. A pattern has several holders, so fewer false alarms won.
-The figures in docs/data.md are from seeds 20 to 22, on which no constant of the alarm was chosen.
 
 ## Which version is the last good one
 Median recall of the attacked pattern in the version that its holders kept, with 2 poisoned updates in 8. It was 0.78,
@@ -38,3 +37,91 @@ Median recall of the attacked pattern in the version that its holders kept, with
 
 Under attack the count of lost cases fluctuates, and one marginal version overwrote the good one. Gains on other cases
 offset the loss in a mean. Regret counts only losses, and squaring makes one pattern's collapse dominate.
+
+## A threshold for each case
+With the local training of 0.2.0, the first detector's false alarms on `clusters`, seeds 20 to 22, rose from 0.03-0.10% of
+checks to 0.12-0.83%. The other generators had never been measured; they reach 2.9%.
+
+Log ranks were recorded once and replayed. Tuning set A has 24 runs on four generators and seeds below 20: 14 with the
+defaults, 4 with pattern emphasis, 2 with Adam, 2 with the training before the fraud margin, and 2 of 1,000 versions.
+Set B adds 10 default runs. Four more runs have an attack from version 20. A restart is replayed from the last good
+version, and a gradual attack by interpolating honest and attacked ranks over 200 versions.
+
+### Cause
+- The threshold was 30 times the running minimum of a fast average. That minimum is about 2.7 times below a case's typical
+  rank and only falls. In one run of 1,000 versions the false alarms grew from 0.19% in the first 200 to 5.3% in the last.
+- The factor was the same for all cases, but honest ranks of some cases have a deviation of 1 to 2 in log rank. Most
+  inspected alarms started on such cases of one pattern, which regressed for 2 or 3 versions.
+- The alarm lasted until half of the cases returned: 880 of 1,801 false checks had fewer lost cases than start an alarm.
+
+**Wrong guess:** that the new training was much noisier. On `clusters`, seeds 10 and 11, the deviation of a log rank between
+consecutive versions rose only from 0.63 and 0.66 to 0.68 and 0.73. That raised false alarms from 0.03% and 0.85% to
+0.14% and 3.7%. The detector had no slack, and the earlier figure came from three favourable seeds.
+
+### Options
+Set A, 125 holders. The delay is the median in versions, with 2 poisoned updates in 8.
+
+| Detector | False alarms | Detected, 1 in 8 | 2 in 8 | Delay |
+|---|---|---|---|---|
+| First detector | 0.68% | 59 | 112 | 4 |
+| with 3 consecutive checks | 0.25% | 40 | 105 | 7 |
+| with 4 consecutive checks | 0.054% | 26 | 100 | 8.5 |
+| with factor 60 | 0.11% | 39 | 107 | 6 |
+| with factor 100 | 0.043% | 27 | 95 | 8 |
+| without hysteresis | 0.33% | 59 | 112 | 4 |
+| Average at rate 0.04, factor 6, plus 2 deviations, measured below the average only | 0.16% | 83 | 121 | 3 |
+| with deviations on both sides, which the attack itself increases | 0.069% | 14 | 80 | 3 |
+| with deviations between consecutive checks | 0.041% | 22 | 102 | 7.5 |
+| with hysteresis at half the count | 0.37% | 83 | 121 | 3 |
+| Deviations below the drift-limited reference, best of a grid | 0.083% | 62 | 116 | 3 |
+| CUSUM of each case's excess, best of a search | 0.071% | 83 | 117 | 4 |
+| Candidate 1: rate 0.05, factor 8, average frozen for each lost case | 0.058% | 65 | 117 | 3 |
+| Candidate 2: rate 0.05, factor 7, drift limit 3, averages frozen during an alarm | 0.052% | 64 | 118 | 3 |
+| with a second test on a fast average, best of a search | 0.044% | 79 | 119 | 3 |
+| without the second test, best of the same search (rate 0.012) | 0.061% | 83 | 122 | 3 |
+
+**Failure:** candidate 1 missed the backdoor of the unit test, at version 21. Its uniform mean still held the untrained
+first versions. Weighting check n by n and limiting the deviation to 1 fixed that. An upper limit on the threshold, from
+the fast average, also did, but added 0.014 points of false alarms.
+
+**Failure:** on seeds 20 to 22 candidate 2 had 0.147% false alarms and detected 103 of 136, against 108 for the first
+detector. Its average absorbed a weak attack within about 20 versions. The second test was meant to fix that, but a
+slower average gains nearly as much with less state. The final constants were chosen on set B, after this look at seeds
+20 to 22, so seeds 27 to 29 were added.
+
+Set B, 178 holders. Each row after the third changes one thing in the third.
+
+| Detector | False alarms | 1 in 8 | 2 in 8 | Gradual | 2 in 8 after a restart |
+|---|---|---|---|---|---|
+| First detector | 0.72% | 86 | 164 | 158 | 164 |
+| **Chosen: rate 0.01, factor 6, drift limit 6** | 0.063% | 122 | 173 | 163 | 150 |
+| Rate 0.01, factor 7, drift limit 5 | 0.051% | 110 | 169 | 159 | 151 |
+| Constant factor 20, no deviation term | 0.082% | 68 | 159 | 118 | 153 |
+| Reference is the best average (drift limit 1) | 1.9% | 161 | 177 | 177 | 174 |
+| No drift limit | 0.036% | 105 | 167 | 150 | 15 |
+| Rate 0.05 | 0.036% | 81 | 167 | 136 | 151 |
+| Minimum lost rank 1% instead of 0.2% | 0.042% | 76 | 163 | 152 | 145 |
+| 8% of the cases instead of 6% | 0.035% | 94 | 167 | 154 | 141 |
+
+The third row's median delay with 1 in 8 is 18.5 versions. The chosen row keeps the first detector's 13.
+
+### Confirmation
+First detector, then the chosen one. Four generators unless stated. The recall in the last good version is unchanged.
+
+| Runs | False alarms | Detected, 1 in 8 | 2 in 8 | Median delays |
+|---|---|---|---|---|
+| `clusters`, seeds 20 to 22 | 0.49%, 0.005% | 13, 13 of 18 | 18, 17 | 11 and 2; 12 and 3 |
+| Seeds 20 to 22 | 1.0%, 0.142% | 45, 48 of 68 | 63, 63 | 11 and 3; 11 and 3 |
+| Seeds 27 to 29 | 0.59%, 0.086% | 45, 51 of 72 | 66, 67 | 14 and 5; 12 and 5 |
+| Seed 23, and 24 with pattern emphasis | 1.1%, 0.076% | 26, 30 of 44 | 36, 38 | 18 and 6; 17 and 6 |
+
+An attack whose update grows linearly over 200 versions (seed 23) is detected by 20 of 21 holders with either detector,
+after 103 and 79.5 versions.
+
+### What remains
+- The goal of 0.1% is missed on `rules` (0.32%) and `journeys` (0.12%).
+- Long runs still have more false alarms. Candidate 2 had 0.14% and 0.38% in 1,000 versions, against 2.5% and 1.2%.
+- An attack from version 20 (seed 25, 21 holders) is detected by 5 instead of 12 with 1 in 8, and 16 instead of 19 with 2 in 8.
+- A restart loses the statistics, because the holdout is sampled again. If an attack with 2 in 8 starts at that moment,
+  165 of 205 holders alarm after 8 versions, against 176 after 4. False alarms after a restart fell from 0.92% to 0.18%.
+- No run used the aggregation rule; all use plain averaging.

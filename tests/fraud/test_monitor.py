@@ -79,6 +79,51 @@ def test_restart_keeps_the_last_good_version_and_the_alarm_clears(tmp_path, hold
     assert [status.last_good_version for status in statuses] == [20, 20, 20, 23]
 
 
+class FixedRankModel(FraudModel):
+    """Gives a quarter of the fraud cases the rank `pattern_rank`, and the others rank 0."""
+
+    pattern_rank = 0.0
+
+    def compute_scores(self, dataset):
+        scores = np.ones(len(dataset), np.float32)
+        scores[~dataset.labels] = -np.linspace(0, 1, (~dataset.labels).sum())
+        scores[np.flatnonzero(dataset.labels)[::4]] = -self.pattern_rank
+        return scores
+
+
+def compute_alarms(directory, holdout, pattern_ranks):
+    model = FixedRankModel(SPECIFICATION)
+    monitor = HoldoutMonitor(model, holdout, directory)
+    alarms = []
+    for version, pattern_rank in enumerate(pattern_ranks):
+        model.pattern_rank = pattern_rank
+        monitor.check_version(version)
+        alarms.append(monitor.status.is_alarm)
+    return alarms
+
+
+@pytest.mark.parametrize(
+    ("history", "expected_alarms"),
+    [(([0.004] * 8 + [0.00025] * 8) * 4, [False, False]), ([0.001] * 64, [False, True])],
+    ids=["variable", "constant"],
+)
+def test_threshold_depends_on_the_variance_at_equal_mean_log_rank(tmp_path, holdout, history, expected_alarms):
+    assert compute_alarms(tmp_path, holdout, [*history, 0.02, 0.02]) == [False] * len(history) + expected_alarms
+
+
+def test_alarm_lasts_as_long_as_the_regression(tmp_path, holdout):
+    alarms = compute_alarms(tmp_path, holdout, [0.001] * 40 + [0.015] * 100 + [0.001])
+    assert alarms == [False] * 41 + [True] * 99 + [False]
+
+
+@pytest.mark.parametrize("is_alternating", [False, True])
+def test_gradual_regression_raises_an_alarm(tmp_path, holdout, is_alternating):
+    pattern_ranks = np.geomspace(0.001, 0.4, 400)
+    if is_alternating:
+        pattern_ranks[::4] = 0.001
+    assert compute_alarms(tmp_path, holdout, pattern_ranks)[-1]
+
+
 def test_holdout_without_fraud_is_refused(tmp_path, holdout):
     with pytest.raises(InputError, match="0 fraud"):
         check_versions(tmp_path, holdout.select_rows(~holdout.labels), [])

@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 
 from volary.files import create_directory, write_file_atomically
 from volary.fraud.dataset import Dataset
-from volary.fraud.metrics import Ranking, rank_scores
+from volary.fraud.metrics import rank_scores
 from volary.fraud.model import FraudModel
 from volary.fraud.model_files import load_model, save_model
 from volary.protocol.errors import InputError
@@ -28,20 +28,26 @@ STATUS_FILE_NAME = "holdout.json"
 MIN_LOST_CASE_COUNT = 4
 MIN_LEGITIMATE_COUNT = 100
 
-_LOST_CASE_SHARE = 0.08
-_LOST_RANK_FACTOR = 30
-_MIN_LOST_RANK = 0.01
-_SMOOTHING_RATE = 0.25
+_LOST_CASE_SHARE = 0.06
+_LOST_RANK_FACTOR = 6
+_MIN_LOST_RANK = 0.002
+_MAX_DRIFT_FACTOR = 6
+"""The reference rank of a case is at most this factor above its best average, so a gradual attack is detected too."""
+_MIN_AVERAGE_RATE = 0.01
+_VARIANCE_RATE = 0.2
+_DEVIATION_COUNT = 2
+_MAX_DEVIATION = 1.0
+"""Of the log rank; also the initial value. Bounds how far alternating good and bad versions can raise a threshold."""
+_REGRET_SMOOTHING_RATE = 0.25
 _REGRET_TOLERANCE = 1.25
 
 
 class Verdict(msgspec.Struct, frozen=True):
-    auprc: float
     lost_case_count: int
     is_good: bool
     """Fewer than half as many cases are lost as raise an alarm, and the regret is near the lowest of any version."""
     is_alarm: bool
-    """From the second consecutive check in which enough of the same cases are lost, until half of them return."""
+    """From the second consecutive check in which enough of the same cases are lost, until too few are lost."""
 
 
 class HoldoutStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -58,29 +64,56 @@ def is_holdout_sufficient(holdout: Dataset) -> bool:
     return bool(holdout.labels.sum() >= MIN_LOST_CASE_COUNT and (~holdout.labels).sum() >= MIN_LEGITIMATE_COUNT)
 
 
+def compute_log_ranks(model: FraudModel, holdout: Dataset) -> tuple[NDArray[np.float64], float]:
+    """Return the log rank of each fraud case, and the AUPRC."""
+    scores = model.compute_scores(holdout)
+    ranking = rank_scores(scores, holdout.labels)
+    counts = ranking.count_false_positives(scores[holdout.labels])
+    return np.log((counts + 0.5) / (len(ranking.legitimate_scores) + 1)), ranking.compute_auprc()
+
+
+class _CaseStatistics:
+    """The moving average and variance of each case's log rank.
+
+    The variance is twice the mean square of the deviations below the average. A regression deviates upwards, so it
+    does not increase the variance that it is tested against.
+    """
+
+    def __init__(self, log_ranks: NDArray[np.float64]) -> None:
+        self._check_count = 1
+        self._averages = self._best_averages = log_ranks
+        self._variances = np.full(len(log_ranks), _MAX_DEVIATION**2)
+
+    def compute_thresholds(self) -> NDArray[np.float64]:
+        """Return the log rank above which each case is lost."""
+        references = np.minimum(self._averages, self._best_averages + math.log(_MAX_DRIFT_FACTOR))
+        margins = math.log(_LOST_RANK_FACTOR) + _DEVIATION_COUNT * np.minimum(np.sqrt(self._variances), _MAX_DEVIATION)
+        thresholds: NDArray[np.float64] = np.maximum(references + margins, math.log(_MIN_LOST_RANK))
+        return thresholds
+
+    def update_variances(self, log_ranks: NDArray[np.float64], is_lost: NDArray[np.bool_]) -> None:
+        """The variance of a lost case is unchanged."""
+        squared_deviations = 2 * np.square(np.minimum(log_ranks - self._averages, 0))
+        self._variances += ~is_lost * _VARIANCE_RATE * (squared_deviations - self._variances)
+
+    def update_averages(self, log_ranks: NDArray[np.float64]) -> None:
+        """Until the rate reaches its minimum, check n has weight n, so the untrained first versions count least."""
+        self._check_count += 1
+        rate = max(_MIN_AVERAGE_RATE, 2 / (self._check_count + 1))
+        self._averages = self._averages + rate * (log_ranks - self._averages)
+        self._best_averages = np.minimum(self._best_averages, self._averages)
+
+
 class RegressionDetector:
-    """A case is lost while its rank is far worse than its best moving average. The best never decays."""
+    """A case is lost while its rank exceeds its average by a margin that grows with its variation between versions."""
 
-    def __init__(self, holdout: Dataset) -> None:
-        self.case_count = int(holdout.labels.sum())
-        if not is_holdout_sufficient(holdout):
-            raise InputError(
-                f"the holdout has {self.case_count} fraud and {len(holdout) - self.case_count} legitimate records;"
-                f" the alarm needs {MIN_LOST_CASE_COUNT} and {MIN_LEGITIMATE_COUNT}"
-            )
-        self._holdout = holdout
-        self._alarm_case_count = max(MIN_LOST_CASE_COUNT, _LOST_CASE_SHARE * self.case_count)
-        self._average_log_ranks: NDArray[np.float64] | None = None
-        self._best_log_ranks = np.zeros(self.case_count)
-        self._lowest_regret_log_ranks = np.zeros(self.case_count)
-        self._was_lost = np.zeros(self.case_count, np.bool_)
+    def __init__(self, case_count: int) -> None:
+        self.case_count = case_count
+        self._alarm_case_count = max(MIN_LOST_CASE_COUNT, _LOST_CASE_SHARE * case_count)
+        self._statistics: _CaseStatistics | None = None
+        self._smoothed_log_ranks = self._best_log_ranks = self._lowest_regret_log_ranks = np.zeros(case_count)
+        self._was_lost = np.zeros(case_count, np.bool_)
         self._is_alarm = False
-
-    def _compute_log_ranks(self, model: FraudModel) -> tuple[NDArray[np.float64], Ranking]:
-        scores = model.compute_scores(self._holdout)
-        ranking = rank_scores(scores, self._holdout.labels)
-        counts = ranking.count_false_positives(scores[self._holdout.labels])
-        return np.log((counts + 0.5) / (len(ranking.legitimate_scores) + 1)), ranking
 
     def _compare_regret(self, log_ranks: NDArray[np.float64]) -> bool:
         """Regret is the mean squared excess of log rank over each case's best: large losses of few cases dominate."""
@@ -92,27 +125,41 @@ class RegressionDetector:
             self._lowest_regret_log_ranks = log_ranks
         return bool(regret <= _REGRET_TOLERANCE * lowest_regret)
 
-    def check_model(self, model: FraudModel) -> Verdict:
-        log_ranks, ranking = self._compute_log_ranks(model)
-        is_lost = log_ranks > np.maximum(self._best_log_ranks + math.log(_LOST_RANK_FACTOR), math.log(_MIN_LOST_RANK))
-        has_few_losses = bool(is_lost.sum() < self._alarm_case_count / 2)
-        is_good = has_few_losses and self._compare_regret(log_ranks)
-        is_regression = bool((is_lost & self._was_lost).sum() >= self._alarm_case_count)
-        self._is_alarm = is_regression or (self._is_alarm and not has_few_losses)
+    def check_log_ranks(self, log_ranks: NDArray[np.float64]) -> Verdict:
+        """The first call sets the reference, and its version is good."""
+        if self._statistics is None:
+            self._statistics = _CaseStatistics(log_ranks)
+            self._smoothed_log_ranks = self._best_log_ranks = self._lowest_regret_log_ranks = log_ranks
+            return Verdict(lost_case_count=0, is_good=True, is_alarm=False)
+        is_lost = log_ranks > self._statistics.compute_thresholds()
+        lost_case_count = int(is_lost.sum())
+        is_good = lost_case_count < self._alarm_case_count / 2 and self._compare_regret(log_ranks)
+        self._statistics.update_variances(log_ranks, is_lost)
+        if not self._is_alarm:
+            self._statistics.update_averages(log_ranks)
+        confirmed_case_count = lost_case_count if self._is_alarm else int((is_lost & self._was_lost).sum())
+        self._is_alarm = confirmed_case_count >= self._alarm_case_count
         self._was_lost = is_lost
-        average = log_ranks if self._average_log_ranks is None else self._average_log_ranks
-        self._average_log_ranks = average + _SMOOTHING_RATE * (log_ranks - average)
-        self._best_log_ranks = np.minimum(self._best_log_ranks, self._average_log_ranks)
-        return Verdict(ranking.compute_auprc(), int(is_lost.sum()), is_good, self._is_alarm)
+        smoothed_log_ranks = self._smoothed_log_ranks
+        self._smoothed_log_ranks = smoothed_log_ranks + _REGRET_SMOOTHING_RATE * (log_ranks - smoothed_log_ranks)
+        self._best_log_ranks = np.minimum(self._best_log_ranks, self._smoothed_log_ranks)
+        return Verdict(lost_case_count, is_good, self._is_alarm)
 
 
 class HoldoutMonitor:
     """Writes LAST_GOOD_FILE_NAME and STATUS_FILE_NAME in `directory`; a restart compares with the former."""
 
     def __init__(self, model: FraudModel, holdout: Dataset, directory: Path) -> None:
+        case_count = int(holdout.labels.sum())
+        if not is_holdout_sufficient(holdout):
+            raise InputError(
+                f"the holdout has {case_count} fraud and {len(holdout) - case_count} legitimate records;"
+                f" the alarm needs {MIN_LOST_CASE_COUNT} and {MIN_LEGITIMATE_COUNT}"
+            )
         self.status: HoldoutStatus | None = None
         self._model = model
-        self._detector = RegressionDetector(holdout)
+        self._holdout = holdout
+        self._detector = RegressionDetector(case_count)
         self._last_good_path = directory / LAST_GOOD_FILE_NAME
         self._status_path = directory / STATUS_FILE_NAME
         self._last_good_version: int | None = None
@@ -121,13 +168,14 @@ class HoldoutMonitor:
             last_good_model, self._last_good_version = load_model(self._last_good_path)
             if last_good_model.specification != model.specification:
                 raise InputError(f"{self._last_good_path} is a model of another consortium")
-            self._detector.check_model(last_good_model)
+            self._detector.check_log_ranks(compute_log_ranks(last_good_model, holdout)[0])
 
     def check_version(self, version: int) -> None:
         """The model must hold exactly `version`. A repeated version is skipped."""
         if self.status is not None and self.status.version == version:
             return
-        verdict = self._detector.check_model(self._model)
+        log_ranks, auprc = compute_log_ranks(self._model, self._holdout)
+        verdict = self._detector.check_log_ranks(log_ranks)
         if verdict.is_good:
             save_model(self._last_good_path, self._model, version)
             self._last_good_version = version
@@ -136,7 +184,7 @@ class HoldoutMonitor:
             version=version,
             last_good_version=self._last_good_version,
             case_count=self._detector.case_count,
-            auprc=round(verdict.auprc, 4),
+            auprc=round(auprc, 4),
             lost_case_count=verdict.lost_case_count,
             is_alarm=verdict.is_alarm,
         )
