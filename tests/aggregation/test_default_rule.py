@@ -4,11 +4,13 @@ import numpy as np
 import pytest
 
 from tests.support.steps import StepChain, name_trainers
-from volary.aggregation.arrivals import measure_arrivals
+from volary.aggregation.arrivals import Arrivals, measure_arrivals
 from volary.aggregation.bounds import CREDIT_PER_ROUND, POOL_PER_UPDATE, POOLED_NORM, compute_bounds
+from volary.aggregation.evidence import Comparison, Evidence, collect_evidence
 from volary.aggregation.kernels import UpdateBatch
-from volary.aggregation.state import HISTORY_TYPE, read_histories
+from volary.aggregation.state import HISTORY_TYPE, RuleState, read_histories
 from volary.aggregation.step_size import INITIAL_GAIN
+from volary.aggregation.trust import judge_updates
 from volary.codec.layout import Layout
 from volary.codec.sparse import encode_update
 
@@ -204,6 +206,44 @@ def test_first_update_of_a_slow_trainer_may_spend_the_credit_since_version_0():
 def test_trainers_that_return_together_share_a_pool_of_norm():
     pool = POOL_PER_UPDATE * (len(ATTACKERS) + HONEST_PER_BUFFER)
     assert compute_spent_norms(45, ATTACKERS) == pytest.approx([POOLED_NORM + pool / len(ATTACKERS)] * len(ATTACKERS))
+
+
+def measure_typical_norm(norms, byzantine_count):
+    """Return the norm to which updates of `norms` are bounded, over the credit of one round."""
+    direction, state = np.random.default_rng(0).standard_normal(LAYOUT.size), RuleState(0, len(norms), INITIAL_GAIN)
+    batch = UpdateBatch(LAYOUT, [encode_update(LAYOUT, norm * direction) for norm in norms])
+    arrivals = measure_arrivals(state, np.zeros(len(norms), np.int64), byzantine_count)
+    bounds = compute_bounds(batch, arrivals, np.zeros(len(norms)), byzantine_count)
+    return bounds.scales[-1, -1] * norms[-1] / CREDIT_PER_ROUND
+
+
+def test_typical_norm_is_low_among_varied_norms_but_resists_negligible_updates():
+    assert measure_typical_norm([*range(1, 17)], 4) == pytest.approx(5, rel=0.05)
+    assert measure_typical_norm([1e-4] * 4 + [*range(9, 21)], 4) == pytest.approx(9, rel=0.05)
+    assert measure_typical_norm([1e-4] * 9 + [10] * 7, 4) == pytest.approx(3, rel=0.05)
+
+
+def test_similarity_counts_more_between_updates_that_spend_several_rounds():
+    cosines = np.random.default_rng(0).normal(0, 0.05, (40, 40))
+    cosines[:10, :10] = 0.08
+    arrivals, scores = Arrivals(0, 100.0, np.ones(40), np.zeros(40)), {}
+    for large_count in (0, 1, 10):
+        norms = CREDIT_PER_ROUND * np.where(np.arange(40) < large_count, 2.5, 1)
+        comparison, trainers = Comparison(cosines, np.arange(40)), name_trainers(40, 1)
+        scores[large_count] = collect_evidence(
+            comparison, np.zeros(40), trainers, arrivals, np.ones(40), norms
+        ).similarity[0]
+    assert scores[1] <= scores[0] < 1 < scores[10]
+
+
+def test_opposition_lowers_trust_sooner_in_a_common_descent():
+    arrivals, trusts = Arrivals(0, 100.0, np.ones(1), np.zeros(1)), []
+    for coherence in (0.0, 0.3):
+        histories = read_histories(RuleState(0, 100.0, INITIAL_GAIN), ["bank/trainer"])
+        for _ in range(2):
+            judge_updates(histories, Evidence(np.full(1, 2.0), *np.zeros((3, 1))), arrivals, np.ones(1), coherence, 0)
+        trusts.append(histories["trust"][0])
+    assert trusts == pytest.approx([1, 2 / 3])
 
 
 def test_f_large_updates_cannot_raise_the_norm_bound():

@@ -20,13 +20,13 @@ from volary.protocol.errors import InputError
 SEEDED = settings(max_examples=12, deadline=None, derandomize=True, database=None)
 SMALL_LAYOUT = Layout([("weight", (30,)), ("bias", (1,))])
 GOLDEN_HASHES = {
-    2: {
-        "default": "40f03a3d45dabfbf",
-        "unfiltered": "74a1a00c9c686037",
-        "mean": "8eedeb2eec0f5f47",
-        "multi_krum": "e4b799282f3a7e72",
-        "trimmed_mean": "74725435eb3d0538",
-        "centered_clipping": "a4cf5da245904cba",
+    3: {
+        "default": "4287b05ce4e9b6ab",
+        "unfiltered": "58a763bd9424e963",
+        "mean": "2d9d10add0247773",
+        "multi_krum": "cf7822c36f434a67",
+        "trimmed_mean": "0e7fb885ed067d95",
+        "centered_clipping": "93bfc26a3c74b9bc",
     },
 }
 

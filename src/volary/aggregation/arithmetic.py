@@ -27,6 +27,13 @@ def compute_median(values: Table) -> float:
     return float(ordered[(len(ordered) - 1) // 2] + ordered[len(ordered) // 2]) / 2
 
 
+def compute_weighted_quantile(values: Table, weights: Table, share: float) -> float:
+    """Return the least of `values` up to which the `weights` sum to `share` of their total."""
+    order = np.argsort(values, kind="stable")
+    upper_ends = np.cumsum(weights[order])
+    return float(values[order[np.searchsorted(upper_ends, share * upper_ends[-1])]])
+
+
 def compute_weighted_mean(values: Table, weights: Table) -> Table:
     """Average over the last axis. The mean is 0 where all `weights` are 0."""
     return divide_or_zero(sum_in_order(values * weights), sum_in_order(weights))

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from volary.aggregation.arithmetic import compute_median, divide_or_zero, sum_in_order
+from volary.aggregation.arithmetic import compute_median, compute_weighted_quantile, divide_or_zero, sum_in_order
 from volary.aggregation.arrivals import Arrivals
 from volary.aggregation.kernels import Table, UpdateBatch
 
@@ -20,8 +20,10 @@ MIN_SHAPE_BOUND = 0.05
 """Share of an update's norm that any tensor or coordinate may take, even if no other update changes it."""
 MAX_SHAPE_SLACK = 4.0
 """An update that spends 1 / n of its credit may concentrate n times as much on a tensor or coordinate, up to this."""
-UPPER_NORM_SHARE = 0.8
-"""Of the norm that 3/8 of the buffer exceed. That replaces the median when most trainers have little left to learn."""
+TYPICAL_NORM_QUANTILE = 0.25
+"""Attackers always spend their credit. A low quantile lets most honest trainers do so too, however their norms vary."""
+UPPER_NORM_SHARE = 0.3
+"""Of the norm that 3/8 of the buffer exceed. It is the least typical norm, for when many have little left to learn."""
 
 
 class Bounds(NamedTuple):
@@ -41,7 +43,7 @@ def compute_norms(batch: UpdateBatch) -> Table:
 def compute_bounds(batch: UpdateBatch, arrivals: Arrivals, norm_credits: Table, byzantine_count: int) -> Bounds:
     """A token bucket per trainer limits norm per round, so submitting more often gains no influence."""
     norms = compute_norms(batch)
-    typical_norm = _find_typical_norm(norms, byzantine_count)
+    typical_norm = _find_typical_norm(norms, arrivals.masses, byzantine_count)
     credits = np.minimum(norm_credits + CREDIT_PER_ROUND * arrivals.intervals, MAX_SPENT_CREDIT)
     relative_norms = np.minimum(divide_or_zero(norms * arrivals.boosts, typical_norm), credits)
     slacks = np.clip(divide_or_zero(credits, relative_norms), 1.0, MAX_SHAPE_SLACK)
@@ -57,10 +59,12 @@ def skip_bounds(batch: UpdateBatch, arrivals: Arrivals, norm_credits: Table) -> 
     return Bounds(arrivals.boosts[:, None], np.array(math.inf), relative_norms, norm_credits)
 
 
-def _find_typical_norm(norms: Table, byzantine_count: int) -> float:
-    """The result is at most the norm of some honest update."""
-    upper_norm = float(np.sort(norms)[-1 - max(byzantine_count, 3 * len(norms) // 8)])
-    return max(compute_median(norms), UPPER_NORM_SHARE * upper_norm)
+def _find_typical_norm(norms: Table, masses: Table, byzantine_count: int) -> float:
+    """The result lies between the norms of two honest updates."""
+    ordered = np.sort(norms)
+    upper_norm = ordered[-1 - max(byzantine_count, 3 * len(norms) // 8)]
+    min_norm = max(ordered[byzantine_count], UPPER_NORM_SHARE * upper_norm)
+    return float(np.clip(compute_weighted_quantile(norms, masses, TYPICAL_NORM_QUANTILE), min_norm, upper_norm))
 
 
 def _limit_to_pool(relative_norms: Table) -> Table:

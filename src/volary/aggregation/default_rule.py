@@ -42,13 +42,13 @@ class DefaultRule:
         histories["clock"], histories["norm_credit"] = arrivals.clock, bounds.norm_credits
         comparison, sketches = _sketch_updates(inputs, bounds)
 
-        influences = arrivals.compute_influences(bounds.relative_norms)
         weighting = Weighting(np.ones(batch.update_count), {})
         if self.is_filtering:
             trend_cosines = compute_cosines(sketches, read_trend(state.long_trend, sketches))[:, 0]
             prior_weights = compute_prior_weights(histories)
-            scores = collect_evidence(comparison, trend_cosines, inputs.trainers, arrivals, prior_weights, influences)
-            weighting = judge_updates(histories, scores, arrivals, bounds.relative_norms, byzantine_count)
+            norms = bounds.relative_norms
+            scores = collect_evidence(comparison, trend_cosines, inputs.trainers, arrivals, prior_weights, norms)
+            weighting = judge_updates(histories, scores, arrivals, norms, state.coherence, byzantine_count)
 
         step_size = state.gain * arrivals.round_share
         change = merge_updates(batch, bounds, weighting.weights, arrivals.masses, state.coherence)
@@ -57,7 +57,7 @@ class DefaultRule:
 
         direction = sketch_delta(batch.layout, delta, step_size)
         if direction.rows.any():
-            votes = weighting.weights * arrivals.masses * influences
+            votes = weighting.weights * arrivals.masses * arrivals.compute_influences(bounds.relative_norms)
             persistence = measure_persistence(sketches, read_trend(state.short_trend, sketches), direction, votes)
             state = adjust_gain(state, persistence, measure_agreement(comparison, votes), arrivals.round_share)
         encoded_state = encode_state(_advance_state(state, arrivals, direction), histories, inputs.roster_trainers)

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from volary.aggregation.arithmetic import compute_trimmed_mean, compute_weighted_mean, divide_or_zero, sum_in_order
 from volary.aggregation.arrivals import Arrivals
+from volary.aggregation.bounds import CREDIT_PER_ROUND
 from volary.aggregation.kernels import Sketches, Table
 from volary.protocol.roster import get_bank
 
@@ -41,6 +42,7 @@ LONG_TREND_ROUNDS = 10.0
 SIMILARITY_THRESHOLD = Threshold(0.1, 0.0, 1.5)
 MAX_SIMILARITY = 1.15
 """The highest threshold. Like OPPOSITION_THRESHOLD, in multiples of the typical root mean square of the cosines."""
+MAX_PAIR_FACTOR = 3.0
 IGNORED_WEIGHT_RATIO = 5.0
 """A voter with at most 1 / this of an update's weight adds nothing to its similarity."""
 DISCOUNT_PER_VOTER = 0.03
@@ -76,7 +78,7 @@ def collect_evidence(
     trainers: Sequence[str],
     arrivals: Arrivals,
     weights: Table,
-    influences: Table,
+    relative_norms: Table,
 ) -> Evidence:
     """`weights` are positive, and come from earlier buffers.
 
@@ -84,6 +86,7 @@ def collect_evidence(
     shrinks after a pause, or f trainers that return together would hold a quarter of the votes.
     """
     cosines, voters = comparison
+    influences = arrivals.compute_influences(relative_norms)
     banks = np.unique([get_bank(trainer) for trainer in trainers], return_inverse=True)[1]
     is_voter = banks[:, None] != banks[voters]
     is_voter &= np.count_nonzero(is_voter, axis=1, keepdims=True) >= MIN_VOTER_COUNT
@@ -94,7 +97,8 @@ def collect_evidence(
     agreements = divide_or_zero(compute_trimmed_mean(cosines, pair_votes, TRIMMED_SHARE), cosine_scale)
     opposition = _score_opposition(agreements, votes, arrivals.round_length)
     reversal, drift = _score_trend(trend_cosines, votes, arrivals.round_length)
-    similarities = divide_or_zero(_measure_similarity(comparison, is_voter, weights, influences), cosine_scale)
+    amplified = _amplify_large_pairs(comparison, relative_norms)
+    similarities = divide_or_zero(_measure_similarity(amplified, is_voter, weights, influences), cosine_scale)
     typical_similarity, unit = _find_reference(
         similarities, compared_votes, SIMILARITY_THRESHOLD, arrivals.round_length
     )
@@ -130,6 +134,12 @@ def _score_trend(trend_cosines: Table, votes: Table, round_length: float) -> tup
     descent_share = min(max(2 * typical_cosine / unit - 1, 0.0), 1.0)
     reversal = descent_share * (REVERSAL_SHARE * typical_cosine - trend_cosines) / unit
     return reversal, (trend_cosines - max(typical_cosine, 0.0)) / (DRIFT_THRESHOLD_FACTOR * unit)
+
+
+def _amplify_large_pairs(comparison: Comparison, relative_norms: Table) -> Comparison:
+    """A cosine counts more if both updates spend several rounds of credit: trainers that return together move more."""
+    rounds = np.minimum(relative_norms[:, None], relative_norms[comparison.voters]) / CREDIT_PER_ROUND
+    return comparison._replace(cosines=comparison.cosines * np.clip(rounds, 1.0, MAX_PAIR_FACTOR))
 
 
 def _measure_similarity(

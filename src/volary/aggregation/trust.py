@@ -21,6 +21,9 @@ MAX_SCORE = 4.0
 SCORE_RATE = 0.25
 """Of the moving averages, per update of typical norm; likewise the next."""
 DRIFT_RATE = 0.12
+DESCENT_COHERENCE = 0.1
+"""From this coherence on, opposition and reversal are averaged twice as fast. They are most reliable in a common
+descent, which can end within two rounds."""
 MIN_JUDGED_INFLUENCE = 0.25
 """Scores that lower trust count in full from this norm per round, in typical norms."""
 MIN_SAMPLE_WEIGHT = 0.1
@@ -55,7 +58,12 @@ def compute_prior_weights(histories: NDArray[np.void]) -> Table:
 
 
 def judge_updates(
-    histories: NDArray[np.void], scores: Evidence, arrivals: Arrivals, relative_norms: Table, byzantine_count: int
+    histories: NDArray[np.void],
+    scores: Evidence,
+    arrivals: Arrivals,
+    relative_norms: Table,
+    coherence: float,
+    byzantine_count: int,
 ) -> Weighting:
     """Add `scores` to `histories` in place, and return the weights. A score counts less for a small update."""
     influences = arrivals.compute_influences(relative_norms)
@@ -70,15 +78,19 @@ def judge_updates(
     sample_weights = np.maximum(judged_shares, MIN_SAMPLE_WEIGHT) * np.sqrt(
         np.maximum(relative_norms / arrivals.masses, 1.0)
     )
-    _update_trusts(histories, evidence, arrivals.intervals, sample_weights)
+    descent_rates = SCORE_RATE * (1 + judged_shares * min(max(coherence / DESCENT_COHERENCE, 0.0), 1.0))
+    _update_trusts(histories, evidence, arrivals.intervals, sample_weights, descent_rates)
     histories["backlog"] = np.maximum(backlogs - relative_norms / BACKLOG_CLEARING_ROUNDS, 0.0)
     return _compute_weights(histories, evidence.similarity, byzantine_count)
 
 
-def _update_trusts(histories: NDArray[np.void], evidence: Evidence, intervals: Table, sample_weights: Table) -> None:
+def _update_trusts(
+    histories: NDArray[np.void], evidence: Evidence, intervals: Table, sample_weights: Table, descent_rates: Table
+) -> None:
     """`sample_weights` follow the norm, so negligible updates cannot dilute the evidence against large ones."""
-    for name, scores in evidence._asdict().items():
-        rates = np.minimum(sample_weights * (DRIFT_RATE if name == "drift" else SCORE_RATE), 1.0)
+    base_rates = Evidence(descent_rates, descent_rates, np.array(DRIFT_RATE), np.array(SCORE_RATE))
+    for name, scores, base_rate in zip(Evidence._fields, evidence, base_rates, strict=True):
+        rates = np.minimum(sample_weights * base_rate, 1.0)
         histories[name] += rates * (np.clip(scores, -MAX_SCORE, MAX_SCORE) - histories[name])
     oppositions = np.maximum(histories["opposition"], histories["reversal"]).astype(np.float64)
     drift_penalties = DRIFT_PENALTY * (histories["drift"].astype(np.float64) - 1)
