@@ -8,7 +8,7 @@ import numpy as np
 
 from volary.codec.sparse import encode_with_feedback
 from volary.configuration import load_config
-from volary.fraud.emphasis import PatternEmphasis
+from volary.fraud.controller import UpdateController
 from volary.fraud.model import FraudModel, decode_specification
 from volary.fraud.optimizer import LocalOptimizer
 from volary.fraud.training import WorkSchedule, run_training
@@ -38,6 +38,7 @@ def run_trainer(config_path, plan_path, machine_directory, start_time):
     dataset = map_dataset(paths.get_dataset_directory(plan.member_id))
     rng = np.random.default_rng([plan.seed, plan.index])
     optimizer = LocalOptimizer(model, dataset, rng, plan.optimizer)
+    controller = UpdateController(optimizer, rng)
     writer = HistoryWriter(paths.history)
     observer = functools.partial(record_trainer_event, writer, plan.member_id)
     encoder = None
@@ -47,7 +48,7 @@ def run_trainer(config_path, plan_path, machine_directory, start_time):
         trainer.synchronize()
         time.sleep(max(0, float(start_time) - time.time()))
         if plan.attack is not None and plan.attack.is_in_every_buffer:
-            join_every_buffer(trainer, optimizer, plan.step_count)
+            join_every_buffer(trainer, optimizer, controller, plan.step_count)
         schedule = WorkSchedule(step_count=plan.step_count, work_period_seconds=plan.work_period_seconds)
         recorder = ModelRecorder(writer, plan.member_id, model)
-        run_training(trainer, optimizer, schedule, recorder, emphasis=PatternEmphasis(optimizer, rng))
+        run_training(trainer, optimizer, schedule, recorder, controller=controller)

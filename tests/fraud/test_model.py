@@ -1,4 +1,5 @@
 import dataclasses
+from pathlib import Path
 
 import msgspec
 import numpy as np
@@ -8,7 +9,7 @@ import safetensors.numpy
 from volary.codec.layout import Layout
 from volary.fraud.dataset import encode_columns
 from volary.fraud.metrics import evaluate_model
-from volary.fraud.model import FraudModel, decode_specification, design_model, encode_specification
+from volary.fraud.model import MAX_EMBEDDING_NORMS, FraudModel, decode_specification, design_model, encode_specification
 from volary.fraud.model_files import create_initial_model, load_model, save_model
 from volary.fraud.optimizer import LocalOptimizer, OptimizerConfig, damp_mean_direction
 from volary.fraud.schema import FeatureSchema, Scaling, compute_text_keys, expand_numbers, hash_categories
@@ -141,6 +142,33 @@ def test_overflowing_model_gives_a_finite_update():
     assert np.isfinite(optimizer.compute_update(np.full_like(optimizer.model.flat, 1e30))).all()
 
 
+def test_model_file_of_format_version_1_keeps_its_scores():
+    """Release 0.2.0 wrote the file and computed the scores. Its embedding rows are longer than version 2 allows."""
+    model, _ = load_model(Path(__file__).parent / "data" / "model_1.safetensors")
+    assert np.median(np.linalg.norm(model.embedding, axis=1)) > MAX_EMBEDDING_NORMS[2]
+    scores = model.compute_scores(create_dataset(MIXED, row_count=3))
+    assert scores == pytest.approx([1.6649919, 2.5979421, 1.7294455], rel=1e-5)
+
+
+def test_embedding_row_beyond_the_maximum_norm_has_no_further_effect():
+    dataset, scores = create_dataset(MIXED, row_count=50), []
+    for factor in (10, 1e4, 1e9):
+        model = FraudModel(design_model(MIXED, 10_000))
+        model.embedding *= factor
+        scores.append(model.compute_scores(dataset))
+    assert not np.allclose(scores[0], scores[1], atol=0.01)
+    np.testing.assert_allclose(scores[1], scores[2], atol=1e-5)
+
+
+def test_training_shortens_the_long_embedding_rows_that_it_reads():
+    dataset = create_dataset(MIXED)
+    optimizer = create_optimizer(dataset)
+    optimizer.model.embedding *= 1e4
+    optimizer.run_steps(1)
+    country_rows = optimizer.model.encode_inputs(dataset)[1][:, MIXED.categorical_columns.index("country")]
+    assert np.linalg.norm(optimizer.model.embedding[country_rows], axis=1) == pytest.approx(MAX_EMBEDDING_NORMS[2])
+
+
 def test_model_file_round_trip_from_a_toml_schema(tmp_path):
     schema_path = tmp_path / "schema.toml"
     schema_path.write_text('numeric_columns = ["amount"]\n[scaling.amount]\nunit = 100.0\n')
@@ -172,7 +200,7 @@ def test_invalid_schema_names_the_cause(tmp_path, text, expected):
 def test_foreign_model_files_are_refused(tmp_path):
     path = tmp_path / "model.safetensors"
     model = FraudModel(design_model(MIXED, 10_000))
-    future_specification = msgspec.structs.replace(model.specification, format_version=2)
+    future_specification = msgspec.structs.replace(model.specification, format_version=3)
     for application, expected in [
         (b"", "application"),
         (encode_specification(future_specification), "format_version"),

@@ -50,6 +50,8 @@ class BatchSampler:
         self._prior_log_odds = math.log(fraud_count / (batch_size - fraud_count))
         self._fraud_count = fraud_count if len(self.fraud_rows) else 0
         self._legitimate_count = batch_size - fraud_count if len(self.legitimate_rows) else 0
+        self.pass_share = fraud_count / max(1, len(self.fraud_rows))
+        """Passes over `fraud_rows` per batch."""
         self._category_counts = _count_categories(dataset)
         self.weight_frauds(np.ones(len(self.fraud_rows)), np.zeros(len(self.fraud_rows)))
 

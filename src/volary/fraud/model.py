@@ -20,15 +20,17 @@ MAX_PARAMETER_COUNT = 1_000_000_000
 EMBEDDING_TENSOR = "embedding"
 SCORE_OFFSET = 2.0
 """Averaging models of non-IID banks underestimates the odds of fraud: see journal/reference-model.md."""
+MAX_EMBEDDING_NORMS = {1: math.inf, 2: 1.0}
+"""By format version. No bank can contradict a row that only one bank reads, so its effect on a score is bounded."""
 
 _EMBEDDING_DEVIATION = 0.01
 _SCORING_ROW_COUNT = 2048
 
 
 class ModelSpecification(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """Everything but the weights. `format_version` also fixes the feature transforms and the hash."""
+    """Everything but the weights. `format_version` also fixes the feature transforms, the hash and the rows' norm."""
 
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 2
     schema: FeatureSchema
     embedding_row_count: Count
     embedding_width: Count
@@ -146,11 +148,18 @@ class FraudModel:
         """Return the numeric features and embedding row indices of `dataset`."""
         return expand_numbers(dataset.numeric), (dataset.categorical % len(self.embedding)).astype(np.intp)
 
+    def limit_row_norms(self, rows: Floats) -> Floats:
+        """Shorten, in place, the embedding vectors along the last axis that exceed the format's norm."""
+        max_norm = MAX_EMBEDDING_NORMS[self.specification.format_version]
+        squared_norms = np.einsum("...i,...i->...", rows, rows)
+        rows *= (np.maximum(squared_norms / max_norm**2, 1) ** -0.5)[..., None]
+        return rows
+
     def compute_activations(
         self, features: Floats, embedding_rows: NDArray[np.intp], is_visible: NDArray[np.bool_] | None = None
     ) -> list[Floats]:
         """Return the input of each layer, then the outputs as one column. Rows that are not visible read as zeros."""
-        embedded = self.embedding.take(embedding_rows, axis=0)
+        embedded = self.limit_row_norms(self.embedding.take(embedding_rows, axis=0))
         if is_visible is not None:
             embedded[~is_visible] = 0
         activations = [np.concatenate([features, embedded.reshape(len(features), -1)], axis=1)]

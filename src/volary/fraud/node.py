@@ -10,8 +10,8 @@ import numpy as np
 
 from volary.client.download import fetch_genesis
 from volary.client.store_client import StoreClient
+from volary.fraud.controller import UpdateController
 from volary.fraud.dataset import Dataset
-from volary.fraud.emphasis import PatternEmphasis
 from volary.fraud.local_data import DataConfig, LocalData, ResamplingOptimizer
 from volary.fraud.model import FraudModel, ModelSpecification, decode_specification
 from volary.fraud.monitor import HoldoutMonitor, is_holdout_sufficient
@@ -65,7 +65,7 @@ def run_node(config: TrainConfig, stop: threading.Event, on_ready: Callable[[], 
     data = LocalData(config.data, model.specification.schema, np.random.default_rng())
     sample = data.draw_sample()
     optimizer = LocalOptimizer(model, sample.training, np.random.default_rng(), config.optimizer)
-    emphasis = PatternEmphasis(optimizer, np.random.default_rng())
+    controller = UpdateController(optimizer, np.random.default_rng())
     observer = functools.partial(stop_at_version, config.final_version, stop)
     with (
         Trainer(config, model.tensors, observer) as trainer,
@@ -76,5 +76,5 @@ def run_node(config: TrainConfig, stop: threading.Event, on_ready: Callable[[], 
         del sample  # The first sample is freed when the optimizer replaces it.
         logger.info("training starts", extra={"version": trainer.synchronize(), **fields})
         on_ready()
-        run_training(trainer, resampling_optimizer, config.schedule, monitor, stop, emphasis)
+        run_training(trainer, resampling_optimizer, config.schedule, monitor, stop, controller)
         logger.info("training stops", extra={"version": trainer.version, "step_count": optimizer.step_count})

@@ -11,6 +11,7 @@ from volary.configuration import Section
 from volary.fraud.batches import Batch, BatchSampler
 from volary.fraud.dataset import Dataset
 from volary.fraud.model import Floats, FraudModel
+from volary.fraud.regularizer import LocalRegularizer
 
 DEFAULT_STEP_COUNT = 32
 DEFAULT_LEARNING_RATES = {"sgd": 1.0, "adam": 0.01}
@@ -32,6 +33,9 @@ class OptimizerConfig(Section, frozen=True, kw_only=True):
     shared_moment_share: Annotated[float, msgspec.Meta(ge=0, le=1)] = DEFAULT_SHARED_MOMENT_SHARE
     """Adam blends each second moment with this share of their mean. At 0, plain Adam, a bank that lacks a pattern
     amplifies its small gradients against it, which costs about 10 points of AUPRC (journal/local-loss.md)."""
+    final_embedding_factor: Annotated[float, msgspec.Meta(gt=0, le=1)] = 1.0
+    """Of the embedding rate, after many passes over the frauds. 0.3 gains up to a point of AUPRC. It is off because a
+    backdoor then costs up to 17 points more recall: lower it only if no bank would attack (journal/local-drift.md)."""
 
 
 def damp_mean_direction(features: Floats, bias_gradient: Floats, weight_gradient: Floats) -> None:
@@ -58,6 +62,7 @@ class LocalOptimizer:
         self.config = config or OptimizerConfig()
         self.learning_rate = self.config.learning_rate or DEFAULT_LEARNING_RATES[self.config.name]
         self.step_count = 0
+        self.regularizer: LocalRegularizer | None = None
         self._rng = rng
         is_adam = self.config.name == "adam"
         self._moments = np.zeros((2, model.dense.size * is_adam), np.float32)
@@ -117,10 +122,14 @@ class LocalOptimizer:
             self._precondition_gradient(gradient, clip_factor)
         else:
             gradient *= clip_factor * self.learning_rate
+        embedding_rate = self.learning_rate * _EMBEDDING_RATE_FACTORS[self.config.name]
+        if self.regularizer is not None:
+            self.regularizer.correct_step(gradient)
+            embedding_rate *= self.regularizer.advance_embedding_factor(self.sampler.pass_share)
         self.model.dense -= gradient
         if len(visible := np.flatnonzero(batch.is_visible)):
             row_gradients = input_gradient.reshape(batch.is_visible.size, -1).take(visible, axis=0)
-            self._update_embedding(batch.embedding_rows.take(visible), row_gradients * clip_factor)
+            self._update_embedding(batch.embedding_rows.take(visible), row_gradients * clip_factor, embedding_rate)
 
     def _precondition_gradient(self, gradient: Floats, clip_factor: float) -> None:
         """Replace `gradient` with Adam's step."""
@@ -133,7 +142,7 @@ class LocalOptimizer:
         np.divide(first_moment, np.sqrt((1 - share) * second_moment + share * second_moment.mean()), out=gradient)
         gradient *= self.learning_rate
 
-    def _update_embedding(self, embedding_rows: NDArray[np.intp], input_gradient: Floats) -> None:
+    def _update_embedding(self, embedding_rows: NDArray[np.intp], input_gradient: Floats, rate: float) -> None:
         """A row read n times gets its summed gradient over sqrt(n): frequent rows stay stable and rare ones move."""
         width = self.model.embedding.shape[1]
         rows, inverse, counts = np.unique(embedding_rows, return_inverse=True, return_counts=True)
@@ -146,5 +155,5 @@ class LocalOptimizer:
             divisors = np.sqrt(moments) + _EMBEDDING_ADAM_EPSILON
         else:
             divisors = np.sqrt(counts, dtype=np.float32)
-        steps *= (self.learning_rate * _EMBEDDING_RATE_FACTORS[self.config.name] / divisors)[:, None]
-        self.model.embedding[rows] = self.model.embedding.take(rows, axis=0) - steps
+        steps *= (rate / divisors)[:, None]
+        self.model.embedding[rows] = self.model.limit_row_norms(self.model.embedding.take(rows, axis=0) - steps)

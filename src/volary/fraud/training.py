@@ -9,7 +9,6 @@ from typing import Annotated, Protocol
 import msgspec
 
 from volary.configuration import Section
-from volary.fraud.emphasis import PatternEmphasis
 from volary.fraud.optimizer import DEFAULT_STEP_COUNT
 from volary.protocol.encoding import PositiveCount
 from volary.protocol.errors import UnavailableError
@@ -34,6 +33,12 @@ class Optimizer(Protocol):
     def run_steps(self, step_count: int) -> None: ...
 
 
+class Controller(Protocol):
+    def start_update(self) -> None: ...
+
+    def finish_update(self, previous_weight: float) -> None: ...
+
+
 class VersionMonitor(Protocol):
     def check_version(self, version: int) -> None:
         """Called while the parameters are exactly `version`."""
@@ -45,24 +50,30 @@ def run_training(
     schedule: WorkSchedule | None = None,
     monitor: VersionMonitor | None = None,
     stop: threading.Event | None = None,
-    emphasis: PatternEmphasis | None = None,
+    controller: Controller | None = None,
 ) -> None:
     """Train until `stop` is set. An outage of the store delays the loop but does not end it."""
     schedule, stop = schedule or WorkSchedule(), stop or threading.Event()
     while not stop.is_set():
         try:
             trainer.synchronize()
-            if emphasis is not None:
-                emphasis.start_update()
+            if controller is not None:
+                controller.start_update()
             _run_local_work(trainer, optimizer, schedule, stop)
-            if emphasis is not None:
-                emphasis.finish_update()
+            if controller is not None:
+                controller.finish_update(get_previous_weight(trainer))
             # Only a completed submit leaves exactly a version in the parameters, without local work.
             if _submit_work(trainer, stop) and monitor is not None and trainer.version is not None:
                 monitor.check_version(trainer.version)
         except UnavailableError as error:
             logger.warning("the store is unavailable; retrying", extra={"error": str(error)})
             time.sleep(_STOP_CHECK_SECONDS)
+
+
+def get_previous_weight(trainer: Trainer) -> float:
+    """Return 0 after a rejection, and 1 if no outcome is known."""
+    outcome = trainer.last_outcome
+    return 1.0 if outcome is None else outcome.weight or 0.0
 
 
 def _run_local_work(trainer: Trainer, optimizer: Optimizer, schedule: WorkSchedule, stop: threading.Event) -> None:

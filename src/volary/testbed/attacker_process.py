@@ -9,6 +9,7 @@ from volary.codec.layout import FloatArray
 from volary.codec.sparse import encode_update, encode_with_feedback
 from volary.fraud.dataset import NO_PATTERN
 from volary.fraud.optimizer import LocalOptimizer
+from volary.fraud.training import Controller
 from volary.testbed.attacks import Attacker, Coalition, load_attack
 from volary.testbed.output import RunPaths
 from volary.testbed.plan import AttackPlan, TrainerPlan
@@ -33,14 +34,20 @@ class CoalitionFiles:
 
 
 class AttackingTrainer:
-    """Takes the place of both the optimizer and the encoder of an honest trainer."""
+    """Takes the place of the optimizer, the controller and the encoder of an honest trainer."""
 
-    def __init__(self, plan: TrainerPlan, attack_plan: AttackPlan, optimizer: LocalOptimizer) -> None:
+    def __init__(
+        self,
+        plan: TrainerPlan,
+        attack_plan: AttackPlan,
+        optimizer: LocalOptimizer,
+        controller: Controller | None = None,
+    ) -> None:
         paths = RunPaths(plan.output_directory)
         tensor_shapes = optimizer.model.specification.tensor_shapes
         attack = load_attack(attack_plan.name)
         self._attacker = Attacker(attack, tensor_shapes, attack_plan.index, attack_plan.count, plan.seed)
-        self._optimizer = optimizer
+        self._optimizer, self._controller = optimizer, controller
         self._coalition_files = CoalitionFiles(paths.coalitions, attack_plan)
         self._start_time = paths.start_marker.stat().st_mtime
         self._duration_seconds = plan.duration_seconds
@@ -48,6 +55,16 @@ class AttackingTrainer:
         target_pattern = NO_PATTERN if attack_plan.target_pattern is None else attack_plan.target_pattern
         target_rows = map_dataset(paths.target_data)
         self._poisoned_data = self._attacker.poison_dataset(self._honest_data, target_rows, target_pattern)
+
+    def start_update(self) -> None:
+        """An active attacker runs plain steps: its embedding rate does not fall, so the attack does not fade."""
+        if self._controller is not None and not self._attacker.is_active(self._get_progress()):
+            self._controller.start_update()
+
+    def finish_update(self, previous_weight: float) -> None:
+        self._attacker.published_weight = previous_weight
+        if self._controller is not None:
+            self._controller.finish_update(previous_weight)
 
     def run_steps(self, step_count: int) -> None:
         dataset = self._poisoned_data if self._attacker.is_active(self._get_progress()) else self._honest_data

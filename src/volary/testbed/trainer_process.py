@@ -8,10 +8,10 @@ import numpy as np
 
 from volary.codec.snapshot import describe_snapshot
 from volary.configuration import load_config
-from volary.fraud.emphasis import PatternEmphasis
+from volary.fraud.controller import UpdateController
 from volary.fraud.model import FraudModel, decode_specification
 from volary.fraud.optimizer import LocalOptimizer
-from volary.fraud.training import Optimizer, WorkSchedule, run_training
+from volary.fraud.training import Controller, Optimizer, WorkSchedule, get_previous_weight, run_training
 from volary.logs import configure_logging
 from volary.testbed import history
 from volary.testbed.attacker_process import AttackingTrainer
@@ -31,17 +31,17 @@ def run_trainer(config_path: str, plan_path: str) -> None:
     dataset = map_dataset(paths.get_dataset_directory(plan.member_id))
     rng = np.random.default_rng([plan.seed, plan.index])
     optimizer = LocalOptimizer(model, dataset, rng, plan.optimizer)
-    attacker = None if plan.attack is None else AttackingTrainer(plan, plan.attack, optimizer)
+    controller = UpdateController(optimizer, rng)
+    attacker = None if plan.attack is None else AttackingTrainer(plan, plan.attack, optimizer, controller)
     writer = history.HistoryWriter(paths.history)
     observer = functools.partial(record_trainer_event, writer, plan.member_id)
     encoder = None if attacker is None else attacker.encode_draft
     with Trainer(Path(config_path), model.tensors, observer=observer, encoder=encoder) as trainer:
         if attacker is not None and plan.attack is not None and plan.attack.is_in_every_buffer:
-            join_every_buffer(trainer, attacker, plan.step_count)
+            join_every_buffer(trainer, attacker, attacker, plan.step_count)
         schedule = WorkSchedule(step_count=plan.step_count, work_period_seconds=plan.work_period_seconds)
-        emphasis = PatternEmphasis(optimizer, rng) if attacker is None else None
         recorder = ModelRecorder(writer, plan.member_id, model)
-        run_training(trainer, attacker or optimizer, schedule, recorder, emphasis=emphasis)
+        run_training(trainer, attacker or optimizer, schedule, recorder, controller=attacker or controller)
 
 
 @dataclass(frozen=True)
@@ -55,10 +55,12 @@ class ModelRecorder:
         self.writer.record_event(history.ModelEvent(self.trainer_id, version, model_hash))
 
 
-def join_every_buffer(trainer: Trainer, attacker: Optimizer, step_count: int) -> None:
+def join_every_buffer(trainer: Trainer, optimizer: Optimizer, controller: Controller, step_count: int) -> None:
     while True:
         trainer.synchronize()
-        attacker.run_steps(step_count)
+        controller.start_update()
+        optimizer.run_steps(step_count)
+        controller.finish_update(get_previous_weight(trainer))
         trainer.submit()
         trainer.flush()
 

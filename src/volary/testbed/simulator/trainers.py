@@ -6,8 +6,8 @@ import numpy as np
 
 from volary.codec.layout import FloatArray, Layout
 from volary.codec.sparse import decode_sparse, encode_update, encode_with_feedback
+from volary.fraud.controller import UpdateController
 from volary.fraud.dataset import Dataset, concatenate_datasets
-from volary.fraud.emphasis import PatternEmphasis
 from volary.fraud.model import FraudModel, ModelSpecification
 from volary.fraud.optimizer import LocalOptimizer, OptimizerConfig
 from volary.protocol.update import BufferEntry
@@ -40,11 +40,12 @@ class SimulatedTrainers:
             learning_rate=settings.learning_rate,
             shared_moment_share=settings.shared_moment_share,
         )
-        self._optimizers, self._emphases = [], []
+        self._optimizers, self._controllers = [], []
         for index, dataset in enumerate(datasets):
             batch_rng, probe_rng = np.random.default_rng([settings.seed, index, 3, settings.batch_seed]).spawn(2)
             self._optimizers.append(LocalOptimizer(self._model, dataset, batch_rng, config))
-            self._emphases.append(PatternEmphasis(self._optimizers[-1], probe_rng))
+            self._controllers.append(UpdateController(self._optimizers[-1], probe_rng, settings.is_emphasizing))
+        self._weights: dict[str, float] = {}
         self._working_trainers: set[int] = set()
         self._residuals, self._local_changes = np.zeros((2, len(datasets), self._layout.size), np.float32)
         self._contents: dict[Submission, bytes | FloatArray] = {}
@@ -77,15 +78,16 @@ class SimulatedTrainers:
         change = self._local_changes[trainer]
         with np.errstate(over="ignore", invalid="ignore"):
             np.add(base, change, out=self._model.flat)
-            if self._settings.is_emphasizing and not is_active and trainer not in self._working_trainers:
-                self._emphases[trainer].start_update()
+            if not is_active and trainer not in self._working_trainers:
+                self._controllers[trainer].start_update()
             optimizer.run_steps(work.step_count)
+            if work.submission is not None:
+                self._controllers[trainer].finish_update(self._weights.get(self._trainer_ids[trainer], 1.0))
             np.subtract(self._model.flat, base, out=change)
         if work.submission is None:
             self._working_trainers.add(trainer)
             return
         self._working_trainers.discard(trainer)
-        self._emphases[trainer].finish_update()
         if np.isfinite(change).all():
             residual += change
         change.fill(0)
@@ -127,9 +129,10 @@ class SimulatedTrainers:
         ]
 
     def observe_weights(self, weights: Mapping[str, float]) -> None:
-        """Tell the attackers their weights in the newest record, which every member can read."""
+        """Tell the trainers their weights in the newest record, which every member can read."""
+        self._weights.update(weights)
         for trainer, attacker in self._attackers.items():
-            attacker.published_weight = weights.get(self._trainer_ids[trainer], attacker.published_weight)
+            attacker.published_weight = self._weights.get(self._trainer_ids[trainer])
 
     def _create_coalition(self, honest_contents: Mapping[int, bytes | FloatArray]) -> Coalition:
         if self._settings.is_omniscient and self._attackers:

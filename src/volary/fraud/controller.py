@@ -1,0 +1,29 @@
+"""What the reference trainer adds to plain optimizer steps when their sum is to be merged with other banks' work."""
+
+import numpy as np
+
+from volary.fraud.emphasis import PatternEmphasis
+from volary.fraud.optimizer import LocalOptimizer
+from volary.fraud.regularizer import LocalRegularizer
+
+
+class UpdateController:
+    """Call `start_update` and `finish_update` around the local work of each update. Other steps are plain."""
+
+    def __init__(self, optimizer: LocalOptimizer, rng: np.random.Generator, is_emphasizing: bool = True) -> None:
+        self._optimizer = optimizer
+        self._regularizer = LocalRegularizer(optimizer.model.dense.size, optimizer.config.final_embedding_factor)
+        self._emphasis = PatternEmphasis(optimizer, rng) if is_emphasizing else None
+
+    def start_update(self) -> None:
+        """The model must hold a global version."""
+        self._optimizer.regularizer = self._regularizer
+        if self._emphasis is not None:
+            self._emphasis.start_update()
+
+    def finish_update(self, previous_weight: float = 1.0) -> None:
+        """Complete the local work in the model. `previous_weight` is what the rule gave the last update."""
+        if self._emphasis is not None:
+            self._emphasis.finish_update(previous_weight)
+        self._regularizer.release_steps(self._optimizer.model.dense)
+        self._optimizer.regularizer = None
