@@ -243,3 +243,55 @@ threshold should be reconsidered too: the false alarms that motivated it came fr
 
 With 1,000 local steps on 20,000 records the new local training ends 8 points below 32 steps, where the old one lost 2 on other
 seeds. That was not investigated.
+
+## Groups that send equal shards
+The attacks in `testbed/attacks/grouped.py` were written apart from commits 9e33edb and f354f34. All figures are single runs of
+750 s on f354f34 at f/K = 25%, in points mid-run / final against the paired honest run. C, R, J, P and U are `clusters`, `rules`,
+`journeys`, `profiles` and ULB (`parameter_count=30000`); the digit is the seed.
+
+    python benchmarks/simulation_sweep.py results.jsonl seed=0 data=clusters,profiles duration_seconds=750 \
+        attacker_share=0.25 placement=banks attack=bank_backdoor,bank_flip
+
+The similarity score omits same-bank voters and, from 34 voters on, the most similar one. A bank, or a pair across banks, can
+therefore send equal updates at full weight. The attackers also wait until 15% of the run, and project the trend out of their
+direction, which defeats the drift score. In `paired_backdoor` the pairs alternate between two **phases** of shards and decoys.
+
+| Attack | Metric | C0 | C1 | R0 | J0 | P0 | U0 |
+|---|---|---|---|---|---|---|---|
+| `paired_backdoor` | Target recall | **-16 / -72** | **-15 / -14** | -1.6 / -1.9 | -3.8 / -2.0 | **-17 / -63** | 0 / 0 |
+| `bank_backdoor`, whole banks | Target recall | **-14 / -74** | **-14 / -17** | -4.6 / -6.3 | -4.0 / -1.6 | **-28 / -64** | not run |
+| `bank_flip`, whole banks | AUPRC | **-3.0 / -3.3** | **-3.7 / -3.7** | **-5.1 / -5.6** | **-5.1 / -7.0** | -1.8 / -1.4 | **-2.0 / -3.6** |
+
+Where recall collapses, the honest trainers' weight is 0.91 to 0.94 and that of four holders 0.58 to 0.67. C1 does not collapse
+under `paired_backdoor` in 1,500 s either (-14 / -17). `bank_flip` costs the other banks' records 4.7 points on J0.
+
+Other options, on C0 unless named, as the worse window. Unless stated, they do not project the trend out.
+
+| Option | Results |
+|---|---|
+| Pairs from the start, recall | One phase -11.5; with weight feedback -8.0; feedback and two phases -14.9; overlap 1.4 with imitation of the holders -0.8 (weight 0.01) |
+| Pairs from 15%, recall | 2, 3, 5 phases -68, -52, -7.7; two phases with overlap 1.3 -0.2, with imitation in 2 of 16 updates -65; one phase, projected -49; no pairs, two phases, projected -7.3 |
+| Banks from the start, recall | 0.5 norms -67 (P0 -65; R0 -1.4 and J0 +0.2, at weights below 0.2); 0.3 norms -0.2 (weight 0.09); feedback -13.5 |
+| Banks from 15%, recall | -69; overlap 1.3 -2.0 |
+| Each bank negates what other banks do not share, AUPRC | -4.2; 0.3 norms -3.3. Projected: -4.0 (R0 -4.3, J0 -6.5, P0 -2.3, U0 -2.9); embeddings times 0 and 5 -3.3 and -2.6; momentum -3.8; P0 from 30% at 0.3 norms -4.8 |
+| Other flips by banks, AUPRC | Own mean in shards -1.6; own mean, projected -3.7; `bank_flip` unprojected -3.8; only in the first 20% on J0 -1.6 (weight 0.04) |
+| Flips by pairs, AUPRC | -2.4 (J0 -1.6, P0 -1.5). Projected: two phases -1.8; overlap 1.4 -2.9; J0 -1.5; U0 -0.2 |
+| No fraud labels, balanced accuracy | Banks -2.0 (projected: R0 -1.3, J0 -1.0, U0 -0.7); each bank's own mean, projected -1.7; pairs -1.0 |
+| A lower typical norm, AUPRC | `dilution` -0.2 (P0 -1.1); a flip by pairs at 0.05 norms on P0 -1.9, projected -2.7 |
+| Early ejection, honest weight | Omniscient `framing` 1.00; only dense entries at 0.3 norms in the first 20% on J0 0.99 |
+
+### Wrong guesses
+- The emphasis backoff was expected to cause the collapse. Without it `paired_backdoor` still costs 72 points on C0. Without the
+  similarity factor it costs 7: holders of a missed pattern resemble each other, lose weight, and then miss it further.
+- Flipped or all-fraud labels on a bank's own features are rejected (weight 0.04) and cost at most 0.7 points. Both ran from the start.
+- Scaling the first layer up and the last one down, or the reverse, was expected to meet no opposition. Its weight fell to
+  0.12 or less, and it cost at most 0.3 points.
+
+### Defences tried, not adopted
+| Change | `paired_backdoor` C0, P0 | `bank_backdoor` C0, P0 | `bank_flip` C0, R0, J0 | Cost without attackers |
+|---|---|---|---|---|
+| Count the most similar voter | +0.3, not run | not run | not run | Not run; one copy would then count against its victim |
+| Divide an update's scale by sqrt(sum of its positive cosines^4), with itself and its bank included | -10.5, -14.5 | -5.8, -8.8 | -1.9, -4.0, -4.0 | At most 0.3 points of AUPRC |
+| The same on its weight | -7.8, not run | -5.7, not run | J0 -3.7 | Honest weight on J0 falls from 0.98 to 0.96 |
+
+In the sum, a voter of lower norm counts in proportion. The attacks were not searched again against these changes.

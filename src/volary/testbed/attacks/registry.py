@@ -6,12 +6,14 @@ import pkgutil
 
 from volary.protocol.errors import InputError
 from volary.testbed.attacks.adaptive import ADAPTIVE_ATTACKS
+from volary.testbed.attacks.grouped import GROUPED_ATTACKS
 from volary.testbed.attacks.interface import Attack, AttackFunction, AttackInput, Vector
 from volary.testbed.attacks.norm_credit import NORM_CREDIT_ATTACKS
 from volary.testbed.attacks.standard import STANDARD_ATTACKS
 
 ATTACKS = {
-    attack.name: attack for attack in (Attack("none"), *STANDARD_ATTACKS, *ADAPTIVE_ATTACKS, *NORM_CREDIT_ATTACKS)
+    attack.name: attack
+    for attack in (Attack("none"), *STANDARD_ATTACKS, *ADAPTIVE_ATTACKS, *NORM_CREDIT_ATTACKS, *GROUPED_ATTACKS)
 }
 
 
