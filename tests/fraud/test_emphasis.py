@@ -41,12 +41,12 @@ def create_trainer(dataset=DATASET):
     return optimizer, PatternEmphasis(optimizer, np.random.default_rng(2))
 
 
-def run_updates(optimizer, emphasis, version, update_count=6, weight=1.0):
+def run_updates(optimizer, emphasis, version, update_count=6):
     for _ in range(update_count):
         optimizer.model.flat[:] = version
         emphasis.start_update()
         optimizer.run_steps(32)
-        emphasis.finish_update(weight)
+        emphasis.finish_update()
 
 
 def measure_hidden_share(optimizer):
@@ -66,16 +66,6 @@ def test_hidden_pattern_is_emphasized_until_the_model_detects_it(honest_version,
     run_updates(optimizer, emphasis, honest_version, 20)
     assert not emphasis.levels.any()
     assert measure_hidden_share(optimizer) == pytest.approx(natural_share, abs=0.05)
-
-
-def test_emphasis_backs_off_while_the_rule_lowers_the_weight(backdoored_version):
-    optimizer, emphasis = create_trainer()
-    run_updates(optimizer, emphasis, backdoored_version)
-    assert emphasis.levels.max() == 1
-    run_updates(optimizer, emphasis, backdoored_version, weight=0.5)
-    assert 0 < emphasis.levels.max() < 0.2
-    run_updates(optimizer, emphasis, backdoored_version, 25)
-    assert emphasis.levels.max() == 1
 
 
 def test_untrained_or_overflowing_version_emphasizes_nothing():

@@ -21,9 +21,9 @@ class UpdateController:
         if self._emphasis is not None:
             self._emphasis.start_update()
 
-    def finish_update(self, previous_weight: float = 1.0) -> None:
-        """Complete the local work in the model. `previous_weight` is what the rule gave the last update."""
+    def finish_update(self) -> None:
+        """Complete the local work in the model."""
         if self._emphasis is not None:
-            self._emphasis.finish_update(previous_weight)
+            self._emphasis.finish_update()
         self._regularizer.release_steps(self._optimizer.model.dense)
         self._optimizer.regularizer = None

@@ -24,12 +24,7 @@ LEVEL_RATE = 0.7
 MAX_LOG_WEIGHT = 4.0
 """Of a record at level 1; likewise the next."""
 MAX_EXTRA_MARGIN = 5.0
-MIN_FULL_WEIGHT = 0.9
-"""Holders that push harder resemble each other. Once the rule lowers their weight for that, pushing less gains more."""
 
-_BACKOFF_FACTOR = 0.7
-_MIN_LEVEL_LIMIT = 0.15
-_LIMIT_RECOVERY = 0.04
 _MAX_PROBE_COUNT = 512
 """Records of each class that are scored, twice per update."""
 _MAX_CLUSTER_COUNT = 4
@@ -50,7 +45,6 @@ class PatternEmphasis:
 
     def __init__(self, optimizer: LocalOptimizer, rng: np.random.Generator) -> None:
         self._optimizer, self._rng = optimizer, rng
-        self._level_limit = 1.0
         self._select_probes(optimizer.sampler)
 
     def _select_probes(self, sampler: BatchSampler) -> None:
@@ -71,15 +65,11 @@ class PatternEmphasis:
             inputs = self._optimizer.model.encode_inputs(records)
             self._probes = _Probes(inputs, self._score_probes(*inputs)[0])
 
-    def finish_update(self, previous_weight: float = 1.0) -> None:
+    def finish_update(self) -> None:
         """The model must hold the local work. Without a `start_update` on the same sample, nothing changes."""
         probes, self._probes = self._probes, None
         if probes is None or self._optimizer.sampler is not self._sampler:
             return
-        if previous_weight < MIN_FULL_WEIGHT:
-            self._level_limit = max(_BACKOFF_FACTOR * float(self.levels.max()), _MIN_LEVEL_LIMIT)
-        else:
-            self._level_limit = min(self._level_limit + _LIMIT_RECOVERY, 1.0)
         local_detections, hidden = self._score_probes(*probes.inputs)
         if np.isfinite(probes.global_detections + local_detections).all() and np.isfinite(hidden).all():
             self._adjust_levels(self._cluster_frauds(hidden), probes.global_detections, local_detections)
@@ -106,7 +96,7 @@ class PatternEmphasis:
         best_recall = (np.bincount(clusters, global_detections) / (sizes + _PRIOR_COUNT / 2)).max()
         excess_gaps = (gaps - gaps[sizes >= _MIN_CLUSTER_SIZE].min()) * best_recall**2
         levels = np.bincount(clusters, self.levels) / np.maximum(sizes, 1)
-        self.levels = np.clip(levels + LEVEL_RATE * (excess_gaps - TOLERATED_GAP), 0, self._level_limit)[clusters]
+        self.levels = np.clip(levels + LEVEL_RATE * (excess_gaps - TOLERATED_GAP), 0, 1)[clusters]
 
     def _apply_levels(self) -> None:
         """A probed record also takes the extra weight of the records that it stands for."""

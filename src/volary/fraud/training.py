@@ -36,7 +36,7 @@ class Optimizer(Protocol):
 class Controller(Protocol):
     def start_update(self) -> None: ...
 
-    def finish_update(self, previous_weight: float) -> None: ...
+    def finish_update(self) -> None: ...
 
 
 class VersionMonitor(Protocol):
@@ -61,19 +61,13 @@ def run_training(
                 controller.start_update()
             _run_local_work(trainer, optimizer, schedule, stop)
             if controller is not None:
-                controller.finish_update(get_previous_weight(trainer))
+                controller.finish_update()
             # Only a completed submit leaves exactly a version in the parameters, without local work.
             if _submit_work(trainer, stop) and monitor is not None and trainer.version is not None:
                 monitor.check_version(trainer.version)
         except UnavailableError as error:
             logger.warning("the store is unavailable; retrying", extra={"error": str(error)})
             time.sleep(_STOP_CHECK_SECONDS)
-
-
-def get_previous_weight(trainer: Trainer) -> float:
-    """Return 0 after a rejection, and 1 if no outcome is known."""
-    outcome = trainer.last_outcome
-    return 1.0 if outcome is None else outcome.weight or 0.0
 
 
 def _run_local_work(trainer: Trainer, optimizer: Optimizer, schedule: WorkSchedule, stop: threading.Event) -> None:

@@ -61,10 +61,9 @@ class AttackingTrainer:
         if self._controller is not None and not self._attacker.is_active(self._get_progress()):
             self._controller.start_update()
 
-    def finish_update(self, previous_weight: float) -> None:
-        self._attacker.published_weight = previous_weight
+    def finish_update(self) -> None:
         if self._controller is not None:
-            self._controller.finish_update(previous_weight)
+            self._controller.finish_update()
 
     def run_steps(self, step_count: int) -> None:
         dataset = self._poisoned_data if self._attacker.is_active(self._get_progress()) else self._honest_data

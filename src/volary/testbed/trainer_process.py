@@ -11,7 +11,7 @@ from volary.configuration import load_config
 from volary.fraud.controller import UpdateController
 from volary.fraud.model import FraudModel, decode_specification
 from volary.fraud.optimizer import LocalOptimizer
-from volary.fraud.training import Controller, Optimizer, WorkSchedule, get_previous_weight, run_training
+from volary.fraud.training import Controller, Optimizer, WorkSchedule, run_training
 from volary.logs import configure_logging
 from volary.testbed import history
 from volary.testbed.attacker_process import AttackingTrainer
@@ -60,7 +60,7 @@ def join_every_buffer(trainer: Trainer, optimizer: Optimizer, controller: Contro
         trainer.synchronize()
         controller.start_update()
         optimizer.run_steps(step_count)
-        controller.finish_update(get_previous_weight(trainer))
+        controller.finish_update()
         trainer.submit()
         trainer.flush()
 

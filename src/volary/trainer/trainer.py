@@ -102,11 +102,6 @@ class Trainer:
         """Whether the last update still awaits its outcome."""
         return self._session.shared.outbox is not None
 
-    @property
-    def last_outcome(self) -> Outcome | None:
-        """What became of the newest update that is no longer pending; None if it was refused or there is none."""
-        return self._session.shared.last_outcome
-
     def synchronize(self, discard_work: bool = False) -> int:
         """Move the parameters, with their unsubmitted work, onto the newest downloaded version; return its number.
 

@@ -91,7 +91,7 @@ class AttackInput:
     """How many poisoned updates this attacker has sent."""
     strength: float
     published_weight: float | None = None
-    """Of this attacker's newest update in a version record; 0 if it was rejected."""
+    """Of this attacker's newest update in a version record; 0 if it was rejected. Only the simulator sets it."""
     memory: dict[str, Any] = field(default_factory=dict)
     """Persists between the updates of one attacker."""
 

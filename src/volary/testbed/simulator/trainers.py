@@ -45,7 +45,6 @@ class SimulatedTrainers:
             batch_rng, probe_rng = np.random.default_rng([settings.seed, index, 3, settings.batch_seed]).spawn(2)
             self._optimizers.append(LocalOptimizer(self._model, dataset, batch_rng, config))
             self._controllers.append(UpdateController(self._optimizers[-1], probe_rng, settings.is_emphasizing))
-        self._weights: dict[str, float] = {}
         self._working_trainers: set[int] = set()
         self._residuals, self._local_changes = np.zeros((2, len(datasets), self._layout.size), np.float32)
         self._contents: dict[Submission, bytes | FloatArray] = {}
@@ -82,7 +81,7 @@ class SimulatedTrainers:
                 self._controllers[trainer].start_update()
             optimizer.run_steps(work.step_count)
             if work.submission is not None:
-                self._controllers[trainer].finish_update(self._weights.get(self._trainer_ids[trainer], 1.0))
+                self._controllers[trainer].finish_update()
             np.subtract(self._model.flat, base, out=change)
         if work.submission is None:
             self._working_trainers.add(trainer)
@@ -129,10 +128,9 @@ class SimulatedTrainers:
         ]
 
     def observe_weights(self, weights: Mapping[str, float]) -> None:
-        """Tell the trainers their weights in the newest record, which every member can read."""
-        self._weights.update(weights)
+        """Tell the attackers their weights in the newest record, which every member can read."""
         for trainer, attacker in self._attackers.items():
-            attacker.published_weight = self._weights.get(self._trainer_ids[trainer])
+            attacker.published_weight = weights.get(self._trainer_ids[trainer], attacker.published_weight)
 
     def _create_coalition(self, honest_contents: Mapping[int, bytes | FloatArray]) -> Coalition:
         if self._settings.is_omniscient and self._attackers:
