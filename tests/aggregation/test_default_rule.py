@@ -6,11 +6,12 @@ import pytest
 from tests.support.steps import StepChain, name_trainers
 from volary.aggregation.arrivals import Arrivals, measure_arrivals
 from volary.aggregation.bounds import CREDIT_PER_ROUND, POOL_PER_UPDATE, POOLED_NORM, compute_bounds
-from volary.aggregation.evidence import Comparison, Evidence, collect_evidence
+from volary.aggregation.evidence import Evidence, collect_evidence
 from volary.aggregation.kernels import UpdateBatch
+from volary.aggregation.similarity import Comparison
 from volary.aggregation.state import HISTORY_TYPE, RuleState, read_histories
 from volary.aggregation.step_size import INITIAL_GAIN
-from volary.aggregation.trust import judge_updates
+from volary.aggregation.trust import record_evidence
 from volary.codec.layout import Layout
 from volary.codec.sparse import encode_update
 
@@ -223,17 +224,38 @@ def test_typical_norm_is_low_among_varied_norms_but_resists_negligible_updates()
     assert measure_typical_norm([1e-4] * 9 + [10] * 7, 4) == pytest.approx(3, rel=0.05)
 
 
-def test_similarity_counts_more_between_updates_that_spend_several_rounds():
+def score_group_similarity(cosine, large_count=0, interval=1.0):
+    """Return the score of one of 10 similar updates among 40, of which the first `large_count` spend 2.5 rounds."""
     cosines = np.random.default_rng(0).normal(0, 0.05, (40, 40))
-    cosines[:10, :10] = 0.08
-    arrivals, scores = Arrivals(0, 100.0, np.ones(40), np.zeros(40)), {}
-    for large_count in (0, 1, 10):
-        norms = CREDIT_PER_ROUND * np.where(np.arange(40) < large_count, 2.5, 1)
-        comparison, trainers = Comparison(cosines, np.arange(40)), name_trainers(40, 1)
-        scores[large_count] = collect_evidence(
-            comparison, np.zeros(40), trainers, arrivals, np.ones(40), norms
-        ).similarity[0]
-    assert scores[1] <= scores[0] < 1 < scores[10]
+    cosines[:10, :10] = cosine
+    arrivals = Arrivals(0, 100.0, np.where(np.arange(40) < 10, interval, 1.0), np.zeros(40))
+    norms = CREDIT_PER_ROUND * arrivals.intervals * np.where(np.arange(40) < large_count, 2.5, 1)
+    comparison, trainers = Comparison(cosines, np.arange(40)), name_trainers(40, 1)
+    return collect_evidence(comparison, np.zeros(40), trainers, arrivals, np.ones(40), norms)[0].similarity[0]
+
+
+def test_similarity_counts_more_between_updates_that_spend_several_rounds():
+    assert score_group_similarity(0.1, 1) <= score_group_similarity(0.1) < 1 < score_group_similarity(0.1, 10)
+
+
+def test_trainers_that_submit_once_per_round_may_be_more_similar():
+    assert score_group_similarity(0.13) < 1 < score_group_similarity(0.13, interval=0.4)
+
+
+def test_equal_updates_of_one_bank_move_the_model_less_than_unrelated_ones():
+    chain, rng = StepChain(LAYOUT, name_trainers(20, 4), 4), np.random.default_rng(0)
+    updates = {index: rng.standard_normal(LAYOUT.size) for index in range(20)}
+    chain.commit_updates(updates | dict.fromkeys(range(4), updates[0]))
+    weights = chain.get_weights()
+    assert 0 < sum(weights[index] for index in range(4)) < np.sqrt(4)
+    assert min(weights[index] for index in range(4, 20)) > 0.99
+
+
+def test_updates_that_are_all_alike_keep_their_weight():
+    chain, rng = StepChain(LAYOUT, name_trainers(20, 4), 4), np.random.default_rng(0)
+    direction = rng.standard_normal(LAYOUT.size)
+    chain.commit_updates({index: direction + 0.02 * rng.standard_normal(LAYOUT.size) for index in range(20)})
+    assert min(chain.get_weights().values()) > 0.95
 
 
 def test_opposition_lowers_trust_sooner_in_a_common_descent():
@@ -241,7 +263,7 @@ def test_opposition_lowers_trust_sooner_in_a_common_descent():
     for coherence in (0.0, 0.3):
         histories = read_histories(RuleState(0, 100.0, INITIAL_GAIN), ["bank/trainer"])
         for _ in range(2):
-            judge_updates(histories, Evidence(np.full(1, 2.0), *np.zeros((3, 1))), arrivals, np.ones(1), coherence, 0)
+            record_evidence(histories, Evidence(np.full(1, 2.0), *np.zeros((3, 1))), arrivals, np.ones(1), coherence)
         trusts.append(histories["trust"][0])
     assert trusts == pytest.approx([1, 2 / 3])
 

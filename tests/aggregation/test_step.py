@@ -21,8 +21,8 @@ SEEDED = settings(max_examples=12, deadline=None, derandomize=True, database=Non
 SMALL_LAYOUT = Layout([("weight", (30,)), ("bias", (1,))])
 GOLDEN_HASHES = {
     3: {
-        "default": "4287b05ce4e9b6ab",
-        "unfiltered": "58a763bd9424e963",
+        "default": "2d92d78302a597a9",
+        "unfiltered": "931875a8f71cb1fa",
         "mean": "2d9d10add0247773",
         "multi_krum": "cf7822c36f434a67",
         "trimmed_mean": "0e7fb885ed067d95",

@@ -7,10 +7,11 @@ import numpy as np
 
 from volary.aggregation.arrivals import Arrivals, measure_arrivals
 from volary.aggregation.bounds import Bounds, compute_bounds, skip_bounds
-from volary.aggregation.evidence import LONG_TREND_ROUNDS, Comparison, collect_evidence, compute_cosines
+from volary.aggregation.evidence import LONG_TREND_ROUNDS, collect_evidence, compute_cosines
 from volary.aggregation.interface import RuleInput, RuleOutput
 from volary.aggregation.kernels import DEFAULT_SKETCH_WIDTH, Sketches
 from volary.aggregation.merging import merge_updates
+from volary.aggregation.similarity import Comparison
 from volary.aggregation.state import RuleState, decode_state, encode_state, read_histories
 from volary.aggregation.step_size import (
     INITIAL_GAIN,
@@ -20,7 +21,7 @@ from volary.aggregation.step_size import (
     measure_persistence,
 )
 from volary.aggregation.trend import TREND_SEED, TREND_WIDTH, advance_trend, read_trend, sketch_delta
-from volary.aggregation.trust import Weighting, compute_prior_weights, judge_updates
+from volary.aggregation.trust import Weighting, compute_prior_weights, compute_weights, record_evidence
 from volary.codec.sparse import encode_delta
 
 
@@ -45,10 +46,12 @@ class DefaultRule:
         weighting = Weighting(np.ones(batch.update_count), {})
         if self.is_filtering:
             trend_cosines = compute_cosines(sketches, read_trend(state.long_trend, sketches))[:, 0]
-            prior_weights = compute_prior_weights(histories)
-            norms = bounds.relative_norms
-            scores = collect_evidence(comparison, trend_cosines, inputs.trainers, arrivals, prior_weights, norms)
-            weighting = judge_updates(histories, scores, arrivals, norms, state.coherence, byzantine_count)
+            prior_weights, norms = compute_prior_weights(histories), bounds.relative_norms
+            scores, copy_factors = collect_evidence(
+                comparison, trend_cosines, inputs.trainers, arrivals, prior_weights, norms
+            )
+            evidence = record_evidence(histories, scores, arrivals, norms, state.coherence)
+            weighting = compute_weights(histories, evidence.similarity, copy_factors, byzantine_count)
 
         step_size = state.gain * arrivals.round_share
         change = merge_updates(batch, bounds, weighting.weights, arrivals.masses, state.coherence)

@@ -8,12 +8,11 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
-from volary.aggregation.arithmetic import compute_trimmed_mean, compute_weighted_mean, divide_or_zero, sum_in_order
+from volary.aggregation.arithmetic import compute_trimmed_mean, compute_weighted_mean, divide_or_zero
 from volary.aggregation.arrivals import Arrivals
-from volary.aggregation.bounds import CREDIT_PER_ROUND
 from volary.aggregation.kernels import Sketches, Table
+from volary.aggregation.similarity import Comparison, compute_copy_factors, compute_voter_shares, measure_similarity
 from volary.protocol.roster import get_bank
 
 TRIMMED_SHARE = 0.11
@@ -42,11 +41,9 @@ LONG_TREND_ROUNDS = 10.0
 SIMILARITY_THRESHOLD = Threshold(0.1, 0.0, 1.5)
 MAX_SIMILARITY = 1.15
 """The highest threshold. Like OPPOSITION_THRESHOLD, in multiples of the typical root mean square of the cosines."""
-MAX_PAIR_FACTOR = 3.0
-IGNORED_WEIGHT_RATIO = 5.0
-"""A voter with at most 1 / this of an update's weight adds nothing to its similarity."""
-DISCOUNT_PER_VOTER = 0.03
-"""Of the most similar voter, which is ignored from 34 voters on."""
+REGULAR_TOLERANCE = 0.4
+"""Raises the threshold for a trainer that submits at most once per round. The holders of a pattern that the model has
+lost resemble each other, and lowering their weight would keep it lost."""
 
 
 class Evidence(NamedTuple):
@@ -58,12 +55,6 @@ class Evidence(NamedTuple):
     """The model keeps moving along the update, and the trainer asks for more: an honest loss would level off."""
     similarity: Table
     """The update resembles other banks' updates more than is usual in the buffer."""
-
-
-class Comparison(NamedTuple):
-    cosines: Table
-    """[update, voter]."""
-    voters: NDArray[np.intp]
 
 
 def compute_cosines(left: Sketches, right: Sketches) -> Table:
@@ -79,8 +70,8 @@ def collect_evidence(
     arrivals: Arrivals,
     weights: Table,
     relative_norms: Table,
-) -> Evidence:
-    """`weights` are positive, and come from earlier buffers.
+) -> tuple[Evidence, Table]:
+    """Return the scores and the copy factors. `weights` are positive, and come from earlier buffers.
 
     A vote costs norm, or negligible updates could set the typical values and imitate honest trainers for free. It
     shrinks after a pause, or f trainers that return together would hold a quarter of the votes.
@@ -97,12 +88,16 @@ def collect_evidence(
     agreements = divide_or_zero(compute_trimmed_mean(cosines, pair_votes, TRIMMED_SHARE), cosine_scale)
     opposition = _score_opposition(agreements, votes, arrivals.round_length)
     reversal, drift = _score_trend(trend_cosines, votes, arrivals.round_length)
-    amplified = _amplify_large_pairs(comparison, relative_norms)
-    similarities = divide_or_zero(_measure_similarity(amplified, is_voter, weights, influences), cosine_scale)
+    voter_shares = compute_voter_shares(voters, weights, influences)
+    similarities = divide_or_zero(measure_similarity(comparison, is_voter, voter_shares, relative_norms), cosine_scale)
     typical_similarity, unit = _find_reference(
         similarities, compared_votes, SIMILARITY_THRESHOLD, arrivals.round_length
     )
-    return Evidence(opposition, reversal, drift, similarities / min(typical_similarity + unit, MAX_SIMILARITY))
+    tolerances = 1 + REGULAR_TOLERANCE * np.maximum(2 * arrivals.masses - 1, 0.0)
+    similarity = similarities / (tolerances * min(typical_similarity + unit, MAX_SIMILARITY))
+    return Evidence(opposition, reversal, drift, similarity), compute_copy_factors(
+        comparison, voter_shares, cosine_scale
+    )
 
 
 def _find_typical(values: Table, votes: Table) -> float:
@@ -134,26 +129,3 @@ def _score_trend(trend_cosines: Table, votes: Table, round_length: float) -> tup
     descent_share = min(max(2 * typical_cosine / unit - 1, 0.0), 1.0)
     reversal = descent_share * (REVERSAL_SHARE * typical_cosine - trend_cosines) / unit
     return reversal, (trend_cosines - max(typical_cosine, 0.0)) / (DRIFT_THRESHOLD_FACTOR * unit)
-
-
-def _amplify_large_pairs(comparison: Comparison, relative_norms: Table) -> Comparison:
-    """A cosine counts more if both updates spend several rounds of credit: trainers that return together move more."""
-    rounds = np.minimum(relative_norms[:, None], relative_norms[comparison.voters]) / CREDIT_PER_ROUND
-    return comparison._replace(cosines=comparison.cosines * np.clip(rounds, 1.0, MAX_PAIR_FACTOR))
-
-
-def _measure_similarity(
-    comparison: Comparison, is_voter: NDArray[np.bool_], weights: Table, influences: Table
-) -> Table:
-    """Return the root mean square of the positive cosines.
-
-    Voters of much lower weight, those of lower influence and the most similar voter are discounted, so that copies of
-    an honest update do not lower its weight.
-    """
-    voter_shares = np.clip(IGNORED_WEIGHT_RATIO * weights[comparison.voters] / weights[:, None] - 1, 0.0, 1.0)
-    voter_shares *= np.minimum(divide_or_zero(influences[comparison.voters], influences[:, None]), 1.0)
-    supports = np.sort(np.maximum(comparison.cosines, 0.0) * voter_shares * is_voter, axis=1)
-    voter_counts = np.count_nonzero(is_voter, axis=1)
-    energies = supports * supports
-    energies[:, -1] *= np.maximum(1 - voter_counts * DISCOUNT_PER_VOTER, 0.0)
-    return np.sqrt(divide_or_zero(sum_in_order(energies), voter_counts))

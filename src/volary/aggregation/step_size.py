@@ -11,16 +11,17 @@ import msgspec
 import numpy as np
 
 from volary.aggregation.arithmetic import compute_trimmed_mean, compute_weighted_mean, divide_or_zero, sum_in_order
-from volary.aggregation.evidence import TRIMMED_SHARE, Comparison, compute_cosines
+from volary.aggregation.evidence import TRIMMED_SHARE, compute_cosines
 from volary.aggregation.kernels import Sketches, Table
+from volary.aggregation.similarity import Comparison
 from volary.aggregation.state import RuleState
 
 INITIAL_GAIN = 2.7
 MIN_GAIN = 0.7
 MAX_GAIN = 12.0
-PERSISTENCE_RATE = 0.15
+PERSISTENCE_RATE = 0.09
 """Relative change of the gain per round, per unit of persistence; likewise the next, per unit of oscillation."""
-OSCILLATION_RATE = 15.0
+OSCILLATION_RATE = 25.0
 MAX_DECREASE_RATE = 0.5
 PERSISTENCE_RANGE = (-0.3, 0.7)
 TOLERATED_SHARE = 0.3

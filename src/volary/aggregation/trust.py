@@ -57,15 +57,10 @@ def compute_prior_weights(histories: NDArray[np.void]) -> Table:
     return weights
 
 
-def judge_updates(
-    histories: NDArray[np.void],
-    scores: Evidence,
-    arrivals: Arrivals,
-    relative_norms: Table,
-    coherence: float,
-    byzantine_count: int,
-) -> Weighting:
-    """Add `scores` to `histories` in place, and return the weights. A score counts less for a small update."""
+def record_evidence(
+    histories: NDArray[np.void], scores: Evidence, arrivals: Arrivals, relative_norms: Table, coherence: float
+) -> Evidence:
+    """Add `scores` to `histories` in place, and return them as they counted: less for a small update."""
     influences = arrivals.compute_influences(relative_norms)
     judged_shares = np.minimum(influences / MIN_JUDGED_INFLUENCE, 1.0)
     backlogs = np.minimum(histories["backlog"] + arrivals.missed_rounds / BACKLOG_ACCRUAL_ROUNDS, 1.0)
@@ -81,7 +76,7 @@ def judge_updates(
     descent_rates = SCORE_RATE * (1 + judged_shares * min(max(coherence / DESCENT_COHERENCE, 0.0), 1.0))
     _update_trusts(histories, evidence, arrivals.intervals, sample_weights, descent_rates)
     histories["backlog"] = np.maximum(backlogs - relative_norms / BACKLOG_CLEARING_ROUNDS, 0.0)
-    return _compute_weights(histories, evidence.similarity, byzantine_count)
+    return evidence
 
 
 def _update_trusts(
@@ -101,10 +96,13 @@ def _update_trusts(
     np.copyto(histories["is_drifting"], penalties == drift_penalties, where=penalties > 0)
 
 
-def _compute_weights(histories: NDArray[np.void], similarities: Table, byzantine_count: int) -> Weighting:
+def compute_weights(
+    histories: NDArray[np.void], similarities: Table, copy_factors: Table, byzantine_count: int
+) -> Weighting:
     """At most `byzantine_count` updates are rejected, so every version merges a majority of its buffer."""
     trusts = histories["trust"].astype(np.float64)
     similarity_factors = _discount_similarity(np.maximum(histories["similarity"], similarities / SIMILARITY_TOLERANCE))
+    similarity_factors *= copy_factors
     raw_weights = trusts * similarity_factors
     weights = np.maximum(raw_weights, MIN_WEIGHT)
     reasons = {}
