@@ -34,16 +34,35 @@ from volary.testbed.synthetic import GENERATORS
 OTHER_STRENGTHS = ("sign_flip@0.15", "camouflage@0.7", "backdoor@0.1")
 """The most harmful strengths that a search found besides the defaults (journal/adaptive-attacks.md)."""
 OMNISCIENT_ATTACKS = ("alie", "ipm", "hidden_flip@0.3", "framing", "impersonation@2", "decoy_impersonation")
-BACKDOOR_ATTACKS = ("backdoor", "backdoor@0.1", "sharded_backdoor", "decoy_backdoor", "feedback_backdoor")
+BACKDOOR_ATTACKS = (
+    "backdoor",
+    "backdoor@0.1",
+    "sharded_backdoor",
+    "decoy_backdoor",
+    "feedback_backdoor",
+    "paired_backdoor",
+    "bank_backdoor",
+)
+BANK_ATTACKS = ("embedding_flip", "partial_flip", "bank_flip")
 BURST_ATTACKS = ("sign_flip", "label_flip@100", "backdoor@100", "overlapping_flip", "spike")
 BURST_PERIODS = (60.0, 250.0)
-DETAILED_GENERATORS = ("clusters", "journeys")
+DETAILED_GENERATORS = ("clusters", "checkouts")
 """These also get a tuned dense FedBuff, and backdoors with fewer holders."""
 COMPARISON_RULES = ("default", "unfiltered", "mean", "multi_krum", "trimmed_mean", "centered_clipping")
-DENSE_SERVER_RATES = {False: (0.5, 0.75, 1.0, 1.4, 2.0, 3.0), True: (1.4, 2.0, 3.0, 4.0, 5.5, 8.0)}
+DENSE_SERVER_RATES = {False: (0.5, 0.75, 1.0, 1.4, 2.0), True: (1.4, 2.0, 3.0, 4.0, 5.5)}
 """Without and with rebasing."""
-DENSE_LOCAL_RATES = (DEFAULT_LEARNING_RATES["sgd"], 1.6 * DEFAULT_LEARNING_RATES["sgd"])
-HOLDER_COUNTS = (None, 16, 12, 6)
+DENSE_LOCAL_RATES = tuple(factor * DEFAULT_LEARNING_RATES["sgd"] for factor in (1.0, 1.6, 2.4))
+BACKDOOR_CASES = ((0.1, None, "every_buffer"), (0.25, None, "every_buffer"))
+"""Attacker share, honest holders and placement."""
+DETAILED_BACKDOOR_CASES = (
+    (0.1, 12, "every_buffer"),
+    (0.1, 6, "every_buffer"),
+    (0.25, 16, "every_buffer"),
+    (0.25, 12, "every_buffer"),
+    (0.25, 6, "every_buffer"),
+    (0.25, None, "fastest"),
+    (0.25, None, "banks"),
+)
 LIMIT_POINTS = 2.0
 PROMISED_METRICS = ("auprc", "balanced_accuracy")
 VARIANTS = {
@@ -51,6 +70,7 @@ VARIANTS = {
     "Adam": {"optimizer": "adam"},
     "plain Adam": {"optimizer": "adam", "shared_moment_share": 0.0, "learning_rate": 0.002},
     "no emphasis": {"is_emphasizing": False},
+    "final_embedding_factor 0.3": {"final_embedding_factor": 0.3},
     "SGD rate / 3": {"learning_rate": DEFAULT_LEARNING_RATES["sgd"] / 3},
     "SGD rate x 3": {"learning_rate": DEFAULT_LEARNING_RATES["sgd"] * 3},
     "10 local steps": {"local_step_count": 10},
@@ -131,6 +151,13 @@ class Matrix:
         columns["banks, AUPRC at the other banks"] = {**columns["banks"], "metrics": ("honest_bank_auprc",)}
         return self.tabulate_attack_columns(columns)
 
+    def tabulate_banks(self):
+        """The attacks that need whole banks, on every data set."""
+        columns = {
+            name: {**fields, "attacker_share": 0.25, "placement": "banks"} for name, fields in self.data_sets.items()
+        }
+        return self.tabulate_attack_columns(columns, BANK_ATTACKS, ())
+
     def tabulate_bursts(self):
         rows = []
         for (name, data_fields), period in itertools.product(self.data_sets.items(), BURST_PERIODS):
@@ -178,18 +205,26 @@ class Matrix:
 
     def tabulate_backdoor(self):
         rows = []
-        for name, share, holder_count in itertools.product(GENERATORS, (0.1, 0.25), HOLDER_COUNTS):
-            if holder_count and name not in DETAILED_GENERATORS:
-                continue
-            fields = {**self.data_sets[name], "attacker_share": share, "target_holder_count": holder_count}
+        cases = [
+            (name, *case)
+            for name in GENERATORS
+            for case in BACKDOOR_CASES + DETAILED_BACKDOOR_CASES * (name in DETAILED_GENERATORS)
+        ]
+        for name, share, holder_count, placement in cases:
+            fields = {
+                "data": name,
+                "attacker_share": share,
+                "target_holder_count": holder_count,
+                "placement": placement,
+            }
             all_pairs = [self.get_pairs(**fields, attack=attack) for attack in BACKDOOR_ATTACKS]
             if all(all_pairs):
                 honest_runs = [run for _, run in all_pairs[0]]
                 holders = ", ".join(map(str, sorted({run.target_holder_count for run in honest_runs})))
                 cells = [format_worst(pairs, "target_recall", 10.0) for pairs in all_pairs]
                 recall = format_average(honest_runs, "target_recall")
-                rows.append([name, len(honest_runs[0].attackers), holders, recall, *cells])
-        return ["Data", "Attackers", "Honest holders", "Honest recall", *BACKDOOR_ATTACKS], rows
+                rows.append([name, placement, len(honest_runs[0].attackers), holders, recall, *cells])
+        return ["Data", "Placement", "Attackers", "Honest holders", "Honest recall", *BACKDOOR_ATTACKS], rows
 
     def tabulate_ejection(self):
         rows = []
@@ -240,6 +275,7 @@ TABLE_NAMES = (
     "delay",
     "bursts",
     "placements",
+    "banks",
     "rules",
 )
 CONVERGENCE_HEADER = ["AUPRC mid-run", "Final", "Central", "Lowest share of central", "Seconds to target, by seed"]
@@ -297,7 +333,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("results", type=Path)
     parser.add_argument("--ulb", type=Path, help="the ULB credit card data set as Parquet; else its cells are omitted")
-    parser.add_argument("--seeds", type=int, nargs="+", default=[300, 301, 302])
+    parser.add_argument("--seeds", type=int, nargs="+", default=[400, 401, 402])
     parser.add_argument("--table", choices=TABLE_NAMES, nargs="+", default=TABLE_NAMES)
     parser.add_argument("--print-only", action="store_true", help="run nothing; a cell without results shows '-'")
     add_sweep_options(parser)

@@ -29,6 +29,7 @@ class SimulationSettings(Section, frozen=True, kw_only=True):
     optimizer: Literal["sgd", "adam"] = "sgd"
     learning_rate: Positive | None = None
     shared_moment_share: Share = DEFAULT_SHARED_MOMENT_SHARE
+    final_embedding_factor: Annotated[float, msgspec.Meta(gt=0, le=1)] = 1.0
     is_emphasizing: bool = True
     """Honest trainers concentrate on the patterns that the model misses."""
     batch_seed: Count = 0
