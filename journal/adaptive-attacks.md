@@ -242,7 +242,7 @@ rows that identify their own bank. A bound per embedding row on what one bank ma
 threshold should be reconsidered too: the false alarms that motivated it came from the simulator's lockstep ([trust](trust.md)).
 
 With 1,000 local steps on 20,000 records the new local training ends 8 points below 32 steps, where the old one lost 2 on other
-seeds. That was not investigated.
+seeds. [Local drift](local-drift.md) treats both.
 
 ## Groups that send equal shards
 The attacks in `testbed/attacks/grouped.py` were written apart from commits 9e33edb and f354f34. All figures are single runs of
@@ -287,11 +287,12 @@ Other options, on C0 unless named, as the worse window. Unless stated, they do n
 - Scaling the first layer up and the last one down, or the reverse, was expected to meet no opposition. Its weight fell to
   0.12 or less, and it cost at most 0.3 points.
 
-### Defences tried, not adopted
+### Defences tried first
 | Change | `paired_backdoor` C0, P0 | `bank_backdoor` C0, P0 | `bank_flip` C0, R0, J0 | Cost without attackers |
 |---|---|---|---|---|
 | Count the most similar voter | +0.3, not run | not run | not run | Not run; one copy would then count against its victim |
 | Divide an update's scale by sqrt(sum of its positive cosines^4), with itself and its bank included | -10.5, -14.5 | -5.8, -8.8 | -1.9, -4.0, -4.0 | At most 0.3 points of AUPRC |
 | The same on its weight | -7.8, not run | -5.7, not run | J0 -3.7 | Honest weight on J0 falls from 0.98 to 0.96 |
 
-In the sum, a voter of lower norm counts in proportion. The attacks were not searched again against these changes.
+In the sum, a voter of lower norm counts in proportion. [The rule](trust.md#copies-and-holders-taken-for-colluders) adopted a variant of the
+last row. The attacks were not searched again against it.

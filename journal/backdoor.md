@@ -81,3 +81,23 @@ These are within noise. The first hidden layer also sees patterns that are purel
 With these, emphasis by itself changes AUPRC by 0.0 to +0.3, and raises slow banks' final recall from 53 to 59 on `clusters`
 and from 65 to 69 on `rules`. Tolerated gaps of 0.10 and 0.05 defended no better: with 8 holders against 4 attackers all
 three lost 12 to 14 points. The limit is the holders' norm, not their reaction.
+
+## Pushing harder, again
+
+With 16 holders under `feedback_backdoor`, a holder's level settled at 0.3: its gap was 0.18 to 0.22, against 0.08 to 0.10 in the
+honest run. True labels at level 1 regained only 6 points. Both the set point and the strength limit the defence.
+
+| Change | Recall on `clusters`, mean (worst) | Cost |
+|---|---|---|
+| None | -10 (-13) | |
+| Tolerated gap 0.10 | -11 (-14) | `profiles` collapses on one seed (-37) |
+| Also add the holder's mean update, times its level | -7 (-14) | Honest runs dip by up to 29 points |
+| Also three times the level rate | -2 (-3) | The same; with small updates scaled up to their credit, a similar setting gave -13 |
+| A drift correction of 0.97 for holders (12 holders, true labels) | -44 (-51) | Their weight falls to 0.55 |
+| Holders back off when their published weight falls | Unchanged | Turns the -37 into -14 |
+
+Extrapolation wins only by making attackers that have credit to spare spend it visibly. The backoff was built, then removed when
+the rule's [tolerance](trust.md#copies-and-holders-taken-for-colluders) made it useless.
+
+Ten attackers with orthogonal shards move the model by sqrt(10) norms per round and have no similarity at all; spread over several
+buffers, they reach 4.5. Holders at slow banks count as holders but add little. No option here gets near a bare majority.

@@ -75,3 +75,19 @@ The first design scaled the step by K / roster size. That is wrong when most of 
 backlog makes a buffer larger than K. The rule measures the round length from the intervals at which trainers reappear,
 counted in updates, and expresses the step and every time constant in rounds. No wall clock is involved, so a change in
 the arrival rate changes nothing.
+
+## Dips early in training
+
+Scoring every version showed single versions 10 to 21 points below their neighbours, while the gain was near 4. They break "reach
+and hold". `clusters`, 500 s, six seeds:
+
+| Change | AUPRC at 225 s | Seconds to reach and hold 64 | Largest dip |
+|---|---|---|---|
+| None | 71.5 | 171 | 21 |
+| Gain at most 2.7 | 73.3 | 108 | 9 |
+| Oscillation rate 40 instead of 15 | 72.6 | 124 | 12 |
+| Persistence rate 0.07 instead of 0.15 | 72.6 | 107 | 10 |
+| At most 3 norms per update | 71.6 | 127 | 9 |
+| **Persistence rate 0.09, oscillation rate 25** | 72.5 | 107 | 11 |
+
+A cap would hurt trainers with small local steps. The slower rise costs those about 5% of their time to target.

@@ -122,3 +122,61 @@ The simulator let all trainers answer a starving buffer at once, which aligned t
 4 to 12 steps per update, all correcting the same error of the same version, and looked like colluders. The SDK staggers its
 answers, and with that modelled honest weight is 99% to 100% even when half of all updates are partial. The rule is unchanged,
 so trainers that do submit a few steps in lockstep are still down-weighted.
+
+## Rule version 3
+
+Figures are AUPRC points against the paired honest run at f/K = 25%, as the mean (worst) of 2 to 4 seeds and both windows.
+
+### A short descent
+
+On ULB the model converges within two rounds. Flippers scored 1.4 to 1.9 in that time, but the moving averages had not reached 1
+when it ended. Afterwards they look like one of the two honest camps, the trainers with and without frauds.
+
+| Change | `sign_flip` | `overlapping_flip` | Attackers' weight |
+|---|---|---|---|
+| None | -0.9 (-1.4) | -1.8 (-3.1) | 0.75 |
+| Input noise, weight decay or iterate averaging at the trainers | -0.8 to -2.4 | -1.0 to -3.2 | Unchanged |
+| Votes that saturate at a quarter of the norm; a trim of 20% | -1.4 to -1.8 | -1.7 to -2.4 | Unchanged |
+| Small updates scaled up 4 times | -1.3 (-2.1) | -2.4 (-3.2) | 0.9 |
+| The typical norm at the lower quartile | -0.7 (-1.2) | -1.2 (-2.2) | 0.75 |
+| Averages 2.5 times as fast while coherence is high | -0.3 (-0.5) | -0.4 (-0.8) | 0.1 |
+| The same with three times the penalty | -0.3 (-0.5) | -0.5 (-0.8) | 0.03; honest frequent submitters 0.68 |
+
+Chosen: twice as fast, and the lower quartile, which also removed most dips of honest runs there. Faster averages do nothing
+against attackers that wait. **Wrong guess:** a credit of 0.4 looked like the cure (-0.2). The experiment meant to raise the
+initial gain with it, but the override had no effect, so the descent merely lasted longer.
+
+A cosine with a short trend was expected to expose flippers, since an honest update opposes the model's last move. It did not
+separate them: honest trainers that work on the newest version also score about 0.
+
+### Bursts every 60 s
+
+| Change | `journeys`, `overlapping_flip` | ULB |
+|---|---|---|
+| None | -2.2 (-4.2) | -5.1 (-5.7) |
+| Clip the delta to 1.15 times its recent norm | -1.7 (-3.5) | -4.1 (-5.0) |
+| Credit that grows as rounds to the power 0.7 | Better by 0.8; slow banks lose 4 to 7 points of recall | Better by 1 |
+| Faster averages and the lower quartile | -0.9 (-1.2) | -4.5 (-6.6) |
+| Also multiply a cosine by the rounds that both updates spend | -0.3 (-0.8) | -2.9 (-4.0) |
+
+With an overlap of 1.5 the last change does nothing, and ULB loses 3.5. That is unsolved.
+
+### Copies, and holders taken for colluders
+
+[Groups that send equal shards](adaptive-attacks.md#groups-that-send-equal-shards) erased a pattern: its holders came to resemble
+each other, lost weight, and so lost more. The filter is bistable, and whichever side crosses the threshold first loses. Recall on
+`clusters`:
+
+| Change | Pairs | Whole banks | Plain `backdoor` |
+|---|---|---|---|
+| None | -26 (-54) | -21 (-66) | -1 (-3) |
+| No similarity penalty up to a score of 1.4 | -11 (-13) | -8 (-9) | -10 (-18) |
+| Half the discount of the most similar voter | -2 (-2) | -23 (-66) | -1 (-3) |
+| Divide the weight by sqrt(1 + 2 x near copies), own bank included | -7 (-10) | -1 (-3) | -1 (-4) |
+
+Chosen: the last, and the threshold of 1.4 for trainers that submit at most once per round. Frequent submitters keep the old one,
+so the plain attack in every buffer is still rejected. On `profiles` the tolerance turns -31 into -19 on the worst seed.
+
+A fixed copy cosine of 0.5 left honest trainers on ULB 90% of their weight, because those without frauds are alike. The threshold
+is now at least 5 times the typical cosine, and they keep 97%. That weakens the defence where cosines are large: `bank_flip` on
+`journeys` costs 4.9 instead of 3.0.
