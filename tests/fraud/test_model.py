@@ -148,6 +148,8 @@ def test_model_file_of_format_version_1_keeps_its_scores():
     assert np.median(np.linalg.norm(model.embedding, axis=1)) > MAX_EMBEDDING_NORMS[2]
     scores = model.compute_scores(create_dataset(MIXED, row_count=3))
     assert scores == pytest.approx([1.6649919, 2.5979421, 1.7294455], rel=1e-5)
+    model.embedding *= 1e20
+    assert np.isfinite(model.compute_scores(create_dataset(MIXED, row_count=3))).all()
 
 
 def test_embedding_row_beyond_the_maximum_norm_has_no_further_effect():

@@ -151,8 +151,9 @@ class FraudModel:
     def limit_row_norms(self, rows: Floats) -> Floats:
         """Shorten, in place, the embedding vectors along the last axis that exceed the format's norm."""
         max_norm = MAX_EMBEDDING_NORMS[self.specification.format_version]
-        squared_norms = np.einsum("...i,...i->...", rows, rows)
-        rows *= (np.maximum(squared_norms / max_norm**2, 1) ** -0.5)[..., None]
+        if math.isfinite(max_norm):
+            squared_norms = np.einsum("...i,...i->...", rows, rows)
+            rows *= (np.maximum(squared_norms / max_norm**2, 1) ** -0.5)[..., None]
         return rows
 
     def compute_activations(
