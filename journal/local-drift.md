@@ -40,6 +40,22 @@ taken nearer to the global model.
 
 A high share enlarges the persistent part of every update. Holders of a pattern are then clipped and look like colluders.
 
+**The tuning seeds hid a cost.** On them the rule rejected the plain `backdoor` with a share of 0.5. On seeds 401 and 402 it did not,
+where release 0.2.0 does. Recall on those two, 12 holders against 10 attackers, mean (worst):
+
+| Setting | `backdoor` |
+|---|---|
+| Share 0.5; without the row bound, the copy factor or the rule's tolerance, one at a time | -39 to -43 (-46 to -54) |
+| Share 0.25 | -18 (-41) |
+| Share 0 | -13 (-30) |
+| Share 0 and no row bound | -6 (-22) |
+| Release 0.2.0, seeds 400 to 402, with the product's local step | (-0.4) |
+
+Rejection is a threshold effect, and the correction moves the threshold by making honest updates more alike. Against
+`feedback_backdoor` the new release is no worse (-19 against -25). The default stays. With the product's local step on seeds 400 to 402, a share of 0
+still loses 40 points on one seed, and costs 0.9 of final AUPRC on `profiles` and on the held-out `checkouts`. It gains 0.3 on `rules`,
+and 11 points of slow banks' recall there. `optimizer.drift_correction_share` selects it.
+
 ## Many local steps
 
 24 trainers, 200 steps, final AUPRC:

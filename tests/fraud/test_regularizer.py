@@ -41,6 +41,7 @@ def find_fixed_point(regularizers):
 
 def test_correction_moves_the_fixed_point_towards_the_pooled_minimum():
     plain, corrected = find_fixed_point([None, None]), find_fixed_point([LocalRegularizer(1), LocalRegularizer(1)])
+    assert find_fixed_point([LocalRegularizer(1, 0.0), LocalRegularizer(1, 0.0)]) == plain
     assert 0 < 0.9 - corrected < 0.6 * (0.9 - plain)
 
 
@@ -59,7 +60,10 @@ def collect_embedding_factors(regularizer, step_count, pass_share):
 
 
 def test_embedding_rate_falls_with_the_passes_over_the_frauds():
-    few_frauds, many_frauds = LocalRegularizer(1, 0.3), LocalRegularizer(1, 0.3)
+    few_frauds, many_frauds = (
+        LocalRegularizer(1, final_embedding_factor=0.3),
+        LocalRegularizer(1, final_embedding_factor=0.3),
+    )
     for _ in range(10):
         repeated = collect_embedding_factors(few_frauds, FREE_STEP_COUNT, 0.5)
         fresh = collect_embedding_factors(many_frauds, FREE_STEP_COUNT, 1e-5)

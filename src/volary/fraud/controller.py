@@ -12,7 +12,8 @@ class UpdateController:
 
     def __init__(self, optimizer: LocalOptimizer, rng: np.random.Generator, is_emphasizing: bool = True) -> None:
         self._optimizer = optimizer
-        self._regularizer = LocalRegularizer(optimizer.model.dense.size, optimizer.config.final_embedding_factor)
+        config, dense_size = optimizer.config, optimizer.model.dense.size
+        self._regularizer = LocalRegularizer(dense_size, config.drift_correction_share, config.final_embedding_factor)
         self._emphasis = PatternEmphasis(optimizer, rng) if is_emphasizing else None
 
     def start_update(self) -> None:

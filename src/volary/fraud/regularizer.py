@@ -4,8 +4,7 @@ import numpy as np
 
 from volary.fraud.model import Floats
 
-CORRECTION_SHARE = 0.5
-"""Of the mean step. At 1 the model would converge to the pooled minimum, but holders of a pattern would be clipped."""
+DEFAULT_CORRECTION_SHARE = 0.5
 MEAN_STEP_HORIZON = 160
 FREE_STEP_COUNT = 32
 """Later steps of an update refine it, and do not extend it."""
@@ -22,8 +21,10 @@ class LocalRegularizer:
     gradients say little about the global model. A share of it is therefore withheld until `release_steps`.
     """
 
-    def __init__(self, dense_size: int, final_embedding_factor: float = 1.0) -> None:
-        self._final_embedding_factor = final_embedding_factor
+    def __init__(
+        self, dense_size: int, correction_share: float = DEFAULT_CORRECTION_SHARE, final_embedding_factor: float = 1.0
+    ) -> None:
+        self._correction_share, self._final_embedding_factor = correction_share, final_embedding_factor
         self._mean_step, self._applied_steps, self._withheld_steps = np.zeros((3, dense_size), np.float32)
         self._step_count = 0
         self._pass_count = 0.0
@@ -32,7 +33,7 @@ class LocalRegularizer:
         """Replace `step` with the part to apply now."""
         self._step_count += 1
         self._mean_step += (step - self._mean_step) * np.float32(1 / MEAN_STEP_HORIZON)
-        withheld_step = self._mean_step * np.float32(CORRECTION_SHARE)
+        withheld_step = self._mean_step * np.float32(self._correction_share)
         step -= withheld_step
         if self._step_count > FREE_STEP_COUNT:
             step -= self._applied_steps * np.float32(PROXIMAL_RATE)

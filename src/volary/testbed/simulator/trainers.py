@@ -39,6 +39,7 @@ class SimulatedTrainers:
             name=settings.optimizer,
             learning_rate=settings.learning_rate,
             shared_moment_share=settings.shared_moment_share,
+            drift_correction_share=settings.drift_correction_share,
             final_embedding_factor=settings.final_embedding_factor,
         )
         self._optimizers, self._controllers = [], []
