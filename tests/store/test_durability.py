@@ -58,6 +58,19 @@ async def test_retention_keeps_recent_and_pinned_versions_only(tmp_path):
         assert len(await admin.get_manifests(0, 13)) == 14
 
 
+async def test_download_of_a_committed_version_waits_for_a_replica_that_lags(tmp_path, monkeypatch):
+    async with Cluster(tmp_path) as cluster:
+        observer = await cluster.connect(OBSERVER_ID)
+        lagging_heads, poll_head = [await observer.poll_head()], observer.poll_head
+        await cluster.commit_versions()
+
+        async def poll_lagging_head(*arguments):
+            return lagging_heads.pop() if lagging_heads else await poll_head(*arguments)
+
+        monkeypatch.setattr(observer, "poll_head", poll_lagging_head)
+        assert (await download_version(observer, 1))[0].version == 1
+
+
 async def test_wiped_replica_repairs_itself_and_then_serves_alone_with_one_other(tmp_path):
     async with Cluster(tmp_path, replica_count=3, retention=SHORT_RETENTION) as cluster:
         await cluster.commit_versions(13)

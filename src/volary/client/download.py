@@ -27,6 +27,8 @@ FetchCachedChunk: TypeAlias = Callable[[str, int], Awaitable[bytes | None]]
 ProgressCallback: TypeAlias = Callable[[int, int], None]
 """Receives the transferred and the total byte count."""
 
+REPLICA_LAG_SECONDS = 3.0
+"""A replica may publish a version after another has. A request for a version above its head waits this long."""
 PREFETCH_COUNT = 2
 MIN_SEARCH_CHUNK_COUNT = 8
 """With fewer missing chunks, only the newest snapshot is considered."""
@@ -216,6 +218,8 @@ async def download_version(
     version = head.head.version if version is None else version
     if version < 0:
         raise InputError(f"version is {version}, expected 0 or more")
+    if version > head.head.version:
+        head = await client.poll_head(version - 1, REPLICA_LAG_SECONDS)
     if version > head.head.version:
         raise RefusalError(Reason.NOT_FOUND, f"version {version} does not exist: the head is {head.head.version}")
     model = LocalModel(await fetch_genesis(client, head))
