@@ -89,24 +89,30 @@ class _Injector:
     async def start_scheduled_fault(self, spec: FaultSpec) -> None:
         """On a slow machine a disk fault waits for earlier ones, since damaging a majority loses the store."""
         await asyncio.sleep(spec.at_seconds)
-        if spec.kind in STATE_LOSS_KINDS and not spec.members:
-            await self._wait_for_minority(spec)
-        self._start_fault(spec, await self._select_nodes(spec))
+        is_limited = spec.kind in STATE_LOSS_KINDS and not spec.members
+        self._start_fault(spec, await (self._select_minority(spec) if is_limited else self._select_nodes(spec)))
 
     async def start_random_faults(self, specs: Sequence[FaultSpec]) -> None:
         for spec in specs:
             await asyncio.sleep(self._start_time + spec.at_seconds - time.monotonic())
-            await self._wait_for_minority(spec)
-            nodes = await self._select_nodes(spec)
+            nodes = await self._select_minority(spec)
             if nodes and time.monotonic() - self._start_time <= get_last_start_seconds(self._cluster.scenario):
                 self._start_fault(spec, nodes)
 
-    async def _wait_for_minority(self, spec: FaultSpec) -> None:
-        """Wait until `spec` leaves a majority of the replicas unaffected, or is the only fault at replicas."""
+    async def _select_minority(self, spec: FaultSpec) -> list[Node]:
+        """Wait until `spec` spares a majority. Another fault may start during the selection, which is then repeated."""
+        while True:
+            if self._is_majority_spared(spec):
+                nodes = await self._select_nodes(spec)
+                if self._is_majority_spared(spec):
+                    return nodes
+            await self._released.wait(1.0)
+
+    def _is_majority_spared(self, spec: FaultSpec) -> bool:
+        """Return whether `spec` leaves a majority of the replicas unaffected, or is the only fault at replicas."""
         replica_ids = self._probes.keys()
         max_affected_count = max(0, len(replica_ids) // 2 - spec.count)
-        while spec.target.role is Role.REPLICA and len(self._affected_ids & replica_ids) > max_affected_count:
-            await self._released.wait(1.0)
+        return spec.target.role is not Role.REPLICA or len(self._affected_ids & replica_ids) <= max_affected_count
 
     async def _select_nodes(self, spec: FaultSpec) -> list[Node]:
         """Wait, for at most EFFECT_TIMEOUT_SECONDS, until a suitable node has no other fault."""
