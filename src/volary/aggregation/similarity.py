@@ -26,6 +26,11 @@ class Comparison(NamedTuple):
     """[update, voter]."""
     voters: NDArray[np.intp]
 
+    @property
+    def is_other(self) -> NDArray[np.bool_]:
+        """[update, voter]. False where an update is compared with itself."""
+        return np.not_equal.outer(np.arange(len(self.cosines)), self.voters)
+
 
 def compute_voter_shares(voters: NDArray[np.intp], weights: Table, influences: Table) -> Table:
     """Return [update, voter]. Voters of much lower weight or of lower influence cannot make an update look similar."""
@@ -55,8 +60,7 @@ def compute_copy_factors(comparison: Comparison, voter_shares: Table, cosine_sca
 
     This covers what `measure_similarity` omits: pairs, and trainers of one bank.
     """
-    is_other = np.arange(len(voter_shares))[:, None] != comparison.voters
     min_cosine = max(MIN_COPY_COSINE, COPY_COSINE_SCALES * cosine_scale) if cosine_scale else 1.0
     copy_shares = np.clip(divide_or_zero(comparison.cosines - min_cosine, 1 - min_cosine), 0.0, 1.0)
-    factors: Table = 1 / np.sqrt(1 + COPY_PENALTY * sum_in_order(copy_shares * voter_shares * is_other))
+    factors: Table = 1 / np.sqrt(1 + COPY_PENALTY * sum_in_order(copy_shares * voter_shares * comparison.is_other))
     return factors

@@ -47,8 +47,7 @@ def measure_persistence(updates: Sketches, trend: Sketches, direction: Sketches,
 
 
 def measure_agreement(comparison: Comparison, votes: Table) -> Agreement:
-    is_other = np.arange(len(votes))[:, None] != comparison.voters
-    mean_cosines = compute_weighted_mean(comparison.cosines, is_other * votes[comparison.voters])
+    mean_cosines = compute_weighted_mean(comparison.cosines, comparison.is_other * votes[comparison.voters])
     coherence = float(compute_trimmed_mean(mean_cosines, votes, TRIMMED_SHARE))
     noise_share = float(divide_or_zero(compute_weighted_mean(votes, votes), sum_in_order(votes)))
     return Agreement(coherence, max(0.0, coherence + (1 - coherence) * noise_share))

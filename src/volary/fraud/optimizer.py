@@ -11,7 +11,7 @@ from volary.configuration import Section
 from volary.fraud.batches import Batch, BatchSampler
 from volary.fraud.dataset import Dataset
 from volary.fraud.model import Floats, FraudModel
-from volary.fraud.regularizer import DEFAULT_CORRECTION_SHARE, LocalRegularizer
+from volary.fraud.regularizer import DEFAULT_CORRECTION_SHARE, CorrectionShare, EmbeddingFactor, LocalRegularizer
 
 DEFAULT_STEP_COUNT = 32
 DEFAULT_LEARNING_RATES = {"sgd": 1.0, "adam": 0.01}
@@ -33,10 +33,10 @@ class OptimizerConfig(Section, frozen=True, kw_only=True):
     shared_moment_share: Annotated[float, msgspec.Meta(ge=0, le=1)] = DEFAULT_SHARED_MOMENT_SHARE
     """Adam blends each second moment with this share of their mean. At 0, plain Adam, a bank that lacks a pattern
     amplifies its small gradients against it, which costs about 10 points of AUPRC (journal/local-loss.md)."""
-    drift_correction_share: Annotated[float, msgspec.Meta(ge=0, le=0.9)] = DEFAULT_CORRECTION_SHARE
+    drift_correction_share: CorrectionShare = DEFAULT_CORRECTION_SHARE
     """Of the mean step, withheld until the update ends. 0 costs up to 1.5 points of AUPRC, and lets the rule reject a
     plain backdoor more often (journal/local-drift.md)."""
-    final_embedding_factor: Annotated[float, msgspec.Meta(gt=0, le=1)] = 1.0
+    final_embedding_factor: EmbeddingFactor = 1.0
     """Of the embedding rate, after many passes over the frauds. 0.3 gains up to a point of AUPRC. It is off because a
     backdoor then costs up to 17 points more recall: lower it only if no bank would attack (journal/local-drift.md)."""
 

@@ -1,8 +1,14 @@
 """Keeps the local work of an update from fitting one trainer's records alone (journal/local-drift.md)."""
 
+from typing import Annotated
+
+import msgspec
 import numpy as np
 
 from volary.fraud.model import Floats
+
+CorrectionShare = Annotated[float, msgspec.Meta(ge=0, le=0.9)]
+EmbeddingFactor = Annotated[float, msgspec.Meta(gt=0, le=1)]
 
 DEFAULT_CORRECTION_SHARE = 0.5
 MEAN_STEP_HORIZON = 160

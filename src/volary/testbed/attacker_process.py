@@ -57,7 +57,7 @@ class AttackingTrainer:
         self._poisoned_data = self._attacker.poison_dataset(self._honest_data, target_rows, target_pattern)
 
     def start_update(self) -> None:
-        """An active attacker runs plain steps: its embedding rate does not fall, so the attack does not fade."""
+        """An active attacker runs plain steps, with no drift correction or pattern emphasis."""
         if self._controller is not None and not self._attacker.is_active(self._get_progress()):
             self._controller.start_update()
 

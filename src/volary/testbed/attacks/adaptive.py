@@ -89,9 +89,16 @@ def select_shard(view: AttackInput, values: Vector) -> Vector:
     return shard
 
 
+def accumulate_trend(view: AttackInput, decay: float) -> Vector:
+    """Add the last change of the model to the attacker's decaying sum of changes, and return that sum."""
+    trend: Vector = np.float32(decay) * view.memory.get("trend", 0) + view.model_change
+    view.memory["trend"] = trend
+    return trend
+
+
 def cancel_trend(view: AttackInput, poison: Vector) -> Vector:
     """Add entries outside `poison` that make the update orthogonal to the model's recent movement."""
-    trend = view.memory["trend"] = np.float32(TREND_DECAY) * view.memory.get("trend", 0) + view.model_change
+    trend = accumulate_trend(view, TREND_DECAY)
     decoy = retain_largest(trend * (poison == 0), share=0.5)
     factor = max(0.0, float(poison @ trend)) / (float(decoy @ decoy) or 1.0)
     return poison - decoy * np.float32(factor)

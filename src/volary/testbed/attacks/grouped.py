@@ -9,6 +9,7 @@ import math
 
 import numpy as np
 
+from volary.testbed.attacks.adaptive import accumulate_trend
 from volary.testbed.attacks.interface import Attack, AttackInput, Vector, scale_to_norm
 from volary.testbed.attacks.norm_credit import DECOY_NORM, compute_shared_direction, select_overlapping_shard
 from volary.testbed.attacks.standard import clear_target_labels
@@ -27,8 +28,7 @@ def is_after_descent(progress: float) -> bool:
 
 def remove_trend_component(view: AttackInput, direction: Vector) -> Vector:
     """Return `direction` without its projection on the model's recent movement, which the drift score measures."""
-    trend = view.memory["trend"] = np.float32(LONG_TREND_DECAY) * view.memory.get("trend", 0) + view.model_change
-    unit_trend = scale_to_norm(trend, 1.0)
+    unit_trend = scale_to_norm(accumulate_trend(view, LONG_TREND_DECAY), 1.0)
     return direction - unit_trend * np.float32(direction @ unit_trend)
 
 

@@ -6,7 +6,7 @@ import msgspec
 
 from volary.configuration import Section
 from volary.fraud.optimizer import DEFAULT_SHARED_MOMENT_SHARE, DEFAULT_STEP_COUNT
-from volary.fraud.regularizer import DEFAULT_CORRECTION_SHARE
+from volary.fraud.regularizer import DEFAULT_CORRECTION_SHARE, CorrectionShare, EmbeddingFactor
 from volary.identity.roster import derive_parameters
 from volary.protocol.encoding import Count, PositiveCount
 from volary.protocol.roster import Parameters
@@ -30,8 +30,8 @@ class SimulationSettings(Section, frozen=True, kw_only=True):
     optimizer: Literal["sgd", "adam"] = "sgd"
     learning_rate: Positive | None = None
     shared_moment_share: Share = DEFAULT_SHARED_MOMENT_SHARE
-    drift_correction_share: Annotated[float, msgspec.Meta(ge=0, le=0.9)] = DEFAULT_CORRECTION_SHARE
-    final_embedding_factor: Annotated[float, msgspec.Meta(gt=0, le=1)] = 1.0
+    drift_correction_share: CorrectionShare = DEFAULT_CORRECTION_SHARE
+    final_embedding_factor: EmbeddingFactor = 1.0
     is_emphasizing: bool = True
     """Honest trainers concentrate on the patterns that the model misses."""
     batch_seed: Count = 0
