@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from volary.fraud import _native
 from volary.fraud.dataset import Dataset
 from volary.fraud.schema import FEATURES_PER_NUMERIC_COLUMN, FeatureSchema, expand_numbers
 from volary.protocol.encoding import Count, PositiveCount
@@ -118,7 +119,8 @@ class FraudModel:
         shapes = dict(specification.tensor_shapes)
         parts = np.split(self.flat, np.cumsum([math.prod(shape) for shape in shapes.values()])[:-1])
         self.tensors = {name: part.reshape(shapes[name]) for name, part in zip(shapes, parts, strict=True)}
-        self.embedding = self.tensors.get(EMBEDDING_TENSOR, np.zeros((1, 0), np.float32))
+        self.embedding = self.tensors.get(EMBEDDING_TENSOR, np.zeros((1, 0), self.flat.dtype))
+        self.max_row_norm = MAX_EMBEDDING_NORMS[specification.format_version]
         self.dense = self.flat[self.embedding.size :]
         """Every parameter outside the embedding table."""
         self.layers = self.split_layers(self.dense)
@@ -146,24 +148,16 @@ class FraudModel:
 
     def encode_inputs(self, dataset: Dataset) -> tuple[Floats, NDArray[np.intp]]:
         """Return the numeric features and embedding row indices of `dataset`."""
-        return expand_numbers(dataset.numeric), (dataset.categorical % len(self.embedding)).astype(np.intp)
-
-    def limit_row_norms(self, rows: Floats) -> Floats:
-        """Shorten, in place, the embedding vectors along the last axis that exceed the format's norm."""
-        max_norm = MAX_EMBEDDING_NORMS[self.specification.format_version]
-        if math.isfinite(max_norm):
-            squared_norms = np.einsum("...i,...i->...", rows, rows)
-            rows *= (np.maximum(squared_norms / max_norm**2, 1) ** -0.5)[..., None]
-        return rows
+        return expand_numbers(dataset.numeric), (dataset.categorical % len(self.embedding)).astype(np.intp, order="C")
 
     def compute_activations(
         self, features: Floats, embedding_rows: NDArray[np.intp], is_visible: NDArray[np.bool_] | None = None
     ) -> list[Floats]:
         """Return the input of each layer, then the outputs as one column. Rows that are not visible read as zeros."""
-        embedded = self.limit_row_norms(self.embedding.take(embedding_rows, axis=0))
-        if is_visible is not None:
-            embedded[~is_visible] = 0
-        activations = [np.concatenate([features, embedded.reshape(len(features), -1)], axis=1)]
+        inputs = np.empty((len(features), len(self.layers[0][1])), self.flat.dtype)
+        inputs[:, : features.shape[1]] = features
+        _native.gather_rows(self.embedding, embedding_rows, is_visible, self.max_row_norm, inputs)
+        activations = [inputs]
         for index, (bias, weight) in enumerate(self.layers, 1):
             output = activations[-1] @ weight
             output += bias

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from volary.configuration import Section
+from volary.fraud import _native
 from volary.fraud.batches import Batch, BatchSampler
 from volary.fraud.dataset import Dataset
 from volary.fraud.model import Floats, FraudModel
@@ -53,6 +54,14 @@ def damp_mean_direction(features: Floats, bias_gradient: Floats, weight_gradient
         excess = (bias_gradient + mean_input @ numeric_gradient) * ((1 - _MAX_MEAN_INPUT_ENERGY / energy) / energy)
         bias_gradient -= excess
         numeric_gradient -= mean_input[:, None] * excess
+
+
+def _sum_row_gradients(batch: Batch, input_gradient: Floats, width: int) -> tuple[NDArray[np.intp], Floats, Floats]:
+    """Return the distinct visible embedding rows of `batch`, their read counts and their summed gradients."""
+    size = batch.embedding_rows.size
+    rows, counts, sums = np.empty(size, np.intp), np.empty(size, np.float32), np.empty((size, width), np.float32)
+    row_count = _native.sum_row_gradients(batch.embedding_rows, batch.is_visible, input_gradient, rows, counts, sums)
+    return rows[:row_count], counts[:row_count], sums[:row_count]
 
 
 class LocalOptimizer:
@@ -130,9 +139,8 @@ class LocalOptimizer:
             self.regularizer.correct_step(gradient)
             embedding_rate *= self.regularizer.advance_embedding_factor(self.sampler.pass_share)
         self.model.dense -= gradient
-        if len(visible := np.flatnonzero(batch.is_visible)):
-            row_gradients = input_gradient.reshape(batch.is_visible.size, -1).take(visible, axis=0)
-            self._update_embedding(batch.embedding_rows.take(visible), row_gradients * clip_factor, embedding_rate)
+        if self.model.embedding.size:
+            self._update_embedding(batch, input_gradient, clip_factor, embedding_rate)
 
     def _precondition_gradient(self, gradient: Floats, clip_factor: float) -> None:
         """Replace `gradient` with Adam's step."""
@@ -145,18 +153,16 @@ class LocalOptimizer:
         np.divide(first_moment, np.sqrt((1 - share) * second_moment + share * second_moment.mean()), out=gradient)
         gradient *= self.learning_rate
 
-    def _update_embedding(self, embedding_rows: NDArray[np.intp], input_gradient: Floats, rate: float) -> None:
+    def _update_embedding(self, batch: Batch, input_gradient: Floats, clip_factor: float, rate: float) -> None:
         """A row read n times gets its summed gradient over sqrt(n): frequent rows stay stable and rare ones move."""
-        width = self.model.embedding.shape[1]
-        rows, inverse, counts = np.unique(embedding_rows, return_inverse=True, return_counts=True)
-        steps = np.zeros((len(rows), width), np.float32)
-        np.add.at(steps.ravel(), (inverse[:, None] * width + np.arange(width)).ravel(), input_gradient.ravel())
+        rows, counts, sums = _sum_row_gradients(batch, input_gradient, self.model.embedding.shape[1])
         if self.config.name == "adam":
-            moments = self._row_moments[rows]
-            moments += (1 - _ADAM_DECAYS[1]) * (np.square(steps).mean(axis=1) - moments)
+            moments = self._row_moments.take(rows)
+            mean_squares = np.einsum("ij,ij->i", sums, sums) * (clip_factor**2 / sums.shape[1])
+            moments += (1 - _ADAM_DECAYS[1]) * (mean_squares - moments)
             self._row_moments[rows] = moments
             divisors = np.sqrt(moments) + _EMBEDDING_ADAM_EPSILON
         else:
-            divisors = np.sqrt(counts, dtype=np.float32)
-        steps *= (rate / divisors)[:, None]
-        self.model.embedding[rows] = self.model.limit_row_norms(self.model.embedding.take(rows, axis=0) - steps)
+            divisors = np.sqrt(counts)
+        rates = np.divide(rate * clip_factor, divisors, dtype=np.float32)
+        _native.subtract_rows(self.model.embedding, rows, sums, rates, self.model.max_row_norm)
