@@ -159,9 +159,11 @@ class FraudModel:
         _native.gather_rows(self.embedding, embedding_rows, is_visible, self.max_row_norm, inputs)
         activations = [inputs]
         for index, (bias, weight) in enumerate(self.layers, 1):
-            output = activations[-1] @ weight
+            output = activations[-1].dot(weight)
             output += bias
-            activations.append(np.maximum(output, 0, out=output) if index < len(self.layers) else output)
+            if index < len(self.layers):
+                np.maximum(output, np.zeros(len(bias), output.dtype), out=output)  # numpy is slower with a scalar 0.
+            activations.append(output)
         return activations
 
     def compute_scores(self, dataset: Dataset) -> Floats:

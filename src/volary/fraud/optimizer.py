@@ -1,5 +1,6 @@
 """Local training: SGD or Adam, and updates of only the embedding rows that a batch reads."""
 
+import functools
 import math
 from typing import Annotated, Literal
 
@@ -42,18 +43,27 @@ class OptimizerConfig(Section, frozen=True, kw_only=True):
     backdoor then costs up to 17 points more recall: lower it only if no bank would attack (journal/local-drift.md)."""
 
 
+@functools.lru_cache(maxsize=8)
+def _get_constant_vector(length: int, value: float) -> Floats:
+    """A product with this vector sums or averages the rows of a batch several times faster than `sum` or `mean`."""
+    vector = np.full(length, value, np.float32)
+    vector.flags.writeable = False
+    return vector
+
+
 def damp_mean_direction(features: Floats, bias_gradient: Floats, weight_gradient: Floats) -> None:
     """Shrink the first layer's gradient along the mean input, in place (journal/local-loss.md).
 
     Inputs are not centred, and the curvature in that direction grows with the mean's squared norm. Undamped, it limits
     the learning rate of all other directions, and a step beyond the limit leaves hidden units inactive for good.
     """
-    mean_input, numeric_gradient = features.mean(axis=0), weight_gradient[: features.shape[1]]
-    energy = 1 + float(mean_input @ mean_input)
+    mean_input = _get_constant_vector(len(features), 1 / len(features)).dot(features)
+    energy = 1 + float(mean_input.dot(mean_input))
     if energy > _MAX_MEAN_INPUT_ENERGY:
-        excess = (bias_gradient + mean_input @ numeric_gradient) * ((1 - _MAX_MEAN_INPUT_ENERGY / energy) / energy)
+        numeric_gradient = weight_gradient[: len(mean_input)]
+        excess = (bias_gradient + mean_input.dot(numeric_gradient)) * ((1 - _MAX_MEAN_INPUT_ENERGY / energy) / energy)
         bias_gradient -= excess
-        numeric_gradient -= mean_input[:, None] * excess
+        numeric_gradient -= mean_input[:, None].dot(excess[None])
 
 
 def _sum_row_gradients(batch: Batch, input_gradient: Floats, width: int) -> tuple[NDArray[np.intp], Floats, Floats]:
@@ -113,18 +123,19 @@ class LocalOptimizer:
         probabilities = 0.5 + 0.5 * np.tanh(0.5 * (outputs + batch.logit_offsets[:, None]))
         errors: Floats = np.subtract(probabilities, batch.labels[:, None], dtype=np.float32)
         errors /= self.config.batch_size
+        ones = _get_constant_vector(len(errors), 1.0)
         for index in reversed(range(len(inputs))):
             bias_gradient, weight_gradient = gradient_layers[index]
-            errors.sum(axis=0, out=bias_gradient)
+            ones.dot(errors, out=bias_gradient)
             np.matmul(inputs[index].T, errors, out=weight_gradient)
             if index:
-                errors = np.dot(errors, self.model.layers[index][1].T)
-                errors *= inputs[index] > 0
-        input_gradient: Floats = errors @ self.model.layers[0][1][batch.features.shape[1] :].T
+                errors = errors.dot(self.model.layers[index][1].T)
+                errors *= (inputs[index] > 0).astype(np.float32)
+        input_gradient: Floats = errors.dot(self.model.layers[0][1][batch.features.shape[1] :].T)
         return input_gradient
 
     def _apply_gradients(self, gradient: Floats, batch: Batch, input_gradient: Floats) -> None:
-        norm = math.sqrt(float(gradient @ gradient) + float(np.vdot(input_gradient, input_gradient)))
+        norm = math.sqrt(float(gradient.dot(gradient)) + float(np.vdot(input_gradient, input_gradient)))
         if not math.isfinite(norm):
             return
         self.step_count += 1
