@@ -65,18 +65,17 @@ class BatchSampler:
         for start in range(0, batch_count, prefetch_count):
             rows, offsets = self._draw_rows(min(prefetch_count, batch_count - start))
             sample = self.dataset.select_rows(rows.ravel())
-            counts = self._category_counts[rows.ravel()]
+            counts = self._category_counts.take(rows.ravel(), axis=0)
             is_visible = self._rng.random(counts.shape, np.float32) * counts >= 1
-            fields = Batch(*model.encode_inputs(sample), is_visible, sample.labels, offsets.ravel())
-            for first_row in range(0, rows.size, rows.shape[1]):
-                yield Batch._make(field[first_row : first_row + rows.shape[1]] for field in fields)
+            fields = (*model.encode_inputs(sample), is_visible, sample.labels, offsets.ravel())
+            yield from map(Batch, *(field.reshape(rows.shape + field.shape[1:]) for field in fields))
 
-    def _draw_rows(self, batch_count: int) -> tuple[NDArray[np.uint32], Floats]:
+    def _draw_rows(self, batch_count: int) -> tuple[NDArray[np.intp], Floats]:
         """Return row indices and logit offsets, indexed [batch, position]."""
         draws = self._rng.random((batch_count, self._fraud_count)) * self._cumulative_weights[-1:].sum()
         frauds = np.searchsorted(self._cumulative_weights, draws)
         legitimate = self._rng.integers(len(self.legitimate_rows), size=(batch_count, self._legitimate_count))
-        rows = np.hstack([self.fraud_rows[frauds], self.legitimate_rows[legitimate]])
+        rows = np.concatenate([self.fraud_rows[frauds], self.legitimate_rows[legitimate]], axis=1, dtype=np.intp)
         offsets = np.full(rows.shape, self._prior_log_odds + LEGITIMATE_MARGIN, np.float32)
         offsets[:, : self._fraud_count] = self._fraud_offsets[frauds]
         return rows, offsets

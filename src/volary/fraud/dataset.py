@@ -31,6 +31,8 @@ class Dataset:
         return self.numeric, self.categorical, self.labels, self.patterns
 
     def select_rows(self, rows: slice | NDArray[np.integer] | NDArray[np.bool_]) -> "Dataset":
+        if isinstance(rows, np.ndarray) and rows.dtype != np.bool_:
+            return Dataset(*(array.take(rows, axis=0) for array in self.get_arrays()))  # Faster than indexing.
         return Dataset(*(array[rows] for array in self.get_arrays()))
 
 
