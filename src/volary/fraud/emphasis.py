@@ -5,6 +5,7 @@ so it clusters its frauds. A cluster's gap is the recall that local work gains o
 model detects have none. An integral controller raises the level of a cluster whose gap exceeds that of the others.
 """
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -38,6 +39,14 @@ class _Probes(NamedTuple):
 
     inputs: tuple[Floats, NDArray[np.intp]]
     global_detections: Floats
+
+
+def _compute_quantile(values: Floats, share: float) -> float:
+    """Equals `np.quantile` for 0 <= `share` < 1, without its overhead, which is many times the cost of the sort."""
+    ordered = np.sort(values)
+    index, fraction = divmod(share * (len(values) - 1), 1)
+    lower, upper = ordered[int(index) : int(index) + 2].tolist()
+    return math.nan if math.isnan(ordered[-1]) else float(lower + fraction * (upper - lower))
 
 
 class PatternEmphasis:
@@ -80,13 +89,13 @@ class PatternEmphasis:
         fraud_count = len(self.levels)
         with np.errstate(over="ignore", invalid="ignore"):
             _, hidden, *_, outputs = self._optimizer.model.compute_activations(features, embedding_rows)
-            threshold = np.quantile(outputs[fraud_count:], 1 - DEFAULT_FALSE_POSITIVE_RATE)
+            threshold = _compute_quantile(outputs[fraud_count:, 0], 1 - DEFAULT_FALSE_POSITIVE_RATE)
             detections = 0.5 + 0.5 * np.tanh(outputs[:fraud_count, 0] - threshold)
         return detections.astype(np.float32), hidden[:fraud_count]
 
     def _cluster_frauds(self, hidden: Floats) -> NDArray[np.intp]:
         points = hidden - hidden.mean(axis=0, dtype=np.float64)
-        points /= np.linalg.norm(points, axis=1, keepdims=True) + 1e-9
+        points /= np.sqrt(np.vecdot(points, points))[:, None] + 1e-9
         return cluster_rows(points, min(_MAX_CLUSTER_COUNT, len(points) // _MIN_CLUSTER_SIZE), self._rng)
 
     def _adjust_levels(self, clusters: NDArray[np.intp], global_detections: Floats, local_detections: Floats) -> None:
