@@ -3,7 +3,7 @@
  * Every argument is checked before the first write. The GIL is held throughout, because a call takes microseconds. */
 #include "../../codec/native/binding.h"
 
-#include <math.h>
+#include <tgmath.h>
 
 /* "O&" converters. Unlike "y*" and "w*", they also request the element type and the shape. */
 static int parse_input(PyObject *array, void *buffer) {
@@ -31,13 +31,15 @@ static bool are_rows_in_table(const Py_buffer *rows, const Py_buffer *table) {
     return is_valid;
 }
 
-/* Copy a row, shortened to `max_norm`. An infinite `max_norm` changes no value. `target` may equal `source`. */
+/* Copy a row, shortened to `max_norm`. An infinite `max_norm` changes no value. `target` may equal `source`.
+ * Many rows have a norm near `max_norm`, so the factor is selected without a branch on the norm. */
 #define COPY_BOUNDED_ROW(type, target, source, width, max_norm)                                                        \
     do {                                                                                                               \
-        type *to = (type *)(target), squared_norm = 0;                                                                 \
+        type *to = (type *)(target), limit = (type)(max_norm), squared_norm = 0;                                       \
         const type *from = (const type *)(source);                                                                     \
         for (size_t k = 0; k < (width); k++) squared_norm += from[k] * from[k];                                        \
-        type factor = squared_norm > (max_norm) * (max_norm) ? (type)((max_norm) / sqrt(squared_norm)) : 1;            \
+        type factor = limit / sqrt(squared_norm);                                                                      \
+        factor = MIN(factor, (type)1);                                                                                 \
         for (size_t k = 0; k < (width); k++) to[k] = from[k] * factor;                                                 \
     } while (0)
 
