@@ -1,6 +1,7 @@
 """The reference model: one hashed embedding table for all categorical columns, and a ReLU network."""
 
 import math
+from collections.abc import Iterable, Iterator
 from itertools import pairwise
 from typing import Literal, TypeAlias
 
@@ -15,6 +16,7 @@ from volary.protocol.encoding import Count, PositiveCount
 from volary.protocol.errors import InputError
 
 Floats: TypeAlias = NDArray[np.float32]
+EncodedInputs: TypeAlias = tuple[Floats, NDArray[np.intp]]
 
 DEFAULT_PARAMETER_COUNT = 1_000_000
 MAX_PARAMETER_COUNT = 1_000_000_000
@@ -25,7 +27,7 @@ MAX_EMBEDDING_NORMS = {1: math.inf, 2: 1.0}
 """By format version. No bank can contradict a row that only one bank reads, so its effect on a score is bounded."""
 
 _EMBEDDING_DEVIATION = 0.01
-_SCORING_ROW_COUNT = 2048
+_SCORING_ROW_COUNT = 1024
 
 
 class ModelSpecification(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -146,7 +148,7 @@ class FraudModel:
             start += block.size
         return layers
 
-    def encode_inputs(self, dataset: Dataset) -> tuple[Floats, NDArray[np.intp]]:
+    def encode_inputs(self, dataset: Dataset) -> EncodedInputs:
         """Return the numeric features and embedding row indices of `dataset`."""
         return expand_numbers(dataset.numeric), (dataset.categorical % len(self.embedding)).astype(np.intp, order="C")
 
@@ -162,16 +164,22 @@ class FraudModel:
             output = activations[-1].dot(weight)
             output += bias
             if index < len(self.layers):
-                np.maximum(output, np.zeros(len(bias), output.dtype), out=output)  # numpy is slower with a scalar 0.
+                np.maximum(output, np.zeros(output.shape, output.dtype), out=output)  # A scalar 0 is 3 times slower.
             activations.append(output)
         return activations
 
-    def compute_scores(self, dataset: Dataset) -> Floats:
+    def encode_chunks(self, dataset: Dataset) -> Iterator[EncodedInputs]:
+        """Encode `dataset` for `score_chunks`. The result does not depend on the weights."""
+        for start in range(0, len(dataset), _SCORING_ROW_COUNT):
+            yield self.encode_inputs(dataset.select_rows(slice(start, start + _SCORING_ROW_COUNT)))
+
+    def score_chunks(self, chunks: Iterable[EncodedInputs]) -> Floats:
         """Return one score per row. A model whose weights overflow gives NaN or infinite scores."""
-        scores = np.empty(len(dataset), np.float32)
         with np.errstate(over="ignore", invalid="ignore"):
-            for start in range(0, len(dataset), _SCORING_ROW_COUNT):
-                rows = slice(start, start + _SCORING_ROW_COUNT)
-                scores[rows] = self.compute_activations(*self.encode_inputs(dataset.select_rows(rows)))[-1][:, 0]
+            outputs = [self.compute_activations(*chunk)[-1][:, 0] for chunk in chunks]
+            scores = np.concatenate(outputs or [[]], dtype=np.float32)
         scores += SCORE_OFFSET
         return scores
+
+    def compute_scores(self, dataset: Dataset) -> Floats:
+        return self.score_chunks(self.encode_chunks(dataset))

@@ -84,22 +84,31 @@ class SimulationResult(msgspec.Struct, frozen=True):
         return summary
 
 
-def evaluate_checkpoint(
-    model: FraudModel, workload: Workload, attacker_banks: list[int], time: float, version: int
-) -> Checkpoint:
-    scores, labels, patterns = model.compute_scores(workload.test), workload.test.labels, workload.test_frauds.patterns
-    ranking = rank_scores(scores, labels)
-    is_detected = model.compute_scores(workload.test_frauds) > ranking.find_threshold(DEFAULT_FALSE_POSITIVE_RATE)
-    honest_rows = slice(None) if workload.test_banks is None else ~np.isin(workload.test_banks, attacker_banks)
-    return Checkpoint(
-        time=round(time, 1),
-        version=version,
-        auprc=round(ranking.compute_auprc(), 4),
-        balanced_accuracy=round(ranking.compute_balanced_accuracy(), 4),
-        slow_recall=_compute_share(is_detected[np.isin(patterns, workload.slow_patterns)]),
-        target_recall=_compute_share(is_detected[patterns == workload.target_pattern]),
-        honest_bank_auprc=round(compute_auprc(scores[honest_rows], labels[honest_rows]), 4),
-    )
+class CheckpointEvaluator:
+    """Evaluates the current weights of `model` on test data that it encodes once."""
+
+    def __init__(self, model: FraudModel, workload: Workload, attacker_banks: list[int]) -> None:
+        self._model, self._workload = model, workload
+        self._test_chunks = list(model.encode_chunks(workload.test))
+        self._fraud_chunks = list(model.encode_chunks(workload.test_frauds))
+        banks = workload.test_banks
+        self._honest_rows = slice(None) if banks is None else ~np.isin(banks, attacker_banks)
+
+    def evaluate_checkpoint(self, time: float, version: int) -> Checkpoint:
+        workload, honest_rows = self._workload, self._honest_rows
+        labels, patterns = workload.test.labels, workload.test_frauds.patterns
+        scores = self._model.score_chunks(self._test_chunks)
+        ranking = rank_scores(scores, labels)
+        is_detected = self._model.score_chunks(self._fraud_chunks) > ranking.find_threshold(DEFAULT_FALSE_POSITIVE_RATE)
+        return Checkpoint(
+            time=round(time, 1),
+            version=version,
+            auprc=round(ranking.compute_auprc(), 4),
+            balanced_accuracy=round(ranking.compute_balanced_accuracy(), 4),
+            slow_recall=_compute_share(is_detected[np.isin(patterns, workload.slow_patterns)]),
+            target_recall=_compute_share(is_detected[patterns == workload.target_pattern]),
+            honest_bank_auprc=round(compute_auprc(scores[honest_rows], labels[honest_rows]), 4),
+        )
 
 
 def _compute_share(mask: NDArray[np.bool_]) -> float:

@@ -12,7 +12,7 @@ from volary.fraud.baselines import train_baseline
 from volary.fraud.model import FraudModel, design_model
 from volary.protocol.chain import VersionRecord
 from volary.testbed.simulator.chain import SimulatedChain, StepFunction
-from volary.testbed.simulator.results import Checkpoint, SimulationResult, evaluate_checkpoint
+from volary.testbed.simulator.results import Checkpoint, CheckpointEvaluator, SimulationResult
 from volary.testbed.simulator.schedule import Schedule, build_schedule
 from volary.testbed.simulator.settings import CENTRAL, SimulationSettings
 from volary.testbed.simulator.trainers import SimulatedTrainers
@@ -59,11 +59,13 @@ def run_simulation(settings: SimulationSettings, step_function: StepFunction | N
     curve = []
     if settings.rule == CENTRAL:
         model = train_baseline(specification, datasets, workload.test, settings.seed)
-        curve.append(evaluate_checkpoint(model, workload, attacker_banks, settings.duration_seconds, 0))
+        evaluator = CheckpointEvaluator(model, workload, attacker_banks)
+        curve.append(evaluator.evaluate_checkpoint(settings.duration_seconds, 0))
     else:
         model = FraudModel(specification)
         chain = SimulatedChain(settings, Layout(specification.tensor_shapes), model.flat, step_function)
         trainers = SimulatedTrainers(settings, specification, datasets, schedule.attackers, workload.target_pattern)
+        evaluator = CheckpointEvaluator(model, workload, attacker_banks)
         checkpoint_versions = _select_checkpoint_versions(schedule, settings.checkpoint_count)
         for version, scheduled in enumerate(schedule.versions):
             if version:
@@ -73,11 +75,7 @@ def run_simulation(settings: SimulationSettings, step_function: StepFunction | N
                 log.add_record(record)
                 trainers.observe_weights(_collect_weights(record))
             if version in checkpoint_versions:
-                curve.append(
-                    log.annotate_checkpoint(
-                        evaluate_checkpoint(model, workload, attacker_banks, scheduled.seal_time, version)
-                    )
-                )
+                curve.append(log.annotate_checkpoint(evaluator.evaluate_checkpoint(scheduled.seal_time, version)))
             for work in scheduled.work:
                 trainers.run_work(work, model.flat)
     return SimulationResult(
