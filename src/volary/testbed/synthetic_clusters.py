@@ -47,7 +47,7 @@ class ClusterGenerator(SyntheticGenerator):
         noise = values[fraud_rows, 1:]
         values[fraud_rows, 1:] = np.where(centers, centers + _CLUSTER_DEVIATION * noise, noise)
         values[fraud_rows, 0] += 0.7
-        values += self._bank_shifts[banks]
+        values += self._bank_shifts.take(banks, axis=0)
 
         local_offsets = self._merchant_offsets[banks] * (rng.random(row_count) < 0.3)
         merchants = (draw_zipf_ranks(rng, _MERCHANT_COUNT, row_count) + local_offsets) % _MERCHANT_COUNT

@@ -47,8 +47,9 @@ class SimulatedTrainers:
             batch_rng, probe_rng = np.random.default_rng([settings.seed, index, 3, settings.batch_seed]).spawn(2)
             self._optimizers.append(LocalOptimizer(self._model, dataset, batch_rng, config))
             self._controllers.append(UpdateController(self._optimizers[-1], probe_rng, settings.is_emphasizing))
-        self._working_trainers: set[int] = set()
-        self._residuals, self._local_changes = np.zeros((2, len(datasets), self._layout.size), np.float32)
+        self._residuals = np.zeros((len(datasets), self._layout.size), np.float32)
+        self._local_changes: dict[int, FloatArray] = {}
+        """Of the trainers that are within an update."""
         self._contents: dict[Submission, bytes | FloatArray] = {}
         attack = load_attack(settings.attack)
         self._attackers = {
@@ -76,22 +77,22 @@ class SimulatedTrainers:
             dataset = self._poisoned_datasets[trainer] if is_active else self._datasets[trainer]
             if dataset is not optimizer.dataset:
                 optimizer.set_dataset(dataset)
-        change = self._local_changes[trainer]
+        flat, change = self._model.flat, self._local_changes.pop(trainer, None)
         with np.errstate(over="ignore", invalid="ignore"):
-            np.add(base, change, out=self._model.flat)
-            if not is_active and trainer not in self._working_trainers:
-                self._controllers[trainer].start_update()
+            if change is not None:
+                np.add(base, change, out=flat)
+            else:
+                flat[:] = base
+                if not is_active:
+                    self._controllers[trainer].start_update()
             optimizer.run_steps(work.step_count)
-            if work.submission is not None:
-                self._controllers[trainer].finish_update()
-            np.subtract(self._model.flat, base, out=change)
-        if work.submission is None:
-            self._working_trainers.add(trainer)
-            return
-        self._working_trainers.discard(trainer)
-        if np.isfinite(change).all():
-            residual += change
-        change.fill(0)
+            if work.submission is None:
+                self._local_changes[trainer] = np.subtract(flat, base, out=change)
+                return
+            self._controllers[trainer].finish_update()
+            flat -= base
+        if np.isfinite(flat).all():
+            residual += flat
         if attacker:
             self._own_updates[work.submission] = residual.copy()
         if self._settings.rule == DENSE_FEDBUFF:
