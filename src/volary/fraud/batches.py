@@ -64,14 +64,14 @@ class BatchSampler:
         prefetch_count = max(1, _PREFETCHED_ROW_COUNT // (self._fraud_count + self._legitimate_count))
         for start in range(0, batch_count, prefetch_count):
             rows, offsets = self._draw_rows(min(prefetch_count, batch_count - start))
-            sample = self.dataset.select_rows(rows.ravel())
+            labels = np.tile(np.arange(rows.shape[1]) < self._fraud_count, len(rows))
             counts = self._category_counts.take(rows.ravel(), axis=0)
             is_visible = self._rng.random(counts.shape, np.float32) * counts >= 1
-            fields = (*model.encode_inputs(sample), is_visible, sample.labels, offsets.ravel())
+            fields = (*model.encode_inputs(self.dataset, rows.ravel()), is_visible, labels, offsets.ravel())
             yield from map(Batch, *(field.reshape(rows.shape + field.shape[1:]) for field in fields))
 
     def _draw_rows(self, batch_count: int) -> tuple[NDArray[np.intp], Floats]:
-        """Return row indices and logit offsets, indexed [batch, position]."""
+        """Return row indices and logit offsets, indexed [batch, position]. Frauds come first."""
         draws = self._rng.random((batch_count, self._fraud_count)) * self._cumulative_weights[-1:].sum()
         frauds = np.searchsorted(self._cumulative_weights, draws)
         legitimate = self._rng.integers(len(self.legitimate_rows), size=(batch_count, self._legitimate_count))

@@ -2,12 +2,14 @@
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
 
 from volary.fraud.schema import FeatureSchema, Scaling, compress_numbers, hash_categories
+
+RowSelection: TypeAlias = slice | NDArray[np.integer] | NDArray[np.bool_]
 
 NO_PATTERN = -1
 
@@ -30,10 +32,15 @@ class Dataset:
     def get_arrays(self) -> tuple[NDArray[Any], ...]:
         return self.numeric, self.categorical, self.labels, self.patterns
 
-    def select_rows(self, rows: slice | NDArray[np.integer] | NDArray[np.bool_]) -> "Dataset":
-        if isinstance(rows, np.ndarray) and rows.dtype != np.bool_:
-            return Dataset(*(array.take(rows, axis=0) for array in self.get_arrays()))  # Faster than indexing.
-        return Dataset(*(array[rows] for array in self.get_arrays()))
+    def select_rows(self, rows: RowSelection) -> "Dataset":
+        return Dataset(*(select_array_rows(array, rows) for array in self.get_arrays()))
+
+
+def select_array_rows(array: NDArray[Any], rows: RowSelection) -> NDArray[Any]:
+    """Return `array[rows]`. For indices into a contiguous matrix, `take` is several times faster."""
+    if isinstance(rows, np.ndarray) and rows.dtype != np.bool_ and array.flags.c_contiguous:
+        return array.take(rows, axis=0)
+    return array[rows]
 
 
 def allocate_dataset(schema: FeatureSchema, row_count: int) -> Dataset:

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from volary.fraud.batches import BatchSampler
 from volary.fraud.clustering import cluster_rows
 from volary.fraud.metrics import DEFAULT_FALSE_POSITIVE_RATE
-from volary.fraud.model import Floats
+from volary.fraud.model import EncodedInputs, Floats
 from volary.fraud.optimizer import LocalOptimizer
 
 MIN_FRAUD_COUNT = 40
@@ -37,7 +37,7 @@ _PRIOR_COUNT = 10
 class _Probes(NamedTuple):
     """The probed frauds, then legitimate records."""
 
-    inputs: tuple[Floats, NDArray[np.intp]]
+    inputs: EncodedInputs
     global_detections: Floats
 
 
@@ -70,8 +70,8 @@ class PatternEmphasis:
         sampler = self._sampler
         if len(sampler.fraud_rows) >= MIN_FRAUD_COUNT and len(sampler.legitimate_rows):
             legitimate_rows = self._rng.choice(sampler.legitimate_rows, _MAX_PROBE_COUNT)
-            records = sampler.dataset.select_rows(np.append(sampler.fraud_rows[self._probed_frauds], legitimate_rows))
-            inputs = self._optimizer.model.encode_inputs(records)
+            rows = np.append(sampler.fraud_rows[self._probed_frauds], legitimate_rows)
+            inputs = self._optimizer.model.encode_inputs(sampler.dataset, rows)
             self._probes = _Probes(inputs, self._score_probes(*inputs)[0])
 
     def finish_update(self) -> None:

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from volary.fraud import _native
-from volary.fraud.dataset import Dataset
+from volary.fraud.dataset import Dataset, RowSelection, select_array_rows
 from volary.fraud.schema import FEATURES_PER_NUMERIC_COLUMN, FeatureSchema, expand_numbers
 from volary.protocol.encoding import Count, PositiveCount
 from volary.protocol.errors import InputError
@@ -148,9 +148,12 @@ class FraudModel:
             start += block.size
         return layers
 
-    def encode_inputs(self, dataset: Dataset) -> EncodedInputs:
-        """Return the numeric features and embedding row indices of `dataset`."""
-        return expand_numbers(dataset.numeric), (dataset.categorical % len(self.embedding)).astype(np.intp, order="C")
+    def encode_inputs(self, dataset: Dataset, rows: RowSelection = slice(None)) -> EncodedInputs:
+        """Return the numeric features and embedding row indices of `rows` of `dataset`."""
+        numeric, categorical = select_array_rows(dataset.numeric, rows), select_array_rows(dataset.categorical, rows)
+        row_count = len(self.embedding)
+        embedding_rows = categorical - categorical // row_count * row_count  # numpy vectorizes `//`, but not `%`.
+        return expand_numbers(numeric), embedding_rows.astype(np.intp, order="C")
 
     def compute_activations(
         self, features: Floats, embedding_rows: NDArray[np.intp], is_visible: NDArray[np.bool_] | None = None
@@ -171,7 +174,7 @@ class FraudModel:
     def encode_chunks(self, dataset: Dataset) -> Iterator[EncodedInputs]:
         """Encode `dataset` for `score_chunks`. The result does not depend on the weights."""
         for start in range(0, len(dataset), _SCORING_ROW_COUNT):
-            yield self.encode_inputs(dataset.select_rows(slice(start, start + _SCORING_ROW_COUNT)))
+            yield self.encode_inputs(dataset, slice(start, start + _SCORING_ROW_COUNT))
 
     def score_chunks(self, chunks: Iterable[EncodedInputs]) -> Floats:
         """Return one score per row. A model whose weights overflow gives NaN or infinite scores."""
