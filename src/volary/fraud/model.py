@@ -180,7 +180,7 @@ class FraudModel:
         """Return one score per row. A model whose weights overflow gives NaN or infinite scores."""
         with np.errstate(over="ignore", invalid="ignore"):
             outputs = [self.compute_activations(*chunk)[-1][:, 0] for chunk in chunks]
-            scores = np.concatenate(outputs or [[]], dtype=np.float32)
+            scores = np.concatenate([np.empty(0, np.float32), *outputs], dtype=np.float32)
         scores += SCORE_OFFSET
         return scores
 

@@ -61,10 +61,12 @@ static PyObject *call_gather_rows(PyObject *module, PyObject *arguments) {
     size_t width = table.shape[1], column_count = rows.shape[1], row_size = width * table.itemsize;
     REQUIRE(width == 0 || column_count <= inputs.shape[1] / width);
     const uint8_t *flags = is_visible.buf;
+    const size_t *indices = rows.buf;
+    for (size_t i = 0; i < LENGTH(rows, size_t); i++) __builtin_prefetch((char *)table.buf + indices[i] * row_size);
     for (size_t record = 0, i = 0; record < (size_t)rows.shape[0]; record++) {
         char *target = (char *)inputs.buf + (record + 1) * inputs.shape[1] * inputs.itemsize - column_count * row_size;
         for (size_t column = 0; column < column_count; column++, i++, target += row_size) {
-            const char *source = (char *)table.buf + ((size_t *)rows.buf)[i] * row_size;
+            const char *source = (char *)table.buf + indices[i] * row_size;
             if (flags && !flags[i]) memset(target, 0, row_size);
             else if (is_float) COPY_BOUNDED_ROW(float, target, source, width, max_norm);
             else COPY_BOUNDED_ROW(double, target, source, width, max_norm);
