@@ -1,5 +1,6 @@
 """Training batches: class-balanced, with a margin and with rare categories hidden (journal/local-loss.md)."""
 
+import itertools
 import math
 from collections.abc import Iterator
 from typing import NamedTuple
@@ -61,21 +62,23 @@ class BatchSampler:
         self._fraud_offsets = (self._prior_log_odds - FRAUD_MARGIN - extra_margins).astype(np.float32)
 
     def draw_batches(self, model: FraudModel, batch_count: int) -> Iterator[Batch]:
-        prefetch_count = max(1, _PREFETCHED_ROW_COUNT // (self._fraud_count + self._legitimate_count))
+        labels = np.arange(self._fraud_count + self._legitimate_count) < self._fraud_count
+        labels.flags.writeable = False  # All batches share it.
+        prefetch_count = max(1, _PREFETCHED_ROW_COUNT // len(labels))
         for start in range(0, batch_count, prefetch_count):
             rows, offsets = self._draw_rows(min(prefetch_count, batch_count - start))
-            labels = np.tile(np.arange(rows.shape[1]) < self._fraud_count, len(rows))
-            counts = self._category_counts.take(rows.ravel(), axis=0)
+            counts = self._category_counts.take(rows, axis=0)
             is_visible = self._rng.random(counts.shape, np.float32) * counts >= 1
-            fields = (*model.encode_inputs(self.dataset, rows.ravel()), is_visible, labels, offsets.ravel())
-            yield from map(Batch, *(field.reshape(rows.shape + field.shape[1:]) for field in fields))
+            inputs = model.encode_inputs(self.dataset, rows.ravel())
+            features, embedding_rows = (array.reshape(rows.shape + array.shape[1:]) for array in inputs)
+            yield from map(Batch, features, embedding_rows, is_visible, itertools.repeat(labels), offsets)
 
-    def _draw_rows(self, batch_count: int) -> tuple[NDArray[np.intp], Floats]:
+    def _draw_rows(self, batch_count: int) -> tuple[NDArray[np.uint32], Floats]:
         """Return row indices and logit offsets, indexed [batch, position]. Frauds come first."""
         draws = self._rng.random((batch_count, self._fraud_count)) * self._cumulative_weights[-1:].sum()
         frauds = np.searchsorted(self._cumulative_weights, draws)
         legitimate = self._rng.integers(len(self.legitimate_rows), size=(batch_count, self._legitimate_count))
-        rows = np.concatenate([self.fraud_rows[frauds], self.legitimate_rows[legitimate]], axis=1, dtype=np.intp)
+        rows = np.concatenate([self.fraud_rows.take(frauds), self.legitimate_rows.take(legitimate)], axis=1)
         offsets = np.full(rows.shape, self._prior_log_odds + LEGITIMATE_MARGIN, np.float32)
         offsets[:, : self._fraud_count] = self._fraud_offsets[frauds]
         return rows, offsets

@@ -94,9 +94,11 @@ class PatternEmphasis:
         return detections.astype(np.float32), hidden[:fraud_count]
 
     def _cluster_frauds(self, hidden: Floats) -> NDArray[np.intp]:
-        points = hidden - hidden.mean(axis=0, dtype=np.float64)
+        points = hidden.astype(np.float64)
+        points -= points.mean(axis=0)
         points /= np.sqrt(np.vecdot(points, points))[:, None] + 1e-9
-        return cluster_rows(points, min(_MAX_CLUSTER_COUNT, len(points) // _MIN_CLUSTER_SIZE), self._rng)
+        cluster_count = min(_MAX_CLUSTER_COUNT, len(points) // _MIN_CLUSTER_SIZE)
+        return cluster_rows(points.astype(np.float32), cluster_count, self._rng)
 
     def _adjust_levels(self, clusters: NDArray[np.intp], global_detections: Floats, local_detections: Floats) -> None:
         """Early in training every gap is large, so gaps count only as far as the version detects some cluster."""

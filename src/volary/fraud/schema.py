@@ -84,9 +84,9 @@ def expand_numbers(compressed: NDArray[np.float32]) -> NDArray[np.float32]:
     The periodic pair resolves relative differences at any magnitude. A missing value maps to (0, 0, 1), the centre of
     that circle, which no number reaches.
     """
-    features = np.concatenate(
-        [np.clip(compressed / 4, -2, 2), np.sin(compressed), 1 - np.cos(compressed)], axis=1, dtype=np.float32
-    )
+    linear, cosines = compressed * 0.25, np.cos(compressed)
+    blocks = [linear.clip(-2, 2, out=linear), np.sin(compressed), np.subtract(1, cosines, out=cosines)]
+    features = np.concatenate(blocks, axis=1, dtype=np.float32)
     is_missing = np.isnan(compressed)
     if is_missing.any():
         for block, fill_value in zip(np.hsplit(features, FEATURES_PER_NUMERIC_COLUMN), (0, 0, 1), strict=True):
