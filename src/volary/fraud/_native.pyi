@@ -1,4 +1,4 @@
-"""Embedding kernels, built from native/embedding.c. The cost of each is independent of the table's row count.
+"""Kernels of the reference model, built from native/module.c. No cost depends on the embedding table's row count.
 
 Arrays are C-contiguous, and an output overlaps no other argument. A wrong element type or size, or a row index outside
 `table`, raises ValueError before anything is written.
@@ -29,3 +29,9 @@ def sum_row_gradients(
 
 def subtract_rows(table: _Floats, rows: _Indices, steps: _Floats, rates: _Floats, max_norm: float, /) -> None:
     """Subtract `rates[i] * steps[i]` from `table[rows[i]]`, and shorten the result to `max_norm`."""
+
+def apply_relu(outputs: _Floats, bias: _Floats, /) -> None:
+    """Replace `outputs` with `maximum(outputs + bias, 0)`. Both may also be float64."""
+
+def backpropagate_relu(errors: _Floats, activations: _Floats, /) -> None:
+    """Set `errors` to 0 where `activations` is not positive."""

@@ -165,9 +165,10 @@ class FraudModel:
         activations = [inputs]
         for index, (bias, weight) in enumerate(self.layers, 1):
             output = activations[-1].dot(weight)
-            output += bias
             if index < len(self.layers):
-                np.maximum(output, np.zeros(output.shape, output.dtype), out=output)  # A scalar 0 is 3 times slower.
+                _native.apply_relu(output, bias)
+            else:
+                output += bias
             activations.append(output)
         return activations
 

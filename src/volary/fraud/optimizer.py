@@ -130,7 +130,7 @@ class LocalOptimizer:
             np.matmul(inputs[index].T, errors, out=weight_gradient)
             if index:
                 errors = errors.dot(self.model.layers[index][1].T)
-                errors *= (inputs[index] > 0).astype(np.float32)
+                _native.backpropagate_relu(errors, inputs[index])
         input_gradient: Floats = errors.dot(self.model.layers[0][1][batch.features.shape[1] :].T)
         return input_gradient
 

@@ -1,4 +1,4 @@
-/* Reads and updates of embedding rows. _native.pyi documents each entry point.
+/* The reference model's embedding rows and ReLU. _native.pyi documents each entry point.
  *
  * Every argument is checked before the first write. The GIL is held throughout, because a call takes microseconds. */
 #include "../../codec/native/binding.h"
@@ -135,10 +135,44 @@ static PyObject *call_subtract_rows(PyObject *module, PyObject *arguments) {
     Py_RETURN_NONE;
 }
 
+/* As with numpy's `maximum`, NaN stays NaN. */
+#define ACTIVATE_OUTPUTS(type, outputs, bias)                                                                          \
+    for (Py_ssize_t i = 0, width = (outputs).shape[1]; i < (outputs).shape[0]; i++) {                                  \
+        type *row = (type *)(outputs).buf + i * width, *offsets = (bias).buf;                                          \
+        for (Py_ssize_t k = 0; k < width; k++) row[k] = MAX((type)0, row[k] + offsets[k]);                             \
+    }
+
+static PyObject *call_apply_relu(PyObject *module, PyObject *arguments) {
+    BUFFER(outputs);
+    BUFFER(bias);
+    if (!PyArg_ParseTuple(arguments, "O&O&", parse_output, &outputs, parse_input, &bias)) return NULL;
+    bool is_float = is_array(&outputs, "f", 2);
+    REQUIRE((is_float || is_array(&outputs, "d", 2)) && is_array(&bias, outputs.format, 1));
+    REQUIRE(bias.shape[0] == outputs.shape[1]);
+    if (is_float) ACTIVATE_OUTPUTS(float, outputs, bias)
+    else ACTIVATE_OUTPUTS(double, outputs, bias)
+    Py_RETURN_NONE;
+}
+
+static PyObject *call_backpropagate_relu(PyObject *module, PyObject *arguments) {
+    BUFFER(errors);
+    BUFFER(activations);
+    if (!PyArg_ParseTuple(arguments, "O&O&", parse_output, &errors, parse_input, &activations)) return NULL;
+    REQUIRE(is_array(&errors, "f", 2) && is_array(&activations, "f", 2) && errors.len == activations.len);
+    float *values = errors.buf, *conditions = activations.buf;
+    for (size_t i = 0, count = LENGTH(errors, float); i < count; i++) {
+        float value = values[i]; /* Loaded unconditionally, so that the loop is vectorized. */
+        values[i] = conditions[i] > 0 ? value : 0;
+    }
+    Py_RETURN_NONE;
+}
+
 static PyMethodDef methods[] = {
     {"gather_rows", call_gather_rows, METH_VARARGS, NULL},
     {"sum_row_gradients", call_sum_row_gradients, METH_VARARGS, NULL},
     {"subtract_rows", call_subtract_rows, METH_VARARGS, NULL},
+    {"apply_relu", call_apply_relu, METH_VARARGS, NULL},
+    {"backpropagate_relu", call_backpropagate_relu, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };
 
