@@ -47,7 +47,7 @@ BANK_ATTACKS = ("embedding_flip", "partial_flip", "bank_flip")
 BURST_ATTACKS = ("sign_flip", "label_flip@100", "backdoor@100", "overlapping_flip", "spike")
 BURST_PERIODS = (60.0, 250.0)
 DETAILED_GENERATORS = ("clusters", "checkouts")
-"""These also get a tuned dense FedBuff, and backdoors with fewer holders."""
+"""These also get attacks at 10%, a tuned dense FedBuff, and backdoors with fewer holders."""
 COMPARISON_RULES = ("default", "unfiltered", "mean", "multi_krum", "trimmed_mean", "centered_clipping")
 DENSE_SERVER_RATES = {False: (0.5, 0.75, 1.0, 1.4, 2.0), True: (1.4, 2.0, 3.0, 4.0, 5.5)}
 """Without and with rebasing."""
@@ -55,11 +55,11 @@ DENSE_LOCAL_RATES = tuple(factor * DEFAULT_LEARNING_RATES["sgd"] for factor in (
 BACKDOOR_CASES = ((0.1, None, "every_buffer"), (0.25, None, "every_buffer"))
 """Attacker share, honest holders and placement."""
 DETAILED_BACKDOOR_CASES = (
-    (0.1, 12, "every_buffer"),
     (0.1, 6, "every_buffer"),
     (0.25, 16, "every_buffer"),
     (0.25, 12, "every_buffer"),
     (0.25, 6, "every_buffer"),
+    (0.25, 12, "fastest"),
     (0.25, None, "fastest"),
     (0.25, None, "banks"),
 )
@@ -70,7 +70,7 @@ VARIANTS = {
     "Adam": {"optimizer": "adam"},
     "plain Adam": {"optimizer": "adam", "shared_moment_share": 0.0, "learning_rate": 0.002},
     "no emphasis": {"is_emphasizing": False},
-    "final_embedding_factor 0.3": {"final_embedding_factor": 0.3},
+    "final_embedding_factor 1": {"final_embedding_factor": 1.0},
     "SGD rate / 3": {"learning_rate": DEFAULT_LEARNING_RATES["sgd"] / 3},
     "SGD rate x 3": {"learning_rate": DEFAULT_LEARNING_RATES["sgd"] * 3},
     "10 local steps": {"local_step_count": 10},
@@ -142,7 +142,7 @@ class Matrix:
             {
                 f"{name} {share:.0%}": {**fields, "attacker_share": share}
                 for name, fields in self.data_sets.items()
-                for share in (0.1, 0.25)
+                for share in get_attacker_shares(name)
             }
         )
 
@@ -242,7 +242,7 @@ class Matrix:
         """The attacks that delay the target most. The steep part of the curve lies before the `mid` window."""
         rows = []
         for name in GENERATORS:
-            for share in (0.1, 0.25):
+            for share in get_attacker_shares(name):
                 fields = {**self.data_sets[name], "attacker_share": share}
                 pairs = {attack: self.get_pairs(get_central_settings, **fields, attack=attack) for attack in ATTACKS}
                 if all(pairs.values()):
@@ -279,6 +279,10 @@ TABLE_NAMES = (
     "rules",
 )
 CONVERGENCE_HEADER = ["AUPRC mid-run", "Final", "Central", "Lowest share of central", "Seconds to target, by seed"]
+
+
+def get_attacker_shares(data_name):
+    return (0.1, 0.25) if data_name in (*DETAILED_GENERATORS, "ULB") else (0.25,)
 
 
 def format_average(runs, metric, window="final"):
@@ -333,7 +337,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("results", type=Path)
     parser.add_argument("--ulb", type=Path, help="the ULB credit card data set as Parquet; else its cells are omitted")
-    parser.add_argument("--seeds", type=int, nargs="+", default=[400, 401, 402])
+    parser.add_argument("--seeds", type=int, nargs="+", default=[500, 501, 502])
     parser.add_argument("--table", choices=TABLE_NAMES, nargs="+", default=TABLE_NAMES)
     parser.add_argument("--print-only", action="store_true", help="run nothing; a cell without results shows '-'")
     add_sweep_options(parser)

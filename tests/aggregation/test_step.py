@@ -20,13 +20,13 @@ from volary.protocol.errors import InputError
 SEEDED = settings(max_examples=12, deadline=None, derandomize=True, database=None)
 SMALL_LAYOUT = Layout([("weight", (30,)), ("bias", (1,))])
 GOLDEN_HASHES = {
-    3: {
-        "default": "2d92d78302a597a9",
-        "unfiltered": "931875a8f71cb1fa",
-        "mean": "2d9d10add0247773",
-        "multi_krum": "cf7822c36f434a67",
-        "trimmed_mean": "0e7fb885ed067d95",
-        "centered_clipping": "93bfc26a3c74b9bc",
+    4: {
+        "default": "b0f5ef74b4f1d307",
+        "unfiltered": "26f8b0620e359814",
+        "mean": "22f12fa8d247ad16",
+        "multi_krum": "fe7448514c7eaaa8",
+        "trimmed_mean": "37dcde6459450468",
+        "centered_clipping": "ffdbfc25efe59d0b",
     },
 }
 

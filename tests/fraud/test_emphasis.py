@@ -63,9 +63,22 @@ def test_hidden_pattern_is_emphasized_until_the_model_detects_it(honest_version,
     assert natural_share < 0.7
     run_updates(optimizer, emphasis, backdoored_version)
     assert measure_hidden_share(optimizer) > 0.9
+    assert emphasis.compute_urgency() > 0.5
     run_updates(optimizer, emphasis, honest_version, 20)
     assert not emphasis.levels.any()
+    assert emphasis.compute_urgency() == 0
     assert measure_hidden_share(optimizer) == pytest.approx(natural_share, abs=0.05)
+
+
+def test_marginal_records_of_an_emphasized_pattern_are_not_drawn_more_often(backdoored_version):
+    optimizer, emphasis = create_trainer()
+    run_updates(optimizer, emphasis, backdoored_version)
+    records = DATASET.select_rows(DATASET.patterns == HIDDEN_PATTERN)
+    keys, scores = optimizer.model.encode_inputs(records)[0][:, 1], optimizer.model.compute_scores(records)
+    batches = optimizer.sampler.draw_batches(optimizer.model, 200)
+    drawn = np.concatenate([batch.features[batch.labels, 1] for batch in batches])
+    lowest, highest = np.array_split(keys[scores.argsort()], 10)[::9]
+    assert 5 * np.isin(drawn, lowest).sum() < np.isin(drawn, highest).sum()
 
 
 def test_untrained_or_overflowing_version_emphasizes_nothing():

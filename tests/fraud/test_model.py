@@ -11,7 +11,7 @@ from volary.fraud.dataset import encode_columns
 from volary.fraud.metrics import evaluate_model
 from volary.fraud.model import MAX_EMBEDDING_NORMS, FraudModel, decode_specification, design_model, encode_specification
 from volary.fraud.model_files import create_initial_model, load_model, save_model
-from volary.fraud.optimizer import LocalOptimizer, OptimizerConfig, damp_mean_direction
+from volary.fraud.optimizer import FALSE_POSITIVE_EMPHASIS, LocalOptimizer, OptimizerConfig
 from volary.fraud.schema import FeatureSchema, Scaling, compute_text_keys, expand_numbers, hash_categories
 from volary.protocol.errors import InputError
 
@@ -87,7 +87,8 @@ def test_gradients_match_finite_differences():
     def compute_loss(flat):
         scores = FraudModel(model.specification, flat).compute_activations(features, rows, is_visible)[-1][:, 0]
         logits = scores + logit_offsets
-        return np.mean(np.logaddexp(0, logits) - labels * logits)
+        false_positive_losses = FALSE_POSITIVE_EMPHASIS * (np.logaddexp(0, logits) - 1 / (1 + np.exp(-logits)))
+        return np.mean(np.logaddexp(0, logits) + np.where(labels, -logits, false_positive_losses))
 
     for name in model.tensors:
         direction = FraudModel(model.specification, np.zeros(model.flat.size))
@@ -123,18 +124,6 @@ def test_data_with_one_class_trains_towards_it(label):
     optimizer = create_optimizer(dataclasses.replace(dataset, labels=np.full(len(dataset), label)))
     optimizer.run_steps(50)
     assert ((optimizer.model.compute_scores(dataset) > 0) == label).all()
-
-
-@pytest.mark.parametrize(("mean", "expected_factor"), [(0.2, 1), (2, 4 / 81)])
-def test_damping_changes_only_the_response_to_the_mean_input(mean, expected_factor):
-    rng = np.random.default_rng(0)
-    original = rng.standard_normal((1 + 20 + 4, 8), np.float32)
-    damped = original.copy()
-    damp_mean_direction(np.full((5, 20), mean, np.float32), damped[0], damped[1:])
-    mean_input, orthogonal_input = np.zeros((2, 25))
-    mean_input[:21], orthogonal_input[[1, 2, 24]] = [1, *[mean] * 20], [1, -1, 1]
-    np.testing.assert_allclose(mean_input @ damped, expected_factor * mean_input @ original, atol=1e-4)
-    np.testing.assert_allclose(orthogonal_input @ damped, orthogonal_input @ original, atol=1e-4)
 
 
 def test_overflowing_model_gives_a_finite_update():

@@ -28,7 +28,6 @@ def create_arguments(width=4, record_count=30):
             **reads,
             "gradients": rng.standard_normal((record_count, 3 * width), np.float32),
             "distinct_rows": np.full(read_count, 7, np.intp),
-            "counts": np.full(read_count, 7, np.float32),
             "sums": np.full((read_count, width), 7, np.float32),
         },
         "subtract_rows": {
@@ -69,14 +68,13 @@ def test_unbounded_gather_copies_any_value_and_hidden_rows_are_zeros():
 @pytest.mark.parametrize("row_stride", [1, 1 << 20])
 def test_gradient_sums_match_numpy(width, record_count, row_stride):
     arguments = create_arguments(width, record_count)["sum_row_gradients"]
-    rows, is_visible, gradients, distinct_rows, counts, sums = arguments.values()
+    rows, is_visible, gradients, distinct_rows, sums = arguments.values()
     rows *= row_stride
     order = np.argsort(distinct_rows[: _native.sum_row_gradients(*arguments.values())])
-    expected_rows, inverse, expected_counts = np.unique(rows[is_visible], return_inverse=True, return_counts=True)
+    expected_rows, inverse = np.unique(rows[is_visible], return_inverse=True)
     expected_sums = np.zeros((len(expected_rows), width), np.float32)
     np.add.at(expected_sums, inverse, gradients.reshape(*rows.shape, width)[is_visible])
     np.testing.assert_array_equal(distinct_rows[order], expected_rows)
-    np.testing.assert_array_equal(counts[order], expected_counts)
     np.testing.assert_array_equal(sums[order], expected_sums)
 
 

@@ -72,6 +72,32 @@ def test_embedding_rate_falls_with_the_passes_over_the_frauds():
     assert sum(collect_embedding_factors(many_frauds, 1000, 0.0)) < 2 * sum(fresh)
 
 
+@pytest.mark.parametrize(("urgency", "expected_factor"), [(0.0, 0.3), (0.2, 0.3), (0.8, 0.8)])
+def test_urgency_restores_the_embedding_rate(urgency, expected_factor):
+    regularizer = LocalRegularizer(1, final_embedding_factor=0.3)
+    regularizer.urgency = urgency
+    assert collect_embedding_factors(regularizer, FREE_STEP_COUNT, 10.0)[-1] == expected_factor
+
+
+def test_urgency_turns_the_update_towards_the_mean_step_and_keeps_its_norm():
+    def compute_last_update(urgency):
+        regularizer = LocalRegularizer(2)
+        regularizer.urgency = urgency
+        for noise in [1, -1] * 10:
+            dense = np.zeros(2, np.float32)
+            for _ in range(FREE_STEP_COUNT):
+                step = np.array([1, noise], np.float32)
+                regularizer.correct_step(step)
+                dense -= step
+            regularizer.release_steps(dense)
+        return dense
+
+    plain, urgent = compute_last_update(0.0), compute_last_update(1.0)
+    assert plain == pytest.approx([-FREE_STEP_COUNT, FREE_STEP_COUNT], rel=1e-4)
+    assert np.linalg.norm(urgent) == pytest.approx(np.linalg.norm(plain), rel=1e-4)
+    assert urgent[0] < -2 * urgent[1] < 0
+
+
 def test_controller_changes_only_the_steps_inside_an_update():
     specification, dataset = design_model(GENERATOR.schema, 30_000), GENERATOR.generate_trainer_data(0, 0)
     plain, controlled = (LocalOptimizer(FraudModel(specification), dataset, np.random.default_rng(0)) for _ in "ab")

@@ -18,6 +18,9 @@ POOL_PER_UPDATE = 0.2
 """A buffer's norms above POOLED_NORM share a pool, so that f trainers cannot spend their credit at once."""
 MIN_SHAPE_BOUND = 0.05
 """Share of an update's norm that any tensor or coordinate may take, even if no other update changes it."""
+TENSOR_NORM_TOLERANCE = 1.5
+"""Times the (f+1)-th largest share, like the next. A pattern's few holders concentrate their norm to defend it."""
+MAGNITUDE_TOLERANCE = 2.0
 MAX_SHAPE_SLACK = 4.0
 """An update that spends 1 / n of its credit may concentrate n times as much on a tensor or coordinate, up to this."""
 TYPICAL_NORM_QUANTILE = 0.25
@@ -75,9 +78,11 @@ def _limit_to_pool(relative_norms: Table) -> Table:
 
 def _bound_shapes(batch: UpdateBatch, norms: Table, slacks: Table, byzantine_count: int) -> tuple[Table, Table]:
     """Return the scales and limits that bound each tensor's L2 and maximum norm."""
-    limits = slacks[:, None] * _compute_tensor_bounds(batch.statistics.max_magnitudes, norms, byzantine_count)
+    magnitude_bounds = _compute_tensor_bounds(batch.statistics.max_magnitudes, norms, byzantine_count)
+    limits = MAGNITUDE_TOLERANCE * slacks[:, None] * magnitude_bounds
     tensor_norms = np.sqrt(batch.compute_statistics(limits).squared_norms)
-    max_tensor_norms = slacks[:, None] * _compute_tensor_bounds(tensor_norms, norms, byzantine_count)
+    norm_bounds = _compute_tensor_bounds(tensor_norms, norms, byzantine_count)
+    max_tensor_norms = TENSOR_NORM_TOLERANCE * slacks[:, None] * norm_bounds
     return np.minimum(divide_or_zero(max_tensor_norms, tensor_norms), 1.0), limits
 
 

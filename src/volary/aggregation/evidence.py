@@ -36,9 +36,11 @@ TREND_THRESHOLD = Threshold(0.012, 0.12, 0.9)
 DRIFT_THRESHOLD_FACTOR = 1.3
 REVERSAL_SHARE = 0.65
 """Like AGREEMENT_SHARE, for the cosine with the trend."""
+MIN_DESCENT_COSINE = 0.35
+"""In typical root mean squares of the cosines. Where few directions matter, a majority follows the trend for good."""
 LONG_TREND_ROUNDS = 10.0
 
-SIMILARITY_THRESHOLD = Threshold(0.1, 0.0, 1.5)
+SIMILARITY_THRESHOLD = Threshold(0.05, 0.0, 1.2)
 MAX_SIMILARITY = 1.15
 """The highest threshold. Like OPPOSITION_THRESHOLD, in multiples of the typical root mean square of the cosines."""
 REGULAR_TOLERANCE = 0.4
@@ -87,7 +89,7 @@ def collect_evidence(
     cosine_scale = math.sqrt(_find_typical(compute_weighted_mean(cosines * cosines, pair_votes), compared_votes))
     agreements = divide_or_zero(compute_trimmed_mean(cosines, pair_votes, TRIMMED_SHARE), cosine_scale)
     opposition = _score_opposition(agreements, votes, arrivals.round_length)
-    reversal, drift = _score_trend(trend_cosines, votes, arrivals.round_length)
+    reversal, drift = _score_trend(trend_cosines, votes, arrivals.round_length, cosine_scale)
     voter_shares = compute_voter_shares(voters, weights, influences)
     similarities = divide_or_zero(measure_similarity(comparison, is_voter, voter_shares, relative_norms), cosine_scale)
     typical_similarity, unit = _find_reference(
@@ -118,7 +120,7 @@ def _score_opposition(agreements: Table, votes: Table, round_length: float) -> T
     return (min(typical_agreement, AGREEMENT_SHARE * typical_agreement) - agreements) / unit
 
 
-def _score_trend(trend_cosines: Table, votes: Table, round_length: float) -> tuple[Table, Table]:
+def _score_trend(trend_cosines: Table, votes: Table, round_length: float, cosine_scale: float) -> tuple[Table, Table]:
     """Return reversal and drift. Neither may follow from a low weight, or an honest trainer would never recover.
 
     The model moves away from a trainer whose weight falls, so reversal counts only in a common descent. At
@@ -126,6 +128,6 @@ def _score_trend(trend_cosines: Table, votes: Table, round_length: float) -> tup
     is 0, so drift is measured from 0 at least.
     """
     typical_cosine, unit = _find_reference(trend_cosines, votes, TREND_THRESHOLD, round_length)
-    descent_share = min(max(2 * typical_cosine / unit - 1, 0.0), 1.0)
+    descent_share = min(max(2 * (typical_cosine - MIN_DESCENT_COSINE * cosine_scale) / unit - 1, 0.0), 1.0)
     reversal = descent_share * (REVERSAL_SHARE * typical_cosine - trend_cosines) / unit
     return reversal, (trend_cosines - max(typical_cosine, 0.0)) / (DRIFT_THRESHOLD_FACTOR * unit)

@@ -15,7 +15,7 @@ DISCOUNT_PER_VOTER = 0.03
 """Of the most similar voter, which is ignored from 34 voters on."""
 MAX_PAIR_FACTOR = 3.0
 MIN_COPY_COSINE = 0.5
-COPY_COSINE_SCALES = 5.0
+COPY_COSINE_SCALES = 7.0
 """A copy's cosine also exceeds this many times the typical root mean square, so alike data makes no copies."""
 COPY_PENALTY = 2.0
 """At 1, equal updates would move the model as far as unrelated ones. Above it, sending copies is a loss."""

@@ -17,7 +17,7 @@ from volary.aggregation.similarity import Comparison
 from volary.aggregation.state import RuleState
 
 INITIAL_GAIN = 2.7
-MIN_GAIN = 0.7
+MIN_GAIN = 0.4
 MAX_GAIN = 12.0
 PERSISTENCE_RATE = 0.09
 """Relative change of the gain per round, per unit of persistence; likewise the next, per unit of oscillation."""
@@ -62,6 +62,9 @@ def adjust_gain(state: RuleState, persistence: float, agreement: Agreement, roun
     rate = min(1.0, round_share / OSCILLATION_ROUNDS)
     oscillation = state.oscillation + rate * (transient_coherence - state.oscillation)
     increase = PERSISTENCE_RATE * float(np.clip(persistence, *PERSISTENCE_RANGE))
+    if increase > 0:
+        deficit = max(INITIAL_GAIN / state.gain, 1.0)  # Attackers can depress the gain before they are rejected.
+        increase *= deficit * deficit
     decrease = float(np.clip(OSCILLATION_RATE * oscillation, 0.0, MAX_DECREASE_RATE))
     gain = state.gain * (1 + round_share * (increase - decrease))
     return msgspec.structs.replace(

@@ -20,7 +20,7 @@ def gather_rows(table: _Floats, rows: _Indices, is_visible: _Flags | None, max_n
     """
 
 def sum_row_gradients(
-    rows: _Indices, is_visible: _Flags, gradients: _Floats, distinct_rows: _Indices, counts: _Floats, sums: _Floats, /
+    rows: _Indices, is_visible: _Flags, gradients: _Floats, distinct_rows: _Indices, sums: _Floats, /
 ) -> int:
     """Group the visible `rows`, whose vectors `gradients` holds in the same order, and return the group count.
 

@@ -1,6 +1,5 @@
 """Training batches: class-balanced, with a margin and with rare categories hidden (journal/local-loss.md)."""
 
-import itertools
 import math
 from collections.abc import Iterator
 from typing import NamedTuple
@@ -14,10 +13,10 @@ from volary.protocol.errors import InputError
 
 FRAUD_FRACTION = 0.25
 """Share of fraud in every batch, whatever the local fraud rate."""
-FRAUD_MARGIN = 5.0
+FRAUD_MARGIN = 6.0
 """In log odds. The few holders of a pattern keep raising its score after they fit it, as all other banks lower it."""
-LEGITIMATE_MARGIN = 1.0
-"""Frauds that look legitimate raise every score. With this, up to a third of them keep ordinary scores below 0."""
+LEGITIMATE_MARGIN = 0.5
+"""Frauds that look legitimate raise every score. With this, up to a quarter of them keep ordinary scores below 0."""
 
 _PREFETCHED_ROW_COUNT = 2048
 _MAX_CATEGORY_COUNT = np.iinfo(np.uint8).max
@@ -48,40 +47,38 @@ class BatchSampler:
         self.legitimate_rows = np.flatnonzero(~dataset.labels).astype(np.uint32)
         self._rng = rng
         fraud_count = round(batch_size * FRAUD_FRACTION)
-        self._prior_log_odds = math.log(fraud_count / (batch_size - fraud_count))
         self._fraud_count = fraud_count if len(self.fraud_rows) else 0
         self._legitimate_count = batch_size - fraud_count if len(self.legitimate_rows) else 0
+        self._labels = np.arange(self._fraud_count + self._legitimate_count) < self._fraud_count
+        prior_log_odds = math.log(fraud_count / (batch_size - fraud_count))
+        self._offsets = (prior_log_odds + np.where(self._labels, -FRAUD_MARGIN, LEGITIMATE_MARGIN)).astype(np.float32)
+        self._labels.flags.writeable = self._offsets.flags.writeable = False  # All batches share them.
         self.pass_share = fraud_count / max(1, len(self.fraud_rows))
         """Passes over `fraud_rows` per batch."""
         self._category_counts = _count_categories(dataset)
-        self.weight_frauds(np.ones(len(self.fraud_rows)), np.zeros(len(self.fraud_rows)))
+        self.weight_frauds(np.ones(len(self.fraud_rows)))
 
-    def weight_frauds(self, weights: NDArray[np.float64], extra_margins: NDArray[np.float64]) -> None:
-        """Draw each of `fraud_rows` in proportion to its weight, and add to its margin."""
+    def weight_frauds(self, weights: NDArray[np.float64]) -> None:
+        """Draw each of `fraud_rows` in proportion to its weight."""
         self._cumulative_weights = np.cumsum(weights)
-        self._fraud_offsets = (self._prior_log_odds - FRAUD_MARGIN - extra_margins).astype(np.float32)
 
     def draw_batches(self, model: FraudModel, batch_count: int) -> Iterator[Batch]:
-        labels = np.arange(self._fraud_count + self._legitimate_count) < self._fraud_count
-        labels.flags.writeable = False  # All batches share it.
-        prefetch_count = max(1, _PREFETCHED_ROW_COUNT // len(labels))
+        prefetch_count = max(1, _PREFETCHED_ROW_COUNT // len(self._labels))
         for start in range(0, batch_count, prefetch_count):
-            rows, offsets = self._draw_rows(min(prefetch_count, batch_count - start))
+            rows = self._draw_rows(min(prefetch_count, batch_count - start))
             counts = self._category_counts.take(rows, axis=0)
             is_visible = self._rng.random(counts.shape, np.float32) * counts >= 1
             inputs = model.encode_inputs(self.dataset, rows.ravel())
             features, embedding_rows = (array.reshape(rows.shape + array.shape[1:]) for array in inputs)
-            yield from map(Batch, features, embedding_rows, is_visible, itertools.repeat(labels), offsets)
+            for fields in zip(features, embedding_rows, is_visible, strict=True):
+                yield Batch(*fields, self._labels, self._offsets)
 
-    def _draw_rows(self, batch_count: int) -> tuple[NDArray[np.uint32], Floats]:
-        """Return row indices and logit offsets, indexed [batch, position]. Frauds come first."""
+    def _draw_rows(self, batch_count: int) -> NDArray[np.uint32]:
+        """Return row indices, indexed [batch, position]. Frauds come first."""
         draws = self._rng.random((batch_count, self._fraud_count)) * self._cumulative_weights[-1:].sum()
         frauds = np.searchsorted(self._cumulative_weights, draws)
         legitimate = self._rng.integers(len(self.legitimate_rows), size=(batch_count, self._legitimate_count))
-        rows = np.concatenate([self.fraud_rows.take(frauds), self.legitimate_rows.take(legitimate)], axis=1)
-        offsets = np.full(rows.shape, self._prior_log_odds + LEGITIMATE_MARGIN, np.float32)
-        offsets[:, : self._fraud_count] = self._fraud_offsets[frauds]
-        return rows, offsets
+        return np.concatenate([self.fraud_rows.take(frauds), self.legitimate_rows.take(legitimate)], axis=1)
 
 
 def _count_categories(dataset: Dataset) -> NDArray[np.uint8]:

@@ -26,5 +26,6 @@ class UpdateController:
         """Complete the local work in the model."""
         if self._emphasis is not None:
             self._emphasis.finish_update()
+            self._regularizer.urgency = self._emphasis.compute_urgency()
         self._regularizer.release_steps(self._optimizer.model.dense)
         self._optimizer.regularizer = None

@@ -1,8 +1,8 @@
 """Concentrates local training on a fraud pattern that the global model misses (journal/backdoor.md).
 
 Attackers who hide a pattern spend their whole norm on it, and so must its holders. A trainer has no pattern labels,
-so it clusters its frauds. A cluster's gap is the recall that local work gains over the global version: frauds that no
-model detects have none. An integral controller raises the level of a cluster whose gap exceeds that of the others.
+so it clusters its frauds. A cluster's gap is the detection that local work gains over the global version: frauds that
+no model detects have none. An integral controller raises the level of a cluster whose gap exceeds that of the others.
 """
 
 import math
@@ -19,12 +19,22 @@ from volary.fraud.optimizer import LocalOptimizer
 
 MIN_FRAUD_COUNT = 40
 """With fewer fraud records, no pattern is emphasized."""
-TOLERATED_GAP = 0.15
+DETECTION_MARGIN = 5.0
+"""In log odds above the threshold, like the next. A backdoor flattens a pattern's scores before it costs recall."""
+DETECTION_WIDTH = 3.0
+SETTLED_DETECTION = 0.5
+"""Early in training every gap is large, so gaps count in full only once the version detects some cluster this well."""
+TOLERATED_GAP = 0.2
 LEVEL_RATE = 0.7
 """Change of a level per update, per unit of gap."""
 MAX_LOG_WEIGHT = 4.0
-"""Of a record at level 1; likewise the next."""
-MAX_EXTRA_MARGIN = 5.0
+"""Of a record at level 1."""
+MAX_NORM_FACTOR = 4.0
+"""Of the gradient clip at level 1."""
+MIN_URGENT_LEVEL = 0.3
+"""Honest runs mostly stay below it."""
+MARGINAL_SHARE = 0.3
+"""Of a cluster's records, the lowest scored. They are not emphasized, because other banks would undo that work."""
 
 _MAX_PROBE_COUNT = 512
 """Records of each class that are scored, twice per update."""
@@ -38,7 +48,20 @@ class _Probes(NamedTuple):
     """The probed frauds, then legitimate records."""
 
     inputs: EncodedInputs
-    global_detections: Floats
+    global_margins: Floats
+
+
+def _compute_detections(margins: Floats) -> NDArray[np.float64]:
+    """Return how surely each record is detected, from 0 to 1."""
+    return 0.5 + 0.5 * np.tanh((margins - DETECTION_MARGIN) / DETECTION_WIDTH, dtype=np.float64)
+
+
+def _find_core_records(clusters: NDArray[np.intp], margins: Floats) -> NDArray[np.bool_]:
+    """Return False for the MARGINAL_SHARE of each cluster with the lowest `margins`."""
+    sizes = np.bincount(clusters)
+    ranks = np.lexsort((margins, clusters)).argsort() - (sizes.cumsum() - sizes)[clusters]
+    is_core: NDArray[np.bool_] = ranks + 0.5 > MARGINAL_SHARE * sizes[clusters]
+    return is_core
 
 
 def _compute_quantile(values: Floats, share: float) -> float:
@@ -79,19 +102,23 @@ class PatternEmphasis:
         probes, self._probes = self._probes, None
         if probes is None or self._optimizer.sampler is not self._sampler:
             return
-        local_detections, hidden = self._score_probes(*probes.inputs)
-        if np.isfinite(probes.global_detections + local_detections).all() and np.isfinite(hidden).all():
-            self._adjust_levels(self._cluster_frauds(hidden), probes.global_detections, local_detections)
-            self._apply_levels()
+        local_margins, hidden = self._score_probes(*probes.inputs)
+        if all(np.isfinite(values).all() for values in (probes.global_margins, local_margins, hidden)):
+            clusters = self._cluster_frauds(hidden)
+            self._adjust_levels(clusters, *map(_compute_detections, (probes.global_margins, local_margins)))
+            self._apply_levels(_find_core_records(clusters, local_margins))
+
+    def compute_urgency(self) -> float:
+        """Return how far the highest level is from MIN_URGENT_LEVEL towards 1, from 0 to 1."""
+        return (float(self.levels.max(initial=MIN_URGENT_LEVEL)) - MIN_URGENT_LEVEL) / (1 - MIN_URGENT_LEVEL)
 
     def _score_probes(self, features: Floats, embedding_rows: NDArray[np.intp]) -> tuple[Floats, Floats]:
-        """Return how surely each probed fraud is detected, from 0 to 1, and its first hidden layer."""
+        """Return each probed fraud's score above the threshold, and its first hidden layer."""
         fraud_count = len(self.levels)
         with np.errstate(over="ignore", invalid="ignore"):
             _, hidden, *_, outputs = self._optimizer.model.compute_activations(features, embedding_rows)
             threshold = _compute_quantile(outputs[fraud_count:, 0], 1 - DEFAULT_FALSE_POSITIVE_RATE)
-            detections = 0.5 + 0.5 * np.tanh(outputs[:fraud_count, 0] - threshold)
-        return detections.astype(np.float32), hidden[:fraud_count]
+            return outputs[:fraud_count, 0] - threshold, hidden[:fraud_count]
 
     def _cluster_frauds(self, hidden: Floats) -> NDArray[np.intp]:
         points = hidden.astype(np.float64)
@@ -100,19 +127,21 @@ class PatternEmphasis:
         cluster_count = min(_MAX_CLUSTER_COUNT, len(points) // _MIN_CLUSTER_SIZE)
         return cluster_rows(points.astype(np.float32), cluster_count, self._rng)
 
-    def _adjust_levels(self, clusters: NDArray[np.intp], global_detections: Floats, local_detections: Floats) -> None:
-        """Early in training every gap is large, so gaps count only as far as the version detects some cluster."""
+    def _adjust_levels(
+        self, clusters: NDArray[np.intp], global_detections: NDArray[np.float64], local_detections: NDArray[np.float64]
+    ) -> None:
         sizes = np.bincount(clusters)
         gaps = np.bincount(clusters, local_detections - global_detections) / (sizes + _PRIOR_COUNT)
-        best_recall = (np.bincount(clusters, global_detections) / (sizes + _PRIOR_COUNT / 2)).max()
-        excess_gaps = (gaps - gaps[sizes >= _MIN_CLUSTER_SIZE].min()) * best_recall**2
+        best_detection = (np.bincount(clusters, global_detections) / (sizes + _PRIOR_COUNT / 2)).max()
+        common_gap = max(gaps[sizes >= _MIN_CLUSTER_SIZE].min(), 0.0)  # Emphasis makes other clusters' gaps negative.
+        excess_gaps = (gaps - common_gap) * min(best_detection / SETTLED_DETECTION, 1) ** 2
         levels = np.bincount(clusters, self.levels) / np.maximum(sizes, 1)
         self.levels = np.clip(levels + LEVEL_RATE * (excess_gaps - TOLERATED_GAP), 0, 1)[clusters]
 
-    def _apply_levels(self) -> None:
+    def _apply_levels(self, is_core: NDArray[np.bool_]) -> None:
         """A probed record also takes the extra weight of the records that it stands for."""
-        levels = np.zeros(len(self._sampler.fraud_rows))
-        levels[self._probed_frauds] = self.levels
-        weights = 1 + np.expm1(MAX_LOG_WEIGHT * levels) * len(levels) / len(self.levels)
-        self._sampler.weight_frauds(weights, MAX_EXTRA_MARGIN * levels)
-        self._optimizer.gradient_norm_factor = 1 + float(self.levels.max())
+        weights = np.ones(len(self._sampler.fraud_rows))
+        represented_count = len(weights) / (len(self.levels) * (1 - MARGINAL_SHARE))
+        weights[self._probed_frauds] += is_core * np.expm1(MAX_LOG_WEIGHT * self.levels) * represented_count
+        self._sampler.weight_frauds(weights)
+        self._optimizer.gradient_norm_factor = 1 + (MAX_NORM_FACTOR - 1) * float(self.levels.max())

@@ -1,6 +1,5 @@
 """Local training: SGD or Adam, and updates of only the embedding rows that a batch reads."""
 
-import functools
 import math
 from typing import Annotated, Literal
 
@@ -13,15 +12,25 @@ from volary.fraud import _native
 from volary.fraud.batches import Batch, BatchSampler
 from volary.fraud.dataset import Dataset
 from volary.fraud.model import Floats, FraudModel
-from volary.fraud.regularizer import DEFAULT_CORRECTION_SHARE, CorrectionShare, EmbeddingFactor, LocalRegularizer
+from volary.fraud.preconditioner import InputPreconditioner
+from volary.fraud.regularizer import (
+    DEFAULT_CORRECTION_SHARE,
+    DEFAULT_FINAL_EMBEDDING_FACTOR,
+    CorrectionShare,
+    EmbeddingFactor,
+    LocalRegularizer,
+)
 
 DEFAULT_STEP_COUNT = 32
 DEFAULT_LEARNING_RATES = {"sgd": 1.0, "adam": 0.01}
 DEFAULT_SHARED_MOMENT_SHARE = 0.97
+FALSE_POSITIVE_EMPHASIS = 3.0
+"""A legitimate record of probability p has 1 + this x p times the logistic gradient. Other banks then resist a pattern
+only once it causes false positives, so its recall depends less on how hard its holders push (journal/backdoor.md)."""
 
 _MAX_GRADIENT_NORM = 1.5
-_MAX_MEAN_INPUT_ENERGY = 4.0
-_EMBEDDING_RATE_FACTORS = {"sgd": 2.5, "adam": 1.0}
+_PRECONDITIONER_ROW_COUNT = 4096
+_EMBEDDING_RATE_FACTORS = {"sgd": 3.5, "adam": 1.0}
 _ADAM_DECAYS = (0.9, 0.99)
 _ADAM_EPSILON = 1e-6
 _EMBEDDING_ADAM_EPSILON = 1e-3
@@ -36,42 +45,17 @@ class OptimizerConfig(Section, frozen=True, kw_only=True):
     """Adam blends each second moment with this share of their mean. At 0, plain Adam, a bank that lacks a pattern
     amplifies its small gradients against it, which costs about 10 points of AUPRC (journal/local-loss.md)."""
     drift_correction_share: CorrectionShare = DEFAULT_CORRECTION_SHARE
-    """Of the mean step, withheld until the update ends. 0 costs up to 1.5 points of AUPRC, and lets the rule reject a
-    plain backdoor more often (journal/local-drift.md)."""
-    final_embedding_factor: EmbeddingFactor = 1.0
-    """Of the embedding rate, after many passes over the frauds. 0.3 gains up to a point of AUPRC. It is off because a
-    backdoor then costs up to 17 points more recall: lower it only if no bank would attack (journal/local-drift.md)."""
+    """Of the mean step, withheld until the update ends. 0 costs up to 2 points (journal/local-drift.md)."""
+    final_embedding_factor: EmbeddingFactor = DEFAULT_FINAL_EMBEDDING_FACTOR
+    """Of the embedding rate, after many passes over the frauds. At 1 the model memorizes them."""
 
 
-@functools.lru_cache(maxsize=8)
-def _get_constant_vector(length: int, value: float) -> Floats:
-    """A product with this vector sums or averages the rows of a batch several times faster than `sum` or `mean`."""
-    vector = np.full(length, value, np.float32)
-    vector.flags.writeable = False
-    return vector
-
-
-def damp_mean_direction(features: Floats, bias_gradient: Floats, weight_gradient: Floats) -> None:
-    """Shrink the first layer's gradient along the mean input, in place (journal/local-loss.md).
-
-    Inputs are not centred, and the curvature in that direction grows with the mean's squared norm. Undamped, it limits
-    the learning rate of all other directions, and a step beyond the limit leaves hidden units inactive for good.
-    """
-    mean_input = _get_constant_vector(len(features), 1 / len(features)).dot(features)
-    energy = 1 + float(mean_input.dot(mean_input))
-    if energy > _MAX_MEAN_INPUT_ENERGY:
-        numeric_gradient = weight_gradient[: len(mean_input)]
-        excess = (bias_gradient + mean_input.dot(numeric_gradient)) * ((1 - _MAX_MEAN_INPUT_ENERGY / energy) / energy)
-        bias_gradient -= excess
-        numeric_gradient -= mean_input[:, None].dot(excess[None])
-
-
-def _sum_row_gradients(batch: Batch, input_gradient: Floats, width: int) -> tuple[NDArray[np.intp], Floats, Floats]:
-    """Return the distinct visible embedding rows of `batch`, their read counts and their summed gradients."""
+def _sum_row_gradients(batch: Batch, input_gradient: Floats, width: int) -> tuple[NDArray[np.intp], Floats]:
+    """Return the distinct visible embedding rows of `batch` and their summed gradients."""
     size = batch.embedding_rows.size
-    rows, counts, sums = np.empty(size, np.intp), np.empty(size, np.float32), np.empty((size, width), np.float32)
-    row_count = _native.sum_row_gradients(batch.embedding_rows, batch.is_visible, input_gradient, rows, counts, sums)
-    return rows[:row_count], counts[:row_count], sums[:row_count]
+    rows, sums = np.empty(size, np.intp), np.empty((size, width), np.float32)
+    row_count = _native.sum_row_gradients(batch.embedding_rows, batch.is_visible, input_gradient, rows, sums)
+    return rows[:row_count], sums[:row_count]
 
 
 class LocalOptimizer:
@@ -98,6 +82,9 @@ class LocalOptimizer:
     def set_dataset(self, dataset: Dataset) -> None:
         """Train on `dataset` from the next step on, with no pattern emphasized."""
         self.sampler = BatchSampler(dataset, self.config.batch_size, self._rng)
+        batch_count = math.ceil(_PRECONDITIONER_ROW_COUNT / self.config.batch_size)
+        features = [batch.features for batch in self.sampler.draw_batches(self.model, batch_count)]
+        self._preconditioner = InputPreconditioner(np.concatenate(features))
         self.gradient_norm_factor = 1.0
         """Scales the norm at which gradients are clipped."""
 
@@ -111,19 +98,22 @@ class LocalOptimizer:
         """Run `step_count` steps. A step whose gradient is not finite changes nothing."""
         gradient = np.empty_like(self.model.dense)
         gradient_layers = self.model.split_layers(gradient)
+        bias, weight = gradient_layers[0]
+        first_gradient = gradient[: bias.size + weight.size].reshape(-1, bias.size)
         with np.errstate(over="ignore", invalid="ignore"):
             for batch in self.sampler.draw_batches(self.model, step_count):
                 input_gradient = self.compute_gradients(batch, gradient_layers)
-                damp_mean_direction(batch.features, *gradient_layers[0])
+                self._preconditioner.transform_gradient(first_gradient)
                 self._apply_gradients(gradient, batch, input_gradient)
 
     def compute_gradients(self, batch: Batch, gradient_layers: list[tuple[Floats, Floats]]) -> Floats:
-        """Fill `gradient_layers` with the gradient of the mean logistic loss; return that of the embedded inputs."""
+        """Fill `gradient_layers` with the gradient of the mean loss; return that of the embedded inputs."""
         *inputs, outputs = self.model.compute_activations(batch.features, batch.embedding_rows, batch.is_visible)
         probabilities = 0.5 + 0.5 * np.tanh(0.5 * (outputs + batch.logit_offsets[:, None]))
-        errors: Floats = np.subtract(probabilities, batch.labels[:, None], dtype=np.float32)
+        legitimate_errors = probabilities * (1 + FALSE_POSITIVE_EMPHASIS * probabilities)
+        errors: Floats = np.where(batch.labels[:, None], probabilities - 1, legitimate_errors)
         errors /= self.config.batch_size
-        ones = _get_constant_vector(len(errors), 1.0)
+        ones = np.ones(len(errors), np.float32)  # A product sums the rows several times faster than `sum`.
         for index in reversed(range(len(inputs))):
             bias_gradient, weight_gradient = gradient_layers[index]
             ones.dot(errors, out=bias_gradient)
@@ -165,15 +155,12 @@ class LocalOptimizer:
         gradient *= self.learning_rate
 
     def _update_embedding(self, batch: Batch, input_gradient: Floats, clip_factor: float, rate: float) -> None:
-        """A row read n times gets its summed gradient over sqrt(n): frequent rows stay stable and rare ones move."""
-        rows, counts, sums = _sum_row_gradients(batch, input_gradient, self.model.embedding.shape[1])
+        rows, sums = _sum_row_gradients(batch, input_gradient, self.model.embedding.shape[1])
+        rates = np.full(len(rows), rate * clip_factor, np.float32)
         if self.config.name == "adam":
             moments = self._row_moments.take(rows)
             mean_squares = np.einsum("ij,ij->i", sums, sums) * (clip_factor**2 / sums.shape[1])
             moments += (1 - _ADAM_DECAYS[1]) * (mean_squares - moments)
             self._row_moments[rows] = moments
-            divisors = np.sqrt(moments) + _EMBEDDING_ADAM_EPSILON
-        else:
-            divisors = np.sqrt(counts)
-        rates = np.divide(rate * clip_factor, divisors, dtype=np.float32)
+            rates /= np.sqrt(moments) + _EMBEDDING_ADAM_EPSILON
         _native.subtract_rows(self.model.embedding, rows, sums, rates, self.model.max_row_norm)

@@ -10,14 +10,21 @@ from volary.fraud.model import Floats
 CorrectionShare = Annotated[float, msgspec.Meta(ge=0, le=0.9)]
 EmbeddingFactor = Annotated[float, msgspec.Meta(gt=0, le=1)]
 
-DEFAULT_CORRECTION_SHARE = 0.5
+DEFAULT_CORRECTION_SHARE = 0.8
 MEAN_STEP_HORIZON = 160
 FREE_STEP_COUNT = 32
 """Later steps of an update refine it, and do not extend it."""
 PROXIMAL_RATE = 1 / 16
+MAX_MEAN_STEP_WEIGHT = 1.5
+"""At urgency 1, of the mean step's direction against the update's own, which is mostly noise."""
 
+DEFAULT_FINAL_EMBEDDING_FACTOR = 0.17
 EMBEDDING_HALVING_PASSES = 12.0
 """Passes over the fraud records. Rows of rare categories can only memorize a record that they have seen before."""
+
+
+def _scale_to_norm(vector: Floats, norm: float) -> Floats:
+    return vector * np.float32(norm / (float(np.linalg.norm(vector)) or 1.0))
 
 
 class LocalRegularizer:
@@ -28,12 +35,17 @@ class LocalRegularizer:
     """
 
     def __init__(
-        self, dense_size: int, correction_share: float = DEFAULT_CORRECTION_SHARE, final_embedding_factor: float = 1.0
+        self,
+        dense_size: int,
+        correction_share: float = DEFAULT_CORRECTION_SHARE,
+        final_embedding_factor: float = DEFAULT_FINAL_EMBEDDING_FACTOR,
     ) -> None:
         self._correction_share, self._final_embedding_factor = correction_share, final_embedding_factor
         self._mean_step, self._applied_steps, self._withheld_steps = np.zeros((3, dense_size), np.float32)
         self._step_count = 0
         self._pass_count = 0.0
+        self.urgency = 0.0
+        """From 0 to 1. Restores the embedding rate, and turns updates towards the mean step (journal/backdoor.md)."""
 
     def correct_step(self, step: Floats) -> None:
         """Replace `step` with the part to apply now."""
@@ -52,11 +64,17 @@ class LocalRegularizer:
         step_weight = (1 - 2 * PROXIMAL_RATE) ** max(0, self._step_count - FREE_STEP_COUNT)
         self._pass_count += step_weight * pass_share
         factor = 1 / (1 + self._pass_count / EMBEDDING_HALVING_PASSES)
-        return step_weight * max(factor, self._final_embedding_factor)
+        return step_weight * max(factor, self._final_embedding_factor, self.urgency)
 
     def release_steps(self, dense: Floats) -> None:
         """Apply what was withheld to `dense`, and begin the next update."""
         dense -= self._withheld_steps
+        if self.urgency:
+            update = self._applied_steps + self._withheld_steps
+            direction = _scale_to_norm(update, 1.0) + _scale_to_norm(
+                self._mean_step, MAX_MEAN_STEP_WEIGHT * self.urgency
+            )
+            dense += update - _scale_to_norm(direction, float(np.linalg.norm(update)))
         self._applied_steps.fill(0)
         self._withheld_steps.fill(0)
         self._step_count = 0

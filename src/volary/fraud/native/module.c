@@ -80,22 +80,20 @@ static PyObject *call_sum_row_gradients(PyObject *module, PyObject *arguments) {
     BUFFER(is_visible);
     BUFFER(gradients);
     BUFFER(distinct_rows);
-    BUFFER(counts);
     BUFFER(sums);
-    if (!PyArg_ParseTuple(arguments, "O&O&O&O&O&O&", parse_input, &rows, parse_input, &is_visible, parse_input,
-                          &gradients, parse_output, &distinct_rows, parse_output, &counts, parse_output, &sums))
+    if (!PyArg_ParseTuple(arguments, "O&O&O&O&O&", parse_input, &rows, parse_input, &is_visible, parse_input,
+                          &gradients, parse_output, &distinct_rows, parse_output, &sums))
         return NULL;
     REQUIRE(is_index_array(&rows, 2) && is_array(&is_visible, "?", 2) && is_array(&gradients, "f", 2));
-    REQUIRE(is_index_array(&distinct_rows, 1) && is_array(&counts, "f", 1) && is_array(&sums, "f", 2));
+    REQUIRE(is_index_array(&distinct_rows, 1) && is_array(&sums, "f", 2));
     Py_ssize_t read_count = LENGTH(rows, size_t);
-    REQUIRE(is_visible.len == read_count && distinct_rows.shape[0] == read_count && counts.shape[0] == read_count);
+    REQUIRE(is_visible.len == read_count && distinct_rows.shape[0] == read_count);
     REQUIRE(sums.shape[0] == read_count && gradients.len == sums.len && read_count < 1 << 28);
     /* A hash table with linear probing, at most a quarter full. A slot holds 0, or 1 + an index into the outputs. */
     size_t width = sums.shape[1], *distinct = distinct_rows.buf, distinct_count = 0, slot_count = 4;
     while (slot_count < 4 * (size_t)read_count) slot_count *= 2;
     uint32_t *slots = calloc(slot_count, sizeof(uint32_t));
     if (!slots) return PyErr_NoMemory();
-    memset(counts.buf, 0, counts.len);
     memset(sums.buf, 0, sums.len);
     for (Py_ssize_t i = 0; i < read_count; i++) {
         if (!((uint8_t *)is_visible.buf)[i]) continue;
@@ -106,7 +104,6 @@ static PyObject *call_sum_row_gradients(PyObject *module, PyObject *arguments) {
             slots[slot] = (uint32_t)distinct_count;
         }
         size_t index = slots[slot] - 1;
-        ((float *)counts.buf)[index] += 1;
         float *sum = (float *)sums.buf + index * width;
         for (size_t k = 0; k < width; k++) sum[k] += ((float *)gradients.buf)[i * width + k];
     }

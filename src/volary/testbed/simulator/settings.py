@@ -6,7 +6,12 @@ import msgspec
 
 from volary.configuration import Section
 from volary.fraud.optimizer import DEFAULT_SHARED_MOMENT_SHARE, DEFAULT_STEP_COUNT
-from volary.fraud.regularizer import DEFAULT_CORRECTION_SHARE, CorrectionShare, EmbeddingFactor
+from volary.fraud.regularizer import (
+    DEFAULT_CORRECTION_SHARE,
+    DEFAULT_FINAL_EMBEDDING_FACTOR,
+    CorrectionShare,
+    EmbeddingFactor,
+)
 from volary.identity.roster import derive_parameters
 from volary.protocol.encoding import Count, PositiveCount
 from volary.protocol.roster import Parameters
@@ -31,7 +36,7 @@ class SimulationSettings(Section, frozen=True, kw_only=True):
     learning_rate: Positive | None = None
     shared_moment_share: Share = DEFAULT_SHARED_MOMENT_SHARE
     drift_correction_share: CorrectionShare = DEFAULT_CORRECTION_SHARE
-    final_embedding_factor: EmbeddingFactor = 1.0
+    final_embedding_factor: EmbeddingFactor = DEFAULT_FINAL_EMBEDDING_FACTOR
     is_emphasizing: bool = True
     """Honest trainers concentrate on the patterns that the model misses."""
     batch_seed: Count = 0

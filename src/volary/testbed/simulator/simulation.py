@@ -12,7 +12,7 @@ from volary.fraud.baselines import train_baseline
 from volary.fraud.model import FraudModel, design_model
 from volary.protocol.chain import VersionRecord
 from volary.testbed.simulator.chain import SimulatedChain, StepFunction
-from volary.testbed.simulator.results import Checkpoint, CheckpointEvaluator, SimulationResult
+from volary.testbed.simulator.results import WINDOWS, Checkpoint, CheckpointEvaluator, SimulationResult
 from volary.testbed.simulator.schedule import Schedule, build_schedule
 from volary.testbed.simulator.settings import CENTRAL, SimulationSettings
 from volary.testbed.simulator.trainers import SimulatedTrainers
@@ -66,7 +66,7 @@ def run_simulation(settings: SimulationSettings, step_function: StepFunction | N
         chain = SimulatedChain(settings, Layout(specification.tensor_shapes), model.flat, step_function)
         trainers = SimulatedTrainers(settings, specification, datasets, schedule.attackers, workload.target_pattern)
         evaluator = CheckpointEvaluator(model, workload, attacker_banks)
-        checkpoint_versions = _select_checkpoint_versions(schedule, settings.checkpoint_count)
+        checkpoint_versions = _select_checkpoint_versions(schedule, settings)
         for version, scheduled in enumerate(schedule.versions):
             if version:
                 progress = scheduled.seal_time / settings.duration_seconds
@@ -91,9 +91,13 @@ def run_simulation(settings: SimulationSettings, step_function: StepFunction | N
     )
 
 
-def _select_checkpoint_versions(schedule: Schedule, checkpoint_count: int) -> set[int]:
-    """Evenly spaced versions, and half as many geometrically spaced ones, which resolve the time to target."""
-    last_version = len(schedule.versions) - 1
+def _select_checkpoint_versions(schedule: Schedule, settings: SimulationSettings) -> set[int]:
+    """Evenly spaced versions, half as many geometrically spaced ones for the time to target, and all of the WINDOWS."""
+    last_version, checkpoint_count = len(schedule.versions) - 1, settings.checkpoint_count
+    progress = np.array([version.seal_time for version in schedule.versions]) / settings.duration_seconds
+    window_versions = [np.flatnonzero((start < progress) & (progress <= end)) for start, end in WINDOWS.values()]
     early_versions = np.geomspace(1, max(1, last_version / 3), checkpoint_count // 2)
-    versions = np.concatenate([np.linspace(last_version, 0, checkpoint_count, endpoint=False), early_versions])
+    versions = np.concatenate(
+        [np.linspace(last_version, 0, checkpoint_count, endpoint=False), early_versions, *window_versions]
+    )
     return set(versions.round().astype(int).tolist())
