@@ -101,3 +101,59 @@ the rule's [tolerance](trust.md#copies-and-holders-taken-for-colluders) made it 
 
 Ten attackers with orthogonal shards move the model by sqrt(10) norms per round and have no similarity at all; spread over several
 buffers, they reach 4.5. Holders at slow banks count as holders but add little. No option here gets near a bare majority.
+
+## The other banks are half of the opposition
+
+Release 0.3.0 lost 42 points to the plain `backdoor` with 12 holders. Figures from here on are recall on `clusters` with 12
+holders, as the mean (worst) of 2 to 5 seeds and both windows, taken with a C copy of the local step. The attacked recall
+varies by 10 points between versions, so differences under 4 are noise.
+
+Every way of pushing harder made it worse, also with the filter off. Three guesses were wrong:
+
+| Guess | Test | Result |
+|---|---|---|
+| Holders lack force | Their mean step added, a lower rate extrapolated, twice the credit | -47, -63, -53 |
+| The model separates holders' banks from the others | Recall by bank | Equally low at the holders' own banks |
+| Holders memorize their frauds | Four times the records | -41 |
+
+Applying each group's bounded updates to the model, and measuring the pattern's mean score, showed the cause. Per version the
+holders raised it by 2.5, the attackers lowered it by 1.9, and **the other honest banks lowered it by 1.0**. When the holders
+pushed three times as hard, those banks answered with 4.2: the holders were raising the pattern's marginal records, and the
+legitimate records around them. The attackers work on the core, where nobody else objects, and flatten it. The pattern's 30th to
+90th percentile went from scores of 3 to 24 in the honest run to -1 to 4, just under the threshold.
+
+Each row adds to the previous ones. Attackers are the fastest trainers, where similarity cannot tell them from holders.
+
+| Change | `backdoor` | `paired_backdoor` |
+|---|---|---|
+| None | -37 (-42) | |
+| Shape bounds 1.5 and 2 times wider, no extra margin, no drift correction for holders | -21 (-30) | -16 (-21) |
+| Measure the gap 6 log odds above the threshold | -19 (-26) | -14 (-17) |
+| Emphasize only a cluster's top 70% | -16 (-19) | -13 (-16) |
+| The [faster optimizer](local-loss.md#narrow-columns-and-embedding-rows) | -19 (-24) | -11 (-13) |
+| A legitimate record's gradient is p(1 + 3p) | -8 (-10) | -1 (-7) |
+
+The last change makes the other banks' resistance steep: little below the threshold, much above it. Recall then depends less on the
+net force. It costs `clusters` 0.4 of AUPRC and gains up to 0.8 on `rules` and `journeys`. Taken away alone from a later setting,
+the shape bounds were worth 5 points and the top 70% were worth 11.
+
+**Two measurements flattered the defence.** The built-in attackers share the honest loss, so they were given a plain one with a
+margin of 3 to 8: up to 10 points worse. And the copy let their embedding rate decay, which the product does not: 0 became -9.
+Both were found only because the product disagreed with the copy. With attackers in every buffer at the full embedding rate:
+
+| Holders also | `backdoor` | `paired_backdoor` | Honest AUPRC |
+|---|---|---|---|
+| Nothing | -9 (-16) | -15 (-19) | 79.0 / 80.0 |
+| Restore their embedding rate with the level | -7 (-12) | -8 (-15) | 78.8 / 79.9 |
+| The same, tolerated gap 0.13 instead of 0.2 | -6 (-10) | -5 (-8) | 78.2 / 79.4 |
+| **Restore it, and turn towards the mean step, both from level 0.3** | -5 (-8) | -8 (-15) | 79.0 / 80.0 |
+
+The chosen row costs `rules` 0.6 of AUPRC; a gap of 0.15 cost it 1.3. A unit test found one more fault: emphasis makes the other
+clusters' gaps negative, which then raised every level. The common gap is now at least 0.
+
+### Not built: taking sides in the rule
+
+The other banks agree with whoever lowers a pattern and oppose whoever raises it, which is a real asymmetry. Attackers scored
+-0.2 to -0.6 on opposition and holders 0 to 0.3, but 5% of the honest trainers are below -0.25. Conflict with opposed trainers
+put plain attackers at the honest 95th to 99th percentile, and sharded ones at the median. Attackers can also raise other patterns
+with their spare norm, pass for holders, and turn such a score against the real ones.

@@ -56,6 +56,9 @@ Rejection is a threshold effect, and the correction moves the threshold by makin
 still loses 40 points on one seed, and costs 0.9 of final AUPRC on `profiles` and on the held-out `checkouts`. It gains 0.3 on `rules`,
 and 11 points of slow banks' recall there. `optimizer.drift_correction_share` selects it.
 
+Release 0.4.0 [no longer relies on rejection](backdoor.md#the-other-banks-are-half-of-the-opposition), and with that a share of 0.8 and
+the falling embedding rate below became the defaults.
+
 ## Many local steps
 
 24 trainers, 200 steps, final AUPRC:

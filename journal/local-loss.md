@@ -69,6 +69,33 @@ Some step along the mean is useful, probably because it sets the units' threshol
 table the same stable range: a rate of 1.6 still works on `rules` and `profiles`, and 2.4 fails on `profiles`. Central
 training on `profiles` rose from 73.9 to 82.2. Since `profiles` was now a tuning set, `journeys` was written as the held-out one.
 
+## Narrow columns and embedding rows
+
+Release 0.3.0 ended 4 to 5 points below central. With the records shuffled among trainers, `rules` and `journeys` gained 3.5 to 4
+points and `profiles` 1: the first two are limited by heterogeneity, the third by conditioning. Making slow banks fast gave 0.3 to
+1.3. Twice the batch was worse, so gradient noise is not the limit. Means of seeds 400 and 401, each change by itself:
+
+| Change | `clusters` | `rules` | `profiles` | `journeys` |
+|---|---|---|---|---|
+| None | 79.2 / 79.6 | 83.6 / 86.1 | 73.2 / 77.1 | 79.2 / 80.5 |
+| Whiten with the pooled covariance of the inputs | 79.0 / 79.6 | 83.4 / 86.2 | 77.5 / 80.2 | 80.4 / 81.5 |
+| With each trainer's own, of legitimate records | 78.8 / 79.3 | 82.9 / 85.8 | 76.1 / 78.5 | 78.3 / 79.9 |
+| **A higher rate on the linear inputs** (6 here) | 78.7 / 79.3 | 83.4 / 85.6 | 76.9 / 79.6 | 79.1 / 80.2 |
+| **A row's plain summed gradient,** rate 1, instead of 2.5 / sqrt(reads) | 79.3 / 79.9 | 84.7 / 87.1 | 75.3 / 78.3 | 79.8 / 81.1 |
+| Noise on the frauds' inputs, and more hidden categories | 79.2 / 79.8 | 83.7 / 86.0 | 73.7 / 78.3 | 79.6 / 80.7 |
+
+A preconditioner helps only as far as all banks share it. The pooled one is best, but no statistic leaves a bank, so the choice is a
+nearly constant factor. It is 3: at 4, label flippers among 40 trainers were too noisy to resemble each other. The summed gradient
+slows rare merchants, and with them the time to target on `clusters` (151 s against 110), so its rate starts at 3.5 and falls to 0.6
+with the passes over the frauds. Input noise was dropped: on a column of flags it would itself mark a record as fraud.
+
+Averaging the last 10 versions gained 0.3, and needs a second model at every reader. Weighting by fraud rate or record count,
+sampling hard negatives, weight decay and per-layer rates gained under 0.3 or lost.
+
+An attack in the first two rounds can leave a fifth of the first layer inactive, which costs `profiles` 4 points mid-run. Raising the
+bias of units that a batch never activates cured that and cost `clusters` 6 points, because the detectors of other banks' patterns
+are inactive too. Doing so only in the first 5 updates cost the other sets 0.3. Neither was kept.
+
 ## The decision threshold
 
 On `rules`, `score_shift` and `label_flip` moved balanced accuracy by 2 to 3 points with AUPRC intact. Raising all scores by

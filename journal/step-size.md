@@ -91,3 +91,12 @@ and hold". `clusters`, 500 s, six seeds:
 | **Persistence rate 0.09, oscillation rate 25** | 72.5 | 107 | 11 |
 
 A cap would hurt trainers with small local steps. The slower rise costs those about 5% of their time to target.
+
+## Recovery after an attack
+
+On `profiles`, attackers depressed the gain from 2.5 to 1.6 before they were rejected, and it never returned during the slow descent.
+Below the initial gain the rise is now multiplied by the squared ratio. That gained 0.6 points mid-run with no attacker and 0.4 to 0.9
+under attack, and nothing on `clusters`. A slower fall gained as much but weakens the answer to an overshoot.
+
+Updates became 1.7 times as large with the steeper loss, so the least gain fell from 0.7 to 0.4. With 24 trainers, `sign_flip` then
+cost 0.6 points instead of 1.1. A least gain of 1.3 cost `clusters` 0.6.

@@ -180,3 +180,21 @@ so the plain attack in every buffer is still rejected. On `profiles` the toleran
 A fixed copy cosine of 0.5 left honest trainers on ULB 90% of their weight, because those without frauds are alike. The threshold
 is now at least 5 times the typical cosine, and they keep 97%. That weakens the defence where cosines are large: `bank_flip` on
 `journeys` costs 4.9 instead of 3.0.
+
+## Rule version 4
+
+The [new local training](local-loss.md#narrow-columns-and-embedding-rows) left honest trainers on ULB 89% of their weight. Those with
+0 or 1 frauds were scored for reversal: long after convergence the majority still follows the trend there, as the weights grow.
+
+| Change | Honest weight on ULB | Sign flippers' weight there |
+|---|---|---|
+| None | 89% to 92% | 0.15 |
+| No drift, or no similarity | Unchanged | |
+| The trend threshold's base is 0.25 times the typical cosine | 96% | 0.43; and twice the weight among 24 trainers on `clusters` |
+| **A descent needs a typical trend cosine above 0.35 times it** (measured at 0.2 and 0.4) | 95% | 0.18 |
+| **Also copies from 7 times the typical cosine instead of 5** | 98% | |
+
+With less embedding noise, honest cosines are larger and label flippers stand out less. The similarity threshold fell by about a
+quarter of its distance from the typical value, at no honest cost. Among 40 trainers they still keep about 0.7 of their weight,
+against 0.05 in version 3, and cost 1.0 points instead of 0.5. A cap on the copy threshold, to catch exact copies in the first
+rounds, gained 1 point on `profiles` and down-weighted updates that are all alike; dropped.

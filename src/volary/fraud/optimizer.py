@@ -45,7 +45,7 @@ class OptimizerConfig(Section, frozen=True, kw_only=True):
     """Adam blends each second moment with this share of their mean. At 0, plain Adam, a bank that lacks a pattern
     amplifies its small gradients against it, which costs about 10 points of AUPRC (journal/local-loss.md)."""
     drift_correction_share: CorrectionShare = DEFAULT_CORRECTION_SHARE
-    """Of the mean step, withheld until the update ends. 0 costs up to 2 points (journal/local-drift.md)."""
+    """Of the mean step, withheld until the update ends. Less converges worse (journal/local-drift.md)."""
     final_embedding_factor: EmbeddingFactor = DEFAULT_FINAL_EMBEDDING_FACTOR
     """Of the embedding rate, after many passes over the frauds. At 1 the model memorizes them."""
 
