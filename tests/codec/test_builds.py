@@ -31,7 +31,8 @@ def expected_digest():
 @pytest.mark.skipif(sys.platform != "linux", reason="preloads the sanitizer runtime of GCC")
 @pytest.mark.parametrize("vector_width", [0, 256, 512] if platform.machine() == "x86_64" else [0])
 def test_sanitized_build_matches_the_installed_module(vector_width, expected_digest, tmp_path):
-    (extension,) = tomllib.loads((ROOT / "pyproject.toml").read_text())["tool"]["setuptools"]["ext-modules"]
+    extensions = tomllib.loads((ROOT / "pyproject.toml").read_text())["tool"]["setuptools"]["ext-modules"]
+    (extension,) = (extension for extension in extensions if extension["name"] == "volary.codec._native")
     library = tmp_path / "native.so"
     flags = [*extension["extra-compile-args"], *SANITIZER_FLAGS, f"-DVECTOR_WIDTH={vector_width}"]
     include_flag = f"-I{sysconfig.get_path('include')}"
