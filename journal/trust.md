@@ -195,6 +195,8 @@ The [new local training](local-loss.md#narrow-columns-and-embedding-rows) left h
 | **Also copies from 7 times the typical cosine instead of 5** | 98% | |
 
 With less embedding noise, honest cosines are larger and label flippers stand out less. The similarity threshold fell by about a
-quarter of its distance from the typical value, at no honest cost. Among 40 trainers they still keep about 0.7 of their weight,
-against 0.05 in version 3, and cost 1.0 points instead of 0.5. A cap on the copy threshold, to catch exact copies in the first
+quarter of its distance from the typical value, at no honest cost. In buffers of 16 they still kept half of their weight on one
+seed, against 0.05 in version 3, and cost 3 points. Counting the most similar voter in full changed nothing. Raising the reversal
+share from 0.65 to 0.8 left them 0.08, and honest trainers in consortia of 8 and 24 over 99.5% even at 0.9. It now rises as the buffer
+shrinks below 28. A cap on the copy threshold, to catch exact copies in the first
 rounds, gained 1 point on `profiles` and down-weighted updates that are all alike; dropped.

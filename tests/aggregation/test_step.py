@@ -21,7 +21,7 @@ SEEDED = settings(max_examples=12, deadline=None, derandomize=True, database=Non
 SMALL_LAYOUT = Layout([("weight", (30,)), ("bias", (1,))])
 GOLDEN_HASHES = {
     4: {
-        "default": "b0f5ef74b4f1d307",
+        "default": "3cd709a065aa2504",
         "unfiltered": "26f8b0620e359814",
         "mean": "22f12fa8d247ad16",
         "multi_krum": "fe7448514c7eaaa8",

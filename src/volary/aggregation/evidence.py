@@ -36,6 +36,9 @@ TREND_THRESHOLD = Threshold(0.012, 0.12, 0.9)
 DRIFT_THRESHOLD_FACTOR = 1.3
 REVERSAL_SHARE = 0.65
 """Like AGREEMENT_SHARE, for the cosine with the trend."""
+SMALL_BUFFER_SIZE = 28
+REVERSAL_SHARE_RISE = 0.3
+"""As the buffer shrinks from SMALL_BUFFER_SIZE to 0. Few cosines reveal less collusion, so reversal must do more."""
 MIN_DESCENT_COSINE = 0.35
 """In typical root mean squares of the cosines. Where few directions matter, a majority follows the trend for good."""
 LONG_TREND_ROUNDS = 10.0
@@ -129,5 +132,6 @@ def _score_trend(trend_cosines: Table, votes: Table, round_length: float, cosine
     """
     typical_cosine, unit = _find_reference(trend_cosines, votes, TREND_THRESHOLD, round_length)
     descent_share = min(max(2 * (typical_cosine - MIN_DESCENT_COSINE * cosine_scale) / unit - 1, 0.0), 1.0)
-    reversal = descent_share * (REVERSAL_SHARE * typical_cosine - trend_cosines) / unit
+    expected_share = REVERSAL_SHARE + REVERSAL_SHARE_RISE * max(1 - len(votes) / SMALL_BUFFER_SIZE, 0.0)
+    reversal = descent_share * (expected_share * typical_cosine - trend_cosines) / unit
     return reversal, (trend_cosines - max(typical_cosine, 0.0)) / (DRIFT_THRESHOLD_FACTOR * unit)
