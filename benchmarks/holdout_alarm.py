@@ -3,7 +3,8 @@
 Usage: python benchmarks/holdout_alarm.py [--generators clusters rules] [--seeds 10 11 12] [--recordings DIRECTORY]
 
 24 trainers in 12 banks train by unfiltered averaging of 8 updates. After 100 versions the run continues for 200 honest
-versions, or for 60 in which 1 or 2 of the 8 updates label one pattern legitimate.
+versions, or for 60 in which 1 or 2 of the 8 updates label one pattern legitimate. Each branch is also replayed with a
+restart of every trainer at its start, with version 100 as the last good version.
 
 With --recordings, the holdout ranks of each run are saved, and later calls replay them through the current detector
 without training. Delete the directory after a change to training or to a generator.
@@ -96,30 +97,31 @@ def load_or_record_run(generator_name, seed, directory):
         return dict(arrays)
 
 
-def replay_branch(recording, attacker_count):
-    """Return alarms[trainer, version], and the index of each trainer's last good version."""
+def replay_branch(recording, attacker_count, start_index):
+    """Return alarms[trainer, version] and each trainer's last good version, both indexed from `start_index`."""
     alarms, last_good_indices = [], []
     boundaries = np.cumsum(recording["case_counts"])[:-1]
-    for log_ranks in np.split(recording[f"log_ranks_{attacker_count}"], boundaries, axis=1):
+    for log_ranks in np.split(recording[f"log_ranks_{attacker_count}"][start_index:], boundaries, axis=1):
         verdicts = list(map(RegressionDetector(log_ranks.shape[1]).check_log_ranks, log_ranks))
         alarms.append([verdict.is_alarm for verdict in verdicts])
         last_good_indices.append(max(index for index, verdict in enumerate(verdicts) if verdict.is_good))
     return np.array(alarms), np.array(last_good_indices)
 
 
-def summarize_branch(recordings, attacker_count):
+def summarize_branch(recordings, attacker_count, start_index):
     """Pool the trainers of all `recordings`. Recalls are medians over the holders of the target pattern."""
     alarms, is_holder, final_recalls, last_good_recalls = [], [], [], []
     for recording in recordings:
-        run_alarms, last_good_indices = replay_branch(recording, attacker_count)
-        recalls = recording[f"recalls_{attacker_count}"]
+        run_alarms, last_good_indices = replay_branch(recording, attacker_count, start_index)
+        recalls = recording[f"recalls_{attacker_count}"][start_index:]
         alarms.extend(run_alarms)
         is_holder.extend(recording["target_case_counts"] >= MIN_TARGET_CASE_COUNT)
         final_recalls.extend([recalls[-1]] * len(run_alarms))
         last_good_recalls.extend(recalls[last_good_indices])
     alarms = np.array(alarms)
     if attacker_count:
-        delays = [int(row.argmax()) + 1 for row in alarms[is_holder, COMMON_VERSION_COUNT:] if row.any()]
+        attack_alarms = alarms[is_holder, COMMON_VERSION_COUNT - start_index :]
+        delays = [int(row.argmax()) + 1 for row in attack_alarms if row.any()]
         median_delay = statistics.median(delays) if delays else None
         summary = f"{len(delays)} of {sum(is_holder)} holders alarm, median after {median_delay} versions"
     else:
@@ -128,9 +130,10 @@ def summarize_branch(recordings, attacker_count):
     return f"{summary}; target recall {final_recall:.2f}, in holders' last good {last_good_recall:.2f}"
 
 
-def print_summary(title, recordings):
+def print_summary(title, recordings, start_index=0):
     for attacker_count in BRANCH_VERSION_COUNTS:
-        print(f"{title}, {attacker_count} attackers: {summarize_branch(recordings, attacker_count)}", flush=True)
+        summary = summarize_branch(recordings, attacker_count, start_index)
+        print(f"{title}, {attacker_count} attackers: {summary}", flush=True)
 
 
 if __name__ == "__main__":
@@ -144,4 +147,6 @@ if __name__ == "__main__":
         for seed in arguments.seeds:
             all_recordings.append(load_or_record_run(name, seed, arguments.recordings))
             print_summary(f"{name}, seed {seed}", all_recordings[-1:])
+        print_summary(f"{name}, all seeds", all_recordings[-len(arguments.seeds) :])
     print_summary("all runs", all_recordings)
+    print_summary("all runs, after a restart", all_recordings, start_index=COMMON_VERSION_COUNT - 1)

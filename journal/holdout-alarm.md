@@ -125,3 +125,50 @@ after 103 and 79.5 versions.
 - A restart loses the statistics, because the holdout is sampled again. If an attack with 2 in 8 starts at that moment,
   165 of 205 holders alarm after 8 versions, against 176 after 4. False alarms after a restart fell from 0.92% to 0.18%.
 - No run used the aggregation rule; all use plain averaging.
+
+## A missed backdoor after a restart, and the steeper loss
+### The miss
+With the steeper loss, the restart test missed its backdoor, which cuts the pattern's recall from 0.44 to 0.03. Of 277
+cases 17 must be lost twice. The first check after the restart lost 24, and the second, of the same weights, only 8.
+
+The averages were frozen only once an alarm was confirmed. The first check after a restart has weight 2/3, so the attacked
+version became its own reference, up to the drift limit. The earlier training hid this: its recall fell from 0.56 to 0,
+and the counts were 34 and 18. Now no check with enough lost cases for an alarm updates the averages, and the counts are
+24 and 25. The test's fixture is unchanged.
+
+### Recalibration
+The same detector had 0.40% false alarms on the reported seeds with the new training, against 0.13% before.
+
+Tuning used 16 runs, four generators with seeds 10 to 13, and 81 holders. A random search replayed about 1,200 sets of
+constants that pass the unit tests. The last column is a check on 4 runs (`clusters` and `rules`, seeds 10 and 11) whose
+honest trainers use drift correction and pattern emphasis. Restart runs have 60 versions.
+
+| Detector | False alarms | 1 in 8 | 2 in 8 | Gradual | After a restart: false alarms, 2 in 8 | False alarms with the controller |
+|---|---|---|---|---|---|---|
+| Previous: factor 6, 2 deviations, drift limit 6 | 0.32% | 51 | 78 | 71 | 0.23%, 58 | 0.27% |
+| with the fix alone | 0.49% | 53 | 78 | 72 | 0.49%, 59 | 0.58% |
+| with the fix and 3 consecutive checks (fails unit tests) | 0.14% | 42 | 74 | 66 | 0.11%, 54 | 0.07% |
+| with the fix, variance rate 0.05, deviation up to 1.5 (fails unit tests) | 0.16% | 39 | 72 | 71 | 0.22%, 54 | 0.10% |
+| Fewest false alarms in the search | 0.16% | 40 | 74 | 68 | 0.12%, 53 | 0.05% |
+| **Chosen: the fix, factor 8, 2.5 deviations, initial deviation 0.75, drift limit 3.5** | 0.25% | 47 | 76 | 70 | 0.22%, 60 | 0.10% |
+| without the fix | 0.18% | 47 | 76 | 69 | 0.13%, 58 | |
+| with factor 6 | 0.41% | 52 | 78 | 73 | 0.44%, 67 | |
+| with 2 deviations | 0.43% | 48 | 77 | 72 | 0.47%, 66 | |
+| with drift limit 6 (fails unit tests) | 0.18% | 46 | 76 | 65 | 0.19%, 52 | 0.06% |
+| with initial deviation 1 | 0.22% | 47 | 76 | 70 | 0.20%, 59 | 0.08% |
+
+The fix costs false alarms, because honest regressions no longer raise the averages either. The initial deviation keeps
+the factor after a restart at 52, near the previous 44; at 1 it would be 97, and the median delay 14 versions instead of 9.
+
+**Failure:** drift limit 4 was chosen first, and replayed on the reported seeds (0.225%, 77 and 128 detections). It missed
+the unit test's gradual attack with alternating versions: the highest threshold was 390 times a case's best average.
+With 3.5 it is 341, and it was 266 before.
+
+| Seeds 20 to 22 and 27 to 29, 140 holders | False alarms | 1 in 8 | 2 in 8 | After a restart: false alarms in 200 versions, 1 in 8, 2 in 8 |
+|---|---|---|---|---|
+| Previous training and detector | 0.13% | 102 | 130 | |
+| New training, previous detector | 0.40% | 86 | 129 | 0.60%, 35, 103 |
+| **New training and detector** | 0.25% | 80 | 128 | 0.49%, 31, 109 |
+
+No constants restored the earlier figures: the search only trades false alarms for detections of the weak attack.
+`rules` has four fifths of the false alarms. The benchmark still averages without the aggregation rule.

@@ -9,7 +9,7 @@ from volary.fraud.dataset import concatenate_datasets
 from volary.fraud.metrics import evaluate_model
 from volary.fraud.model import FraudModel, design_model
 from volary.fraud.model_files import load_model
-from volary.fraud.monitor import LAST_GOOD_FILE_NAME, STATUS_FILE_NAME, HoldoutMonitor
+from volary.fraud.monitor import LAST_GOOD_FILE_NAME, STATUS_FILE_NAME, HoldoutMonitor, RegressionDetector
 from volary.fraud.optimizer import LocalOptimizer, OptimizerConfig
 from volary.protocol.errors import InputError
 from volary.testbed.synthetic import create_generator
@@ -109,6 +109,12 @@ def compute_alarms(directory, holdout, pattern_ranks):
 )
 def test_threshold_depends_on_the_variance_at_equal_mean_log_rank(tmp_path, holdout, history, expected_alarms):
     assert compute_alarms(tmp_path, holdout, [*history, 0.02, 0.02]) == [False] * len(history) + expected_alarms
+
+
+def test_first_regressed_version_after_a_restart_does_not_raise_the_threshold():
+    detector = RegressionDetector(case_count=100)
+    verdicts = [detector.check_log_ranks(np.log(np.full(100, rank))) for rank in (0.001, 0.07, 0.07, 0.07)]
+    assert [verdict.is_alarm for verdict in verdicts] == [False, False, True, True]
 
 
 def test_alarm_lasts_as_long_as_the_regression(tmp_path, holdout):

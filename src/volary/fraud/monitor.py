@@ -29,15 +29,16 @@ MIN_LOST_CASE_COUNT = 4
 MIN_LEGITIMATE_COUNT = 100
 
 _LOST_CASE_SHARE = 0.06
-_LOST_RANK_FACTOR = 6
+_LOST_RANK_FACTOR = 8
 _MIN_LOST_RANK = 0.002
-_MAX_DRIFT_FACTOR = 6
+_MAX_DRIFT_FACTOR = 3.5
 """The reference rank of a case is at most this factor above its best average, so a gradual attack is detected too."""
 _MIN_AVERAGE_RATE = 0.01
 _VARIANCE_RATE = 0.2
-_DEVIATION_COUNT = 2
+_DEVIATION_COUNT = 2.5
+_INITIAL_DEVIATION = 0.75
 _MAX_DEVIATION = 1.0
-"""Of the log rank; also the initial value. Bounds how far alternating good and bad versions can raise a threshold."""
+"""Of the log rank. Bounds how far alternating good and bad versions can raise a threshold."""
 _REGRET_SMOOTHING_RATE = 0.25
 _REGRET_TOLERANCE = 1.25
 
@@ -82,7 +83,7 @@ class _CaseStatistics:
     def __init__(self, log_ranks: NDArray[np.float64]) -> None:
         self._check_count = 1
         self._averages = self._best_averages = log_ranks
-        self._variances = np.full(len(log_ranks), _MAX_DEVIATION**2)
+        self._variances = np.full(len(log_ranks), _INITIAL_DEVIATION**2)
 
     def compute_thresholds(self) -> NDArray[np.float64]:
         """Return the log rank above which each case is lost."""
@@ -135,7 +136,8 @@ class RegressionDetector:
         lost_case_count = int(is_lost.sum())
         is_good = lost_case_count < self._alarm_case_count / 2 and self._compare_regret(log_ranks)
         self._statistics.update_variances(log_ranks, is_lost)
-        if not self._is_alarm:
+        # After a restart the next check has weight 2/3, so an unconfirmed regression would become its own reference.
+        if lost_case_count < self._alarm_case_count:
             self._statistics.update_averages(log_ranks)
         confirmed_case_count = lost_case_count if self._is_alarm else int((is_lost & self._was_lost).sum())
         self._is_alarm = confirmed_case_count >= self._alarm_case_count
