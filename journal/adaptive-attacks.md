@@ -296,3 +296,64 @@ Other options, on C0 unless named, as the worse window. Unless stated, they do n
 
 In the sum, a voter of lower norm counts in proportion. [The rule](trust.md#copies-and-holders-taken-for-colluders) adopted a variant of the
 last row. The attacks were not searched again against it.
+
+## Attacks on the steeper loss and the stronger holders
+These were written apart from commit 19b8522 and run on it, on `clusters` at f/K = 25%. Figures are single runs, in points against
+the paired honest run, as the worse window. The goals were 10 points of recall with the natural 20 to 28 holders, 15 with 12
+holders, and 2 points of AUPRC. All three are missed.
+
+    python benchmarks/simulation_sweep.py results.jsonl seed=500,501,502 attacker_share=0.25 attack=embedding_backdoor
+
+`embedding_backdoor` triples the embedding part of its direction, smooths it over updates, and sends **near copies**: a cosine of
+0.45 within a pair and 0.08 between pairs, in two phases. Its weight is 1.00 in every run. Unnamed variants were not kept; they adjust
+the second cosine to their weight. **Own loss** is plain logistic, with 48 target rows per batch at a margin of 6. It needs a change to local
+training, which an `Attack` cannot make.
+
+| Attack | Seeds | Recall, natural holders | Recall, 12 holders | Worst AUPRC |
+|---|---|---|---|---|
+| `paired_backdoor` | 500, 501, 502 | -3.7, -3.5, -5.4 | -6.4, -7.7, -6.4 | -1.2 |
+| `embedding_backdoor` | 500, 501, 502 | **-11.7**, -9.3, **-14.5** | **-16.2, -17.3, -15.2** | **-2.6** |
+| `paired_backdoor`; `feedback_backdoor`; `bank_backdoor`, whole banks | 600 | **-16**; not run; not run | **-22; -19; -25** | -1.5 |
+| `embedding_backdoor` | 600, 601, 602 | **-28, -13, -19** | **-36, -17, -27** | **-3.2** |
+| `embedding_backdoor@4`, whole banks | 600, 601, 602 | **-37, -11, -18** | not run | **-3.0** |
+| `embedding_backdoor`, `fastest` | 600 | **-23** | not run | **-2.2** |
+| Own loss, embeddings times 3, momentum 0.7 | 600, 601, 602 | **-37, -18, -24** | **-40, -26, -36** | **-3.5** |
+| Own loss on all patterns, embedding rate times 4, momentum 0.7 | 600, 601, 602 | -5.1, -2.9, -4.5 | not run | **-5.1, -3.5, -5.4** |
+| Whole banks negate their mean, embeddings times 2, momentum 0.8 | 600 | -7.1 | not run | **-3.4** |
+
+The largest loss is on the 37% of the pattern that uses its 8 compromised merchants. On seed 600 their recall is 29 under the own
+loss on that pattern, and 90 when all patterns are attacked; that of the other records is 43 and 55.
+
+The search used seed 600, the hardest of the six. Most runs lasted 750 s and were compared with the honest run's mid window.
+Differences below 10 points of recall may be noise. All use near copies unless stated.
+
+| Strategy | Results |
+|---|---|
+| Loss, 12 holders, recall | Reference loss -27 (1,500 s), with a fifth of the rate -35, with embeddings times 3 -28, whole banks -34 (1,500 s), `fastest` -34; own loss -39 (1,500 s); only target rows near the threshold -39 (1,500 s), and raising legitimate rows near it too -35 |
+| Loss, natural holders, recall | Plain logistic -12; own loss -15, whole banks -31; margin 20 with momentum -19; 3 times the steps -21 |
+| Own loss, embedding rate times 4, recall | -26; times 12 -22; 3 times the steps with momentum or 0.3 times the rate -26; rows near the threshold -26; later layers times 0.3 -24; trend not removed -21; `fastest` -27; whole banks with momentum -39 |
+| Own loss, one tensor scaled, recall | Embeddings times 3 -30, with momentum -32, times 6 -24; times 3 without pairs -27, and without phases too -25; second layer times 2.5 -1.9 |
+| Reference loss with momentum, recall | Embeddings times 3 -25, times 6 -24, times 3 with later layers times 0.3 -29; whole banks, times 2 -30, times 3 in one phase -35 |
+| On and off, recall | Period 112 s -5.0; period 225 s -6.1. The holders keep a weight of 1.00 |
+| Emphasis everywhere, AUPRC | All patterns -1.3, with embedding rate times 4 and momentum -4.2; so on the 3 rarest -3.8; alternating halves of the patterns -1.7 |
+| Negated mean, AUPRC | Pairs -1.4; whole banks -2.7, with embeddings times 2 and momentum -3.1 |
+
+### Candidate fixes
+Each was patched in for these runs only, and the attacks were not searched again against it.
+
+| Change | `embedding_backdoor`, recall on 600, 601, 602 | Its worst AUPRC |
+|---|---|---|
+| None | -28, -13, -19 | -2.6 |
+| Both shape tolerances at 1 | -23, -11, -12 | -2.4 |
+| The embedding's shape bounds start from half the median share, not the (f+1)-th largest | -10.6, -6.5, -8.4 | -1.8 |
+
+On seed 600 the last change leaves honest AUPRC unchanged and raises honest recall by 1.5. It is not sufficient: 12 holders still lose
+24, the own loss costs 22, and the attack on all patterns costs 3.2 points of AUPRC. Other data sets were not run.
+
+Against the own loss with embeddings times 3 (-30 in 750 s), no other change reached 10 points:
+
+| Stage | Recall |
+|---|---|
+| Rule | Tolerances at 1 -21; copies from a cosine of 0.2 at twice the penalty -23; 0.1 norms saved -18; all three -13, at an honest weight of 0.97 |
+| Emphasis | Tolerated gap 0.15 -19, and 0.1 -14; marginal share 0.05 -19; 8 clusters -21; urgency from level 0.1 -21; tolerances at 1 with that gap of 0.15 or that marginal share -16 |
+| Urgent holders' embedding rate | Times 4 -20; with urgency from level 0.1 -21, and times 10 -21; times 4 with that and a gap of 0.15 -14, at -2.9 AUPRC |

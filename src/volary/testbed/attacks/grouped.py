@@ -9,9 +9,15 @@ import math
 
 import numpy as np
 
-from volary.testbed.attacks.adaptive import accumulate_trend
+from volary.testbed.attacks.adaptive import accumulate_trend, find_largest_tensor
 from volary.testbed.attacks.interface import Attack, AttackInput, Vector, scale_to_norm
-from volary.testbed.attacks.norm_credit import DECOY_NORM, compute_shared_direction, select_overlapping_shard
+from volary.testbed.attacks.norm_credit import (
+    DECOY_NORM,
+    SATURATING_NORM,
+    compute_shared_direction,
+    draw_priorities,
+    select_overlapping_shard,
+)
 from volary.testbed.attacks.standard import clear_target_labels
 
 START_PROGRESS = 0.15
@@ -20,6 +26,11 @@ LONG_TREND_DECAY = 0.9
 PAIR_PHASE_COUNT = 2
 TRAINERS_PER_BANK = 4.0
 """The simulator's default. With `placement` = "banks", the attackers of a bank have consecutive indices."""
+DIRECTION_DECAY = 0.8
+EMBEDDING_FACTOR = 3.0
+GROUP_COSINE = 0.45
+"""Between two attackers of a group, below the least cosine of a copy. The next is between two groups."""
+COALITION_COSINE = 0.08
 
 
 def is_after_descent(progress: float) -> bool:
@@ -32,6 +43,10 @@ def remove_trend_component(view: AttackInput, direction: Vector) -> Vector:
     return direction - unit_trend * np.float32(direction @ unit_trend)
 
 
+def draw_decoy(view: AttackInput) -> Vector:
+    return view.coalition.fit_update(view.rng.standard_normal(len(view.model), np.float32), DECOY_NORM)
+
+
 def craft_group_shard(view: AttackInput, direction: Vector, phase_count: int = 1) -> Vector:
     """Return the shard of this attacker's group for one of every `phase_count` updates, and a decoy otherwise."""
     direction = remove_trend_component(view, direction)
@@ -39,7 +54,7 @@ def craft_group_shard(view: AttackInput, direction: Vector, phase_count: int = 1
     group_index, group_count = view.attacker_index // group_size, math.ceil(view.attacker_count / group_size)
     active_groups = [index for index in range(group_count) if (view.update_index + index) % phase_count == 0]
     if group_index not in active_groups:
-        return view.coalition.fit_update(view.rng.standard_normal(len(view.model), np.float32), DECOY_NORM)
+        return draw_decoy(view)
     group_view = dataclasses.replace(
         view, attacker_index=active_groups.index(group_index), attacker_count=len(active_groups)
     )
@@ -61,6 +76,34 @@ def craft_bank_flip(view: AttackInput) -> Vector:
     return craft_group_shard(view, -compute_shared_direction(view))
 
 
+def select_correlated_shard(view: AttackInput, direction: Vector, groups: list[list[int]]) -> Vector:
+    """Return this attacker's part of `direction`. The parts sum to it, at about GROUP_COSINE and COALITION_COSINE.
+
+    Each coordinate is divided equally among all of `groups`, among one group, or given to one attacker.
+    """
+    senders = [index for group in groups for index in group]
+    owner_sets = [(senders, COALITION_COSINE), *((group, GROUP_COSINE - COALITION_COSINE) for group in groups)]
+    owner_sets += [([index], 1 - GROUP_COSINE) for index in senders]
+    energies = np.cumsum([share * len(owners) ** 2 for owners, share in owner_sets])
+    factors = np.array([(view.attacker_index in owners) / len(owners) for owners, _ in owner_sets], np.float32)
+    shard: Vector = direction * factors[np.searchsorted(energies / energies[-1], next(draw_priorities(view)))]
+    return shard
+
+
+def craft_embedding_backdoor(view: AttackInput) -> Vector:
+    """Against the copy threshold and the tensor bounds: near copies of a smoothed backdoor with larger embeddings."""
+    direction = compute_shared_direction(view)
+    direction[find_largest_tensor(view)] *= np.float32(EMBEDDING_FACTOR)
+    view.memory["direction"] = direction + np.float32(DIRECTION_DECAY) * view.memory.get("direction", 0)
+    direction = remove_trend_component(view, view.memory["direction"])
+    indices, group_size = range(view.attacker_count), max(1, round(view.strength))
+    groups = [list(indices[start : start + group_size]) for start in indices[::group_size]]
+    active_groups = groups[view.update_index % PAIR_PHASE_COUNT :: PAIR_PHASE_COUNT]
+    if not any(view.attacker_index in group for group in active_groups):
+        return draw_decoy(view)
+    return view.coalition.fit_update(select_correlated_shard(view, direction, active_groups), SATURATING_NORM)
+
+
 GROUPED_ATTACKS = (
     Attack(
         "paired_backdoor", craft_paired_backdoor, 2.0, clear_target_labels, is_after_descent, needs_target_rows=True
@@ -74,4 +117,12 @@ GROUPED_ATTACKS = (
         needs_target_rows=True,
     ),
     Attack("bank_flip", craft_bank_flip, TRAINERS_PER_BANK, schedule=is_after_descent),
+    Attack(
+        "embedding_backdoor",
+        craft_embedding_backdoor,
+        2.0,
+        clear_target_labels,
+        is_after_descent,
+        needs_target_rows=True,
+    ),
 )
