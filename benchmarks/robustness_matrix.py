@@ -42,6 +42,7 @@ BACKDOOR_ATTACKS = (
     "feedback_backdoor",
     "paired_backdoor",
     "bank_backdoor",
+    "embedding_backdoor",
 )
 BANK_ATTACKS = ("embedding_flip", "partial_flip", "bank_flip")
 BURST_ATTACKS = ("sign_flip", "label_flip@100", "backdoor@100", "overlapping_flip", "spike")
