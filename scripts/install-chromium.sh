@@ -34,7 +34,7 @@ END
     rm -f "$target"
     cat >"$target" <<'END'
 #!/bin/sh
-root="$(dirname "$0")/../chromium"
+root="$(dirname "$(readlink -f "$0")")/../chromium"
 for name in "/usr/lib/$(uname -m)-linux-gnu" "/lib/$(uname -m)-linux-gnu"; do
     LD_LIBRARY_PATH="${LD_LIBRARY_PATH:+$LD_LIBRARY_PATH:}$root$name:$root$name/pulseaudio"
 done
