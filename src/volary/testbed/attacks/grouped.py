@@ -12,9 +12,9 @@ import numpy as np
 from volary.testbed.attacks.adaptive import accumulate_trend, find_largest_tensor
 from volary.testbed.attacks.interface import Attack, AttackInput, Vector, scale_to_norm
 from volary.testbed.attacks.norm_credit import (
-    DECOY_NORM,
     SATURATING_NORM,
     compute_shared_direction,
+    draw_decoy,
     draw_priorities,
     select_overlapping_shard,
 )
@@ -41,10 +41,6 @@ def remove_trend_component(view: AttackInput, direction: Vector) -> Vector:
     """Return `direction` without its projection on the model's recent movement, which the drift score measures."""
     unit_trend = scale_to_norm(accumulate_trend(view, LONG_TREND_DECAY), 1.0)
     return direction - unit_trend * np.float32(direction @ unit_trend)
-
-
-def draw_decoy(view: AttackInput) -> Vector:
-    return view.coalition.fit_update(view.rng.standard_normal(len(view.model), np.float32), DECOY_NORM)
 
 
 def craft_group_shard(view: AttackInput, direction: Vector, phase_count: int = 1) -> Vector:

@@ -44,6 +44,10 @@ def select_overlapping_shard(view: AttackInput, values: Vector, overlap: float) 
     return values * np.clip(overlap - ranks, 0, 1).astype(np.float32)
 
 
+def draw_decoy(view: AttackInput) -> Vector:
+    return view.coalition.fit_update(view.rng.standard_normal(len(view.model), np.float32), DECOY_NORM)
+
+
 def is_spending_update(view: AttackInput) -> bool:
     """True for one of every `strength` updates. The attackers' phases differ, so few spend in the same buffer."""
     return (view.update_index + view.attacker_index) % max(1, round(view.strength)) == 0
@@ -60,7 +64,7 @@ def craft_staggered_flip(view: AttackInput) -> Vector:
     if is_spending_update(view):
         shard = select_overlapping_shard(view, -compute_shared_direction(view), STAGGERED_OVERLAP)
         return view.coalition.fit_update(shard, SATURATING_NORM)
-    return view.coalition.fit_update(view.rng.standard_normal(len(view.model), np.float32), DECOY_NORM)
+    return draw_decoy(view)
 
 
 def craft_decoy_backdoor(view: AttackInput) -> Vector:
