@@ -5,7 +5,7 @@ import pytest
 
 from tests.support.steps import StepChain, name_trainers
 from volary.aggregation.arrivals import Arrivals, measure_arrivals
-from volary.aggregation.bounds import CREDIT_PER_ROUND, POOL_PER_UPDATE, POOLED_NORM, compute_bounds
+from volary.aggregation.bounds import CREDIT_PER_ROUND, POOL_PER_UPDATE, POOLED_NORM, SHAPE_TOLERANCE, compute_bounds
 from volary.aggregation.evidence import Evidence, collect_evidence
 from volary.aggregation.kernels import UpdateBatch
 from volary.aggregation.similarity import Comparison
@@ -216,6 +216,27 @@ def measure_typical_norm(norms, byzantine_count):
     arrivals = measure_arrivals(state, np.zeros(len(norms), np.int64), byzantine_count)
     bounds = compute_bounds(batch, arrivals, np.zeros(len(norms)), byzantine_count)
     return bounds.scales[-1, -1] * norms[-1] / CREDIT_PER_ROUND
+
+
+def measure_bias_norms(bias_shares, intervals):
+    """Return the bounded norms of the bias tensors, in units of the bound on the whole update."""
+    updates = [np.repeat([share / 20**0.5, (1 - share**2) ** 0.5 / 2000**0.5], [20, 2000]) for share in bias_shares]
+    batch = UpdateBatch(LAYOUT, [encode_update(LAYOUT, update) for update in updates])
+    arrivals = Arrivals(16, 16.0, np.array(intervals), np.zeros(16))
+    bounds = compute_bounds(batch, arrivals, np.zeros(16), byzantine_count=4)
+    norms = np.sqrt(batch.compute_statistics(bounds.limits).squared_norms) * bounds.scales
+    return norms[:, 0] / bounds.relative_norms
+
+
+def test_tensor_share_is_bounded_near_the_median_despite_unusual_honest_updates():
+    norms = measure_bias_norms([0.99] * 4 + [0.8] * 3 + [0.2] * 9, [1.0] * 16)
+    assert norms == pytest.approx([SHAPE_TOLERANCE * 0.2] * 7 + [0.2] * 9, rel=0.05)
+
+
+@pytest.mark.parametrize("attacker_share", [0.0, 0.99])
+def test_attackers_with_most_of_the_mass_cannot_set_the_tensor_bound(attacker_share):
+    norms = measure_bias_norms([attacker_share] * 4 + [0.2] * 12, [1.0] * 4 + [0.1] * 12)
+    assert norms == pytest.approx([min(attacker_share, SHAPE_TOLERANCE * 0.2)] * 4 + [0.2] * 12, rel=0.05)
 
 
 def test_typical_norm_is_low_among_varied_norms_but_resists_negligible_updates():

@@ -20,13 +20,13 @@ from volary.protocol.errors import InputError
 SEEDED = settings(max_examples=12, deadline=None, derandomize=True, database=None)
 SMALL_LAYOUT = Layout([("weight", (30,)), ("bias", (1,))])
 GOLDEN_HASHES = {
-    4: {
-        "default": "3cd709a065aa2504",
-        "unfiltered": "26f8b0620e359814",
-        "mean": "22f12fa8d247ad16",
-        "multi_krum": "fe7448514c7eaaa8",
-        "trimmed_mean": "37dcde6459450468",
-        "centered_clipping": "ffdbfc25efe59d0b",
+    5: {
+        "default": "6f91a953cf816e20",
+        "unfiltered": "2f65e688e026091d",
+        "mean": "7c4d1f3b1308b81b",
+        "multi_krum": "17255037ff6d02cb",
+        "trimmed_mean": "4203830316f593ba",
+        "centered_clipping": "7340de5de104b69b",
     },
 }
 

@@ -16,11 +16,10 @@ MAX_SAVED_CREDIT = 0.3
 POOLED_NORM = 1.5
 POOL_PER_UPDATE = 0.2
 """A buffer's norms above POOLED_NORM share a pool, so that f trainers cannot spend their credit at once."""
-MIN_SHAPE_BOUND = 0.05
+MIN_SHAPE_BOUND = 0.03
 """Share of an update's norm that any tensor or coordinate may take, even if no other update changes it."""
-TENSOR_NORM_TOLERANCE = 1.5
-"""Times the (f+1)-th largest share, like the next. A pattern's few holders concentrate their norm to defend it."""
-MAGNITUDE_TOLERANCE = 2.0
+SHAPE_TOLERANCE = 1.1
+"""Times the median share. Attackers move their norm to the tensors in which honest updates resist least."""
 MAX_SHAPE_SLACK = 4.0
 """An update that spends 1 / n of its credit may concentrate n times as much on a tensor or coordinate, up to this."""
 TYPICAL_NORM_QUANTILE = 0.25
@@ -51,7 +50,7 @@ def compute_bounds(batch: UpdateBatch, arrivals: Arrivals, norm_credits: Table, 
     relative_norms = np.minimum(divide_or_zero(norms * arrivals.boosts, typical_norm), credits)
     slacks = np.clip(divide_or_zero(credits, relative_norms), 1.0, MAX_SHAPE_SLACK)
     relative_norms = _limit_to_pool(relative_norms)
-    shape_scales, limits = _bound_shapes(batch, norms, slacks, byzantine_count)
+    shape_scales, limits = _bound_shapes(batch, norms, slacks, arrivals.masses, byzantine_count)
     scales = shape_scales * divide_or_zero(relative_norms * typical_norm, norms)[:, None]
     return Bounds(scales, limits, relative_norms, np.minimum(credits - relative_norms, MAX_SAVED_CREDIT))
 
@@ -76,17 +75,22 @@ def _limit_to_pool(relative_norms: Table) -> Table:
     return relative_norms - excesses * (1 - pool / max(pool, float(sum_in_order(excesses))))
 
 
-def _bound_shapes(batch: UpdateBatch, norms: Table, slacks: Table, byzantine_count: int) -> tuple[Table, Table]:
+def _bound_shapes(
+    batch: UpdateBatch, norms: Table, slacks: Table, masses: Table, byzantine_count: int
+) -> tuple[Table, Table]:
     """Return the scales and limits that bound each tensor's L2 and maximum norm."""
-    magnitude_bounds = _compute_tensor_bounds(batch.statistics.max_magnitudes, norms, byzantine_count)
-    limits = MAGNITUDE_TOLERANCE * slacks[:, None] * magnitude_bounds
+
+    def compute_tensor_bounds(values: Table) -> Table:
+        shares = _find_median_shares(divide_or_zero(values, norms[:, None]), masses, byzantine_count)
+        return np.outer(slacks * norms, np.maximum(SHAPE_TOLERANCE * shares, MIN_SHAPE_BOUND))
+
+    limits = compute_tensor_bounds(batch.statistics.max_magnitudes)
     tensor_norms = np.sqrt(batch.compute_statistics(limits).squared_norms)
-    norm_bounds = _compute_tensor_bounds(tensor_norms, norms, byzantine_count)
-    max_tensor_norms = TENSOR_NORM_TOLERANCE * slacks[:, None] * norm_bounds
-    return np.minimum(divide_or_zero(max_tensor_norms, tensor_norms), 1.0), limits
+    return np.minimum(divide_or_zero(compute_tensor_bounds(tensor_norms), tensor_norms), 1.0), limits
 
 
-def _compute_tensor_bounds(values: Table, norms: Table, byzantine_count: int) -> Table:
-    """Per tensor, the (f+1)-th largest share of an update's norm is at most that of some honest update."""
-    shares = np.sort(divide_or_zero(values, norms[:, None]), axis=0)[-1 - byzantine_count]
-    return np.outer(norms, np.maximum(shares, MIN_SHAPE_BOUND))
+def _find_median_shares(shares: Table, masses: Table, byzantine_count: int) -> Table:
+    """Per tensor, the result lies between the shares of two honest updates."""
+    ordered = np.sort(shares, axis=0)
+    medians = np.array([compute_weighted_quantile(column, masses, 0.5) for column in shares.T])
+    return np.asarray(np.clip(medians, ordered[byzantine_count], ordered[-1 - byzantine_count]))

@@ -17,7 +17,7 @@ from volary.protocol.errors import InputError, Reason
 from volary.protocol.roster import Role, Roster
 from volary.protocol.update import BufferEntry
 
-RULE_VERSION = 4
+RULE_VERSION = 5
 """Rises with every release that changes the bytes of any step."""
 RULES: Mapping[str, Rule] = {
     "default": DefaultRule(),
