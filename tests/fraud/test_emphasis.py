@@ -70,6 +70,13 @@ def test_hidden_pattern_is_emphasized_until_the_model_detects_it(honest_version,
     assert measure_hidden_share(optimizer) == pytest.approx(natural_share, abs=0.05)
 
 
+def test_cluster_that_the_version_detects_sufficiently_is_not_emphasized(backdoored_version, monkeypatch):
+    monkeypatch.setattr("volary.fraud.emphasis.SUFFICIENT_DETECTION", 0.0)
+    optimizer, emphasis = create_trainer()
+    run_updates(optimizer, emphasis, backdoored_version)
+    assert not emphasis.levels.any()
+
+
 def test_marginal_records_of_an_emphasized_pattern_are_not_drawn_more_often(backdoored_version):
     optimizer, emphasis = create_trainer()
     run_updates(optimizer, emphasis, backdoored_version)

@@ -8,10 +8,11 @@ import safetensors.numpy
 
 from volary.codec.layout import Layout
 from volary.fraud.dataset import encode_columns
+from volary.fraud.loss import FRAUD_WEIGHT, MAX_LOGIT_ERROR, SLOPE_PER_LOGIT, compute_errors
 from volary.fraud.metrics import evaluate_model
 from volary.fraud.model import MAX_EMBEDDING_NORMS, FraudModel, decode_specification, design_model, encode_specification
 from volary.fraud.model_files import create_initial_model, load_model, save_model
-from volary.fraud.optimizer import FALSE_POSITIVE_EMPHASIS, LocalOptimizer, OptimizerConfig
+from volary.fraud.optimizer import LocalOptimizer, OptimizerConfig
 from volary.fraud.schema import FeatureSchema, Scaling, compute_text_keys, expand_numbers, hash_categories
 from volary.protocol.errors import InputError
 
@@ -72,10 +73,20 @@ def test_features_are_bounded_and_distinguish_missing_from_zero():
     assert features[:2].tolist() == [[0, 0, 1], [0, 0, 0]]
 
 
-def test_gradients_match_finite_differences():
-    dataset = create_dataset(MIXED, row_count=512)
-    optimizer = create_optimizer(dataset)
-    model = optimizer.model
+def test_loss_is_convex_and_its_slope_grows_up_to_a_limit():
+    logits = np.linspace(-30, 30, 601, dtype=np.float32)
+    legitimate, fraud = (compute_errors(logits, np.full(len(logits), label)) for label in (False, True))
+    assert (np.diff(legitimate) >= 0).all()
+    max_slope = 1 + SLOPE_PER_LOGIT * MAX_LOGIT_ERROR
+    assert legitimate[[0, 300, 500, 600]] == pytest.approx([0, 0.5, max_slope, max_slope], abs=1e-5)
+    assert fraud == pytest.approx(-FRAUD_WEIGHT * legitimate[::-1], abs=1e-5)
+
+
+@pytest.mark.parametrize("format_version", [2, 3])
+def test_gradients_match_finite_differences(format_version):
+    model = FraudModel(msgspec.structs.replace(design_model(MIXED, 10_000), format_version=format_version))
+    model.tensors["layer2.weight"][::2] *= -1
+    optimizer = LocalOptimizer(model, create_dataset(MIXED, row_count=512), np.random.default_rng(0))
     gradient = np.zeros_like(model.flat)
     (batch,) = optimizer.sampler.draw_batches(model, 1)
     batch.is_visible[::3, 0] = False
@@ -84,11 +95,13 @@ def test_gradients_match_finite_differences():
     input_gradient = optimizer.compute_gradients(batch, layers).reshape(*rows.shape, -1)
     np.add.at(FraudModel(model.specification, gradient).embedding, rows[is_visible], input_gradient[is_visible])
 
+    def compute_logits(flat):
+        outputs = FraudModel(model.specification, flat).compute_activations(features, rows, is_visible)[-1]
+        return outputs[:, 0] + logit_offsets
+
     def compute_loss(flat):
-        scores = FraudModel(model.specification, flat).compute_activations(features, rows, is_visible)[-1][:, 0]
-        logits = scores + logit_offsets
-        false_positive_losses = FALSE_POSITIVE_EMPHASIS * (np.logaddexp(0, logits) - 1 / (1 + np.exp(-logits)))
-        return np.mean(np.logaddexp(0, logits) + np.where(labels, -logits, false_positive_losses))
+        """To first order in the logits."""
+        return np.mean(compute_errors(compute_logits(model.flat), labels) * compute_logits(flat))
 
     for name in model.tensors:
         direction = FraudModel(model.specification, np.zeros(model.flat.size))
@@ -141,6 +154,21 @@ def test_model_file_of_format_version_1_keeps_its_scores():
     assert np.isfinite(model.compute_scores(create_dataset(MIXED, row_count=3))).all()
 
 
+def test_model_file_of_format_version_2_keeps_its_scores():
+    """Release 0.4.0 wrote the file and computed the scores. Half of its output weights are negative."""
+    model, _ = load_model(Path(__file__).parent / "data" / "model_2.safetensors")
+    scores = model.compute_scores(create_dataset(MIXED, row_count=3))
+    assert scores == pytest.approx([1.9168073, 2.238609, 1.8242267], rel=1e-5)
+
+
+def test_negative_output_weights_cannot_lower_a_score():
+    model, dataset = FraudModel(design_model(MIXED, 10_000)), create_dataset(MIXED, row_count=50)
+    expected = model.compute_scores(dataset)
+    model.tensors["layer2.weight"][::2] *= -1
+    assert np.ptp(expected) > 0
+    assert np.array_equal(model.compute_scores(dataset), expected)
+
+
 def test_embedding_row_beyond_the_maximum_norm_has_no_further_effect():
     dataset, scores = create_dataset(MIXED, row_count=50), []
     for factor in (10, 1e4, 1e9):
@@ -191,7 +219,7 @@ def test_invalid_schema_names_the_cause(tmp_path, text, expected):
 def test_foreign_model_files_are_refused(tmp_path):
     path = tmp_path / "model.safetensors"
     model = FraudModel(design_model(MIXED, 10_000))
-    future_specification = msgspec.structs.replace(model.specification, format_version=3)
+    future_specification = msgspec.structs.replace(model.specification, format_version=4)
     for application, expected in [
         (b"", "application"),
         (encode_specification(future_specification), "format_version"),

@@ -2,12 +2,17 @@ import numpy as np
 import pytest
 
 from volary.fraud.controller import UpdateController
+from volary.fraud.dataset import allocate_dataset
 from volary.fraud.model import FraudModel, design_model
 from volary.fraud.optimizer import LocalOptimizer
 from volary.fraud.regularizer import (
+    FRAUD_SHARE_FACTOR,
     FREE_STEP_COUNT,
+    MAX_EXTRAPOLATION,
     LocalRegularizer,
+    compute_min_row_factors,
 )
+from volary.fraud.schema import FeatureSchema
 from volary.testbed.synthetic import create_generator
 
 GENERATOR = create_generator("clusters", seed=0, bank_count=4, slow_banks=[3], mean_record_count=5000)
@@ -50,11 +55,11 @@ def test_many_steps_do_not_extend_the_update():
     assert FREE_STEP_COUNT / 4 < -update < FREE_STEP_COUNT
 
 
-def collect_embedding_factors(regularizer, step_count, pass_share):
+def collect_embedding_factors(regularizer, step_count, pass_share, min_factor=0.0):
     factors = []
     for _ in range(step_count):
         regularizer.correct_step(np.zeros(1, np.float32))
-        factors.append(regularizer.advance_embedding_factor(pass_share))
+        factors.append(regularizer.advance_row_factors(pass_share, np.float32([min_factor])).item())
     regularizer.release_steps(np.zeros(1, np.float32))
     return factors
 
@@ -67,40 +72,40 @@ def test_embedding_rate_falls_with_the_passes_over_the_frauds():
     for _ in range(10):
         repeated = collect_embedding_factors(few_frauds, FREE_STEP_COUNT, 0.5)
         fresh = collect_embedding_factors(many_frauds, FREE_STEP_COUNT, 1e-5)
-    assert repeated[-1] == 0.3
+    assert repeated[-1] == pytest.approx(0.3)
     assert fresh[-1] == pytest.approx(1, rel=0.01)
     assert sum(collect_embedding_factors(many_frauds, 1000, 0.0)) < 2 * sum(fresh)
 
 
-@pytest.mark.parametrize(("urgency", "expected_factor"), [(0.0, 0.3), (0.2, 0.3), (0.8, 0.8)])
-def test_urgency_restores_the_embedding_rate(urgency, expected_factor):
+@pytest.mark.parametrize(("min_factor", "expected_factor"), [(0.2, 0.3), (0.8, 0.8)])
+def test_row_keeps_its_minimum_factor(min_factor, expected_factor):
     regularizer = LocalRegularizer(1, final_embedding_factor=0.3)
-    regularizer.urgency = urgency
-    assert collect_embedding_factors(regularizer, FREE_STEP_COUNT, 10.0)[-1] == expected_factor
+    factors = collect_embedding_factors(regularizer, FREE_STEP_COUNT, 10.0, min_factor)
+    assert factors[-1] == pytest.approx(expected_factor)
 
 
-def test_urgency_turns_the_update_towards_the_mean_step_and_keeps_its_norm():
-    def compute_last_update(urgency):
-        regularizer = LocalRegularizer(2)
-        regularizer.urgency = urgency
-        for noise in [1, -1] * 10:
-            dense = np.zeros(2, np.float32)
-            for _ in range(FREE_STEP_COUNT):
-                step = np.array([1, noise], np.float32)
-                regularizer.correct_step(step)
-                dense -= step
-            regularizer.release_steps(dense)
-        return dense
+def test_minimum_factor_follows_the_fraud_share_without_the_first_fraud():
+    dataset = allocate_dataset(FeatureSchema(categorical_columns=("merchant",)), 11)
+    dataset.categorical[:, 0] = [0, 0, 1, 2, 2, 2, 2, 3, 3, 3, 8]
+    dataset.labels[:] = [0, 0, 1, 1, 1, 0, 0, 1, 1, 1, 1]
+    assert compute_min_row_factors(dataset, 5) / FRAUD_SHARE_FACTOR == pytest.approx([0, 0, 1 / 4, 3 / 4, 0])
 
-    plain, urgent = compute_last_update(0.0), compute_last_update(1.0)
-    assert plain == pytest.approx([-FREE_STEP_COUNT, FREE_STEP_COUNT], rel=1e-4)
-    assert np.linalg.norm(urgent) == pytest.approx(np.linalg.norm(plain), rel=1e-4)
-    assert urgent[0] < -2 * urgent[1] < 0
+
+@pytest.mark.parametrize(("urgency", "factor"), [(0, 1), (0.5, 1 + MAX_EXTRAPOLATION / 4), (1, 1 + MAX_EXTRAPOLATION)])
+def test_urgency_extends_the_update(urgency, factor):
+    regularizer, dense = LocalRegularizer(2), np.zeros(2, np.float32)
+    for _ in range(FREE_STEP_COUNT):
+        step = np.array([1, -2], np.float32)
+        regularizer.correct_step(step)
+        dense -= step
+    regularizer.release_steps(dense, urgency)
+    assert dense / FREE_STEP_COUNT == pytest.approx([-factor, 2 * factor], rel=1e-4)
 
 
 def test_controller_changes_only_the_steps_inside_an_update():
     specification, dataset = design_model(GENERATOR.schema, 30_000), GENERATOR.generate_trainer_data(0, 0)
-    plain, controlled = (LocalOptimizer(FraudModel(specification), dataset, np.random.default_rng(0)) for _ in "ab")
+    rngs = [np.random.default_rng(0) for _ in range(2)]
+    plain, controlled = (LocalOptimizer(FraudModel(specification), dataset, rng) for rng in rngs)
     controller = UpdateController(controlled, np.random.default_rng(1))
     plain.run_steps(200)
     controller.start_update()
@@ -108,4 +113,5 @@ def test_controller_changes_only_the_steps_inside_an_update():
     controller.finish_update()
     base = FraudModel(specification)
     assert np.linalg.norm(controlled.model.dense - base.dense) < 0.7 * np.linalg.norm(plain.model.dense - base.dense)
+    rngs[1].bit_generator.state = rngs[0].bit_generator.state
     np.testing.assert_array_equal(controlled.compute_update(base.flat), plain.compute_update(base.flat))

@@ -1,7 +1,7 @@
 """Training batches: class-balanced, with a margin and with rare categories hidden (journal/local-loss.md)."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -15,7 +15,7 @@ FRAUD_FRACTION = 0.25
 """Share of fraud in every batch, whatever the local fraud rate."""
 FRAUD_MARGIN = 6.0
 """In log odds. The few holders of a pattern keep raising its score after they fit it, as all other banks lower it."""
-LEGITIMATE_MARGIN = 0.5
+LEGITIMATE_MARGIN = 1.5
 """Frauds that look legitimate raise every score. With this, up to a quarter of them keep ordinary scores below 0."""
 
 _PREFETCHED_ROW_COUNT = 2048
@@ -30,6 +30,10 @@ class Batch(NamedTuple):
     labels: NDArray[np.bool_]
     logit_offsets: Floats
     """The loss adds these to the outputs."""
+
+
+def concatenate_batches(batches: Iterable[Batch]) -> Batch:
+    return Batch._make(map(np.concatenate, zip(*batches, strict=True)))
 
 
 class BatchSampler:
@@ -72,6 +76,9 @@ class BatchSampler:
             features, embedding_rows = (array.reshape(rows.shape + array.shape[1:]) for array in inputs)
             for fields in zip(features, embedding_rows, is_visible, strict=True):
                 yield Batch(*fields, self._labels, self._offsets)
+
+    def draw_sample(self, model: FraudModel, min_row_count: int) -> Batch:
+        return concatenate_batches(self.draw_batches(model, math.ceil(min_row_count / len(self._labels))))
 
     def _draw_rows(self, batch_count: int) -> NDArray[np.uint32]:
         """Return row indices, indexed [batch, position]. Frauds come first."""

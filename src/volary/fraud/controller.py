@@ -4,6 +4,7 @@ import numpy as np
 
 from volary.fraud.emphasis import PatternEmphasis
 from volary.fraud.optimizer import LocalOptimizer
+from volary.fraud.reactivation import PROBE_ROW_COUNT, reactivate_units
 from volary.fraud.regularizer import LocalRegularizer
 
 
@@ -17,15 +18,18 @@ class UpdateController:
         self._emphasis = PatternEmphasis(optimizer, rng) if is_emphasizing else None
 
     def start_update(self) -> None:
-        """The model must hold a global version."""
+        """The model must hold a global version. The local work begins here."""
         self._optimizer.regularizer = self._regularizer
         if self._emphasis is not None:
             self._emphasis.start_update()
+        model = self._optimizer.model
+        reactivate_units(model, self._optimizer.sampler.draw_sample(model, PROBE_ROW_COUNT))
 
     def finish_update(self) -> None:
         """Complete the local work in the model."""
+        urgency = 0.0
         if self._emphasis is not None:
             self._emphasis.finish_update()
-            self._regularizer.urgency = self._emphasis.compute_urgency()
-        self._regularizer.release_steps(self._optimizer.model.dense)
+            urgency = self._emphasis.compute_urgency()
+        self._regularizer.release_steps(self._optimizer.model.dense, urgency)
         self._optimizer.regularizer = None

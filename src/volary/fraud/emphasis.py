@@ -24,16 +24,17 @@ DETECTION_MARGIN = 5.0
 DETECTION_WIDTH = 3.0
 SETTLED_DETECTION = 0.5
 """Early in training every gap is large, so gaps count in full only once the version detects some cluster this well."""
-TOLERATED_GAP = 0.2
-LEVEL_RATE = 0.7
+SUFFICIENT_DETECTION = 0.6
+"""The level of a cluster that the version detects better than this falls, whatever its gap."""
+TOLERATED_GAP = 0.14
+LEVEL_RATE = 0.85
 """Change of a level per update, per unit of gap."""
 MAX_LOG_WEIGHT = 4.0
 """Of a record at level 1."""
 MAX_NORM_FACTOR = 4.0
 """Of the gradient clip at level 1."""
-MIN_URGENT_LEVEL = 0.3
-"""Honest runs mostly stay below it."""
-MARGINAL_SHARE = 0.3
+MIN_URGENT_LEVEL = 0.4
+MARGINAL_SHARE = 0.35
 """Of a cluster's records, the lowest scored. They are not emphasized, because other banks would undo that work."""
 
 _MAX_PROBE_COUNT = 512
@@ -135,8 +136,9 @@ class PatternEmphasis:
         best_detection = (np.bincount(clusters, global_detections) / (sizes + _PRIOR_COUNT / 2)).max()
         common_gap = max(gaps[sizes >= _MIN_CLUSTER_SIZE].min(), 0.0)  # Emphasis makes other clusters' gaps negative.
         excess_gaps = (gaps - common_gap) * min(best_detection / SETTLED_DETECTION, 1) ** 2
+        shortfalls = SUFFICIENT_DETECTION - np.bincount(clusters, global_detections) / np.maximum(sizes, 1)
         levels = np.bincount(clusters, self.levels) / np.maximum(sizes, 1)
-        self.levels = np.clip(levels + LEVEL_RATE * (excess_gaps - TOLERATED_GAP), 0, 1)[clusters]
+        self.levels = np.clip(levels + LEVEL_RATE * np.minimum(excess_gaps - TOLERATED_GAP, shortfalls), 0, 1)[clusters]
 
     def _apply_levels(self, is_core: NDArray[np.bool_]) -> None:
         """A probed record also takes the extra weight of the records that it stands for."""

@@ -23,17 +23,23 @@ MAX_PARAMETER_COUNT = 1_000_000_000
 EMBEDDING_TENSOR = "embedding"
 SCORE_OFFSET = 2.0
 """Averaging models of non-IID banks underestimates the odds of fraud: see journal/reference-model.md."""
-MAX_EMBEDDING_NORMS = {1: math.inf, 2: 1.0}
+MAX_EMBEDDING_NORMS = {1: math.inf, 2: 1.0, 3: 1.0}
 """By format version. No bank can contradict a row that only one bank reads, so its effect on a score is bounded."""
+FIRST_NON_NEGATIVE_FORMAT = 3
+"""From this format version on, the output layer reads the magnitudes of its weights. A backdoor then cannot add a unit
+that cancels a pattern, and must weaken the units that the pattern's holders train (journal/backdoor.md)."""
 
 _EMBEDDING_DEVIATION = 0.01
+_INITIAL_OUTPUT_NORM = 2.0
+_INITIAL_OUTPUT_BIAS = -4.0
+"""With non-negative output weights the bias is the lowest score. At 0, training would deactivate units."""
 _SCORING_ROW_COUNT = 1024
 
 
 class ModelSpecification(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """Everything but the weights. `format_version` also fixes the feature transforms, the hash and the rows' norm."""
+    """Everything but the weights. `format_version` also fixes the feature transforms, the hash and the forward pass."""
 
-    format_version: Literal[1, 2] = 2
+    format_version: Literal[1, 2, 3] = 3
     schema: FeatureSchema
     embedding_row_count: Count
     embedding_width: Count
@@ -123,6 +129,7 @@ class FraudModel:
         self.tensors = {name: part.reshape(shapes[name]) for name, part in zip(shapes, parts, strict=True)}
         self.embedding = self.tensors.get(EMBEDDING_TENSOR, np.zeros((1, 0), self.flat.dtype))
         self.max_row_norm = MAX_EMBEDDING_NORMS[specification.format_version]
+        self.is_output_non_negative = specification.format_version >= FIRST_NON_NEGATIVE_FORMAT
         self.dense = self.flat[self.embedding.size :]
         """Every parameter outside the embedding table."""
         self.layers = self.split_layers(self.dense)
@@ -138,6 +145,9 @@ class FraudModel:
             rng.random(dtype=np.float32, out=tensor)
             tensor -= 0.5
             tensor *= deviation * math.sqrt(12)
+        if self.is_output_non_negative:
+            weights[-1].fill(_INITIAL_OUTPUT_NORM / math.sqrt(len(weights[-1])))
+            self.layers[-1][0].fill(_INITIAL_OUTPUT_BIAS)
 
     def split_layers(self, dense: Floats) -> list[tuple[Floats, Floats]]:
         """Return (bias, weight) views per layer of a vector shaped like `self.dense`."""
@@ -163,14 +173,11 @@ class FraudModel:
         inputs[:, : features.shape[1]] = features
         _native.gather_rows(self.embedding, embedding_rows, is_visible, self.max_row_norm, inputs)
         activations = [inputs]
-        for index, (bias, weight) in enumerate(self.layers, 1):
-            output = activations[-1].dot(weight)
-            if index < len(self.layers):
-                _native.apply_relu(output, bias)
-            else:
-                output += bias
-            activations.append(output)
-        return activations
+        for bias, weight in self.layers[:-1]:
+            activations.append(activations[-1].dot(weight))
+            _native.apply_relu(activations[-1], bias)
+        bias, weight = self.layers[-1]
+        return [*activations, activations[-1].dot(np.abs(weight) if self.is_output_non_negative else weight) + bias]
 
     def encode_chunks(self, dataset: Dataset) -> Iterator[EncodedInputs]:
         """Encode `dataset` for `score_chunks`. The result does not depend on the weights."""

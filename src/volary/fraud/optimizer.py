@@ -1,6 +1,7 @@
 """Local training: SGD or Adam, and updates of only the embedding rows that a batch reads."""
 
 import math
+from collections.abc import Iterator
 from typing import Annotated, Literal
 
 import msgspec
@@ -11,6 +12,7 @@ from volary.configuration import Section
 from volary.fraud import _native
 from volary.fraud.batches import Batch, BatchSampler
 from volary.fraud.dataset import Dataset
+from volary.fraud.loss import compute_errors
 from volary.fraud.model import Floats, FraudModel
 from volary.fraud.preconditioner import InputPreconditioner
 from volary.fraud.regularizer import (
@@ -19,16 +21,16 @@ from volary.fraud.regularizer import (
     CorrectionShare,
     EmbeddingFactor,
     LocalRegularizer,
+    compute_min_row_factors,
 )
 
 DEFAULT_STEP_COUNT = 32
-DEFAULT_LEARNING_RATES = {"sgd": 1.0, "adam": 0.01}
+DEFAULT_LEARNING_RATES = {"sgd": 1.0, "adam": 0.015}
 DEFAULT_SHARED_MOMENT_SHARE = 0.97
-FALSE_POSITIVE_EMPHASIS = 3.0
-"""A legitimate record of probability p has 1 + this x p times the logistic gradient. Other banks then resist a pattern
-only once it causes false positives, so its recall depends less on how hard its holders push (journal/backdoor.md)."""
 
-_MAX_GRADIENT_NORM = 1.5
+_MAX_GRADIENT_NORM = 1.3
+_OUTPUT_RATE_FACTOR = 0.25
+"""The output weights have the highest curvature, and would limit the learning rate of the other layers."""
 _PRECONDITIONER_ROW_COUNT = 4096
 _EMBEDDING_RATE_FACTORS = {"sgd": 3.5, "adam": 1.0}
 _ADAM_DECAYS = (0.9, 0.99)
@@ -67,6 +69,7 @@ class LocalOptimizer:
         self.model = model
         self.config = config or OptimizerConfig()
         self.learning_rate = self.config.learning_rate or DEFAULT_LEARNING_RATES[self.config.name]
+        self.embedding_rate_factor = _EMBEDDING_RATE_FACTORS[self.config.name]
         self.step_count = 0
         self.regularizer: LocalRegularizer | None = None
         self._rng = rng
@@ -82,9 +85,9 @@ class LocalOptimizer:
     def set_dataset(self, dataset: Dataset) -> None:
         """Train on `dataset` from the next step on, with no pattern emphasized."""
         self.sampler = BatchSampler(dataset, self.config.batch_size, self._rng)
-        batch_count = math.ceil(_PRECONDITIONER_ROW_COUNT / self.config.batch_size)
-        features = [batch.features for batch in self.sampler.draw_batches(self.model, batch_count)]
-        self._preconditioner = InputPreconditioner(np.concatenate(features))
+        sample = self.sampler.draw_sample(self.model, _PRECONDITIONER_ROW_COUNT)
+        self._preconditioner = InputPreconditioner(sample.features)
+        self._min_row_factors = compute_min_row_factors(dataset, len(self.model.embedding))
         self.gradient_norm_factor = 1.0
         """Scales the norm at which gradients are clipped."""
 
@@ -100,18 +103,25 @@ class LocalOptimizer:
         gradient_layers = self.model.split_layers(gradient)
         bias, weight = gradient_layers[0]
         first_gradient = gradient[: bias.size + weight.size].reshape(-1, bias.size)
+        output_gradient = gradient_layers[-1][1]
         with np.errstate(over="ignore", invalid="ignore"):
-            for batch in self.sampler.draw_batches(self.model, step_count):
+            for batch in self.draw_batches(step_count):
                 input_gradient = self.compute_gradients(batch, gradient_layers)
                 self._preconditioner.transform_gradient(first_gradient)
+                output_gradient *= np.float32(_OUTPUT_RATE_FACTOR)
                 self._apply_gradients(gradient, batch, input_gradient)
+
+    def draw_batches(self, batch_count: int) -> Iterator[Batch]:
+        return self.sampler.draw_batches(self.model, batch_count)
+
+    def compute_errors(self, logits: Floats, labels: NDArray[np.bool_]) -> Floats:
+        """Return the derivative of each record's loss by its logit."""
+        return compute_errors(logits, labels)
 
     def compute_gradients(self, batch: Batch, gradient_layers: list[tuple[Floats, Floats]]) -> Floats:
         """Fill `gradient_layers` with the gradient of the mean loss; return that of the embedded inputs."""
         *inputs, outputs = self.model.compute_activations(batch.features, batch.embedding_rows, batch.is_visible)
-        probabilities = 0.5 + 0.5 * np.tanh(0.5 * (outputs + batch.logit_offsets[:, None]))
-        legitimate_errors = probabilities * (1 + FALSE_POSITIVE_EMPHASIS * probabilities)
-        errors: Floats = np.where(batch.labels[:, None], probabilities - 1, legitimate_errors)
+        errors = self.compute_errors(outputs[:, 0] + batch.logit_offsets, batch.labels)[:, None]
         errors /= self.config.batch_size
         ones = np.ones(len(errors), np.float32)  # A product sums the rows several times faster than `sum`.
         for index in reversed(range(len(inputs))):
@@ -119,7 +129,11 @@ class LocalOptimizer:
             ones.dot(errors, out=bias_gradient)
             np.matmul(inputs[index].T, errors, out=weight_gradient)
             if index:
-                errors = errors.dot(self.model.layers[index][1].T)
+                weight = self.model.layers[index][1]
+                if index == len(inputs) - 1 and self.model.is_output_non_negative:
+                    np.negative(weight_gradient, out=weight_gradient, where=weight < 0)
+                    weight = np.abs(weight)
+                errors = errors.dot(weight.T)
                 _native.backpropagate_relu(errors, inputs[index])
         input_gradient: Floats = errors.dot(self.model.layers[0][1][batch.features.shape[1] :].T)
         return input_gradient
@@ -135,13 +149,11 @@ class LocalOptimizer:
             self._precondition_gradient(gradient, clip_factor)
         else:
             gradient *= clip_factor * self.learning_rate
-        embedding_rate = self.learning_rate * _EMBEDDING_RATE_FACTORS[self.config.name]
         if self.regularizer is not None:
             self.regularizer.correct_step(gradient)
-            embedding_rate *= self.regularizer.advance_embedding_factor(self.sampler.pass_share)
         self.model.dense -= gradient
         if self.model.embedding.size:
-            self._update_embedding(batch, input_gradient, clip_factor, embedding_rate)
+            self._update_embedding(batch, input_gradient, clip_factor)
 
     def _precondition_gradient(self, gradient: Floats, clip_factor: float) -> None:
         """Replace `gradient` with Adam's step."""
@@ -154,9 +166,12 @@ class LocalOptimizer:
         np.divide(first_moment, np.sqrt((1 - share) * second_moment + share * second_moment.mean()), out=gradient)
         gradient *= self.learning_rate
 
-    def _update_embedding(self, batch: Batch, input_gradient: Floats, clip_factor: float, rate: float) -> None:
+    def _update_embedding(self, batch: Batch, input_gradient: Floats, clip_factor: float) -> None:
         rows, sums = _sum_row_gradients(batch, input_gradient, self.model.embedding.shape[1])
-        rates = np.full(len(rows), rate * clip_factor, np.float32)
+        rate = self.learning_rate * self.embedding_rate_factor * clip_factor
+        rates = np.full(len(rows), rate, np.float32)
+        if self.regularizer is not None:
+            rates *= self.regularizer.advance_row_factors(self.sampler.pass_share, self._min_row_factors.take(rows))
         if self.config.name == "adam":
             moments = self._row_moments.take(rows)
             mean_squares = np.einsum("ij,ij->i", sums, sums) * (clip_factor**2 / sums.shape[1])

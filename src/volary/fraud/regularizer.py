@@ -5,26 +5,34 @@ from typing import Annotated
 import msgspec
 import numpy as np
 
+from volary.fraud.dataset import Dataset
 from volary.fraud.model import Floats
 
 CorrectionShare = Annotated[float, msgspec.Meta(ge=0, le=0.9)]
 EmbeddingFactor = Annotated[float, msgspec.Meta(gt=0, le=1)]
 
-DEFAULT_CORRECTION_SHARE = 0.8
+DEFAULT_CORRECTION_SHARE = 0.7
 MEAN_STEP_HORIZON = 160
 FREE_STEP_COUNT = 32
 """Later steps of an update refine it, and do not extend it."""
 PROXIMAL_RATE = 1 / 16
-MAX_MEAN_STEP_WEIGHT = 1.5
-"""At urgency 1, of the mean step's direction against the update's own, which is mostly noise."""
+MAX_EXTRAPOLATION = 2.0
+"""Added to an update at urgency 1, in multiples of it. Local steps end once a pattern is fitted, often before they
+have spent the norm that the rule allows."""
 
-DEFAULT_FINAL_EMBEDDING_FACTOR = 0.17
-EMBEDDING_HALVING_PASSES = 12.0
+DEFAULT_FINAL_EMBEDDING_FACTOR = 0.02
+EMBEDDING_HALVING_PASSES = 2.0
 """Passes over the fraud records. Rows of rare categories can only memorize a record that they have seen before."""
+FRAUD_SHARE_FACTOR = 1.5
+"""A row keeps this times its category's fraud share of the embedding rate. The other rows' steps are mostly noise,
+which would set the norm that the rule lets attackers spend on the table (journal/backdoor.md)."""
 
 
-def _scale_to_norm(vector: Floats, norm: float) -> Floats:
-    return vector * np.float32(norm / (float(np.linalg.norm(vector)) or 1.0))
+def compute_min_row_factors(dataset: Dataset, row_count: int) -> Floats:
+    """Return the least factor of each embedding row's rate. A row's first fraud is not counted: it may be chance."""
+    rows = dataset.categorical % row_count
+    counts, fraud_counts = (np.bincount(part.ravel(), minlength=row_count) for part in (rows, rows[dataset.labels]))
+    return np.asarray(FRAUD_SHARE_FACTOR * np.maximum(fraud_counts - 1, 0) / np.maximum(counts, 1), np.float32)
 
 
 class LocalRegularizer:
@@ -44,8 +52,6 @@ class LocalRegularizer:
         self._mean_step, self._applied_steps, self._withheld_steps = np.zeros((3, dense_size), np.float32)
         self._step_count = 0
         self._pass_count = 0.0
-        self.urgency = 0.0
-        """From 0 to 1. Restores the embedding rate, and turns updates towards the mean step (journal/backdoor.md)."""
 
     def correct_step(self, step: Floats) -> None:
         """Replace `step` with the part to apply now."""
@@ -59,22 +65,17 @@ class LocalRegularizer:
         self._applied_steps += step
         self._withheld_steps += withheld_step
 
-    def advance_embedding_factor(self, pass_share: float) -> float:
-        """Return the embedding rate's factor for the last corrected step, which read `pass_share` of the frauds."""
+    def advance_row_factors(self, pass_share: float, min_factors: Floats) -> Floats:
+        """Return factors of the embedding rate for the last corrected step, which read `pass_share` of the frauds."""
         step_weight = (1 - 2 * PROXIMAL_RATE) ** max(0, self._step_count - FREE_STEP_COUNT)
         self._pass_count += step_weight * pass_share
         factor = 1 / (1 + self._pass_count / EMBEDDING_HALVING_PASSES)
-        return step_weight * max(factor, self._final_embedding_factor, self.urgency)
+        return np.float32(step_weight) * np.maximum(min_factors, np.float32(max(factor, self._final_embedding_factor)))
 
-    def release_steps(self, dense: Floats) -> None:
-        """Apply what was withheld to `dense`, and begin the next update."""
+    def release_steps(self, dense: Floats, urgency: float = 0.0) -> None:
+        """Apply what was withheld to `dense`, and begin the next update. `urgency` is from 0 to 1."""
         dense -= self._withheld_steps
-        if self.urgency:
-            update = self._applied_steps + self._withheld_steps
-            direction = _scale_to_norm(update, 1.0) + _scale_to_norm(
-                self._mean_step, MAX_MEAN_STEP_WEIGHT * self.urgency
-            )
-            dense += update - _scale_to_norm(direction, float(np.linalg.norm(update)))
+        dense -= (self._applied_steps + self._withheld_steps) * np.float32(MAX_EXTRAPOLATION * urgency**2)
         self._applied_steps.fill(0)
         self._withheld_steps.fill(0)
         self._step_count = 0
