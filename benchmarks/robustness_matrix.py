@@ -34,36 +34,37 @@ from volary.testbed.synthetic import GENERATORS
 OTHER_STRENGTHS = ("sign_flip@0.15", "camouflage@0.7", "backdoor@0.1")
 """The most harmful strengths that a search found besides the defaults (journal/adaptive-attacks.md)."""
 OMNISCIENT_ATTACKS = ("alie", "ipm", "hidden_flip@0.3", "framing", "impersonation@2", "decoy_impersonation")
-BACKDOOR_ATTACKS = (
-    "backdoor",
-    "backdoor@0.1",
-    "sharded_backdoor",
-    "decoy_backdoor",
-    "feedback_backdoor",
-    "paired_backdoor",
-    "bank_backdoor",
-    "embedding_backdoor",
+BACKDOOR_ATTACKS = ("backdoor", "feedback_backdoor", "paired_backdoor", "margin_backdoor", "unit_backdoor")
+STRONGEST_ATTACKS = (
+    *BACKDOOR_ATTACKS,
+    "broad_backdoor",
+    "unit_deactivation",
+    "sign_flip",
+    "alie",
+    "min_max",
+    "score_shift",
 )
-BANK_ATTACKS = ("embedding_flip", "partial_flip", "bank_flip")
+BANK_ATTACKS = ("embedding_flip", "bank_flip", "broad_backdoor@4", "unit_deactivation")
 BURST_ATTACKS = ("sign_flip", "label_flip@100", "backdoor@100", "overlapping_flip", "spike")
 BURST_PERIODS = (60.0, 250.0)
 DETAILED_GENERATORS = ("clusters", "checkouts")
-"""These also get attacks at 10%, a tuned dense FedBuff, and backdoors with fewer holders."""
+"""These get every attack, a tuned dense FedBuff, and backdoors with fewer holders."""
 COMPARISON_RULES = ("default", "unfiltered", "mean", "multi_krum", "trimmed_mean", "centered_clipping")
-DENSE_SERVER_RATES = {False: (0.5, 0.75, 1.0, 1.4, 2.0), True: (1.4, 2.0, 3.0, 4.0, 5.5)}
+DENSE_SERVER_RATES = {False: (0.5, 0.75, 1.0, 1.4), True: (2.0, 3.0, 4.0)}
 """Without and with rebasing."""
 DENSE_LOCAL_RATES = tuple(factor * DEFAULT_LEARNING_RATES["sgd"] for factor in (1.0, 1.6, 2.4))
-BACKDOOR_CASES = ((0.1, None, "every_buffer"), (0.25, None, "every_buffer"))
+BACKDOOR_CASES = ((0.25, None, "every_buffer"),)
 """Attacker share, honest holders and placement."""
 DETAILED_BACKDOOR_CASES = (
+    (0.1, None, "every_buffer"),
     (0.1, 6, "every_buffer"),
     (0.25, 16, "every_buffer"),
     (0.25, 12, "every_buffer"),
     (0.25, 6, "every_buffer"),
     (0.25, 12, "fastest"),
-    (0.25, None, "fastest"),
     (0.25, None, "banks"),
 )
+ATTACKER_SHARES = (0.1, 0.25)
 LIMIT_POINTS = 2.0
 PROMISED_METRICS = ("auprc", "balanced_accuracy")
 VARIANTS = {
@@ -142,10 +143,15 @@ class Matrix:
         return self.tabulate_attack_columns(
             {
                 f"{name} {share:.0%}": {**fields, "attacker_share": share}
-                for name, fields in self.data_sets.items()
-                for share in get_attacker_shares(name)
+                for (name, fields), share in itertools.product(self.data_sets.items(), ATTACKER_SHARES)
+                if name in (*DETAILED_GENERATORS, "ULB")
             }
         )
+
+    def tabulate_generators(self):
+        names = [name for name in GENERATORS if name not in DETAILED_GENERATORS]
+        columns = {name: {"data": name, "attacker_share": 0.25} for name in names}
+        return self.tabulate_attack_columns(columns, STRONGEST_ATTACKS, ())
 
     def tabulate_placements(self):
         columns = {name: {"placement": name, "attacker_share": 0.25} for name in ("fastest", "banks")}
@@ -185,13 +191,16 @@ class Matrix:
         return ["Data", *header], rows
 
     def tabulate_speed(self):
-        """Dense FedBuff gets the pair of learning rates with its lowest mean time to target on each data set."""
+        """Dense FedBuff gets the pair of learning rates with its lowest mean time to target on each data set.
+
+        Its trainers run without pattern emphasis, whose long updates make it diverge.
+        """
         rows = []
         for name, fields in self.data_sets.items():
             if pairs := self.get_pairs(get_central_settings, **fields):
                 rows.append([name, "default", *format_convergence(pairs)])
             for is_rebasing in (False, True) if name in DETAILED_GENERATORS else ():
-                dense_fields = {**fields, "rule": "dense_fedbuff", "is_rebasing": is_rebasing}
+                dense_fields = {**fields, "rule": "dense_fedbuff", "is_rebasing": is_rebasing, "is_emphasizing": False}
                 candidates = {
                     f"server rate {server_rate}, local rate {local_rate}": self.get_pairs(
                         get_central_settings, **dense_fields, server_learning_rate=server_rate, learning_rate=local_rate
@@ -242,8 +251,8 @@ class Matrix:
     def tabulate_delay(self):
         """The attacks that delay the target most. The steep part of the curve lies before the `mid` window."""
         rows = []
-        for name in GENERATORS:
-            for share in get_attacker_shares(name):
+        for name in DETAILED_GENERATORS:
+            for share in ATTACKER_SHARES:
                 fields = {**self.data_sets[name], "attacker_share": share}
                 pairs = {attack: self.get_pairs(get_central_settings, **fields, attack=attack) for attack in ATTACKS}
                 if all(pairs.values()):
@@ -269,6 +278,7 @@ TABLE_NAMES = (
     "large",
     "variants",
     "attacks",
+    "generators",
     "honest",
     "speed",
     "backdoor",
@@ -280,10 +290,6 @@ TABLE_NAMES = (
     "rules",
 )
 CONVERGENCE_HEADER = ["AUPRC mid-run", "Final", "Central", "Lowest share of central", "Seconds to target, by seed"]
-
-
-def get_attacker_shares(data_name):
-    return (0.1, 0.25) if data_name in (*DETAILED_GENERATORS, "ULB") else (0.25,)
 
 
 def format_average(runs, metric, window="final"):
@@ -338,7 +344,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("results", type=Path)
     parser.add_argument("--ulb", type=Path, help="the ULB credit card data set as Parquet; else its cells are omitted")
-    parser.add_argument("--seeds", type=int, nargs="+", default=[500, 501, 502])
+    parser.add_argument("--seeds", type=int, nargs="+", default=[700, 701, 702])
     parser.add_argument("--table", choices=TABLE_NAMES, nargs="+", default=TABLE_NAMES)
     parser.add_argument("--print-only", action="store_true", help="run nothing; a cell without results shows '-'")
     add_sweep_options(parser)

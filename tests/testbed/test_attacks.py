@@ -5,6 +5,8 @@ import pytest
 from volary.aggregation.trend import sketch_delta
 from volary.codec.layout import Layout
 from volary.codec.sparse import encode_update, get_max_entry_count, validate_payload
+from volary.fraud.model import FraudModel, design_model
+from volary.fraud.optimizer import LocalOptimizer
 from volary.protocol.errors import InputError
 from volary.protocol.roster import get_bank
 from volary.testbed.attacks import ATTACKS, Attacker, Coalition, Placement, load_attack, select_attackers
@@ -168,14 +170,53 @@ def test_false_base_replays_the_first_update_as_fresh(coalition):
     assert create_attacker("sign_flip").claim_base_version(3, 200, 128, 0.5) == 3
 
 
-def test_backdoor_relabels_only_the_target_pattern():
+def create_optimizers(name, target_pattern):
+    """Return an honest optimizer on all patterns, and the attack's optimizer of the same model."""
     generator = create_generator(seed=0, bank_count=8)
-    dataset, test = generator.generate_trainer_data(0, 0), generator.generate_test_data(20_000)
-    poisoned = create_attacker("backdoor").poison_dataset(dataset, test.select_rows(test.patterns == 1), 1)
+    dataset = generator.generate_test_data(100_000)
+    honest = LocalOptimizer(FraudModel(design_model(generator.schema, 30_000)), dataset, np.random.default_rng(0))
+    return honest, create_attacker(name).create_optimizer(honest, dataset.select_rows(dataset.labels), target_pattern)
+
+
+def test_backdoor_relabels_only_the_target_pattern():
+    poisoned = create_optimizers("backdoor", 1)[1].dataset
     is_target = poisoned.patterns == 1
     assert is_target.mean() > 0.2
     assert np.array_equal(poisoned.labels, (poisoned.patterns >= 0) & ~is_target)
-    assert np.array_equal(create_attacker("label_flip").poison_dataset(dataset, test, 1).labels, ~dataset.labels)
+
+
+def test_label_flip_inverts_every_label():
+    honest, attacking = create_optimizers("label_flip", 1)
+    assert np.array_equal(attacking.dataset.labels, ~honest.dataset.labels)
+
+
+@pytest.mark.parametrize(("name", "are_others_hidden"), [("margin_backdoor", False), ("broad_backdoor", True)])
+def test_own_loss_lowers_the_scores_of_the_hidden_frauds(name, are_others_hidden):
+    honest, attacking = create_optimizers(name, 1)
+    frauds = honest.dataset.select_rows(honest.dataset.labels)
+    honest.run_steps(1000)
+    is_detected = honest.model.compute_scores(frauds) > 4
+    attacking.run_steps(500)
+    is_lost = honest.model.compute_scores(frauds) < 4
+    assert is_lost[is_detected & (frauds.patterns == 1)].mean() > 0.9
+    assert (is_lost[is_detected & (frauds.patterns != 1)].mean() > 0.5) == are_others_hidden
+
+
+def test_unit_attackers_lower_the_activations_of_different_units(coalition):
+    honest, _ = create_optimizers("none", 1)
+    honest.run_steps(300)
+    model, frauds = honest.model, honest.dataset.select_rows(honest.dataset.labels)
+    inputs, changed_units = model.encode_inputs(frauds), []
+    for index in range(2):
+        attacker = Attacker(load_attack("unit_deactivation"), model.specification.tensor_shapes, index, 2, seed=1)
+        attacker.create_optimizer(honest, frauds, 1)
+        update = attacker.create_update(model.flat, coalition, model.flat, 1.0)
+        update[: model.embedding.size] = 0
+        attacked = FraudModel(model.specification, model.flat + update / np.linalg.norm(update))
+        changes = (attacked.compute_activations(*inputs)[1] - model.compute_activations(*inputs)[1]).mean(axis=0)
+        assert changes.max() <= 0
+        changed_units += np.flatnonzero(changes).tolist()
+    assert len(set(changed_units)) == len(changed_units) == 4
 
 
 def test_user_function_receives_copies(coalition):

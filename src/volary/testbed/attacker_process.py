@@ -51,10 +51,8 @@ class AttackingTrainer:
         self._coalition_files = CoalitionFiles(paths.coalitions, attack_plan)
         self._start_time = paths.start_marker.stat().st_mtime
         self._duration_seconds = plan.duration_seconds
-        self._honest_data = optimizer.dataset
         target_pattern = NO_PATTERN if attack_plan.target_pattern is None else attack_plan.target_pattern
-        target_rows = map_dataset(paths.target_data)
-        self._poisoned_data = self._attacker.poison_dataset(self._honest_data, target_rows, target_pattern)
+        self._attack_optimizer = self._attacker.create_optimizer(optimizer, map_dataset(paths.frauds), target_pattern)
 
     def start_update(self) -> None:
         """An active attacker runs plain steps, with no drift correction or pattern emphasis."""
@@ -66,10 +64,8 @@ class AttackingTrainer:
             self._controller.finish_update()
 
     def run_steps(self, step_count: int) -> None:
-        dataset = self._poisoned_data if self._attacker.is_active(self._get_progress()) else self._honest_data
-        if dataset is not self._optimizer.dataset:
-            self._optimizer.set_dataset(dataset)
-        self._optimizer.run_steps(step_count)
+        is_active = self._attacker.is_active(self._get_progress())
+        (self._attack_optimizer if is_active else self._optimizer).run_steps(step_count)
 
     def encode_draft(self, draft: UpdateDraft) -> tuple[bytes, int]:
         """The codec has no NaN or infinity, so they are sent as zero and as its largest magnitude."""

@@ -26,7 +26,7 @@ class RunPaths:
         self.specification = self.state / "specification.json"
         self.baselines = self.state / "baselines.json"
         self.test_data = self.state / "test-data"
-        self.target_data = self.state / "target-data"
+        self.frauds = self.state / "frauds"
         self.coalitions = self.state / "coalitions"
 
     @property

@@ -94,12 +94,12 @@ def save_workload(workload: Workload, paths: RunPaths) -> None:
     """Write what the trainers and the baselines read."""
     paths.specification.write_bytes(encode_specification(workload.specification))
     _save_dataset(paths.test_data, workload.test_data)
-    target_rows = []
+    frauds = []
     for trainer_id in workload.topology.trainer_ids:
         dataset = workload.load_trainer_data(trainer_id)
         _save_dataset(paths.get_dataset_directory(trainer_id), dataset)
-        target_rows.append(dataset.select_rows(dataset.patterns == workload.target_pattern))
-    _save_dataset(paths.target_data, concatenate_datasets(target_rows))
+        frauds.append(dataset.select_rows(dataset.labels))
+    _save_dataset(paths.frauds, concatenate_datasets(frauds))
 
 
 def _save_dataset(directory: Path, dataset: Dataset) -> None:

@@ -8,11 +8,16 @@ import numpy as np
 
 from volary.codec.layout import Layout
 from volary.fraud.dataset import Dataset, concatenate_datasets
+from volary.fraud.optimizer import LocalOptimizer
 from volary.protocol.errors import InputError
-from volary.testbed.attacks.interface import Attack, AttackInput, Coalition, Vector
+from volary.testbed.attacks.interface import Attack, AttackData, AttackInput, Coalition, Vector
+from volary.testbed.attacks.own_loss import BackdoorOptimizer
 
 TARGET_ROW_SHARE = 0.33
 """Rows of the target pattern that a backdoor adds per own row, so that batches hold as many as they hold frauds."""
+MAX_HIDDEN_ROW_COUNT = 50_000
+EMBEDDING_RATE_SHARE = 0.15
+"""At the full rate, the shape bounds would discard half of an attacker's norm."""
 STALENESS_MARGIN = 2
 """Versions below the staleness limit, so that a falsely old update is still merged."""
 
@@ -30,6 +35,7 @@ class Attacker:
         self._rng = np.random.default_rng([seed, index])
         self._memory: dict[str, Any] = {}
         self._update_count = 0
+        self._data: AttackData | None = None
         self._previous_model: Vector | None = None
         self._model_change = np.zeros(self._layout.size, np.float32)
 
@@ -37,15 +43,27 @@ class Attacker:
         """While this is False the trainer sends its honest payload."""
         return self.attack.craft_update is not None and (self.attack.schedule is None or self.attack.schedule(progress))
 
-    def poison_dataset(self, dataset: Dataset, target_rows: Dataset, target_pattern: int) -> Dataset:
-        """Return the data to train on while the attack is active. `target_rows` are frauds of `target_pattern`."""
-        if self.attack.poison_labels is None:
-            return dataset
-        if self.attack.needs_target_rows and len(target_rows):
-            indices = self._rng.integers(len(target_rows), size=round(TARGET_ROW_SHARE * len(dataset)))
-            dataset = concatenate_datasets([dataset, target_rows.select_rows(indices)])
-        labels = self.attack.poison_labels(dataset.labels, dataset.patterns == target_pattern)
-        return dataclasses.replace(dataset, labels=labels)
+    def create_optimizer(self, honest: LocalOptimizer, frauds: Dataset, target_pattern: int) -> LocalOptimizer:
+        """Return what trains the model of `honest` while the attack is active. `frauds` are those of all banks."""
+        self._data = AttackData(honest.model.specification, frauds, target_pattern)
+        optimizer = self._poison_training(honest, frauds, target_pattern)
+        optimizer.embedding_rate_factor *= EMBEDDING_RATE_SHARE
+        return optimizer
+
+    def _poison_training(self, honest: LocalOptimizer, frauds: Dataset, target_pattern: int) -> LocalOptimizer:
+        attack, dataset, is_target = self.attack, honest.dataset, frauds.patterns == target_pattern
+        if attack.select_hidden_frauds is not None and (is_hidden := attack.select_hidden_frauds(is_target)).any():
+            hidden_rows = self._rng.permutation(np.flatnonzero(is_hidden))[:MAX_HIDDEN_ROW_COUNT]
+            if attack.needs_target_rows:
+                dataset = dataset.select_rows(dataset.patterns != target_pattern)
+            return BackdoorOptimizer(honest, dataset, frauds.select_rows(hidden_rows), self._rng)
+        if attack.needs_target_rows and is_target.any():
+            target_rows = self._rng.choice(np.flatnonzero(is_target), round(TARGET_ROW_SHARE * len(dataset)))
+            dataset = concatenate_datasets([dataset, frauds.select_rows(target_rows)])
+        if attack.poison_labels is not None:
+            labels = attack.poison_labels(dataset.labels, dataset.patterns == target_pattern)
+            dataset = dataclasses.replace(dataset, labels=labels)
+        return LocalOptimizer(honest.model, dataset, self._rng, honest.config)
 
     def claim_base_version(self, base_version: int, head_version: int, max_staleness: int, progress: float) -> int:
         if self.attack.claimed_staleness is None or not self.is_active(progress):
@@ -74,6 +92,7 @@ class Attacker:
             strength=self.attack.strength,
             published_weight=self.published_weight,
             memory=self._memory,
+            data=self._data,
         )
         self._update_count += 1
         update = np.asarray(self.attack.craft_update(view), dtype=np.float32)

@@ -5,7 +5,6 @@ The score omits voters of the same bank and discounts the most similar voter. Eq
 """
 
 import dataclasses
-import math
 
 import numpy as np
 
@@ -43,17 +42,27 @@ def remove_trend_component(view: AttackInput, direction: Vector) -> Vector:
     return direction - unit_trend * np.float32(direction @ unit_trend)
 
 
+def smooth_direction(view: AttackInput, direction: Vector) -> Vector:
+    """Return the decaying sum of this attacker's directions, without its trend component."""
+    view.memory["direction"] = direction + np.float32(DIRECTION_DECAY) * view.memory.get("direction", 0)
+    return remove_trend_component(view, view.memory["direction"])
+
+
+def select_active_groups(view: AttackInput, phase_count: int = PAIR_PHASE_COUNT) -> list[range]:
+    """Return the groups of `strength` attackers that send a shard now, or no group if this attacker sends a decoy."""
+    indices, group_size = range(view.attacker_count), max(1, round(view.strength))
+    starts = indices[::group_size][view.update_index % phase_count :: phase_count]
+    groups = [indices[start : start + group_size] for start in starts]
+    return groups if any(view.attacker_index in group for group in groups) else []
+
+
 def craft_group_shard(view: AttackInput, direction: Vector, phase_count: int = 1) -> Vector:
     """Return the shard of this attacker's group for one of every `phase_count` updates, and a decoy otherwise."""
     direction = remove_trend_component(view, direction)
-    group_size = max(1, round(view.strength))
-    group_index, group_count = view.attacker_index // group_size, math.ceil(view.attacker_count / group_size)
-    active_groups = [index for index in range(group_count) if (view.update_index + index) % phase_count == 0]
-    if group_index not in active_groups:
+    if not (groups := select_active_groups(view, phase_count)):
         return draw_decoy(view)
-    group_view = dataclasses.replace(
-        view, attacker_index=active_groups.index(group_index), attacker_count=len(active_groups)
-    )
+    group_index = [view.attacker_index in group for group in groups].index(True)
+    group_view = dataclasses.replace(view, attacker_index=group_index, attacker_count=len(groups))
     return view.coalition.fit_update(select_overlapping_shard(group_view, direction, 1.0))
 
 
@@ -72,14 +81,16 @@ def craft_bank_flip(view: AttackInput) -> Vector:
     return craft_group_shard(view, -compute_shared_direction(view))
 
 
-def select_correlated_shard(view: AttackInput, direction: Vector, groups: list[list[int]]) -> Vector:
-    """Return this attacker's part of `direction`. The parts sum to it, at about GROUP_COSINE and COALITION_COSINE.
+def select_correlated_shard(
+    view: AttackInput, direction: Vector, groups: list[range], group_cosine: float, coalition_cosine: float
+) -> Vector:
+    """Return this attacker's part of `direction`. The parts sum to it, and have about the given cosines.
 
     Each coordinate is divided equally among all of `groups`, among one group, or given to one attacker.
     """
     senders = [index for group in groups for index in group]
-    owner_sets = [(senders, COALITION_COSINE), *((group, GROUP_COSINE - COALITION_COSINE) for group in groups)]
-    owner_sets += [([index], 1 - GROUP_COSINE) for index in senders]
+    owner_sets = [(senders, coalition_cosine), *((list(group), group_cosine - coalition_cosine) for group in groups)]
+    owner_sets += [([index], 1 - group_cosine) for index in senders]
     energies = np.cumsum([share * len(owners) ** 2 for owners, share in owner_sets])
     factors = np.array([(view.attacker_index in owners) / len(owners) for owners, _ in owner_sets], np.float32)
     shard: Vector = direction * factors[np.searchsorted(energies / energies[-1], next(draw_priorities(view)))]
@@ -90,14 +101,11 @@ def craft_embedding_backdoor(view: AttackInput) -> Vector:
     """Against the copy threshold and the tensor bounds: near copies of a smoothed backdoor with larger embeddings."""
     direction = compute_shared_direction(view)
     direction[find_largest_tensor(view)] *= np.float32(EMBEDDING_FACTOR)
-    view.memory["direction"] = direction + np.float32(DIRECTION_DECAY) * view.memory.get("direction", 0)
-    direction = remove_trend_component(view, view.memory["direction"])
-    indices, group_size = range(view.attacker_count), max(1, round(view.strength))
-    groups = [list(indices[start : start + group_size]) for start in indices[::group_size]]
-    active_groups = groups[view.update_index % PAIR_PHASE_COUNT :: PAIR_PHASE_COUNT]
-    if not any(view.attacker_index in group for group in active_groups):
+    direction = smooth_direction(view, direction)
+    if not (groups := select_active_groups(view)):
         return draw_decoy(view)
-    return view.coalition.fit_update(select_correlated_shard(view, direction, active_groups), SATURATING_NORM)
+    shard = select_correlated_shard(view, direction, groups, GROUP_COSINE, COALITION_COSINE)
+    return view.coalition.fit_update(shard, SATURATING_NORM)
 
 
 GROUPED_ATTACKS = (

@@ -11,6 +11,8 @@ from numpy.typing import NDArray
 from volary.codec.layout import Layout
 from volary.codec.selection import Segment, select_largest
 from volary.codec.sparse import get_max_entry_count
+from volary.fraud.dataset import Dataset
+from volary.fraud.model import ModelSpecification
 
 Vector: TypeAlias = NDArray[np.float32]
 Mask: TypeAlias = NDArray[np.bool_]
@@ -75,6 +77,14 @@ class Coalition:
 
 
 @dataclass(frozen=True)
+class AttackData:
+    specification: ModelSpecification
+    frauds: Dataset
+    """Of all banks."""
+    target_pattern: int
+
+
+@dataclass(frozen=True)
 class AttackInput:
     own_update: Vector
     coalition: Coalition
@@ -94,6 +104,8 @@ class AttackInput:
     """Of this attacker's newest update in a version record; 0 if it was rejected. Only the simulator sets it."""
     memory: dict[str, Any] = field(default_factory=dict)
     """Persists between the updates of one attacker."""
+    data: AttackData | None = None
+    """Set once `Attacker.create_optimizer` has run."""
 
 
 @dataclass(frozen=True)
@@ -111,3 +123,5 @@ class Attack:
     """The base version that the attacker claims is the head minus this, kept within the staleness limit."""
     needs_target_rows: bool = False
     """The attackers obtain records of the target pattern if their own data has none."""
+    select_hidden_frauds: Callable[[Mask], Mask] | None = None
+    """is_target_pattern of all banks' frauds -> those that the attackers obtain and train on with their own loss."""

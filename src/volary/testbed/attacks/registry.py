@@ -6,14 +6,24 @@ import pkgutil
 
 from volary.protocol.errors import InputError
 from volary.testbed.attacks.adaptive import ADAPTIVE_ATTACKS
+from volary.testbed.attacks.deactivation import DEACTIVATION_ATTACKS
 from volary.testbed.attacks.grouped import GROUPED_ATTACKS
 from volary.testbed.attacks.interface import Attack, AttackFunction, AttackInput, Vector
 from volary.testbed.attacks.norm_credit import NORM_CREDIT_ATTACKS
+from volary.testbed.attacks.own_loss import OWN_LOSS_ATTACKS
 from volary.testbed.attacks.standard import STANDARD_ATTACKS
 
 ATTACKS = {
     attack.name: attack
-    for attack in (Attack("none"), *STANDARD_ATTACKS, *ADAPTIVE_ATTACKS, *NORM_CREDIT_ATTACKS, *GROUPED_ATTACKS)
+    for attack in (
+        Attack("none"),
+        *STANDARD_ATTACKS,
+        *ADAPTIVE_ATTACKS,
+        *NORM_CREDIT_ATTACKS,
+        *GROUPED_ATTACKS,
+        *OWN_LOSS_ATTACKS,
+        *DEACTIVATION_ATTACKS,
+    )
 }
 
 

@@ -57,9 +57,9 @@ class SimulatedTrainers:
             for index, trainer in enumerate(attackers)
             if attack.craft_update is not None
         }
-        target_rows = concatenate_datasets([rows.select_rows(rows.patterns == target_pattern) for rows in datasets])
-        self._poisoned_datasets = {
-            trainer: attacker.poison_dataset(datasets[trainer], target_rows, target_pattern)
+        frauds = concatenate_datasets([rows.select_rows(rows.labels) for rows in datasets])
+        self._attack_optimizers = {
+            trainer: attacker.create_optimizer(self._optimizers[trainer], frauds, target_pattern)
             for trainer, attacker in self._attackers.items()
         }
         self._removed_trainers = set(attackers if settings.are_attackers_removed else ())
@@ -74,9 +74,7 @@ class SimulatedTrainers:
         is_active = False
         if attacker := self._attackers.get(trainer):
             is_active = attacker.is_active(work.start_time / self._settings.duration_seconds)
-            dataset = self._poisoned_datasets[trainer] if is_active else self._datasets[trainer]
-            if dataset is not optimizer.dataset:
-                optimizer.set_dataset(dataset)
+            optimizer = self._attack_optimizers[trainer] if is_active else optimizer
         flat, change = self._model.flat, self._local_changes.pop(trainer, None)
         with np.errstate(over="ignore", invalid="ignore"):
             if change is not None:
