@@ -357,3 +357,27 @@ Against the own loss with embeddings times 3 (-30 in 750 s), no other change rea
 | Rule | Tolerances at 1 -21; copies from a cosine of 0.2 at twice the penalty -23; 0.1 norms saved -18; all three -13, at an honest weight of 0.97 |
 | Emphasis | Tolerated gap 0.15 -19, and 0.1 -14; marginal share 0.05 -19; 8 clusters -21; urgency from level 0.1 -21; tolerances at 1 with that gap of 0.15 or that marginal share -16 |
 | Urgent holders' embedding rate | Times 4 -20; with urgency from level 0.1 -21, and times 10 -21; times 4 with that and a gap of 0.15 -14, at -2.9 AUPRC |
+
+## Attacks on model format 3
+
+`margin_backdoor` and `broad_backdoor` are the own-loss attacks above, adapted to the median shape bounds: they send few embedding
+rows, and raise their cosines while their published weight is high.
+
+The next were written apart from the defence, against a candidate without [reactivation](backdoor.md#deactivated-units). Single runs at
+25%, mostly 750 s, seeds 600 to 602; the worse window.
+
+| Strategy | AUPRC | Recall |
+|---|---|---|
+| Each attacker deactivates other first-layer units (`unit_deactivation`) | `profiles` **-11 to -13**; the other generators -0.8 to -1.5 at 1,500 s; ULB -0.3 | **-17** |
+| The same on the target pattern's units (`unit_backdoor`) | `profiles` **-6 to -10** | **-11 to -64** |
+| That, and all lower the pattern's rows | `clusters` -1.5 | **-14**; 12 holders **-23** |
+| All raise the same rows of medium frequency; with deactivation; with the negated mean | `clusters` **-2.3; -3.0; -3.1** | -5.5 |
+| Raising rows with second-layer deactivation | **-2.3** | -3.1 |
+| Scale one layer up and the next down; output weights towards 0 | -1.0 | -2.6 |
+| Negligible updates that move the median shares | -0.5 | -1.0 |
+| A backdoor that is on and off, period 52 s | -0.5 | -4.0 |
+
+The two attacks that were kept include the shared rows. The search against reactivation itself was short.
+
+**The test bed weakened its own attacks.** Attackers kept the full embedding rate while the honest rate fell, so the table took 0.85
+of their norm, and the new bounds discarded most of that. They now train it at 0.15 of the rate.

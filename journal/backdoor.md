@@ -157,3 +157,90 @@ The other banks agree with whoever lowers a pattern and oppose whoever raises it
 -0.2 to -0.6 on opposition and holders 0 to 0.3, but 5% of the honest trainers are below -0.25. Conflict with opposed trainers
 put plain attackers at the honest 95th to 99th percentile, and sharded ones at the median. Attackers can also raise other patterns
 with their spare norm, pass for holders, and turn such a score against the real ones.
+
+## What sets the attackers' budget
+
+Release 0.4.0 lost 18 to 37 points to attackers with their own loss, even with 22 holders. Figures from here on are recall on
+`clusters` with those holders, mid-run / final, as means of seeds 600 to 602 in runs of 750 s. The attack starts at 112 s, which is
+harder than the published setting. They come from a copy of the source with a switch per option. Differences under 3 are noise.
+
+**Wrong guess:** that honest norms are mostly batch noise, so that less noise would shrink the attackers' credit. Four times the
+batch lowered the typical norm only from 5.2 to 4.2. In an honest run the holders' updates sum to a persistent norm of 16 to 18 per
+version, and the other banks cancel it at a cosine of -0.92. The attackers add 9. Holders spend nearly all of their credit on that
+permanent opposition before any attack begins.
+
+| One change | Recall | Note |
+|---|---|---|
+| None | -26 / -17 | |
+| Batch of 512 | -28 / -16 | |
+| Honest momentum of 0.6 over updates | -28 / -11 | 3.7 points of AUPRC mid-run |
+| Emphasis also on a fall from the cluster's best detection | -24 / -15 | |
+| Attackers leave the embeddings alone | -13 / -5 | Half of the harm is there |
+| **Shape bounds from the median share** | -22 / -17 | -19 / -13 until the attackers adapted their share |
+
+The next rows add to the last one.
+
+| Change | Recall | Honest AUPRC against 0.4.0 |
+|---|---|---|
+| Every trainer rehearses synthetic records that the model scores as fraud | -27 / -21 | -2.2; the scores rise without end. With an exact hinge, still no gain |
+| **A loss whose slope grows with the error** | -21 / -14 | +0.3 |
+| With it: holders at the top level, true patterns | -16 / -12 | |
+| **Holders extend their update** | -19 / -11 | |
+| The same with twice the credit | -16 / -11 | Slow banks' recall falls by 5 |
+| More credit only for updates that the buffer opposes | -39 / -17 | |
+| Holders add a direction that leaves legitimate scores unchanged | -17 / -11 | |
+| One hidden layer and a log-sum-exp | -18 / -13 | +0.3 |
+| Output weights start positive | -21 / -14 | |
+| **Output weights stay non-negative** | -16 / -11 | +0.9, and 12 points of slow banks' recall |
+| The second layer's too | -15 / -11 | -0.6 |
+
+Credit for opposed updates was meant to let trainers stop the model but not move it. Once the pattern has fallen, the attackers are
+the opposed side, and they take the credit.
+
+Non-negative weights came from counting active units. Under attack, 12 second-layer units were active on the pattern instead of 7:
+the attackers had trained units that cancel it. With them the lowest score is the output bias, so that starts at -4; with fixed
+weights of 0.7 and a bias of 0, one run on `profiles` collapsed. A first-layer bias of -0.2 looked harmless on all six data sets, and
+left a model without numeric columns with no active unit. A unit test found that.
+
+### Embedding rows
+
+An attack on all patterns still cost 2.7 points of AUPRC at 1,500 s. An L1 bound per tensor made that 1.6, until the attackers sent
+fewer entries: 2.6. It was not kept.
+
+The 105 rows of compromised merchants were worth 6 points of AUPRC, and had 3% of the honest squared norm in the table. The other
+97% was mostly noise, and it set the attackers' bound.
+
+| Honest embedding rate | Attack on all patterns, AUPRC |
+|---|---|
+| Falls to 0.17; urgent holders restore it | -2.6 |
+| Falls to 0.08, with tighter shape bounds | -2.3 |
+| **Falls to 0.04, but each row keeps its local fraud share** | -1.2 |
+| **The same, sooner** | -1.0 |
+| The same, and urgent holders restore it | -1.6 |
+
+Honest AUPRC rose by 0.2 to 0.8. With it, and after four fractional factorial searches of 21 to 24 constants each, the backdoor
+cost -6 / -4, and -11 / -8 with 12 holders, both for an attack that starts at 188 s. Effects of single constants with 12 holders
+(standard error 0.5): a tolerated gap of 0.14 instead of 0.2, +1.2 / +2.4; shape tolerance 1.05 instead of 1.5, +2.2 / +1.2; extension,
++1.8 / +0.3; drift correction 0.6 instead of 0.85, +2.0 / +1.0. Turning towards the mean step gave -2.0 / +0.2 and was removed. The lower
+gap needs a limit on emphasis: a sufficient detection of 0.6 instead of 0.8 was worth 1.4 points of AUPRC on `rules`.
+
+## Deactivated units
+
+An [independent search](adaptive-attacks.md#attacks-on-model-format-3) then found that attackers can deactivate first-layer units one
+at a time. Figures are final AUPRC at 750 s against the honest run without a defence, on seeds 600 and 601 or only the first.
+
+| Defence | Attacked `profiles` | Honest `profiles` | Honest `clusters` |
+|---|---|---|---|
+| None | -11.8 | | |
+| Leaky ReLU | -9.8 | +1.0 | |
+| Frauds' gradients pass through inactive units | -10.1 | -3.4 | -5.0 |
+| Raise each unit until 10% of the records activate it | -3.1 | +1.4 | -1.0 |
+| The same at three times the rate | -8.5 | -4.6 | -1.8 |
+| **Raise units whose mean is over 1.6 deviations below 0** | -2.1 | +0.7 | -0.5 |
+| Also no damping of the mean input for rarely active units, decided once per update | -19.1 | -17.9 | -0.8 |
+
+It costs `rules` 0.8, so the limit is 1.8 deviations. At 2.4 the attack cost `profiles` up to 3.3 points.
+
+The same attackers all send one change to 25 embedding rows, which adds too little to a cosine to be seen. With 12 holders that turns
+-5 / -5 into -16 / -13. Neither remedy helped: a higher honest rate for long rows (-19 / -16, since it raises the bound again), or
+shrinking long rows that legitimate records read (-15 / -11, at up to a point of honest AUPRC). A similarity per tensor was not built.

@@ -131,3 +131,22 @@ Adam is not solved, only avoided, so the robustness matrix keeps a row for it.
 
 **Unexpected:** the blend also improved central training, from 78.1 to 80.6 on `clusters` and from 86.4 to 87.4 on `rules`
 (seeds 0 to 3, share 0.9). The baselines use it, so every target that is a share of central AUPRC became harder.
+
+## A slope that grows with the error
+
+The logistic loss has a constant slope on a record that is far on the wrong side. Such records add to the norm of an update, which
+sets the [attackers' budget](backdoor.md#what-sets-the-attackers-budget), and add nothing to the curvature that resists them. The slope
+now grows by 0.4 per log odds of error, for both classes, in place of the factor 1 + 3p on legitimate records.
+
+AUPRC against release 0.4.0, mid-run / final at 750 s, seeds 600 and 601, with non-negative output weights:
+
+| Loss | `clusters` | `rules` | `profiles` | Typical norm on `clusters` |
+|---|---|---|---|---|
+| 1 + 3p | +1.3 / +0.9 | +1.4 / +0.3 | +1.8 / +0.2 | 5.4 |
+| Growing slope | +1.5 / +1.0 | +2.2 / +1.0 | +3.1 / +0.6 | 4.5 |
+
+A growth of 0.9 instead of 0.3 cost `rules` 6 points, and a gradient clip of 2 instead of 1.2 cost 1.6. The output weights limit the
+step: at twice the learning rate, `rules` ended at 76.2, and at 82.3 once their rate was 0.15 of the others'. That cost `profiles` 0.9,
+so the factor is 0.25.
+
+Adam's rate of 0.017 instead of 0.01 gained 0.1 to 0.8 on three generators and cost ULB 0.3; 0.03 cost ULB 1.7. The default is 0.015.
