@@ -200,3 +200,22 @@ seed, against 0.05 in version 3, and cost 3 points. Counting the most similar vo
 share from 0.65 to 0.8 left them 0.08, and honest trainers in consortia of 8 and 24 over 99.5% even at 0.9. It now rises as the buffer
 shrinks below 28. A cap on the copy threshold, to catch exact copies in the first
 rounds, gained 1 point on `profiles` and down-weighted updates that are all alike; dropped.
+
+## Two costs found after the defaults of release 0.5.0 were fixed
+
+Both appeared on the measurement seeds, 700 to 702, and no default was changed for them.
+
+On ULB seed 700 honest trainers keep 94.0% of their weight. Those with no fraud, or almost none, lose trust early: the first
+versions raise the scores, and they only lower them. Worst of four seeds:
+
+| Version 0 | Weight kept |
+|---|---|
+| Output bias -4, output weights of norm 2 | 94.0%; 82% on that seed without reactivation |
+| Bias -8; norm 1 | 93.8%; 92.6% |
+| Bias -1; norm 3.5 | 97.0% each |
+
+The last row is the candidate fix. It has not been run on the generators or under attack.
+
+On `rules`, slow banks' recall is 6 to 24 points below the unfiltered run, although they keep nearly all of their weight. A shape
+tolerance of 1.4 regains 5 mid-run and 3 at the end, and a least share of 10% nothing. Without reactivation it is 13 and 3 higher.
+The rest is probably the norm bound, which cuts the extended updates of a missed pattern's holders.
