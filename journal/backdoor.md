@@ -200,7 +200,9 @@ the opposed side, and they take the credit.
 Non-negative weights came from counting active units. Under attack, 12 second-layer units were active on the pattern instead of 7:
 the attackers had trained units that cancel it. With them the lowest score is the output bias, so that starts at -4; with fixed
 weights of 0.7 and a bias of 0, one run on `profiles` collapsed. A first-layer bias of -0.2 looked harmless on all six data sets, and
-left a model without numeric columns with no active unit. A unit test found that.
+left a model without numeric columns with no active unit. A unit test found that. With weak features the bias settled at -1.7, so with
+the score offset of 2 every record counted as fraud: balanced accuracy was 50 instead of 68. The offset is now limited, which gives 75.
+On the five generators the bias stays below -3.7, and the limit has no effect.
 
 ### Embedding rows
 

@@ -169,6 +169,16 @@ def test_negative_output_weights_cannot_lower_a_score():
     assert np.array_equal(model.compute_scores(dataset), expected)
 
 
+def test_records_without_evidence_are_legitimate_even_if_half_of_the_frauds_have_none():
+    rng = np.random.default_rng(0)
+    labels = rng.random(20_000) < 0.03
+    merchants = labels & (rng.random(len(labels)) < 0.5)
+    dataset = encode_columns(CATEGORICAL, {"merchant": merchants.astype(int), "is_fraud": labels})
+    optimizer = create_optimizer(dataset, CATEGORICAL)
+    optimizer.run_steps(1000)
+    assert np.array_equal(optimizer.model.compute_scores(dataset) > 0, merchants)
+
+
 def test_embedding_row_beyond_the_maximum_norm_has_no_further_effect():
     dataset, scores = create_dataset(MIXED, row_count=50), []
     for factor in (10, 1e4, 1e9):

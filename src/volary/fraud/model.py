@@ -23,6 +23,8 @@ MAX_PARAMETER_COUNT = 1_000_000_000
 EMBEDDING_TENSOR = "embedding"
 SCORE_OFFSET = 2.0
 """Averaging models of non-IID banks underestimates the odds of fraud: see journal/reference-model.md."""
+MAX_LOWEST_SCORE = -1.0
+"""Lowers the offset where the features are weak. A record that activates no output unit must not count as fraud."""
 MAX_EMBEDDING_NORMS = {1: math.inf, 2: 1.0, 3: 1.0}
 """By format version. No bank can contradict a row that only one bank reads, so its effect on a score is bounded."""
 FIRST_NON_NEGATIVE_FORMAT = 3
@@ -189,7 +191,8 @@ class FraudModel:
         with np.errstate(over="ignore", invalid="ignore"):
             outputs = [self.compute_activations(*chunk)[-1][:, 0] for chunk in chunks]
             scores = np.concatenate([np.empty(0, np.float32), *outputs], dtype=np.float32)
-        scores += SCORE_OFFSET
+            max_offset = MAX_LOWEST_SCORE - self.layers[-1][0].item() if self.is_output_non_negative else math.inf
+            scores += min(SCORE_OFFSET, max_offset)
         return scores
 
     def compute_scores(self, dataset: Dataset) -> Floats:
