@@ -246,3 +246,21 @@ It costs `rules` 0.8, so the limit is 1.8 deviations. At 2.4 the attack cost `pr
 The same attackers all send one change to 25 embedding rows, which adds too little to a cosine to be seen. With 12 holders that turns
 -5 / -5 into -16 / -13. Neither remedy helped: a higher honest rate for long rows (-19 / -16, since it raises the bound again), or
 shrinking long rows that legitimate records read (-15 / -11, at up to a point of honest AUPRC). A similarity per tensor was not built.
+
+## The tuning attack hid a loss
+
+The searches used attackers that start late and shard their updates. The plain `backdoor` starts at version 0. It cost 9 points with 12
+holders on the tuning seeds, and up to 37 on the measurement seeds. It shares the steeper loss and no longer wastes norm on the embeddings,
+so it is also stronger than in release 0.4.0. Attackers are the fastest trainers, seed 700, worse window:
+
+| Setting | `clusters` | `checkouts` |
+|---|---|---|
+| Release 0.4.0 with its own attack, seeds 700 and 702, final | -3 | -17 |
+| Release 0.5.0 | -20 | -37 |
+| Similarity tolerance of 100% instead of 40% for regular trainers | -20 | -14 |
+| Similarity threshold at most 0.8 | -20 | -35 |
+| No factor for pairs that spend several rounds | -18 | -35 |
+| Holders extend an update by 0.7 instead of 2 | -22 | -21 |
+
+The attackers keep their full weight in the last five rows. On `checkouts` the holders fall to 0.5 to 0.9, which the higher tolerance
+mostly prevents. It was not adopted, because no other attack was run against it.
