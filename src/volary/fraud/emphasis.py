@@ -133,10 +133,11 @@ class PatternEmphasis:
     ) -> None:
         sizes = np.bincount(clusters)
         gaps = np.bincount(clusters, local_detections - global_detections) / (sizes + _PRIOR_COUNT)
-        best_detection = (np.bincount(clusters, global_detections) / (sizes + _PRIOR_COUNT / 2)).max()
+        detection_sums = np.bincount(clusters, global_detections)
+        best_detection = (detection_sums / (sizes + _PRIOR_COUNT / 2)).max()
         common_gap = max(gaps[sizes >= _MIN_CLUSTER_SIZE].min(), 0.0)  # Emphasis makes other clusters' gaps negative.
         excess_gaps = (gaps - common_gap) * min(best_detection / SETTLED_DETECTION, 1) ** 2
-        shortfalls = SUFFICIENT_DETECTION - np.bincount(clusters, global_detections) / np.maximum(sizes, 1)
+        shortfalls = SUFFICIENT_DETECTION - detection_sums / np.maximum(sizes, 1)
         levels = np.bincount(clusters, self.levels) / np.maximum(sizes, 1)
         self.levels = np.clip(levels + LEVEL_RATE * np.minimum(excess_gaps - TOLERATED_GAP, shortfalls), 0, 1)[clusters]
 

@@ -30,7 +30,7 @@ class SimulatedTrainers:
         attackers: Sequence[int],
         target_pattern: int,
     ) -> None:
-        self._settings, self._datasets = settings, datasets
+        self._settings = settings
         self._layout = Layout(specification.tensor_shapes)
         self._trainer_ids = settings.get_trainer_ids()
         self._max_staleness = settings.derive_parameters().max_staleness
