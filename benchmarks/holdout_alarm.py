@@ -17,12 +17,12 @@ from pathlib import Path
 
 import numpy as np
 
-from volary.fraud.dataset import concatenate_datasets
-from volary.fraud.metrics import evaluate_model
-from volary.fraud.model import FraudModel, design_model
-from volary.fraud.monitor import RegressionDetector, compute_log_ranks
-from volary.fraud.optimizer import LocalOptimizer
-from volary.fraud.sampling import draw_sample
+from volary.fraud.evaluation.metrics import evaluate_model
+from volary.fraud.evaluation.monitor import RegressionDetector, compute_log_ranks
+from volary.fraud.input.dataset import concatenate_datasets
+from volary.fraud.input.sampling import draw_sample
+from volary.fraud.model.network import FraudModel, design_model
+from volary.fraud.training.optimizer import LocalOptimizer
 from volary.testbed.synthetic import GENERATORS, create_generator
 
 BUFFER_SIZE = 8

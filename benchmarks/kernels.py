@@ -25,8 +25,8 @@ from volary.codec.sparse import (
     encode_with_feedback,
     validate_payload,
 )
-from volary.fraud.model import FraudModel, design_model
-from volary.fraud.optimizer import LocalOptimizer
+from volary.fraud.model.network import FraudModel, design_model
+from volary.fraud.training.optimizer import LocalOptimizer
 from volary.protocol.chain import Manifest, Seal, VersionRecord
 from volary.protocol.encoding import compute_hash, decode_object
 from volary.protocol.roster import Member, Parameters, Role, Roster

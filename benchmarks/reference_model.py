@@ -11,12 +11,12 @@ from pathlib import Path
 
 import numpy as np
 
-from volary.fraud.baselines import compute_baselines
-from volary.fraud.dataset import concatenate_datasets
-from volary.fraud.metrics import evaluate_model
-from volary.fraud.model import DEFAULT_PARAMETER_COUNT, FraudModel, design_model
-from volary.fraud.optimizer import DEFAULT_STEP_COUNT, LocalOptimizer
-from volary.fraud.tabular import infer_schema, read_dataset
+from volary.fraud.evaluation.metrics import evaluate_model
+from volary.fraud.input.dataset import concatenate_datasets
+from volary.fraud.input.tabular import infer_schema, read_dataset
+from volary.fraud.model.network import DEFAULT_PARAMETER_COUNT, FraudModel, design_model
+from volary.fraud.training.baselines import compute_baselines
+from volary.fraud.training.optimizer import DEFAULT_STEP_COUNT, LocalOptimizer
 from volary.testbed.synthetic import create_generator
 
 BUFFER_SIZE = 8

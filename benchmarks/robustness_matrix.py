@@ -25,7 +25,7 @@ from simulation_sweep import (
     run_sweep,
 )
 
-from volary.fraud.optimizer import DEFAULT_LEARNING_RATES
+from volary.fraud.training.optimizer import DEFAULT_LEARNING_RATES
 from volary.testbed.attacks import ATTACKS
 from volary.testbed.attacks.standard import STANDARD_ATTACKS
 from volary.testbed.simulator import SimulationSettings

@@ -13,8 +13,8 @@ import numpy as np
 import pyarrow.csv
 import pyarrow.parquet
 
-from volary.fraud.clustering import cluster_rows
-from volary.testbed.partition import deal_clusters
+from volary.fraud.training.clustering import cluster_rows
+from volary.testbed.data.partition import deal_clusters
 
 TRAINING_FRACTION = 0.7
 CLUSTER_COUNT = 8

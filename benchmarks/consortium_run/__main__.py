@@ -25,9 +25,9 @@ from benchmarks.consortium_run.plan import Run, prepare_run
 from benchmarks.consortium_run.report import write_report
 from volary.limits import raise_descriptor_limit
 from volary.protocol.errors import VolaryError
-from volary.testbed.baseline_process import write_baselines
-from volary.testbed.display import print_summary
-from volary.testbed.output import RunPaths
+from volary.testbed.launch.baseline_process import write_baselines
+from volary.testbed.reporting.display import print_summary
+from volary.testbed.reporting.output import RunPaths
 
 
 def parse_arguments():

@@ -15,8 +15,7 @@ from volary.client.store_client import StoreClient
 from volary.protocol.errors import InputError
 from volary.protocol.messages import UpdateState
 from volary.protocol.roster import Role, get_bank
-from volary.testbed.cluster import describe_exit
-from volary.testbed.history import (
+from volary.testbed.checking.history import (
     AckEvent,
     FaultEndEvent,
     FaultEvent,
@@ -27,11 +26,12 @@ from volary.testbed.history import (
     read_history,
     write_chain,
 )
-from volary.testbed.monitor import MONITOR_ID, ChainMonitor, Evaluation
+from volary.testbed.launch.cluster import describe_exit
+from volary.testbed.launch.monitor import MONITOR_ID, ChainMonitor, Evaluation
+from volary.testbed.launch.nodes import Node
+from volary.testbed.launch.process_server import ExitEvent
+from volary.testbed.launch.processes import LaunchError, open_process_pool
 from volary.testbed.network import LOOPBACK, Network, Traffic
-from volary.testbed.nodes import Node
-from volary.testbed.process_server import ExitEvent
-from volary.testbed.processes import LaunchError, open_process_pool
 
 SAMPLE_SECONDS = 5
 DRAIN_SECONDS = 30

@@ -8,18 +8,18 @@ import shutil
 import msgspec
 
 from volary.configuration import ClientConfig, load_config, save_config
-from volary.fraud.model import FraudModel
+from volary.fraud.model.network import FraudModel
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Role, get_bank
 from volary.testbed.attacks import load_attack
 from volary.testbed.attacks.standard import flip_sign
-from volary.testbed.cluster import Cluster, list_replica_ids
-from volary.testbed.monitor import MONITOR_ID
+from volary.testbed.data.workload import create_workload, save_workload
+from volary.testbed.launch.cluster import Cluster, list_replica_ids
+from volary.testbed.launch.monitor import MONITOR_ID
+from volary.testbed.launch.process_server import ProcessSpec
 from volary.testbed.network import Network, Site
-from volary.testbed.output import RunPaths
-from volary.testbed.process_server import ProcessSpec
-from volary.testbed.scenario import Scenario
-from volary.testbed.workload import create_workload, save_workload
+from volary.testbed.reporting.output import RunPaths
+from volary.testbed.scenario.spec import Scenario
 from volary.trainer.config import TrainerConfig
 
 TRAINER_MODULE = "benchmarks.consortium_run.trainer"

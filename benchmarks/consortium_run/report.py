@@ -9,10 +9,9 @@ import numpy as np
 
 from benchmarks.consortium_run.machine import MachineResult
 from benchmarks.consortium_run.plan import get_machine_paths
-from volary.fraud.baselines import Baselines
+from volary.fraud.training.baselines import Baselines
 from volary.protocol.roster import Role, get_bank
-from volary.testbed.display import write_plot
-from volary.testbed.history import (
+from volary.testbed.checking.history import (
     AppliedEvent,
     FaultEvent,
     NodeEvent,
@@ -21,8 +20,9 @@ from volary.testbed.history import (
     read_chain,
     read_history,
 )
-from volary.testbed.record import RunRecord
-from volary.testbed.report import Measurements, create_report
+from volary.testbed.checking.record import RunRecord
+from volary.testbed.reporting.display import write_plot
+from volary.testbed.reporting.report import Measurements, create_report
 
 FAST_LINK_MBPS = 100
 """An upload at this rate takes under 0.1 s, so the acknowledgement's delay is mostly the store's."""

@@ -8,17 +8,17 @@ import numpy as np
 
 from volary.codec.sparse import encode_with_feedback
 from volary.configuration import load_config
-from volary.fraud.controller import UpdateController
-from volary.fraud.model import FraudModel, decode_specification
-from volary.fraud.optimizer import LocalOptimizer
-from volary.fraud.training import WorkSchedule, run_training
+from volary.fraud.model.network import FraudModel, decode_specification
+from volary.fraud.training.controller import UpdateController
+from volary.fraud.training.loop import WorkSchedule, run_training
+from volary.fraud.training.optimizer import LocalOptimizer
 from volary.logs import configure_logging
 from volary.testbed.attacks import load_attack
-from volary.testbed.history import HistoryWriter
-from volary.testbed.output import RunPaths
-from volary.testbed.plan import TrainerPlan
-from volary.testbed.trainer_process import ModelRecorder, join_every_buffer, record_trainer_event
-from volary.testbed.workload import map_dataset
+from volary.testbed.checking.history import HistoryWriter
+from volary.testbed.data.workload import map_dataset
+from volary.testbed.launch.plan import TrainerPlan
+from volary.testbed.launch.trainer_process import ModelRecorder, join_every_buffer, record_trainer_event
+from volary.testbed.reporting.output import RunPaths
 from volary.trainer.trainer import Trainer
 
 

@@ -21,8 +21,8 @@ from benchmarks.time_to_target import TOOLS_DIRECTORY
 from volary.configuration import load_config, save_config
 from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import InputError
-from volary.testbed.report import Report
-from volary.testbed.scenario import Scenario
+from volary.testbed.reporting.report import Report
+from volary.testbed.scenario.spec import Scenario
 
 _REPOSITORY = Path(__file__).absolute().parents[2]
 _PEER_VARIABLES = {

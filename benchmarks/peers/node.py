@@ -11,12 +11,12 @@ import numpy as np
 from benchmarks.peers.selection import compute_work_seconds
 from benchmarks.peers.trial import AppflTrial, FlowerTrial
 from volary.configuration import Section, load_config
-from volary.fraud.model import FraudModel, decode_specification
-from volary.fraud.optimizer import LocalOptimizer
-from volary.testbed.attacker_process import AttackingTrainer
-from volary.testbed.output import RunPaths
-from volary.testbed.plan import TrainerPlan
-from volary.testbed.workload import map_dataset
+from volary.fraud.model.network import FraudModel, decode_specification
+from volary.fraud.training.optimizer import LocalOptimizer
+from volary.testbed.data.workload import map_dataset
+from volary.testbed.launch.attacker_process import AttackingTrainer
+from volary.testbed.launch.plan import TrainerPlan
+from volary.testbed.reporting.output import RunPaths
 
 
 class NodePlan(Section, frozen=True, kw_only=True):

@@ -9,8 +9,8 @@ from msgspec.structs import replace
 from volary.configuration import Section
 from volary.protocol.encoding import PositiveCount
 from volary.protocol.errors import InputError
-from volary.testbed.report import CurvePoint, find_time_to_target
-from volary.testbed.scenario import Scenario
+from volary.testbed.reporting.report import CurvePoint, find_time_to_target
+from volary.testbed.scenario.spec import Scenario
 
 Positive = Annotated[float, msgspec.Meta(gt=0)]
 Share = Annotated[float, msgspec.Meta(ge=0, le=1)]

@@ -4,8 +4,8 @@ import asyncio
 import contextlib
 
 from volary.client.store_client import StoreClient
+from volary.testbed.checking.history import HistoryWriter
 from volary.testbed.faults.auditor import AUDITOR_ID, open_auditor
-from volary.testbed.history import HistoryWriter
 
 FINAL_TIMEOUT = 120
 

@@ -16,7 +16,7 @@ from volary.protocol.encoding import compute_hash, decode_object
 from volary.protocol.errors import RefusalError
 from volary.protocol.messages import UpdateState
 from volary.protocol.update import UpdateHeader, compute_update_id
-from volary.testbed.history import AckEvent, HistoryWriter, OutcomeEvent, ReadEvent, RefusalEvent, SubmitEvent
+from volary.testbed.checking.history import AckEvent, HistoryWriter, OutcomeEvent, ReadEvent, RefusalEvent, SubmitEvent
 
 CLIENT_TIMEOUT = 120
 RESOLVED_STATES = (UpdateState.MERGED, UpdateState.REJECTED)

@@ -8,7 +8,7 @@ import numpy as np
 from volary.codec.layout import Layout
 from volary.codec.sparse import encode_update, get_max_entry_count
 from volary.configuration import ClientConfig, Credentials, save_config
-from volary.fraud.model import FraudModel, design_model
+from volary.fraud.model.network import FraudModel, design_model
 from volary.identity.provisioning import MemberSpec, provision_consortium
 from volary.protocol.roster import Role
 from volary.store.config import EtcdConfig, RetentionConfig, StoreConfig

@@ -13,8 +13,8 @@ from volary.codec.sparse import decode_sparse, encode_with_feedback
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Role, get_bank
 from volary.testbed.checker import find_violations
-from volary.testbed.history import ChainEntry, NodeEvent, StartEvent, StopEvent
-from volary.testbed.record import RunRecord
+from volary.testbed.checking.history import ChainEntry, NodeEvent, StartEvent, StopEvent
+from volary.testbed.checking.record import RunRecord
 from volary.trainer.accumulator import UpdateDraft
 
 HOSTS = [f"replica{index}.invalid" for index in range(5)]

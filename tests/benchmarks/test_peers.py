@@ -10,8 +10,8 @@ from benchmarks.peers.selection import select_trainers
 from benchmarks.peers.trial import AppflTrial, FlowerTrial, VolaryTrial, format_trial, read_trials
 from volary.configuration import load_config
 from volary.protocol.errors import InputError
-from volary.testbed.scenario import Scenario
-from volary.testbed.topology import create_topology
+from volary.testbed.scenario.spec import Scenario
+from volary.testbed.scenario.topology import create_topology
 
 DIRECTORY = Path(benchmarks.peers.__file__).parent
 

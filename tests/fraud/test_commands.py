@@ -19,14 +19,14 @@ from typer.testing import CliRunner
 from tests.support.cluster import run_cluster, wait_until
 from volary.cli.main import create_app
 from volary.configuration import save_config
-from volary.fraud.local_data import DataConfig, LocalData, ResamplingOptimizer
-from volary.fraud.metrics import compute_auprc
-from volary.fraud.model import FraudModel, design_model, encode_specification
-from volary.fraud.model_files import save_model
-from volary.fraud.monitor import LAST_GOOD_FILE_NAME
-from volary.fraud.node import TrainConfig
-from volary.fraud.optimizer import LocalOptimizer
-from volary.fraud.training import WorkSchedule, run_training
+from volary.fraud.evaluation.metrics import compute_auprc
+from volary.fraud.evaluation.monitor import LAST_GOOD_FILE_NAME
+from volary.fraud.input.local_data import DataConfig, LocalData, ResamplingOptimizer
+from volary.fraud.model.files import save_model
+from volary.fraud.model.network import FraudModel, design_model, encode_specification
+from volary.fraud.training.loop import WorkSchedule, run_training
+from volary.fraud.training.node import TrainConfig
+from volary.fraud.training.optimizer import LocalOptimizer
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Parameters
 from volary.testbed.synthetic import create_generator

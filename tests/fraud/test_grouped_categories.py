@@ -2,8 +2,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from volary.fraud.schema import FeatureSchema
-from volary.fraud.tabular import read_dataset
+from volary.fraud.input.schema import FeatureSchema
+from volary.fraud.input.tabular import read_dataset
 from volary.protocol.errors import InputError
 
 SCHEMA = FeatureSchema(numeric_columns=("amount",), categorical_columns=("merchant",))

@@ -3,9 +3,9 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from volary.fraud.dataset import allocate_dataset
-from volary.fraud.metrics import compute_auprc, compute_metrics, rank_scores
-from volary.fraud.schema import FeatureSchema
+from volary.fraud.evaluation.metrics import compute_auprc, compute_metrics, rank_scores
+from volary.fraud.input.dataset import allocate_dataset
+from volary.fraud.input.schema import FeatureSchema
 from volary.protocol.errors import InputError
 
 SCORES = st.lists(st.sampled_from([np.nan, -np.inf, -1, 0, 0.5, 2, np.inf]), min_size=1, max_size=20)

@@ -7,13 +7,19 @@ import pytest
 import safetensors.numpy
 
 from volary.codec.layout import Layout
-from volary.fraud.dataset import encode_columns
-from volary.fraud.loss import FRAUD_WEIGHT, MAX_LOGIT_ERROR, SLOPE_PER_LOGIT, compute_errors
-from volary.fraud.metrics import evaluate_model
-from volary.fraud.model import MAX_EMBEDDING_NORMS, FraudModel, decode_specification, design_model, encode_specification
-from volary.fraud.model_files import create_initial_model, load_model, save_model
-from volary.fraud.optimizer import LocalOptimizer, OptimizerConfig
-from volary.fraud.schema import FeatureSchema, Scaling, compute_text_keys, expand_numbers, hash_categories
+from volary.fraud.evaluation.metrics import evaluate_model
+from volary.fraud.input.dataset import encode_columns
+from volary.fraud.input.schema import FeatureSchema, Scaling, compute_text_keys, expand_numbers, hash_categories
+from volary.fraud.model.files import create_initial_model, load_model, save_model
+from volary.fraud.model.network import (
+    MAX_EMBEDDING_NORMS,
+    FraudModel,
+    decode_specification,
+    design_model,
+    encode_specification,
+)
+from volary.fraud.training.loss import FRAUD_WEIGHT, MAX_LOGIT_ERROR, SLOPE_PER_LOGIT, compute_errors
+from volary.fraud.training.optimizer import LocalOptimizer, OptimizerConfig
 from volary.protocol.errors import InputError
 
 MIXED = FeatureSchema(numeric_columns=("amount",), categorical_columns=("merchant", "country"))

@@ -5,12 +5,12 @@ import logging
 import numpy as np
 import pytest
 
-from volary.fraud.dataset import concatenate_datasets
-from volary.fraud.metrics import evaluate_model
-from volary.fraud.model import FraudModel, design_model
-from volary.fraud.model_files import load_model
-from volary.fraud.monitor import LAST_GOOD_FILE_NAME, STATUS_FILE_NAME, HoldoutMonitor, RegressionDetector
-from volary.fraud.optimizer import LocalOptimizer, OptimizerConfig
+from volary.fraud.evaluation.metrics import evaluate_model
+from volary.fraud.evaluation.monitor import LAST_GOOD_FILE_NAME, STATUS_FILE_NAME, HoldoutMonitor, RegressionDetector
+from volary.fraud.input.dataset import concatenate_datasets
+from volary.fraud.model.files import load_model
+from volary.fraud.model.network import FraudModel, design_model
+from volary.fraud.training.optimizer import LocalOptimizer, OptimizerConfig
 from volary.protocol.errors import InputError
 from volary.testbed.synthetic import create_generator
 

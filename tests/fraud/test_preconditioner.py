@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from volary.fraud.preconditioner import InputPreconditioner
+from volary.fraud.training.preconditioner import InputPreconditioner
 
 
 def compute_matrix(features, embedded_width=2):

@@ -1,11 +1,11 @@
 import numpy as np
 import pytest
 
-from volary.fraud.batches import BatchSampler
-from volary.fraud.controller import UpdateController
-from volary.fraud.model import FraudModel, design_model
-from volary.fraud.optimizer import LocalOptimizer
-from volary.fraud.reactivation import PROBE_ROW_COUNT, reactivate_units
+from volary.fraud.model.network import FraudModel, design_model
+from volary.fraud.training.batches import BatchSampler
+from volary.fraud.training.controller import UpdateController
+from volary.fraud.training.optimizer import LocalOptimizer
+from volary.fraud.training.reactivation import PROBE_ROW_COUNT, reactivate_units
 from volary.testbed.synthetic import create_generator
 
 GENERATOR = create_generator("clusters", seed=0, bank_count=4, slow_banks=[3], mean_record_count=5000)

@@ -1,18 +1,18 @@
 import numpy as np
 import pytest
 
-from volary.fraud.controller import UpdateController
-from volary.fraud.dataset import allocate_dataset
-from volary.fraud.model import FraudModel, design_model
-from volary.fraud.optimizer import LocalOptimizer
-from volary.fraud.regularizer import (
+from volary.fraud.input.dataset import allocate_dataset
+from volary.fraud.input.schema import FeatureSchema
+from volary.fraud.model.network import FraudModel, design_model
+from volary.fraud.training.controller import UpdateController
+from volary.fraud.training.optimizer import LocalOptimizer
+from volary.fraud.training.regularizer import (
     FRAUD_SHARE_FACTOR,
     FREE_STEP_COUNT,
     MAX_EXTRAPOLATION,
     LocalRegularizer,
     compute_min_row_factors,
 )
-from volary.fraud.schema import FeatureSchema
 from volary.testbed.synthetic import create_generator
 
 GENERATOR = create_generator("clusters", seed=0, bank_count=4, slow_banks=[3], mean_record_count=5000)

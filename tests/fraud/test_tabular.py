@@ -8,12 +8,12 @@ import pyarrow as pa
 import pyarrow.parquet
 import pytest
 
-from volary.fraud import table_files
-from volary.fraud.dataset import encode_columns
-from volary.fraud.sampling import draw_sample
-from volary.fraud.schema import MISSING_CATEGORY_KEY, FeatureSchema, compute_text_keys, is_identifier
-from volary.fraud.table_files import CsvOptions
-from volary.fraud.tabular import infer_schema, read_dataset
+from volary.fraud.input import table_files
+from volary.fraud.input.dataset import encode_columns
+from volary.fraud.input.sampling import draw_sample
+from volary.fraud.input.schema import MISSING_CATEGORY_KEY, FeatureSchema, compute_text_keys, is_identifier
+from volary.fraud.input.table_files import CsvOptions
+from volary.fraud.input.tabular import infer_schema, read_dataset
 from volary.protocol.errors import InputError
 
 SCHEMA = FeatureSchema(numeric_columns=("amount",), categorical_columns=("mcc", "merchant"))

@@ -10,8 +10,8 @@ import typer
 
 from volary.cli.main import create_app
 from volary.configuration import ClientConfig, Section, load_config
-from volary.fraud.node import TrainConfig
-from volary.fraud.schema import FeatureSchema
+from volary.fraud.input.schema import FeatureSchema
+from volary.fraud.training.node import TrainConfig
 from volary.protocol.roster import Parameters
 from volary.store.config import StoreConfig
 

@@ -8,7 +8,7 @@ import pytest
 import pytest_asyncio
 
 from tests.support.cluster import AGGREGATOR_ID, OBSERVER_ID, Cluster, wait_until
-from volary.aggregation.aggregator import propose_next_version
+from volary.aggregator.remote import propose_next_version
 from volary.codec.layout import Layout
 from volary.codec.sparse import encode_update
 from volary.protocol.blobs import BlobKind
@@ -92,7 +92,7 @@ async def test_refusals_have_reason_codes_and_change_nothing(cluster):
 
 
 async def test_wrong_proposal_is_refused_and_recorded(cluster, monkeypatch):
-    monkeypatch.setattr("volary.store.turns.Turns._is_own_turn", lambda *_: False)
+    monkeypatch.setattr("volary.store.commit.scheduler.CommitScheduler._is_due", lambda *_: False)
     aggregator = await cluster.connect(AGGREGATOR_ID, 0)
     assert (await get_refusal(aggregator.request_seal())).reason is Reason.BUFFER_NOT_FULL
     for version in (1, 2):

@@ -89,7 +89,7 @@ async def test_wiped_replica_repairs_itself_and_then_serves_alone_with_one_other
 
 @pytest.mark.parametrize("is_uploaded_again", [True, False])
 async def test_destroyed_payload_is_uploaded_again_or_rejected_with_a_reason(tmp_path, monkeypatch, is_uploaded_again):
-    monkeypatch.setattr("volary.store.payload_repair.REUPLOAD_GRACE_SECONDS", 60 if is_uploaded_again else 0.2)
+    monkeypatch.setattr("volary.store.submit.payload_repair.REUPLOAD_GRACE_SECONDS", 60 if is_uploaded_again else 0.2)
     async with Cluster(tmp_path) as cluster:
         client, header, payload = await submit_update(cluster, 0)
         update_id = compute_update_id(header)
@@ -157,8 +157,8 @@ async def test_forged_witness_cannot_halt_the_store(tmp_path):
 
 
 async def test_seal_of_a_release_that_no_longer_runs_is_finished(tmp_path, monkeypatch):
-    monkeypatch.setattr("volary.store.committer.RULE_VERSION", RULE_VERSION + 1)
-    monkeypatch.setattr("volary.store.turns.FOREIGN_RULE_TIMEOUT", 0.2)
+    monkeypatch.setattr("volary.store.commit.committer.RULE_VERSION", RULE_VERSION + 1)
+    monkeypatch.setattr("volary.store.commit.scheduler.FOREIGN_RULE_TIMEOUT", 0.2)
     async with Cluster(tmp_path) as cluster:
         head = await cluster.commit_versions(1)
         assert head.manifest.seal.rule_version == RULE_VERSION

@@ -3,7 +3,7 @@ from types import SimpleNamespace
 import pytest
 
 from volary.protocol.roster import Parameters
-from volary.store.pacing import Pacing
+from volary.store.commit.pacing import Pacing
 
 
 def create_pacing(count_updates):

@@ -6,7 +6,7 @@ from hypothesis import strategies as st
 
 from volary.protocol.encoding import compute_hash
 from volary.protocol.update import UpdateHeader, compute_update_id, encode_envelope
-from volary.store.payload_log import PayloadLog
+from volary.store.blobs.payload_log import PayloadLog
 
 
 def create_envelope(index):

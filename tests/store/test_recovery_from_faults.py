@@ -17,14 +17,14 @@ from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
 from volary.protocol.messages import Acknowledgement, UpdateState
 from volary.protocol.update import UpdateHeader, compute_update_id, encode_envelope
-from volary.store.blobs import Blob, BlobDirectory
+from volary.store.blobs.directory import Blob, BlobDirectory
 from volary.store.config import RetentionConfig
 
 
 @pytest.fixture(autouse=True)
 def shorten_intervals(monkeypatch):
     monkeypatch.setattr("volary.store.tasks.RETENTION_INTERVAL", 0.05)
-    monkeypatch.setattr("volary.store.publisher.MAX_PUBLICATION_LAG_SECONDS", 1.0)
+    monkeypatch.setattr("volary.store.commit.publisher.MAX_PUBLICATION_LAG_SECONDS", 1.0)
 
 
 async def set_max_staleness(cluster, max_staleness):

@@ -3,7 +3,7 @@ import asyncio
 import pytest
 
 from volary.protocol.errors import Reason, RefusalError
-from volary.store.uploads import RateLimiter, Uploads
+from volary.store.submit.uploads import RateLimiter, Uploads
 
 
 class Body(asyncio.Queue):

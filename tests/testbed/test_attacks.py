@@ -5,12 +5,12 @@ import pytest
 from volary.aggregation.trend import sketch_delta
 from volary.codec.layout import Layout
 from volary.codec.sparse import encode_update, get_max_entry_count, validate_payload
-from volary.fraud.model import FraudModel, design_model
-from volary.fraud.optimizer import LocalOptimizer
+from volary.fraud.model.network import FraudModel, design_model
+from volary.fraud.training.optimizer import LocalOptimizer
 from volary.protocol.errors import InputError
 from volary.protocol.roster import get_bank
 from volary.testbed.attacks import ATTACKS, Attacker, Coalition, Placement, load_attack, select_attackers
-from volary.testbed.scenario import AttackSection
+from volary.testbed.scenario.spec import AttackSection
 from volary.testbed.synthetic import create_generator
 
 LAYOUT = Layout([("embedding", (4000, 4)), ("hidden.weight", (64, 64)), ("output.bias", (1,)), ("output", (64, 1))])

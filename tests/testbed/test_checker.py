@@ -4,7 +4,7 @@ from msgspec.structs import replace
 from volary.protocol.messages import UpdateState
 from volary.protocol.roster import Role
 from volary.testbed.checker import find_violations
-from volary.testbed.history import (
+from volary.testbed.checking.history import (
     AckEvent,
     AppliedEvent,
     AuditEvent,
@@ -22,7 +22,7 @@ from volary.testbed.history import (
     StopEvent,
     SubmitEvent,
 )
-from volary.testbed.record import RunRecord
+from volary.testbed.checking.record import RunRecord
 
 RESTART = [NodeEvent("a/1", Role.TRAINER, False, time=10), NodeEvent("a/1", Role.TRAINER, True, time=11)]
 

@@ -5,8 +5,8 @@ import sys
 
 import pytest
 
+from volary.testbed.launch.processes import LaunchError
 from volary.testbed.network import Network, ShapedNetwork
-from volary.testbed.processes import LaunchError
 
 TRANSFER_PROGRAM = """
 import json, socket, threading, time

@@ -10,9 +10,9 @@ import pyarrow.parquet as pq
 import pytest
 
 from tests.support.testbed import create_command, create_environment, read_lines, read_report, run_testbed
-from volary.fraud.metrics import evaluate_model
-from volary.fraud.model_files import load_model
-from volary.fraud.tabular import read_dataset
+from volary.fraud.evaluation.metrics import evaluate_model
+from volary.fraud.input.tabular import read_dataset
+from volary.fraud.model.files import load_model
 from volary.testbed.synthetic import create_generator
 
 SMALL_CONSORTIUM = """

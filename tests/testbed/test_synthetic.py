@@ -3,9 +3,9 @@ import pyarrow
 import pyarrow.parquet
 import pytest
 
-from volary.fraud.baselines import compute_baselines, pool_datasets
-from volary.fraud.model import design_model
-from volary.fraud.tabular import read_dataset
+from volary.fraud.input.tabular import read_dataset
+from volary.fraud.model.network import design_model
+from volary.fraud.training.baselines import compute_baselines, pool_datasets
 from volary.protocol.errors import InputError
 from volary.testbed.synthetic import GENERATORS, create_generator
 

@@ -1,10 +1,10 @@
 from volary.identity.certificates import parse_member_id
 from volary.identity.provisioning import DEFAULT_ADMIN_ID
-from volary.testbed.cluster import list_aggregator_ids, list_replica_ids
+from volary.testbed.data.trainer_files import find_trainer_files
 from volary.testbed.faults.auditor import AUDITOR_ID
-from volary.testbed.monitor import MONITOR_ID
-from volary.testbed.scenario import Scenario
-from volary.testbed.trainer_files import find_trainer_files
+from volary.testbed.launch.cluster import list_aggregator_ids, list_replica_ids
+from volary.testbed.launch.monitor import MONITOR_ID
+from volary.testbed.scenario.spec import Scenario
 
 
 def test_every_file_gets_a_distinct_valid_member_id_in_its_own_bank(tmp_path):

@@ -22,7 +22,7 @@ from volary.protocol.errors import Reason
 from volary.protocol.messages import UpdateState
 from volary.protocol.roster import Parameters
 from volary.protocol.update import decode_envelope
-from volary.store import pacing
+from volary.store.commit import pacing
 from volary.trainer import accumulator, starvation
 from volary.trainer.events import AcknowledgementEvent, OutcomeEvent, RefusalEvent, SubmitEvent
 from volary.trainer.state import StateDirectory, create_update

@@ -7,7 +7,7 @@ import msgspec
 
 
 def ignore_refusal(reason):
-    from volary.store.ledger_view import LedgerView
+    from volary.store.ledger.view import LedgerView
 
     find_refusal = LedgerView.find_refusal
 
@@ -19,7 +19,7 @@ def ignore_refusal(reason):
 
 
 def acknowledge_before_replication():
-    from volary.store.replication import ReplicatedBlobs
+    from volary.store.blobs.replication import ReplicatedBlobs
 
     store_on_majority = ReplicatedBlobs.store_on_majority
 
@@ -30,7 +30,7 @@ def acknowledge_before_replication():
 
 
 def acknowledge_before_inbox_write():
-    from volary.store.ledger import Ledger
+    from volary.store.ledger.transactions import Ledger
 
     add_update, tasks = Ledger.add_update, []
 
@@ -46,7 +46,7 @@ def acknowledge_before_inbox_write():
 
 
 def submit_without_compare():
-    from volary.store.ledger import Ledger
+    from volary.store.ledger.transactions import Ledger
     from volary.store.metadata.interface import Transaction
 
     write_batch = Ledger._write_inbox_batch
@@ -56,8 +56,8 @@ def submit_without_compare():
 def commit_without_compare():
     """A step that finishes late writes its head, whatever the current head is."""
     from volary.protocol.encoding import compute_hash
-    from volary.store.committer import Committer
-    from volary.store.ledger_view import HEAD_KEY, LedgerHead, encode_versioned
+    from volary.store.commit.committer import Committer
+    from volary.store.ledger.view import HEAD_KEY, LedgerHead, encode_versioned
 
     compute_version = Committer._compute_version
 
@@ -81,7 +81,7 @@ def commit_other_bytes():
     """Every tenth version is committed without its delta."""
     from volary.protocol.chain import Manifest
     from volary.protocol.encoding import compute_hash, decode_object, encode_object
-    from volary.store.committer import Committer
+    from volary.store.commit.committer import Committer
 
     compute_version = Committer._compute_version
 
@@ -97,7 +97,7 @@ def commit_other_bytes():
 
 
 def accept_stale_updates():
-    from volary.store import ledger
+    from volary.store.ledger import transactions as ledger
 
     ignore_refusal("too_stale")
     ledger.require_version_at_most = lambda key, version: ledger.require_version_at_least(key, 0)
@@ -121,7 +121,7 @@ def trust_relays():
 
 
 def omit_partial_work():
-    from volary.store import pacing
+    from volary.store.commit import pacing
 
     pacing.STARVATION_START_SECONDS = float("inf")
 

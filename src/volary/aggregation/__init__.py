@@ -1,1 +1,1 @@
-"""The pure step, its rules and the worker that runs it."""
+"""The pure step and its rules. No I/O."""

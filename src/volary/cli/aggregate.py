@@ -5,7 +5,7 @@ from typing import Annotated
 
 import typer
 
-from volary.aggregation.aggregator import propose_next_version, run_aggregator
+from volary.aggregator.remote import propose_next_version, run_aggregator
 from volary.cli.service import run_until_signal
 from volary.client.store_client import StoreClient
 from volary.configuration import ClientConfig

@@ -21,8 +21,8 @@ from volary.cli.common import (
     report_system_errors,
     run_with_client,
 )
-from volary.fraud.model import DEFAULT_PARAMETER_COUNT
-from volary.fraud.model_files import create_initial_model
+from volary.fraud.model.files import create_initial_model
+from volary.fraud.model.network import DEFAULT_PARAMETER_COUNT
 from volary.identity.certificates import DEFAULT_VALIDITY_DAYS
 from volary.identity.roster import (
     BUFFER_SIZE_PER_BYZANTINE_TRAINER,

@@ -9,11 +9,11 @@ import numpy as np
 import typer
 from numpy.typing import NDArray
 
-from volary.fraud.metrics import DEFAULT_FALSE_POSITIVE_RATE, rank_scores
-from volary.fraud.model import Floats
-from volary.fraud.model_files import load_model
-from volary.fraud.table_files import CsvOptions
-from volary.fraud.tabular import stream_dataset
+from volary.fraud.evaluation.metrics import DEFAULT_FALSE_POSITIVE_RATE, rank_scores
+from volary.fraud.input.table_files import CsvOptions
+from volary.fraud.input.tabular import stream_dataset
+from volary.fraud.model.files import load_model
+from volary.fraud.model.network import Floats
 from volary.protocol.errors import InputError
 
 ModelArgument = Annotated[Path, typer.Argument(metavar="MODEL", help="Safetensors file written by `volary export`.")]

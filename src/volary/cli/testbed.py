@@ -13,10 +13,10 @@ from msgspec.structs import replace
 
 from volary.configuration import load_config
 from volary.protocol.errors import InputError
-from volary.testbed.display import create_console, print_summary
+from volary.testbed.launch.runner import RunOptions, run_scenario
 from volary.testbed.network import enter_private_network
-from volary.testbed.runner import RunOptions, run_scenario
-from volary.testbed.scenario import DEMO_SCENARIO_PATH, Scenario
+from volary.testbed.reporting.display import create_console, print_summary
+from volary.testbed.scenario.spec import DEMO_SCENARIO_PATH, Scenario
 
 OutputDirectory = Annotated[
     Path | None, typer.Option(help="Replaces an earlier run's files there.", show_default="runs/<name>-<time>")

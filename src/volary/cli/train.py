@@ -8,7 +8,7 @@ from typing import Annotated
 import typer
 from threadpoolctl import threadpool_limits
 
-from volary.fraud.node import TrainConfig, run_node
+from volary.fraud.training.node import TrainConfig, run_node
 from volary.identity.node_config import load_node_config
 from volary.logs import configure_logging
 from volary.protocol.roster import Role

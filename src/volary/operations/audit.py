@@ -8,9 +8,9 @@ from pathlib import Path
 
 import msgspec
 
-from volary.aggregation.aggregator import read_remote_blobs
 from volary.aggregation.step import RULE_VERSION
-from volary.aggregation.worker import compute_version
+from volary.aggregator.remote import read_remote_blobs
+from volary.aggregator.worker import compute_version
 from volary.client.store_client import StoreClient
 from volary.identity.roster import compute_roster_hash, validate_roster_change
 from volary.operations.chain_checker import ChainChecker, Finding, FindingCode, list_entries

@@ -16,8 +16,8 @@ from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import IntegrityError, UnavailableError
 from volary.protocol.messages import ReplicaHealth
 from volary.protocol.roster import Role, Roster, Signed
-from volary.store.blobs import Blob
-from volary.store.membership import Membership
+from volary.store.blobs.directory import Blob
+from volary.store.ledger.membership import Membership
 
 HEARTBEAT_INTERVAL = 0.4
 MAX_QUEUED_BYTES_PER_PEER = 16 * 2**20

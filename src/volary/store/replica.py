@@ -9,29 +9,29 @@ from volary.protocol.encoding import compute_hash, encode_object
 from volary.protocol.errors import InputError
 from volary.protocol.messages import ReplicaHealth, Status
 from volary.protocol.roster import Roster, decode_roster
-from volary.store.archive import Archive
-from volary.store.blobs import BlobDirectory
-from volary.store.chain_index import ChainIndex
-from volary.store.collection import PayloadCollector
-from volary.store.committer import Committer
+from volary.store.blobs.directory import BlobDirectory
+from volary.store.blobs.replication import ReplicatedBlobs
+from volary.store.chain.index import ChainIndex
+from volary.store.chain.outcomes import Outcomes, WitnessChecker
+from volary.store.commit.committer import Committer
+from volary.store.commit.pacing import Pacing
+from volary.store.commit.publisher import Publisher
+from volary.store.commit.roster_changes import RosterChanges
+from volary.store.commit.scheduler import CommitScheduler
+from volary.store.commit.step_process import StepProcess
 from volary.store.config import StoreConfig
-from volary.store.ledger import Ledger
-from volary.store.membership import Membership
+from volary.store.ledger.membership import Membership
+from volary.store.ledger.transactions import Ledger
 from volary.store.metadata.sqlite import SqliteMetadataStore
-from volary.store.outcomes import Outcomes, WitnessChecker
-from volary.store.pacing import Pacing
-from volary.store.payload_repair import PayloadRepair
 from volary.store.peers import Peers
-from volary.store.publisher import Publisher
-from volary.store.replication import ReplicatedBlobs
-from volary.store.roster_changes import RosterChanges
-from volary.store.snapshots import Snapshots
+from volary.store.retention.archive import Archive
+from volary.store.retention.collection import PayloadCollector
+from volary.store.retention.snapshots import Snapshots
 from volary.store.status import describe_status
-from volary.store.step_process import StepProcess
-from volary.store.submission import Submissions
+from volary.store.submit.payload_repair import PayloadRepair
+from volary.store.submit.submission import Submissions
+from volary.store.submit.uploads import Uploads
 from volary.store.supervisor import EtcdSupervisor
-from volary.store.turns import Turns
-from volary.store.uploads import Uploads
 
 SQLITE_FILE_NAME = "metadata.sqlite"
 
@@ -85,7 +85,7 @@ class Replica:
         self.collector = PayloadCollector(config.retention.update_versions, ledger, chain, self.outcomes, blobs)
         self.step_process = StepProcess(blobs.directory, config.step_thread_count)
         self.committer = Committer(ledger, chain, blobs, self.repair, self.pacing, self.step_process)
-        self.turns = Turns(ledger, self.committer, self.list_replica_health)
+        self.scheduler = CommitScheduler(ledger, self.committer, self.list_replica_health)
 
     async def close(self) -> None:
         for part in (self.submissions, self.committer, self.chain, self.ledger, self.blobs, self.peers, self._metadata):

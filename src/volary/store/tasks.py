@@ -17,11 +17,11 @@ from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest, VersionRecord
 from volary.protocol.encoding import compute_hash, encode_object
 from volary.protocol.errors import UnavailableError
-from volary.store.blobs import Blob
+from volary.store.blobs.directory import Blob
 from volary.store.heap import TRIM_INTERVAL, trim_heap
 from volary.store.peers import HEARTBEAT_INTERVAL
 from volary.store.replica import Replica
-from volary.store.scrubbing import repair_rosters, scrub_blobs
+from volary.store.retention.scrubbing import repair_rosters, scrub_blobs
 
 POLL_INTERVAL = 0.1
 REPAIR_INTERVAL = 2.0
@@ -47,7 +47,7 @@ class ReplicaTasks:
             run_periodically(self._discover_roster, 1.0),
             run_periodically(trim_heap, TRIM_INTERVAL),
             run_periodically(self._when_ready(replica.publisher.publish_head), POLL_INTERVAL, replica.ledger.changed),
-            run_periodically(self._when_ready(replica.turns.take_turn), POLL_INTERVAL, replica.ledger.changed),
+            run_periodically(self._when_ready(replica.scheduler.advance_chain), POLL_INTERVAL, replica.ledger.changed),
             run_periodically(self._when_ready(replica.repair.repair_pending_payloads), REPAIR_INTERVAL),
             run_periodically(self._when_ready(replica.collector.collect_payloads), RETENTION_INTERVAL),
             run_periodically(self._when_ready(replica.archive.apply_retention), RETENTION_INTERVAL),

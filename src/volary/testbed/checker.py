@@ -11,8 +11,7 @@ import msgspec
 from volary.protocol.errors import Reason
 from volary.protocol.messages import UpdateState
 from volary.protocol.roster import Role
-from volary.testbed.faults.spec import STATE_LOSS_KINDS
-from volary.testbed.history import (
+from volary.testbed.checking.history import (
     AckEvent,
     AppliedEvent,
     AuditEvent,
@@ -26,7 +25,8 @@ from volary.testbed.history import (
     RefusalEvent,
     SubmitEvent,
 )
-from volary.testbed.record import RunRecord
+from volary.testbed.checking.record import RunRecord
+from volary.testbed.faults.spec import STATE_LOSS_KINDS
 
 MAX_COMMIT_GAP_SECONDS = 60.0
 

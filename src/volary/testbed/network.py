@@ -21,8 +21,8 @@ from ipaddress import IPv4Address
 from pathlib import Path
 from typing import Self
 
-from volary.testbed import linux
-from volary.testbed.processes import LaunchError
+from volary.testbed.launch import linux
+from volary.testbed.launch.processes import LaunchError
 
 SITE_INTERFACE = "wan"
 

@@ -8,17 +8,17 @@ import itertools
 import msgspec
 
 from tests.support.interleaving.loop import resolve_future
-from volary.aggregation.worker import compute_version
+from volary.aggregator.worker import compute_version
 from volary.identity.certificates import Identity
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest, Seal
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
 from volary.protocol.errors import UnavailableError
 from volary.protocol.roster import Signed
-from volary.store.ledger_view import KEY_PREFIX
+from volary.store.commit.step_process import StepResponse
+from volary.store.ledger.view import KEY_PREFIX
 from volary.store.metadata.batches import check_batch
 from volary.store.metadata.interface import Entry, ReadResult, RevisionEquals
-from volary.store.step_process import StepResponse
 
 CERTIFICATE = b"certificate"
 

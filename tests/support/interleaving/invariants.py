@@ -8,7 +8,7 @@ from volary.protocol.encoding import decode_object
 from volary.protocol.errors import Reason
 from volary.protocol.messages import UpdateState
 from volary.protocol.roster import decode_roster
-from volary.store.ledger_view import CUT_AT_OWN_REVISION, INBOX_PREFIX, Control, InboxValue, LedgerHead
+from volary.store.ledger.view import CUT_AT_OWN_REVISION, INBOX_PREFIX, Control, InboxValue, LedgerHead
 
 RETAINED_PAYLOAD_VERSIONS = 1
 RETAINED_DELTA_VERSIONS = 1

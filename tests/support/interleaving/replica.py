@@ -14,19 +14,19 @@ from volary.protocol.chain import Genesis, Manifest, VersionRecord
 from volary.protocol.encoding import compute_hash, encode_object
 from volary.protocol.errors import UnavailableError
 from volary.protocol.roster import decode_roster
-from volary.store.archive import Archive
-from volary.store.chain_index import ChainIndex
-from volary.store.collection import PayloadCollector
-from volary.store.committer import Committer
+from volary.store.blobs.replication import ReplicatedBlobs
+from volary.store.chain.index import ChainIndex
+from volary.store.chain.outcomes import Outcomes, WitnessChecker
+from volary.store.commit.committer import Committer
+from volary.store.commit.pacing import Pacing
+from volary.store.commit.publisher import Publisher
+from volary.store.commit.roster_changes import RosterChanges
 from volary.store.config import RetentionConfig
-from volary.store.ledger import Ledger
-from volary.store.outcomes import Outcomes, WitnessChecker
-from volary.store.pacing import Pacing
-from volary.store.payload_repair import PayloadRepair
-from volary.store.publisher import Publisher
-from volary.store.replication import ReplicatedBlobs
-from volary.store.roster_changes import RosterChanges
-from volary.store.submission import Submissions
+from volary.store.ledger.transactions import Ledger
+from volary.store.retention.archive import Archive
+from volary.store.retention.collection import PayloadCollector
+from volary.store.submit.payload_repair import PayloadRepair
+from volary.store.submit.submission import Submissions
 
 LAYOUT = Layout((("weight", (16,)),))
 SIGNATURES = NullSignatures()
@@ -74,7 +74,7 @@ class SimulatedReplica:
             except UnavailableError:
                 continue
 
-    async def take_turn(self):
-        """Without the ranking of `Turns`, so that replicas race."""
+    async def advance_chain(self):
+        """Without the ranking of `CommitScheduler`, so that replicas race."""
         if buffer := await self.committer.seal_buffer():
             await self.committer.commit_sealed_buffer(buffer.seal)

@@ -31,7 +31,7 @@ from volary.protocol.errors import RefusalError, UnavailableError
 from volary.protocol.messages import Head, Proposal, SubmitQuery, Witness
 from volary.protocol.roster import Member, Parameters, Role, Roster
 from volary.protocol.update import UpdateHeader, compute_update_id
-from volary.store.blobs import Blob
+from volary.store.blobs.directory import Blob
 
 BUFFER_SIZE = 2
 ACTION_COUNT = 60
@@ -50,7 +50,7 @@ _MEMBERS = {
         for index, name in enumerate(_REPLICA_IDS)
     },
 }
-_REQUIRED_ACTIONS = {"submit_update": 8, "take_turn": 6, "poll_ledger": 2}
+_REQUIRED_ACTIONS = {"submit_update": 8, "advance_chain": 6, "poll_ledger": 2}
 _OPTIONAL_ACTIONS = {
     "retry_update": 4,
     "find_outcome": 2,
@@ -75,7 +75,7 @@ _ACTIONS_BY_SLOW_TRANSACTION = {
     "control": ("halt_or_recover",),
 }
 """Each schedule delays one type of transaction, and enables the actions that cause or race with it."""
-_SERIAL_ACTIONS = ("take_turn", "poll_ledger", "collect_payloads", "repair_payloads")
+_SERIAL_ACTIONS = ("advance_chain", "poll_ledger", "collect_payloads", "repair_payloads")
 """A replica runs each of these in one loop."""
 
 
@@ -103,7 +103,7 @@ def run_schedule(seed, removed_comparison=None):
             "time.time": schedule.loop.time,
             "secrets.token_bytes": schedule.rng.randbytes,
             "sqlite3.connect": lambda path, **_: open_database(path),
-            "volary.store.payload_repair.REUPLOAD_GRACE_SECONDS": schedule.rng.choice([0.0, 0.05]),
+            "volary.store.submit.payload_repair.REUPLOAD_GRACE_SECONDS": schedule.rng.choice([0.0, 0.05]),
         }
         for target, replacement in replacements.items():
             stack.enter_context(mock.patch(target, replacement))
@@ -175,7 +175,7 @@ class Schedule:
             checker.require(self.loop.time() - start_time < MAX_COMMIT_GAP_SECONDS, "K trainers commit within 60 s")
             await asyncio.sleep(interval := interval * 1.15)
             self._start_action("recover_store" if checker.control.is_halted else "submit_fresh_updates")
-            self._start_action("take_turn")
+            self._start_action("advance_chain")
 
     def _start_replica(self, member_id):
         self._replicas[member_id] = replica = SimulatedReplica(member_id, self)
@@ -260,9 +260,9 @@ class Schedule:
             initial_progress = self.checker.get_progress(update_id)
             self.checker.check_outcome(await replica.outcomes.find_outcome(update_id), initial_progress)
 
-    async def _take_turn(self, replica):
+    async def _advance_chain(self, replica):
         await replica.ledger.refresh(barrier=False)
-        await replica.take_turn()
+        await replica.advance_chain()
 
     async def _propose_version(self, replica):
         await replica.committer.check_proposal("operator/aggregator", Proposal(self.checker.seal, "0" * 64))

@@ -33,10 +33,10 @@ from volary.store.api.messages import (
     parse_fields,
     read_message,
 )
+from volary.store.blobs.replication import BlobMissingError
 from volary.store.metrics import Metrics
 from volary.store.replica import Replica
-from volary.store.replication import BlobMissingError
-from volary.store.uploads import RateLimiter
+from volary.store.submit.uploads import RateLimiter
 
 MIN_SUBMITS_PER_SECOND = 1.0
 """Per trainer, however large `max_trainers_per_bank` is."""

@@ -11,7 +11,7 @@ from volary.protocol.roster import Role
 from volary.store.api.access import AccessControl
 from volary.store.api.members import BlobPath
 from volary.store.api.messages import create_empty_response, create_json_response, parse_fields
-from volary.store.blobs import Blob
+from volary.store.blobs.directory import Blob
 from volary.store.replica import Replica
 
 

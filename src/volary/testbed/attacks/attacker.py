@@ -7,8 +7,8 @@ from typing import Any
 import numpy as np
 
 from volary.codec.layout import Layout
-from volary.fraud.dataset import Dataset, concatenate_datasets
-from volary.fraud.optimizer import LocalOptimizer
+from volary.fraud.input.dataset import Dataset, concatenate_datasets
+from volary.fraud.training.optimizer import LocalOptimizer
 from volary.protocol.errors import InputError
 from volary.testbed.attacks.interface import Attack, AttackData, AttackInput, Coalition, Vector
 from volary.testbed.attacks.own_loss import BackdoorOptimizer

@@ -9,8 +9,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from volary.fraud.dataset import Dataset
-from volary.fraud.model import Floats, FraudModel
+from volary.fraud.input.dataset import Dataset
+from volary.fraud.model.network import Floats, FraudModel
 from volary.testbed.attacks.grouped import is_after_descent
 from volary.testbed.attacks.interface import Attack, AttackInput, Vector, compute_norm, scale_to_norm
 from volary.testbed.attacks.norm_credit import SATURATING_NORM

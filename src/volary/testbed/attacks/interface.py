@@ -11,8 +11,8 @@ from numpy.typing import NDArray
 from volary.codec.layout import Layout
 from volary.codec.selection import Segment, select_largest
 from volary.codec.sparse import get_max_entry_count
-from volary.fraud.dataset import Dataset
-from volary.fraud.model import ModelSpecification
+from volary.fraud.input.dataset import Dataset
+from volary.fraud.model.network import ModelSpecification
 
 Vector: TypeAlias = NDArray[np.float32]
 Mask: TypeAlias = NDArray[np.bool_]

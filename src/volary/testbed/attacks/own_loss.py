@@ -5,11 +5,11 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from volary.fraud.batches import Batch, BatchSampler, concatenate_batches
-from volary.fraud.dataset import Dataset
-from volary.fraud.loss import compute_probabilities
-from volary.fraud.model import Floats
-from volary.fraud.optimizer import LocalOptimizer
+from volary.fraud.input.dataset import Dataset
+from volary.fraud.model.network import Floats
+from volary.fraud.training.batches import Batch, BatchSampler, concatenate_batches
+from volary.fraud.training.loss import compute_probabilities
+from volary.fraud.training.optimizer import LocalOptimizer
 from volary.testbed.attacks.adaptive import find_largest_tensor
 from volary.testbed.attacks.grouped import (
     is_after_descent,

@@ -15,8 +15,8 @@ from volary.operations.audit import AuditScope, audit_store, recompute_manifest
 from volary.protocol.chain import Manifest
 from volary.protocol.encoding import compute_hash, decode_object
 from volary.protocol.errors import RefusalError, VolaryError
+from volary.testbed.checking.history import AckEvent, AuditEvent, HistoryWriter, LineFollower, RecomputationEvent
 from volary.testbed.faults.probe import ReplicaProbe, open_probes
-from volary.testbed.history import AckEvent, AuditEvent, HistoryWriter, LineFollower, RecomputationEvent
 
 AUDITOR_ID = "testbed/auditor"
 """Has the role aggregator, which may read payloads."""

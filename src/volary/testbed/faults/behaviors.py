@@ -13,8 +13,8 @@ from unittest import mock
 
 import msgspec
 
-from volary.aggregation import aggregator
-from volary.aggregation.worker import compute_version
+from volary.aggregator import remote as aggregator
+from volary.aggregator.worker import compute_version
 from volary.client.relay_server import HOLD_SECONDS, RelayServer
 from volary.client.store_client import StoreClient
 from volary.logs import configure_logging
@@ -22,7 +22,7 @@ from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import Reason, RefusalError
 from volary.protocol.messages import Proposal
 from volary.testbed.faults.spec import Kind
-from volary.testbed.processes import COMMAND_ENTRY_POINT
+from volary.testbed.launch.processes import COMMAND_ENTRY_POINT
 
 EFFECT_MESSAGE = "fault effect"
 LATE_PROPOSAL_SECONDS = 1.0

@@ -17,8 +17,8 @@ from volary.protocol.roster import Role
 from volary.testbed.faults.fault import Fault, FaultError, wait_for_effect
 from volary.testbed.faults.process_faults import hold_paused
 from volary.testbed.faults.spec import Kind
-from volary.testbed.nodes import Node
-from volary.testbed.processes import LaunchError
+from volary.testbed.launch.nodes import Node
+from volary.testbed.launch.processes import LaunchError
 
 _VOLUME_SIZE = 16 * 2**30
 """A limit only: tmpfs takes memory as it is used."""

@@ -10,11 +10,11 @@ from typing import Any, TypeAlias, TypeVar
 import msgspec
 
 from volary.protocol.errors import VolaryError
-from volary.testbed.cluster import Cluster
+from volary.testbed.checking.history import FaultEvent, LineFollower
 from volary.testbed.faults.probe import ReplicaProbe
 from volary.testbed.faults.spec import FaultSpec
-from volary.testbed.history import FaultEvent, LineFollower
-from volary.testbed.nodes import Node
+from volary.testbed.launch.cluster import Cluster
+from volary.testbed.launch.nodes import Node
 
 EFFECT_TIMEOUT_SECONDS = 45.0
 _POLL_SECONDS = 0.1

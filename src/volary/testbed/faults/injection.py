@@ -13,15 +13,15 @@ from collections.abc import Sequence
 from volary.concurrency import Notifier
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Role
-from volary.testbed.cluster import Cluster
+from volary.testbed.checking.history import FaultEndEvent
 from volary.testbed.faults import disk_faults, network_faults, process_faults
 from volary.testbed.faults.fault import EFFECT_TIMEOUT_SECONDS, Fault, FaultError, InjectFault
 from volary.testbed.faults.probe import ReplicaProbe, open_probes
 from volary.testbed.faults.schedule import draw_faults, get_last_start_seconds
 from volary.testbed.faults.spec import DISHONEST_TRAINER_KINDS, RELAY_KINDS, STATE_LOSS_KINDS, FaultSpec, Kind, Target
-from volary.testbed.history import FaultEndEvent
-from volary.testbed.monitor import MONITOR_ID
-from volary.testbed.nodes import Node
+from volary.testbed.launch.cluster import Cluster
+from volary.testbed.launch.monitor import MONITOR_ID
+from volary.testbed.launch.nodes import Node
 
 RECOVERY_TIMEOUT_SECONDS = 60.0
 

@@ -12,8 +12,8 @@ from volary.identity.roster import parse_url
 from volary.protocol.roster import Role, get_bank
 from volary.testbed.faults.fault import Fault, FaultError, wait_for_effect
 from volary.testbed.faults.spec import Kind
+from volary.testbed.launch.nodes import Node
 from volary.testbed.network import ShapedNetwork, run_batch
-from volary.testbed.nodes import Node
 
 _PROBE_SECONDS = 0.3
 _PROBE_COUNT = 5

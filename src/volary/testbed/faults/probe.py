@@ -16,7 +16,14 @@ from volary.protocol.chain import Snapshot
 from volary.protocol.encoding import decode_object
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
 from volary.protocol.messages import Head, HeadResponse, Outcome, Status
-from volary.testbed.history import HistoryWriter, ModelEvent, OutcomeEvent, ReadEvent, RefusalEvent, compute_model_hash
+from volary.testbed.checking.history import (
+    HistoryWriter,
+    ModelEvent,
+    OutcomeEvent,
+    ReadEvent,
+    RefusalEvent,
+    compute_model_hash,
+)
 
 _POLL_SECONDS = 0.5
 _RETRY_SECONDS = 0.1

@@ -16,7 +16,7 @@ from volary.testbed.faults.spec import Kind, Target
 
 _STEP_POLL_SECONDS = 0.002
 _CLOCK_OFFSETS = (-86_400, -3600, -30, 30, 3600, 86_400)
-_COMMAND_MARKERS = {Target.ETCD: b"--data-dir", Target.STEP: b"volary.store.step_process"}
+_COMMAND_MARKERS = {Target.ETCD: b"--data-dir", Target.STEP: b"volary.store.commit.step_process"}
 
 
 def _read_state(process_id: int) -> str:

@@ -4,7 +4,7 @@ import random
 from collections.abc import Iterator
 
 from volary.testbed.faults.spec import MAJORITY_KINDS, TARGETS_BY_KIND, FaultSpec, Kind, Target
-from volary.testbed.scenario import Scenario
+from volary.testbed.scenario.spec import Scenario
 
 WARM_UP_SECONDS = 10.0
 COOL_DOWN_SECONDS = 20.0

@@ -12,8 +12,8 @@ import numpy as np
 
 from volary.protocol.roster import Role, get_bank
 from volary.testbed.checker import find_commit_gaps
-from volary.testbed.history import FaultEndEvent, FaultEvent, NodeEvent
-from volary.testbed.record import RunRecord
+from volary.testbed.checking.history import FaultEndEvent, FaultEvent, NodeEvent
+from volary.testbed.checking.record import RunRecord
 
 FAILOVER_SECONDS = 5.0
 """Acknowledgement delays are those of updates submitted within this time from the start of a fault."""

@@ -14,7 +14,7 @@ from volary.protocol.chain import Manifest, MergedUpdate, Seal, VersionRecord
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
 from volary.protocol.roster import Member, Role, Roster
 from volary.protocol.update import BufferEntry
-from volary.store.pacing import MAX_BUDGET_SECONDS
+from volary.store.commit.pacing import MAX_BUDGET_SECONDS
 from volary.testbed.simulator.settings import DENSE_FEDBUFF, SimulationSettings
 
 StepFunction: TypeAlias = Callable[[StepInput], StepResult]

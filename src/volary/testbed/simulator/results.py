@@ -8,8 +8,8 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from volary.fraud.metrics import DEFAULT_FALSE_POSITIVE_RATE, compute_auprc, rank_scores
-from volary.fraud.model import FraudModel
+from volary.fraud.evaluation.metrics import DEFAULT_FALSE_POSITIVE_RATE, compute_auprc, rank_scores
+from volary.fraud.model.network import FraudModel
 from volary.testbed.simulator.settings import SimulationSettings
 from volary.testbed.simulator.workload import Workload
 

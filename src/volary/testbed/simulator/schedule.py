@@ -14,7 +14,7 @@ from functools import partial
 
 import numpy as np
 
-from volary.store.pacing import STARVATION_HORIZON_SECONDS, STARVATION_START_SECONDS
+from volary.store.commit.pacing import STARVATION_HORIZON_SECONDS, STARVATION_START_SECONDS
 from volary.testbed.attacks import Placement, select_attackers
 from volary.testbed.simulator.settings import SimulationSettings
 from volary.trainer.starvation import SLOW_UPLOAD_SECONDS, compute_max_delay

@@ -5,8 +5,8 @@ from typing import Annotated, Literal
 import msgspec
 
 from volary.configuration import Section
-from volary.fraud.optimizer import DEFAULT_SHARED_MOMENT_SHARE, DEFAULT_STEP_COUNT
-from volary.fraud.regularizer import (
+from volary.fraud.training.optimizer import DEFAULT_SHARED_MOMENT_SHARE, DEFAULT_STEP_COUNT
+from volary.fraud.training.regularizer import (
     DEFAULT_CORRECTION_SHARE,
     DEFAULT_FINAL_EMBEDDING_FACTOR,
     CorrectionShare,

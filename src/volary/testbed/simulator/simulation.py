@@ -8,8 +8,8 @@ import msgspec
 import numpy as np
 
 from volary.codec.layout import Layout
-from volary.fraud.baselines import train_baseline
-from volary.fraud.model import FraudModel, design_model
+from volary.fraud.model.network import FraudModel, design_model
+from volary.fraud.training.baselines import train_baseline
 from volary.protocol.chain import VersionRecord
 from volary.testbed.simulator.chain import SimulatedChain, StepFunction
 from volary.testbed.simulator.results import WINDOWS, Checkpoint, CheckpointEvaluator, SimulationResult

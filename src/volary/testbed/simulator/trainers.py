@@ -6,10 +6,10 @@ import numpy as np
 
 from volary.codec.layout import FloatArray, Layout
 from volary.codec.sparse import decode_sparse, encode_update, encode_with_feedback
-from volary.fraud.controller import UpdateController
-from volary.fraud.dataset import Dataset, concatenate_datasets
-from volary.fraud.model import FraudModel, ModelSpecification
-from volary.fraud.optimizer import LocalOptimizer, OptimizerConfig
+from volary.fraud.input.dataset import Dataset, concatenate_datasets
+from volary.fraud.model.network import FraudModel, ModelSpecification
+from volary.fraud.training.controller import UpdateController
+from volary.fraud.training.optimizer import LocalOptimizer, OptimizerConfig
 from volary.protocol.update import BufferEntry
 from volary.testbed.attacks import Attacker, Coalition, load_attack
 from volary.testbed.simulator.chain import BufferedUpdate

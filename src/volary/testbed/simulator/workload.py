@@ -7,10 +7,10 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from volary.fraud.clustering import cluster_rows
-from volary.fraud.dataset import Dataset
-from volary.fraud.schema import FeatureSchema
-from volary.testbed.partition import deal_clusters
+from volary.fraud.input.dataset import Dataset
+from volary.fraud.input.schema import FeatureSchema
+from volary.fraud.training.clustering import cluster_rows
+from volary.testbed.data.partition import deal_clusters
 from volary.testbed.simulator.settings import SimulationSettings
 from volary.testbed.synthetic import create_generator
 
@@ -50,7 +50,7 @@ def create_workload(settings: SimulationSettings) -> Workload:
 
 def _split_ulb_file(settings: SimulationSettings) -> Workload:
     """The last 30% of the rows are the test set. Clusters of frauds, numbered by falling size, serve as patterns."""
-    from volary.fraud.tabular import read_dataset  # pyarrow is slow to import and only this path needs it.
+    from volary.fraud.input.tabular import read_dataset  # pyarrow is slow to import and only this path needs it.
 
     rows, rng = read_dataset(Path(settings.data), ULB_SCHEMA), np.random.default_rng(settings.seed)
     components = rows.numeric[:, 1:-1]

@@ -1,0 +1,1 @@
+"""Runs the step on stored objects: beside a replica, remotely and for an audit."""

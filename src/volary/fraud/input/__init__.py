@@ -1,0 +1,1 @@
+"""The feature schema, and Parquet and CSV files as encoded records."""

@@ -1,0 +1,71 @@
+"""Encoded records in memory."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from volary.fraud.input.schema import FeatureSchema, Scaling, compress_numbers, hash_categories
+
+RowSelection: TypeAlias = slice | NDArray[np.integer] | NDArray[np.bool_]
+
+NO_PATTERN = -1
+
+
+@dataclass(frozen=True)
+class Dataset:
+    """One row per record; columns in the order of the schema."""
+
+    numeric: NDArray[np.float32]
+    """Results of `compress_numbers`."""
+    categorical: NDArray[np.uint32]
+    """Results of `hash_categories`."""
+    labels: NDArray[np.bool_]
+    patterns: NDArray[np.int16]
+    """The fraud pattern of a generated record, else NO_PATTERN. For evaluation only: the model never reads it."""
+
+    def __len__(self) -> int:
+        return len(self.labels)
+
+    def get_arrays(self) -> tuple[NDArray[Any], ...]:
+        return self.numeric, self.categorical, self.labels, self.patterns
+
+    def select_rows(self, rows: RowSelection) -> "Dataset":
+        return Dataset(*(select_array_rows(array, rows) for array in self.get_arrays()))
+
+
+def select_array_rows(array: NDArray[Any], rows: RowSelection) -> NDArray[Any]:
+    """Return `array[rows]`. For indices into a contiguous matrix, `take` is several times faster."""
+    if isinstance(rows, np.ndarray) and rows.dtype != np.bool_ and array.flags.c_contiguous:
+        return array.take(rows, axis=0)
+    return array[rows]
+
+
+def allocate_dataset(schema: FeatureSchema, row_count: int) -> Dataset:
+    """Return `row_count` legitimate rows of zeros."""
+    return Dataset(
+        np.zeros((row_count, len(schema.numeric_columns)), np.float32),
+        np.zeros((row_count, len(schema.categorical_columns)), np.uint32),
+        np.zeros(row_count, np.bool_),
+        np.full(row_count, NO_PATTERN, np.int16),
+    )
+
+
+def concatenate_datasets(datasets: Sequence[Dataset]) -> Dataset:
+    return Dataset(*map(np.concatenate, zip(*(dataset.get_arrays() for dataset in datasets), strict=True)))
+
+
+def encode_columns(schema: FeatureSchema, columns: Mapping[str, NDArray[Any]]) -> Dataset:
+    """Encode floats (numeric columns), integer keys (categorical columns) and, if present, the labels."""
+    dataset = allocate_dataset(schema, len(columns[schema.feature_columns[0]]))
+    for index, name in enumerate(schema.numeric_columns):
+        scaling = schema.scaling.get(name, Scaling())
+        with np.errstate(over="ignore"):
+            values = (columns[name].astype(np.float64) - scaling.offset) / scaling.unit
+        dataset.numeric[:, index] = compress_numbers(np.clip(values, -1e300, 1e300))
+    for index, name in enumerate(schema.categorical_columns):
+        dataset.categorical[:, index] = hash_categories(name, columns[name])
+    dataset.labels[:] = columns.get(schema.label_column, False)
+    return dataset

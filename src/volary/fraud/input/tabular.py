@@ -1,0 +1,147 @@
+"""Parquet and CSV files as encoded records. An error names the file, column and row, never a value."""
+
+import logging
+import re
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Any, Literal, TypeAlias
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from volary.fraud.input import columns
+from volary.fraud.input.dataset import Dataset, allocate_dataset, concatenate_datasets, encode_columns
+from volary.fraud.input.schema import DEFAULT_LABEL_COLUMN, FeatureSchema, is_identifier, normalize_column_name
+from volary.fraud.input.table_files import CsvOptions, RawBatch, TableFile
+from volary.protocol.errors import InputError
+
+logger = logging.getLogger(__name__)
+
+ColumnKind: TypeAlias = Literal["unsupported", "empty", "integer", "number", "timestamp", "text"]
+
+_KIND_PRECEDENCE: tuple[ColumnKind, ...] = ("empty", "integer", "number", "timestamp", "text", "unsupported")
+_DATA_FRAME_INDEX_PATTERN = re.compile(r"|__index_level_\d+__|unnamed: \d+")
+
+
+def classify_type(data_type: pa.DataType) -> ColumnKind:
+    data_type = columns.get_value_type(data_type)
+    if pa.types.is_null(data_type):
+        return "empty"
+    if pa.types.is_integer(data_type) or pa.types.is_boolean(data_type):
+        return "integer"
+    if pa.types.is_floating(data_type) or pa.types.is_decimal(data_type):
+        return "number"
+    if pa.types.is_timestamp(data_type):
+        return "timestamp"
+    return "text" if columns.is_text(data_type) else "unsupported"
+
+
+def classify_text(values: pa.Array) -> ColumnKind:
+    """Return the kind that a typed file would give a CSV column."""
+    try:
+        numbers = columns.convert_numbers(values, columns.find_decimal_mark([values]) or ".")
+    except columns.CellError:
+        try:
+            columns.convert_timestamps(values)
+        except columns.CellError:
+            return "text"
+        return "timestamp"
+    if np.isnan(numbers).all():
+        return "empty"
+    return "number" if columns.match_pattern(values, "[.,]").any() else "integer"
+
+
+def classify_columns(path: Path, label_column: str, options: CsvOptions) -> dict[str, ColumnKind]:
+    file = TableFile(path, [label_column], options)
+    names = [name for name in file.column_names if not _DATA_FRAME_INDEX_PATTERN.fullmatch(normalize_column_name(name))]
+    names = [name.strip() for name in names if normalize_column_name(name) != normalize_column_name(label_column)]
+    batch = next(file.read_batches([*names, label_column]), None)
+    if batch is None:
+        raise InputError(f"{path}: the file has no records")
+    if file.delimiter:
+        return {name: classify_text(batch.columns[name]) for name in names}
+    return {name: classify_type(batch.columns[name].type) for name in names}
+
+
+def infer_schema(
+    paths: Sequence[Path], label_column: str = DEFAULT_LABEL_COLUMN, options: CsvOptions | None = None
+) -> FeatureSchema:
+    """Derive a schema from column names and types: text, integers and booleans are categorical.
+
+    Floats, decimals and timestamps are numeric. Card and account identifiers, columns of other types, and columns
+    that some files lack are left out.
+    """
+    kinds: dict[str, ColumnKind] = {}
+    file_counts: Counter[str] = Counter()
+    for path in paths:
+        for name, kind in classify_columns(path, label_column, options or CsvOptions()).items():
+            key = normalize_column_name(name)
+            file_counts[key] += 1
+            kinds[key] = (
+                "unsupported" if is_identifier(name) else max(kind, kinds.get(key, kind), key=_KIND_PRECEDENCE.index)
+            )
+
+    if partial_names := sorted(name for name in kinds if file_counts[name] < len(paths)):
+        logger.warning("columns %s are not features: some files lack them", partial_names)
+        kinds = {name: kind for name, kind in kinds.items() if name not in partial_names}
+
+    def select_columns(*selected_kinds: ColumnKind) -> tuple[str, ...]:
+        return tuple(sorted(name for name, kind in kinds.items() if kind in selected_kinds))
+
+    if ignored := select_columns("unsupported", "empty"):
+        logger.warning("columns %s are not features: identifiers, empty or of an unsupported type", list(ignored))
+    try:
+        return FeatureSchema(
+            numeric_columns=select_columns("number", "timestamp"),
+            categorical_columns=select_columns("integer", "text"),
+            timestamp_columns=select_columns("timestamp"),
+            label_column=label_column,
+        )
+    except ValueError as error:
+        raise InputError(f"the files have no usable feature column: {error}") from error
+
+
+def convert_column(schema: FeatureSchema, name: str, values: pa.Array, decimal_mark: str | None) -> NDArray[Any]:
+    if name == schema.label_column:
+        return columns.convert_labels(values)
+    if name in schema.categorical_columns:
+        return columns.convert_categories(values)
+    if name in schema.timestamp_columns:
+        return columns.convert_timestamps(values)
+    return columns.convert_numbers(values, decimal_mark)
+
+
+def encode_batch(path: Path, schema: FeatureSchema, batch: RawBatch, decimal_mark: str | None, is_csv: bool) -> Dataset:
+    converted = {}
+    for name, values in batch.columns.items():
+        try:
+            if is_csv and name in schema.categorical_columns:
+                columns.reject_grouped_categories(values)
+            converted[name] = convert_column(schema, name, values, decimal_mark)
+        except columns.CellError as error:
+            raise InputError(
+                f"{path}: column {name!r}, row {batch.row_numbers[error.index]}: {error.problem}"
+            ) from None
+    return encode_columns(schema, converted)
+
+
+def stream_dataset(
+    path: Path, schema: FeatureSchema, options: CsvOptions | None = None, *, has_labels: bool = True
+) -> Iterator[Dataset]:
+    """Yield every record of `path` in order. Without `has_labels` the label column is not read."""
+    options = options or CsvOptions()
+    names = [*schema.feature_columns, schema.label_column] if has_labels else schema.feature_columns
+    file = TableFile(path, names, options)
+    decimal_mark: str | None = options.decimal_mark
+    for batch in file.read_batches(names):
+        decimal_mark = decimal_mark or columns.find_decimal_mark(batch.columns[name] for name in schema.numeric_columns)
+        if decimal_mark is None and file.delimiter in (",", None):
+            decimal_mark = "."
+        yield encode_batch(path, schema, batch, decimal_mark, is_csv=file.delimiter is not None)
+
+
+def read_dataset(path: Path, schema: FeatureSchema, options: CsvOptions | None = None) -> Dataset:
+    """Return every record of `path`. `draw_sample` bounds the memory instead."""
+    return concatenate_datasets([allocate_dataset(schema, 0), *stream_dataset(path, schema, options)])

@@ -1,0 +1,57 @@
+"""The reference model on disk: a schema as TOML, and a version as safetensors with its specification."""
+
+from pathlib import Path
+
+import safetensors
+import safetensors.numpy
+
+from volary.configuration import load_config
+from volary.files import write_file_atomically
+from volary.fraud.input.schema import FeatureSchema
+from volary.fraud.model.network import (
+    DEFAULT_PARAMETER_COUNT,
+    Floats,
+    FraudModel,
+    decode_specification,
+    design_model,
+    encode_specification,
+)
+from volary.protocol.errors import InputError
+
+APPLICATION_KEY = "application"
+VERSION_KEY = "version"
+
+
+def create_initial_model(
+    schema_path: Path, seed: int = 0, parameter_count: int = DEFAULT_PARAMETER_COUNT
+) -> tuple[dict[str, Floats], bytes]:
+    """Return the tensors of version 0 and `Genesis.application` for the TOML schema at `schema_path`."""
+    specification = design_model(load_config(schema_path, FeatureSchema), parameter_count, seed)
+    return FraudModel(specification).tensors, encode_specification(specification)
+
+
+def save_model(path: Path, model: FraudModel, version: int) -> None:
+    metadata = {APPLICATION_KEY: encode_specification(model.specification).decode(), VERSION_KEY: str(version)}
+    write_file_atomically(path, safetensors.numpy.save(model.tensors, metadata))
+
+
+def load_model(path: Path) -> tuple[FraudModel, int | None]:
+    """Return the model and, if the file records it, its version number."""
+    try:
+        with safetensors.safe_open(path, "numpy") as file:
+            metadata = file.metadata() or {}
+            if not metadata.get(APPLICATION_KEY):
+                raise InputError(f"the metadata has no key `{APPLICATION_KEY}`: this is not the reference fraud model")
+            specification = decode_specification(metadata[APPLICATION_KEY].encode())
+            for name, shape in specification.tensor_shapes:
+                if (stored_shape := tuple(file.get_slice(name).get_shape())) != shape:
+                    raise InputError(f"tensor {name} has shape {stored_shape}, expected {shape}")
+            model = FraudModel(specification)
+            for name, tensor in model.tensors.items():
+                tensor[:] = file.get_tensor(name)
+    except safetensors.SafetensorError as error:
+        raise InputError(f"{path}: expected a safetensors file written by `volary export`: {error}") from error
+    except (OSError, TypeError, InputError) as error:
+        raise InputError(f"{path}: {error}") from error
+    version = metadata.get(VERSION_KEY, "")
+    return model, int(version) if version.isdecimal() else None

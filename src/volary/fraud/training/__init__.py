@@ -1,0 +1,1 @@
+"""Local and central training of the reference model."""

@@ -1,0 +1,97 @@
+"""Training batches: class-balanced, with a margin and with rare categories hidden (journal/local-loss.md)."""
+
+import math
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from volary.fraud.input.dataset import Dataset
+from volary.fraud.model.network import Floats, FraudModel
+from volary.protocol.errors import InputError
+
+FRAUD_FRACTION = 0.25
+"""Share of fraud in every batch, whatever the local fraud rate."""
+FRAUD_MARGIN = 6.0
+"""In log odds. The few holders of a pattern keep raising its score after they fit it, as all other banks lower it."""
+LEGITIMATE_MARGIN = 1.5
+"""Frauds that look legitimate raise every score. With this, up to a quarter of them keep ordinary scores below 0."""
+
+_PREFETCHED_ROW_COUNT = 2048
+_MAX_CATEGORY_COUNT = np.iinfo(np.uint8).max
+
+
+class Batch(NamedTuple):
+    features: Floats
+    embedding_rows: NDArray[np.intp]
+    is_visible: NDArray[np.bool_]
+    """Shaped like `embedding_rows`. A hidden category is embedded as zeros, and its row is not trained."""
+    labels: NDArray[np.bool_]
+    logit_offsets: Floats
+    """The loss adds these to the outputs."""
+
+
+def concatenate_batches(batches: Iterable[Batch]) -> Batch:
+    return Batch._make(map(np.concatenate, zip(*batches, strict=True)))
+
+
+class BatchSampler:
+    """An absent class contributes no rows to a batch.
+
+    A category that occurs n times in `dataset` is hidden with probability 1 / n, so that the model cannot memorize
+    records by their rare categories.
+    """
+
+    def __init__(self, dataset: Dataset, batch_size: int, rng: np.random.Generator) -> None:
+        if not len(dataset):
+            raise InputError("the training data has no rows")
+        self.dataset = dataset
+        self.fraud_rows = np.flatnonzero(dataset.labels).astype(np.uint32)
+        self.legitimate_rows = np.flatnonzero(~dataset.labels).astype(np.uint32)
+        self._rng = rng
+        fraud_count = round(batch_size * FRAUD_FRACTION)
+        self._fraud_count = fraud_count if len(self.fraud_rows) else 0
+        self._legitimate_count = batch_size - fraud_count if len(self.legitimate_rows) else 0
+        self._labels = np.arange(self._fraud_count + self._legitimate_count) < self._fraud_count
+        prior_log_odds = math.log(fraud_count / (batch_size - fraud_count))
+        self._offsets = (prior_log_odds + np.where(self._labels, -FRAUD_MARGIN, LEGITIMATE_MARGIN)).astype(np.float32)
+        self._labels.flags.writeable = self._offsets.flags.writeable = False  # All batches share them.
+        self.pass_share = fraud_count / max(1, len(self.fraud_rows))
+        """Passes over `fraud_rows` per batch."""
+        self._category_counts = _count_categories(dataset)
+        self.weight_frauds(np.ones(len(self.fraud_rows)))
+
+    def weight_frauds(self, weights: NDArray[np.float64]) -> None:
+        """Draw each of `fraud_rows` in proportion to its weight."""
+        self._cumulative_weights = np.cumsum(weights)
+
+    def draw_batches(self, model: FraudModel, batch_count: int) -> Iterator[Batch]:
+        prefetch_count = max(1, _PREFETCHED_ROW_COUNT // len(self._labels))
+        for start in range(0, batch_count, prefetch_count):
+            rows = self._draw_rows(min(prefetch_count, batch_count - start))
+            counts = self._category_counts.take(rows, axis=0)
+            is_visible = self._rng.random(counts.shape, np.float32) * counts >= 1
+            inputs = model.encode_inputs(self.dataset, rows.ravel())
+            features, embedding_rows = (array.reshape(rows.shape + array.shape[1:]) for array in inputs)
+            for fields in zip(features, embedding_rows, is_visible, strict=True):
+                yield Batch(*fields, self._labels, self._offsets)
+
+    def draw_sample(self, model: FraudModel, min_row_count: int) -> Batch:
+        return concatenate_batches(self.draw_batches(model, math.ceil(min_row_count / len(self._labels))))
+
+    def _draw_rows(self, batch_count: int) -> NDArray[np.uint32]:
+        """Return row indices, indexed [batch, position]. Frauds come first."""
+        draws = self._rng.random((batch_count, self._fraud_count)) * self._cumulative_weights[-1:].sum()
+        frauds = np.searchsorted(self._cumulative_weights, draws)
+        legitimate = self._rng.integers(len(self.legitimate_rows), size=(batch_count, self._legitimate_count))
+        return np.concatenate([self.fraud_rows.take(frauds), self.legitimate_rows.take(legitimate)], axis=1)
+
+
+def _count_categories(dataset: Dataset) -> NDArray[np.uint8]:
+    """Return how often each entry of `dataset.categorical` occurs in its column, up to _MAX_CATEGORY_COUNT."""
+    counts = np.empty(dataset.categorical.shape, np.uint8)
+    for index, column in enumerate(dataset.categorical.T):
+        _, inverse, column_counts = np.unique(column, return_inverse=True, return_counts=True)
+        counts[:, index] = np.minimum(column_counts, _MAX_CATEGORY_COUNT)[inverse]
+    return counts

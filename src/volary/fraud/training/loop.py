@@ -1,0 +1,98 @@
+"""The reference training loop: work on the newest version, submit, check the version on the holdout."""
+
+import logging
+import math
+import threading
+import time
+from typing import Annotated, Protocol
+
+import msgspec
+
+from volary.configuration import Section
+from volary.fraud.training.optimizer import DEFAULT_STEP_COUNT
+from volary.protocol.encoding import PositiveCount
+from volary.protocol.errors import UnavailableError
+from volary.trainer.trainer import Trainer
+
+logger = logging.getLogger(__name__)
+
+_SLICE_COUNT = 8
+_MAX_SLICE_STEP_COUNT = 16
+"""Bounds the steps between two checks of `Trainer.should_submit`."""
+_STOP_CHECK_SECONDS = 1.0
+
+
+class WorkSchedule(Section, frozen=True, kw_only=True):
+    step_count: PositiveCount = DEFAULT_STEP_COUNT
+    """Local steps per update."""
+    work_period_seconds: Annotated[float, msgspec.Meta(ge=0, le=1e6)] = 0.0
+    """The steps of one update are spread over this time. 0 runs them at full speed."""
+
+
+class Optimizer(Protocol):
+    def run_steps(self, step_count: int) -> None: ...
+
+
+class Controller(Protocol):
+    def start_update(self) -> None: ...
+
+    def finish_update(self) -> None: ...
+
+
+class VersionMonitor(Protocol):
+    def check_version(self, version: int) -> None:
+        """Called while the parameters are exactly `version`."""
+
+
+def run_training(
+    trainer: Trainer,
+    optimizer: Optimizer,
+    schedule: WorkSchedule | None = None,
+    monitor: VersionMonitor | None = None,
+    stop: threading.Event | None = None,
+    controller: Controller | None = None,
+) -> None:
+    """Train until `stop` is set. An outage of the store delays the loop but does not end it."""
+    schedule, stop = schedule or WorkSchedule(), stop or threading.Event()
+    while not stop.is_set():
+        try:
+            trainer.synchronize()
+            if controller is not None:
+                controller.start_update()
+            _run_local_work(trainer, optimizer, schedule, stop)
+            if controller is not None:
+                controller.finish_update()
+            # Only a completed submit leaves exactly a version in the parameters, without local work.
+            if _submit_work(trainer, stop) and monitor is not None and trainer.version is not None:
+                monitor.check_version(trainer.version)
+        except UnavailableError as error:
+            logger.warning("the store is unavailable; retrying", extra={"error": str(error)})
+            time.sleep(_STOP_CHECK_SECONDS)
+
+
+def _run_local_work(trainer: Trainer, optimizer: Optimizer, schedule: WorkSchedule, stop: threading.Event) -> None:
+    """Run the steps in slices, each on the newest version. Return early, with partial work, if the SDK asks for it."""
+    start_time = time.monotonic()
+    slice_step_count = min(_MAX_SLICE_STEP_COUNT, math.ceil(schedule.step_count / _SLICE_COUNT))
+    for first_step in range(0, schedule.step_count, slice_step_count):
+        end_step = min(first_step + slice_step_count, schedule.step_count)
+        deadline = start_time + schedule.work_period_seconds * end_step / schedule.step_count
+        is_requested = False
+        while not (is_requested or stop.is_set()) and (timeout := deadline - time.monotonic()) > 0:
+            is_requested = trainer.wait_for_signal(min(timeout, _STOP_CHECK_SECONDS))
+        trainer.synchronize()
+        optimizer.run_steps(end_step - first_step)
+        if is_requested or trainer.should_submit() or stop.is_set():
+            return
+
+
+def _submit_work(trainer: Trainer, stop: threading.Event) -> bool:
+    """Return whether an update was queued. Idle while the previous one is pending: more steps would overfit."""
+    while not stop.is_set():
+        is_deferred = trainer.has_pending_update
+        if trainer.submit() is not None:
+            return True
+        if not is_deferred:
+            break
+        trainer.wait_for_signal(_STOP_CHECK_SECONDS)
+    return False

@@ -1,0 +1,80 @@
+"""A trainer of the reference model on one local file."""
+
+import asyncio
+import functools
+import logging
+import threading
+from collections.abc import Callable
+
+import numpy as np
+
+from volary.client.download import fetch_genesis
+from volary.client.store_client import StoreClient
+from volary.fraud.evaluation.monitor import HoldoutMonitor, is_holdout_sufficient
+from volary.fraud.input.dataset import Dataset
+from volary.fraud.input.local_data import DataConfig, LocalData, ResamplingOptimizer
+from volary.fraud.model.network import FraudModel, ModelSpecification, decode_specification
+from volary.fraud.training.controller import UpdateController
+from volary.fraud.training.loop import WorkSchedule, run_training
+from volary.fraud.training.optimizer import LocalOptimizer, OptimizerConfig
+from volary.protocol.encoding import Count
+from volary.protocol.errors import InputError
+from volary.trainer import events
+from volary.trainer.config import TrainerConfig
+from volary.trainer.trainer import Trainer
+
+logger = logging.getLogger(__name__)
+
+
+class TrainConfig(TrainerConfig, frozen=True, kw_only=True):
+    data: DataConfig
+    optimizer: OptimizerConfig = OptimizerConfig()
+    schedule: WorkSchedule = WorkSchedule()
+    final_version: Count | None = None
+    """Exit once this version is committed. None trains until a signal arrives."""
+
+
+async def fetch_specification(config: TrainerConfig) -> ModelSpecification:
+    async with StoreClient(config, timeout=config.timeout_seconds) as client:
+        genesis = await fetch_genesis(client)
+    if not genesis.application:
+        raise InputError(
+            f"consortium {genesis.name!r} was created with --model, and `volary train` needs one created with "
+            "--schema; train its model with volary.Trainer"
+        )
+    return decode_specification(genesis.application)
+
+
+def create_monitor(config: TrainConfig, model: FraudModel, holdout: Dataset) -> HoldoutMonitor | None:
+    if is_holdout_sufficient(holdout):
+        return HoldoutMonitor(model, holdout, config.state_directory)
+    logger.warning("the holdout alarm is off: the holdout has too few records; raise `data.holdout_fraction`")
+    return None
+
+
+def stop_at_version(final_version: int | None, stop: threading.Event, event: events.Event) -> None:
+    if isinstance(event, events.ReadEvent) and final_version is not None and event.version >= final_version:
+        stop.set()
+
+
+def run_node(config: TrainConfig, stop: threading.Event, on_ready: Callable[[], None] = lambda: None) -> None:
+    """Train until `stop` is set. `on_ready` runs once the data and model are loaded, which `stop` cannot interrupt."""
+    logger.info("connecting to the store", extra={"replica_urls": config.replica_urls})
+    model = FraudModel(asyncio.run(fetch_specification(config)))
+    logger.info("reading the data", extra={"path": str(config.data.path)})
+    data = LocalData(config.data, model.specification.schema, np.random.default_rng())
+    sample = data.draw_sample()
+    optimizer = LocalOptimizer(model, sample.training, np.random.default_rng(), config.optimizer)
+    controller = UpdateController(optimizer, np.random.default_rng())
+    observer = functools.partial(stop_at_version, config.final_version, stop)
+    with (
+        Trainer(config, model.tensors, observer) as trainer,
+        ResamplingOptimizer(optimizer, data, sample.training_record_count) as resampling_optimizer,
+    ):
+        monitor = create_monitor(config, model, sample.holdout)
+        fields = {"record_count": sample.training_record_count, "sampled_record_count": len(sample.training)}
+        del sample  # The first sample is freed when the optimizer replaces it.
+        logger.info("training starts", extra={"version": trainer.synchronize(), **fields})
+        on_ready()
+        run_training(trainer, resampling_optimizer, config.schedule, monitor, stop, controller)
+        logger.info("training stops", extra={"version": trainer.version, "step_count": optimizer.step_count})

@@ -1,0 +1,181 @@
+"""Local training: SGD or Adam, and updates of only the embedding rows that a batch reads."""
+
+import math
+from collections.abc import Iterator
+from typing import Annotated, Literal
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from volary.configuration import Section
+from volary.fraud import _native
+from volary.fraud.input.dataset import Dataset
+from volary.fraud.model.network import Floats, FraudModel
+from volary.fraud.training.batches import Batch, BatchSampler
+from volary.fraud.training.loss import compute_errors
+from volary.fraud.training.preconditioner import InputPreconditioner
+from volary.fraud.training.regularizer import (
+    DEFAULT_CORRECTION_SHARE,
+    DEFAULT_FINAL_EMBEDDING_FACTOR,
+    CorrectionShare,
+    EmbeddingFactor,
+    LocalRegularizer,
+    compute_min_row_factors,
+)
+
+DEFAULT_STEP_COUNT = 32
+DEFAULT_LEARNING_RATES = {"sgd": 1.0, "adam": 0.015}
+DEFAULT_SHARED_MOMENT_SHARE = 0.97
+
+_MAX_GRADIENT_NORM = 1.3
+_OUTPUT_RATE_FACTOR = 0.25
+"""The output weights have the highest curvature, and would limit the learning rate of the other layers."""
+_PRECONDITIONER_ROW_COUNT = 4096
+_EMBEDDING_RATE_FACTORS = {"sgd": 3.5, "adam": 1.0}
+_ADAM_DECAYS = (0.9, 0.99)
+_ADAM_EPSILON = 1e-6
+_EMBEDDING_ADAM_EPSILON = 1e-3
+
+
+class OptimizerConfig(Section, frozen=True, kw_only=True):
+    name: Literal["sgd", "adam"] = "sgd"
+    learning_rate: Annotated[float, msgspec.Meta(gt=0, le=100)] | None = None
+    """None selects DEFAULT_LEARNING_RATES[name]."""
+    batch_size: Annotated[int, msgspec.Meta(ge=4, le=65_536)] = 128
+    shared_moment_share: Annotated[float, msgspec.Meta(ge=0, le=1)] = DEFAULT_SHARED_MOMENT_SHARE
+    """Adam blends each second moment with this share of their mean. At 0, plain Adam, a bank that lacks a pattern
+    amplifies its small gradients against it, which costs about 10 points of AUPRC (journal/local-loss.md)."""
+    drift_correction_share: CorrectionShare = DEFAULT_CORRECTION_SHARE
+    """Of the mean step, withheld until the update ends. Less converges worse (journal/local-drift.md)."""
+    final_embedding_factor: EmbeddingFactor = DEFAULT_FINAL_EMBEDDING_FACTOR
+    """Of the embedding rate, after many passes over the frauds. At 1 the model memorizes them."""
+
+
+def _sum_row_gradients(batch: Batch, input_gradient: Floats, width: int) -> tuple[NDArray[np.intp], Floats]:
+    """Return the distinct visible embedding rows of `batch` and their summed gradients."""
+    size = batch.embedding_rows.size
+    rows, sums = np.empty(size, np.intp), np.empty((size, width), np.float32)
+    row_count = _native.sum_row_gradients(batch.embedding_rows, batch.is_visible, input_gradient, rows, sums)
+    return rows[:row_count], sums[:row_count]
+
+
+class LocalOptimizer:
+    """Trains `model` in place on `dataset`. Several optimizers may share one model."""
+
+    def __init__(
+        self, model: FraudModel, dataset: Dataset, rng: np.random.Generator, config: OptimizerConfig | None = None
+    ) -> None:
+        self.model = model
+        self.config = config or OptimizerConfig()
+        self.learning_rate = self.config.learning_rate or DEFAULT_LEARNING_RATES[self.config.name]
+        self.embedding_rate_factor = _EMBEDDING_RATE_FACTORS[self.config.name]
+        self.step_count = 0
+        self.regularizer: LocalRegularizer | None = None
+        self._rng = rng
+        is_adam = self.config.name == "adam"
+        self._moments = np.zeros((2, model.dense.size * is_adam), np.float32)
+        self._row_moments = np.zeros(len(model.embedding) * is_adam, np.float32)
+        self.set_dataset(dataset)
+
+    @property
+    def dataset(self) -> Dataset:
+        return self.sampler.dataset
+
+    def set_dataset(self, dataset: Dataset) -> None:
+        """Train on `dataset` from the next step on, with no pattern emphasized."""
+        self.sampler = BatchSampler(dataset, self.config.batch_size, self._rng)
+        sample = self.sampler.draw_sample(self.model, _PRECONDITIONER_ROW_COUNT)
+        self._preconditioner = InputPreconditioner(sample.features)
+        self._min_row_factors = compute_min_row_factors(dataset, len(self.model.embedding))
+        self.gradient_norm_factor = 1.0
+        """Scales the norm at which gradients are clipped."""
+
+    def compute_update(self, base: Floats, step_count: int = DEFAULT_STEP_COUNT) -> Floats:
+        """Overwrite the model with `base`, train it, and return the difference."""
+        self.model.flat[:] = base
+        self.run_steps(step_count)
+        return self.model.flat - base
+
+    def run_steps(self, step_count: int) -> None:
+        """Run `step_count` steps. A step whose gradient is not finite changes nothing."""
+        gradient = np.empty_like(self.model.dense)
+        gradient_layers = self.model.split_layers(gradient)
+        bias, weight = gradient_layers[0]
+        first_gradient = gradient[: bias.size + weight.size].reshape(-1, bias.size)
+        output_gradient = gradient_layers[-1][1]
+        with np.errstate(over="ignore", invalid="ignore"):
+            for batch in self.draw_batches(step_count):
+                input_gradient = self.compute_gradients(batch, gradient_layers)
+                self._preconditioner.transform_gradient(first_gradient)
+                output_gradient *= np.float32(_OUTPUT_RATE_FACTOR)
+                self._apply_gradients(gradient, batch, input_gradient)
+
+    def draw_batches(self, batch_count: int) -> Iterator[Batch]:
+        return self.sampler.draw_batches(self.model, batch_count)
+
+    def compute_errors(self, logits: Floats, labels: NDArray[np.bool_]) -> Floats:
+        """Return the derivative of each record's loss by its logit."""
+        return compute_errors(logits, labels)
+
+    def compute_gradients(self, batch: Batch, gradient_layers: list[tuple[Floats, Floats]]) -> Floats:
+        """Fill `gradient_layers` with the gradient of the mean loss; return that of the embedded inputs."""
+        *inputs, outputs = self.model.compute_activations(batch.features, batch.embedding_rows, batch.is_visible)
+        errors = self.compute_errors(outputs[:, 0] + batch.logit_offsets, batch.labels)[:, None]
+        errors /= self.config.batch_size
+        ones = np.ones(len(errors), np.float32)  # A product sums the rows several times faster than `sum`.
+        for index in reversed(range(len(inputs))):
+            bias_gradient, weight_gradient = gradient_layers[index]
+            ones.dot(errors, out=bias_gradient)
+            np.matmul(inputs[index].T, errors, out=weight_gradient)
+            if index:
+                weight = self.model.layers[index][1]
+                if index == len(inputs) - 1 and self.model.is_output_non_negative:
+                    np.negative(weight_gradient, out=weight_gradient, where=weight < 0)
+                    weight = np.abs(weight)
+                errors = errors.dot(weight.T)
+                _native.backpropagate_relu(errors, inputs[index])
+        input_gradient: Floats = errors.dot(self.model.layers[0][1][batch.features.shape[1] :].T)
+        return input_gradient
+
+    def _apply_gradients(self, gradient: Floats, batch: Batch, input_gradient: Floats) -> None:
+        norm = math.sqrt(float(gradient.dot(gradient)) + float(np.vdot(input_gradient, input_gradient)))
+        if not math.isfinite(norm):
+            return
+        self.step_count += 1
+        max_norm = _MAX_GRADIENT_NORM * self.gradient_norm_factor
+        clip_factor = max_norm / max(norm, max_norm)
+        if self.config.name == "adam":
+            self._precondition_gradient(gradient, clip_factor)
+        else:
+            gradient *= clip_factor * self.learning_rate
+        if self.regularizer is not None:
+            self.regularizer.correct_step(gradient)
+        self.model.dense -= gradient
+        if self.model.embedding.size:
+            self._update_embedding(batch, input_gradient, clip_factor)
+
+    def _precondition_gradient(self, gradient: Floats, clip_factor: float) -> None:
+        """Replace `gradient` with Adam's step."""
+        gradient *= clip_factor
+        first_rate, second_rate = ((1 - decay) / (1 - decay**self.step_count) for decay in _ADAM_DECAYS)
+        first_moment, second_moment = self._moments
+        first_moment += first_rate * (gradient - first_moment)
+        second_moment += second_rate * (gradient * gradient + _ADAM_EPSILON**2 - second_moment)
+        share = self.config.shared_moment_share
+        np.divide(first_moment, np.sqrt((1 - share) * second_moment + share * second_moment.mean()), out=gradient)
+        gradient *= self.learning_rate
+
+    def _update_embedding(self, batch: Batch, input_gradient: Floats, clip_factor: float) -> None:
+        rows, sums = _sum_row_gradients(batch, input_gradient, self.model.embedding.shape[1])
+        rate = self.learning_rate * self.embedding_rate_factor * clip_factor
+        rates = np.full(len(rows), rate, np.float32)
+        if self.regularizer is not None:
+            rates *= self.regularizer.advance_row_factors(self.sampler.pass_share, self._min_row_factors.take(rows))
+        if self.config.name == "adam":
+            moments = self._row_moments.take(rows)
+            mean_squares = np.einsum("ij,ij->i", sums, sums) * (clip_factor**2 / sums.shape[1])
+            moments += (1 - _ADAM_DECAYS[1]) * (mean_squares - moments)
+            self._row_moments[rows] = moments
+            rates /= np.sqrt(moments) + _EMBEDDING_ADAM_EPSILON
+        _native.subtract_rows(self.model.embedding, rows, sums, rates, self.model.max_row_norm)

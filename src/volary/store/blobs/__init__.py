@@ -1,0 +1,1 @@
+"""Content-addressed objects: on one disk, and across the replicas."""

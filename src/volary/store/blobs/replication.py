@@ -1,0 +1,128 @@
+"""Blobs across the replicas: a write returns once a majority has fsynced it, and a read repairs the local copy."""
+
+import asyncio
+import contextlib
+import errno
+import random
+from collections.abc import Iterable
+
+from volary.concurrency import Batcher, cancel_tasks, map_concurrently, retrieve_exception
+from volary.protocol.blobs import BlobKind, verify_blob
+from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
+from volary.store.blobs.directory import Blob, BlobDirectory
+from volary.store.ledger.membership import Membership
+from volary.store.peers import Peers
+
+WRITE_TIMEOUT = 5.0
+_MAX_APPEND_BYTES = 8 * 2**20
+_CACHED_DELTA_COUNT = 4
+"""Every bank asks for the newest deltas."""
+
+
+class BlobMissingError(UnavailableError):
+    """A majority of the replicas answered that they lack the blob, and no reachable replica has it."""
+
+
+class ReplicatedBlobs:
+    def __init__(self, member_id: str, directory: BlobDirectory, membership: Membership, peers: Peers) -> None:
+        self.directory = directory
+        self._member_id = member_id
+        self._membership = membership
+        self._peers = peers
+        self._file_writes = Batcher(self._write_batch, concurrency=8, max_batch_size=1)
+        self._log_writes = Batcher(
+            self._write_batch, concurrency=1, max_batch_size=_MAX_APPEND_BYTES, get_size=lambda blob: len(blob.data)
+        )
+        self._reads: dict[tuple[BlobKind, str], asyncio.Task[bytes]] = {}
+        self._cached_deltas: dict[str, bytes] = {}
+
+    async def close(self) -> None:
+        await cancel_tasks(self._reads.values())
+        await self._file_writes.close()
+        await self._log_writes.close()
+
+    def _enqueue_write(self, blob: Blob) -> asyncio.Future[bool]:
+        return (self._log_writes if blob.kind is BlobKind.UPDATE else self._file_writes).enqueue(blob)
+
+    async def _write_batch(self, blobs: list[Blob]) -> list[bool]:
+        try:
+            await asyncio.to_thread(self.directory.write_blobs, blobs)
+        except OSError as error:
+            if error.errno not in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG):
+                raise
+            return [False] * len(blobs)
+        return [True] * len(blobs)
+
+    async def store_locally(self, *blobs: Blob) -> None:
+        if not all(await asyncio.gather(*map(self._enqueue_write, blobs))):
+            raise RefusalError(Reason.DISK_FULL, f"{self._member_id} has no space left for blobs")
+
+    async def store_on_majority(self, blob: Blob) -> None:
+        """The writes to the remaining replicas continue after this returns."""
+        required_count = self._membership.majority_size
+        writes = {write for peer in self._peers.list_peers() if (write := self._peers.push_blob(peer, blob))}
+        if self._member_id in self._membership.replicas:
+            writes.add(self._enqueue_write(blob))
+        deadline = asyncio.get_running_loop().time() + WRITE_TIMEOUT
+        stored_count = 0
+        while stored_count < required_count:
+            timeout = deadline - asyncio.get_running_loop().time()
+            if stored_count + len(writes) < required_count or timeout <= 0:
+                raise UnavailableError(f"{stored_count} replicas stored {blob.kind} {blob.name}, {required_count} must")
+            done, writes = await asyncio.wait(writes, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
+            stored_count += sum(write.result() for write in done)
+
+    async def read_locally(self, kind: BlobKind, name: str) -> bytes | None:
+        return await asyncio.to_thread(self.directory.read_blob, kind, name)
+
+    async def read_blob(self, kind: BlobKind, name: str) -> bytes:
+        """Return verified bytes from this replica or any other. Concurrent reads of one blob share the work."""
+        if kind is BlobKind.DELTA and name in self._cached_deltas:
+            return self._cached_deltas[name]
+        key = (kind, name)
+        if key not in self._reads:
+            self._reads[key] = asyncio.create_task(self._read_or_fetch(kind, name))
+            self._reads[key].add_done_callback(lambda _: retrieve_exception(self._reads.pop(key)))
+        return await asyncio.shield(self._reads[key])
+
+    async def repair_blobs(self, kind: BlobKind, names: Iterable[str]) -> None:
+        """Fetch each blob that has no local file. Raise UnavailableError, after trying all, if any is unobtainable."""
+        errors: list[UnavailableError] = []
+
+        async def repair_blob(name: str) -> None:
+            try:
+                await self._read_or_fetch(kind, name)
+            except UnavailableError as error:
+                errors.append(error)
+
+        await map_concurrently(repair_blob, set(names) - await self.list_local_names(kind), concurrency=4)
+        if errors:
+            raise errors[0]
+
+    async def list_local_names(self, kind: BlobKind) -> set[str]:
+        return await asyncio.to_thread(self.directory.list_names, kind)
+
+    async def delete_locally(self, kind: BlobKind, names: Iterable[str]) -> None:
+        await asyncio.to_thread(self.directory.delete_blobs, kind, names)
+
+    async def _read_or_fetch(self, kind: BlobKind, name: str) -> bytes:
+        data = await self.read_locally(kind, name)
+        if data is None:
+            data = await self._fetch_from_peers(kind, name)
+            await self._enqueue_write(Blob(kind, name, memoryview(data)))
+        if kind is BlobKind.DELTA:
+            self._cached_deltas = dict([*self._cached_deltas.items(), (name, data)][-_CACHED_DELTA_COUNT:])
+        return data
+
+    async def _fetch_from_peers(self, kind: BlobKind, name: str) -> bytes:
+        peers = self._peers.list_reachable_peers()
+        missing_count = 1
+        for peer in random.sample(peers, len(peers)):
+            with contextlib.suppress(UnavailableError, IntegrityError):
+                data = await self._peers.fetch_resource(peer, f"/v1/peer/blobs/{kind}/{name}")
+                if data is not None:
+                    verify_blob(kind, name, data)
+                    return data
+                missing_count += 1
+        error_type = BlobMissingError if missing_count >= self._membership.majority_size else UnavailableError
+        raise error_type(f"no reachable replica holds {kind} blob {name}")

@@ -1,0 +1,1 @@
+"""This replica's index of the committed versions and outcomes."""

@@ -1,0 +1,146 @@
+"""This replica's index of the committed chain: manifests by version, outcomes by update ID.
+
+Invariant: the index holds versions 0 to `version` of one chain, each with all its outcomes. It is derived from
+blobs, so a damaged database is rebuilt, and queries raise UnavailableError until it is complete.
+"""
+
+import asyncio
+import functools
+from collections import deque
+from collections.abc import Callable
+from pathlib import Path
+
+import msgspec
+
+from volary.concurrency import Batcher, map_concurrently
+from volary.protocol.blobs import BlobKind
+from volary.protocol.chain import Manifest, VersionRecord
+from volary.protocol.encoding import compute_hash, decode_object
+from volary.protocol.errors import InputError, UnavailableError
+from volary.protocol.messages import MAX_MANIFESTS_PER_REQUEST, Outcome
+from volary.store.blobs.directory import Blob
+from volary.store.blobs.replication import ReplicatedBlobs
+from volary.store.chain.index_database import IndexDatabase
+from volary.store.ledger.transactions import Ledger
+from volary.store.peers import Peers
+
+RECENT_VERSION_COUNT = 64
+_VERSIONS_PER_TRANSACTION = 64
+_PAGING_THRESHOLD = 8
+
+
+class ChainIndex:
+    def __init__(self, path: Path, genesis_hash: str, ledger: Ledger, blobs: ReplicatedBlobs, peers: Peers) -> None:
+        self._genesis_hash = genesis_hash
+        self._ledger = ledger
+        self._blobs = blobs
+        self._peers = peers
+        self._database = IndexDatabase(path)
+        self._catch_ups = Batcher(self._catch_up_once, concurrency=1, max_batch_size=2**31)
+        self._recent: deque[tuple[Manifest, VersionRecord]] = deque(maxlen=RECENT_VERSION_COUNT)
+        self._write_in_progress: asyncio.Future[None] | None = None
+        self._is_rebuilding = False
+        self._hash = ""
+
+    async def close(self) -> None:
+        await self._catch_ups.close()
+        if self._write_in_progress is not None:
+            await asyncio.wait([self._write_in_progress])
+        self._database.close()
+
+    def _get_database(self) -> IndexDatabase:
+        if self._is_rebuilding or self._database.is_damaged:
+            raise UnavailableError("the chain index was damaged and is being rebuilt")
+        return self._database
+
+    def get_manifests(self, first: int, last: int) -> list[bytes]:
+        return self._get_database().get_manifests(first, last)
+
+    def get_hash(self, version: int) -> str | None:
+        return self._get_database().get_hash(version)
+
+    def list_delta_hashes(self, first: int, last: int) -> list[str]:
+        manifests = (decode_object(data, Manifest) for data in self.get_manifests(first, last))
+        return [manifest.delta_hash for manifest in manifests if manifest.delta_hash is not None]
+
+    def get_outcome(self, update_id: str) -> Outcome | None:
+        return self._get_database().get_outcome(update_id)
+
+    def get_recent_versions(self, count: int) -> list[tuple[Manifest, VersionRecord]]:
+        """Return up to `count` of the last RECENT_VERSION_COUNT versions, oldest first."""
+        return list(self._recent)[-count:]
+
+    async def verify_entries(self, first_version: int, update_id: str | None = None) -> None:
+        """Compare with the blobs the hashes from `first_version` to the head, and whether `update_id` has an outcome
+        there. A difference starts a rebuild and raises UnavailableError."""
+        head = self._ledger.view.head
+        await self.catch_up()
+        name = head.hash
+        for version in range(head.version, first_version - 1, -1):
+            manifest, record = await self._load_version(await self._blobs.read_blob(BlobKind.CHAIN, name))
+            update_ids = [update.update_id for updates in (record.merged, record.rejected) for update in updates]
+            is_outcome_lost = update_id in update_ids and self.get_outcome(update_id) is None
+            if is_outcome_lost or self.get_hash(version) != name:
+                raise self._database.report_damage(f"the rows of version {version} differ from its blobs")
+            name = manifest.parent or ""
+
+    async def catch_up(self) -> None:
+        """Index every version up to the head that the ledger's view has at the time of the call."""
+        if self._hash != self._ledger.view.head.hash or self._database.is_damaged:
+            await self._catch_ups.enqueue(None)
+
+    async def _catch_up_once(self, requests: list[None]) -> list[None]:
+        head, database = self._ledger.view.head, self._database
+        if database.is_damaged:
+            self._is_rebuilding, self._hash = True, ""
+            self._recent.clear()
+            await self._run_write(database.recreate)
+        if self._hash == head.hash:
+            return requests
+        manifests = await self._collect_new_manifests(head.version, head.hash)
+        first_version = head.version + 1 - len(manifests)
+        if database.get_hash(first_version) is not None:
+            await self._run_write(lambda: database.delete_versions(first_version))
+            self._recent.clear()
+        if not self._recent:
+            indexed = database.get_manifests(first_version - RECENT_VERSION_COUNT, first_version - 1)
+            self._recent.extend(await map_concurrently(self._load_version, indexed))
+        for start in range(0, len(manifests), _VERSIONS_PER_TRANSACTION):
+            batch = manifests[start : start + _VERSIONS_PER_TRANSACTION]
+            versions = await map_concurrently(self._load_version, batch)
+            await self._run_write(functools.partial(database.insert_versions, batch, [item for _, item in versions]))
+            self._recent.extend(versions)
+        self._is_rebuilding, self._hash = False, head.hash
+        return requests
+
+    async def _collect_new_manifests(self, version: int, manifest_hash: str | None) -> list[bytes]:
+        """Follow parent hashes from the head down to a version that is indexed. Return the oldest first."""
+        manifests: list[bytes] = []
+        page: dict[str, bytes] = {}
+        while manifest_hash is not None and self._database.get_hash(version) != manifest_hash:
+            if manifest_hash not in page and len(manifests) % MAX_MANIFESTS_PER_REQUEST == _PAGING_THRESHOLD:
+                page = await self._fetch_manifest_page(version)
+            data = page.get(manifest_hash) or await self._blobs.read_blob(BlobKind.CHAIN, manifest_hash)
+            manifests.append(data)
+            version, manifest_hash = version - 1, decode_object(data, Manifest).parent
+        return manifests[::-1]
+
+    async def _fetch_manifest_page(self, last: int) -> dict[str, bytes]:
+        """Fetch many manifests in one round trip, for a replica that is far behind."""
+        first = max(min(self._database.count_versions(), last), last + 1 - MAX_MANIFESTS_PER_REQUEST)
+        body = await self._peers.fetch_from_any(f"/v1/manifests?first={first}&last={last}")
+        page = {compute_hash(data): data for data in msgspec.json.decode(body or b"[]", type=list[bytes])}
+        await self._blobs.store_locally(*(Blob(BlobKind.CHAIN, name, memoryview(data)) for name, data in page.items()))
+        return page
+
+    async def _load_version(self, data: bytes) -> tuple[Manifest, VersionRecord]:
+        manifest = decode_object(data, Manifest)
+        if manifest.genesis_hash != self._genesis_hash:
+            raise InputError(f"genesis_directory holds {self._genesis_hash}, the chain has {manifest.genesis_hash}")
+        record = await self._blobs.read_blob(BlobKind.CHAIN, manifest.record_hash)
+        return manifest, decode_object(record, VersionRecord)
+
+    async def _run_write(self, write: Callable[[], None]) -> None:
+        """A thread cannot be cancelled, so `close` waits for it before it closes the connection."""
+        self._write_in_progress = asyncio.ensure_future(asyncio.to_thread(write))
+        await asyncio.shield(self._write_in_progress)

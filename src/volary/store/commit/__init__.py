@@ -1,0 +1,1 @@
+"""Sealing, computing, committing and publishing versions, and roster changes."""

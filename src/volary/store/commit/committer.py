@@ -1,0 +1,143 @@
+"""The seal and commit procedures.
+
+Invariant: a replica commits only a version that its own step process computed from the current seal, and only after
+the manifest, record and delta are on a majority. A remote proposal can prompt that work but never supplies bytes.
+"""
+
+import logging
+import secrets
+import time
+from collections import Counter
+
+from volary.aggregation.step import RULE_VERSION, StepResult
+from volary.concurrency import Batcher, map_concurrently
+from volary.protocol.admission import list_required_updates
+from volary.protocol.blobs import BlobKind
+from volary.protocol.chain import Manifest, Seal
+from volary.protocol.encoding import compute_hash, decode_object
+from volary.protocol.errors import Reason, RefusalError, UnavailableError
+from volary.protocol.messages import Proposal, SealedBuffer
+from volary.protocol.roster import decode_roster
+from volary.store.blobs.directory import Blob
+from volary.store.blobs.replication import ReplicatedBlobs
+from volary.store.chain.index import ChainIndex
+from volary.store.commit.pacing import Pacing
+from volary.store.commit.step_process import StepProcess
+from volary.store.ledger.transactions import Ledger
+from volary.store.submit.payload_repair import PayloadRepair
+
+_MAX_STEP_ATTEMPTS = 4
+"""An attempt can find corrupt blobs in each of the step's three rounds of reads."""
+
+logger = logging.getLogger(__name__)
+
+
+class Committer:
+    def __init__(
+        self,
+        ledger: Ledger,
+        chain: ChainIndex,
+        blobs: ReplicatedBlobs,
+        repair: PayloadRepair,
+        pacing: Pacing,
+        step_process: StepProcess,
+    ) -> None:
+        self._ledger = ledger
+        self._chain = chain
+        self._blobs = blobs
+        self._repair = repair
+        self._pacing = pacing
+        self._step_process = step_process
+        self._commits = Batcher(self._commit_batch, concurrency=1, max_batch_size=2**31)
+        self._computed: tuple[SealedBuffer, StepResult] | None = None
+        self.refused_proposals: Counter[str] = Counter()
+
+    async def seal_buffer(self) -> SealedBuffer | None:
+        """Return the buffer that awaits its step, sealing it first if it is full. None: it is not full."""
+        self._ledger.view.check_writable()
+        if self._ledger.view.can_seal():
+            await self._ledger.seal_buffer(
+                seed=secrets.token_bytes(32),
+                delta_byte_budget=self._pacing.get_delta_byte_budget(),
+                rule_version=RULE_VERSION,
+                unix_time=time.time(),
+            )
+        return self._ledger.view.get_sealed_buffer()
+
+    async def close(self) -> None:
+        await self._commits.close()
+        await self._step_process.close()
+
+    async def commit_sealed_buffer(self, seal: Seal) -> None:
+        """Compute and commit the version of `seal` if it is the current one. Cancelling the call stops no step."""
+        await self._commits.enqueue(seal)
+
+    async def _commit_batch(self, seals: list[Seal]) -> list[None]:
+        buffer = self._ledger.view.get_sealed_buffer()
+        if buffer is not None and buffer.seal in seals:
+            await self._commit_buffer(buffer)
+        return [None] * len(seals)
+
+    async def _commit_buffer(self, buffer: SealedBuffer) -> None:
+        seal, start_time = buffer.seal, time.monotonic()
+        result = await self._compute_version(buffer)
+        if result is None or self._ledger.view.head.version >= seal.version:
+            return
+        step_seconds = time.monotonic() - start_time
+        parts = [(BlobKind.DELTA, result.delta), (BlobKind.CHAIN, result.record), (BlobKind.CHAIN, result.manifest)]
+        blobs = [Blob(kind, compute_hash(data), memoryview(data)) for kind, data in parts]
+        await map_concurrently(self._blobs.store_on_majority, blobs, len(blobs))
+        if await self._ledger.commit_version(seal, blobs[-1].name):
+            fields = {"version": seal.version, "hash": blobs[-1].name, "update_count": len(buffer.entries)}
+            logger.info("committed", extra={**fields, "step_seconds": step_seconds, "seal_time": seal.time})
+
+    async def _compute_version(self, buffer: SealedBuffer) -> StepResult | None:
+        """Return None if the seal had to be amended."""
+        if self._computed is not None and self._computed[0] == buffer:
+            return self._computed[1]
+        view = self._ledger.view
+        is_current = buffer.seal.roster_hash == view.roster_hash
+        roster = view.roster if is_current else decode_roster(await self._read_chain_blob(buffer.seal.roster_hash))
+        update_ids = list_required_updates(buffer, roster)
+        for _ in range(_MAX_STEP_ATTEMPTS):
+            if missing_ids := await self._repair.fetch_payloads(update_ids):
+                await self._give_up_payloads(buffer.seal, missing_ids)
+                return None
+            start_time = time.monotonic()
+            response = await self._step_process.run_step(buffer)
+            logger.info("step ended", extra={"version": buffer.seal.version, "seconds": time.monotonic() - start_time})
+            if response.result is not None:
+                self._computed = (buffer, response.result)
+                return response.result
+            for kind, name in response.missing_blobs:
+                # A local read drops a corrupt payload from the index, and the next attempt fetches it.
+                await (self._blobs.read_blob if kind is BlobKind.CHAIN else self._blobs.read_locally)(kind, name)
+        raise UnavailableError(f"the inputs of version {buffer.seal.version} cannot be kept on the local disk")
+
+    async def _read_chain_blob(self, name: str) -> bytes:
+        return await self._blobs.read_blob(BlobKind.CHAIN, name)
+
+    async def _give_up_payloads(self, seal: Seal, missing_ids: list[str]) -> None:
+        destroyed_ids = self._repair.select_destroyed(missing_ids)
+        if not destroyed_ids:
+            raise UnavailableError(f"version {seal.version} waits for {len(missing_ids)} payloads")
+        if await self._ledger.amend_seal(seal, destroyed_ids):
+            logger.error("payloads were destroyed", extra={"version": seal.version, "update_ids": destroyed_ids})
+
+    async def check_proposal(self, aggregator: str, proposal: Proposal) -> None:
+        """Return once the proposed version is committed; raise and record a proposal that differs from it."""
+        seal = proposal.seal
+        if seal.version > self._ledger.view.head.version:
+            await self._ledger.refresh()
+            await self.commit_sealed_buffer(seal)
+        await self._chain.catch_up()
+        manifests = self._chain.get_manifests(seal.version, seal.version) if 0 <= seal.version < 2**53 else []
+        if manifests and compute_hash(manifests[0]) == proposal.manifest_hash:
+            return
+        if not manifests and self._ledger.view.seal == seal:
+            raise UnavailableError(f"version {seal.version} is not committed yet")
+        if not manifests or decode_object(manifests[0], Manifest).seal != seal:
+            raise RefusalError(Reason.PROPOSAL_MISMATCH, f"the proposed seal is not the seal of version {seal.version}")
+        self.refused_proposals[aggregator] += 1
+        logger.error("refused a proposal", extra={"aggregator": aggregator, "version": seal.version})
+        raise RefusalError(Reason.PROPOSAL_MISMATCH, f"the proposal differs from recomputed version {seal.version}")

@@ -1,0 +1,110 @@
+"""Follows the ledger and answers head polls.
+
+Invariant: the published head is committed and indexed, and within an epoch it only increases.
+"""
+
+import asyncio
+import math
+import time
+from dataclasses import dataclass
+
+from volary.concurrency import Notifier
+from volary.identity.signatures import Signer
+from volary.protocol.errors import UnavailableError
+from volary.protocol.messages import Head, HeadQuery
+from volary.protocol.roster import Signed
+from volary.store.chain.index import ChainIndex
+from volary.store.commit.pacing import Pacing
+from volary.store.ledger.transactions import Ledger
+
+MAX_VIEW_AGE_SECONDS = 2.0
+"""A replica that has not reached a quorum for this long sends its clients elsewhere."""
+MAX_PUBLICATION_LAG_SECONDS = 5.0
+"""So does one that cannot index a new head, for example on a full disk: its polls would hide every later version."""
+
+
+@dataclass(frozen=True)
+class Publication:
+    head: Head
+    signed_head: Signed
+    manifest: bytes
+
+
+class Publisher:
+    def __init__(self, signer: Signer, ledger: Ledger, chain: ChainIndex, pacing: Pacing) -> None:
+        self._signer = signer
+        self._ledger = ledger
+        self._chain = chain
+        self._pacing = pacing
+        self._changed = Notifier()
+        self._lock = asyncio.Lock()
+        self._announced_state: object = None
+        self._lag_start_time = math.inf
+        self.publication: Publication | None = None
+        self.is_caught_up = False
+
+    @property
+    def is_ready(self) -> bool:
+        return self.is_caught_up and time.monotonic() - self._ledger.refresh_time < MAX_VIEW_AGE_SECONDS
+
+    @property
+    def is_lagging(self) -> bool:
+        return time.monotonic() - self._lag_start_time > MAX_PUBLICATION_LAG_SECONDS
+
+    def check_ready(self) -> None:
+        if not self.is_ready:
+            cause = "has no contact with a quorum" if self.is_caught_up else "is catching up"
+            raise UnavailableError(f"{self._signer.identity.member_id} {cause}")
+
+    async def publish_head(self) -> None:
+        """Index and sign the head of the ledger's view."""
+        async with self._lock:
+            await self._update_publication()
+        self._pacing.observe_view()
+        self.wake_polls()
+
+    async def _update_publication(self) -> None:
+        view = self._ledger.view
+        head = Head(view.control.epoch, view.head.version, view.head.hash)
+        if self.publication is None or self.publication.head != head:
+            self._lag_start_time = min(self._lag_start_time, time.monotonic())
+            await self._chain.catch_up()
+            [manifest] = self._chain.get_manifests(head.version, head.version)
+            if self.publication is not None and self._has_merged_since(self.publication.head.version):
+                self._pacing.observe_merge()
+            self.publication = Publication(head, self._signer.sign(head), manifest)
+            self._lag_start_time = math.inf
+
+    def _has_merged_since(self, version: int) -> bool:
+        recent_versions = self._chain.get_recent_versions(max(1, self._ledger.view.head.version - version))
+        return any(record.merged for manifest, record in recent_versions if manifest.version > version)
+
+    def wake_polls(self) -> None:
+        """Wake the polls if anything that they wait for has changed."""
+        state = (self.publication, self.is_ready, self.is_lagging, self._pacing.is_starving, self._ledger.view.control)
+        if state != self._announced_state:
+            self._announced_state = state
+            self._changed.notify_all()
+
+    async def wait_for_head(self, query: HeadQuery) -> Publication:
+        deadline = asyncio.get_running_loop().time() + query.timeout
+        if query.after > self._get_publication().head.version:
+            await self._ledger.refresh()
+            await self.publish_head()
+        while True:
+            publication = self._get_publication()
+            is_news = publication.head.version > query.after or query.is_starving == (not self._pacing.is_starving)
+            timeout = deadline - asyncio.get_running_loop().time()
+            if is_news or timeout <= 0:
+                return publication
+            await self._changed.wait(timeout)
+
+    def _get_publication(self) -> Publication:
+        self.check_ready()
+        view = self._ledger.view
+        view.check_writable()
+        if self.is_lagging:
+            raise UnavailableError(f"{self._signer.identity.member_id} cannot index version {view.head.version}")
+        if self.publication is None or self.publication.head.version < view.control.min_version:
+            raise UnavailableError(f"the store is recovering up to version {view.control.min_version}")
+        return self.publication

@@ -1,0 +1,48 @@
+"""The procedure that replaces the roster."""
+
+import logging
+
+from volary.aggregation.step import RULE_NAMES
+from volary.identity.roster import validate_roster_change
+from volary.identity.signatures import Verifier
+from volary.protocol.blobs import BlobKind
+from volary.protocol.encoding import compute_hash, encode_object
+from volary.protocol.errors import Reason, RefusalError
+from volary.protocol.roster import Role, Roster, Signed
+from volary.store.blobs.directory import Blob
+from volary.store.blobs.replication import ReplicatedBlobs
+from volary.store.ledger.transactions import Ledger
+
+logger = logging.getLogger(__name__)
+
+
+class RosterChanges:
+    def __init__(
+        self, ledger: Ledger, blobs: ReplicatedBlobs, verifier: Verifier, embedded_replica_id: str | None
+    ) -> None:
+        """`embedded_replica_id` is this replica's member ID if the store runs on SQLite."""
+        self._ledger = ledger
+        self._blobs = blobs
+        self._verifier = verifier
+        self._embedded_replica_id = embedded_replica_id
+
+    async def change_roster(self, signed: Signed) -> None:
+        data = encode_object(signed)
+        roster_hash = compute_hash(data)
+        view = await self._ledger.refresh()
+        while view.roster_hash != roster_hash:
+            view.check_writable()
+            parent_hash = view.roster_hash
+            roster = validate_roster_change(view.roster, parent_hash, signed, self._verifier)
+            self._check_support(roster)
+            await self._blobs.store_on_majority(Blob(BlobKind.CHAIN, roster_hash, memoryview(data)))
+            if await self._ledger.replace_roster(parent_hash, roster_hash):
+                logger.info("roster changed", extra={"number": roster.number, "hash": roster_hash})
+                return
+            view = self._ledger.view
+
+    def _check_support(self, roster: Roster) -> None:
+        if roster.parameters.rule not in RULE_NAMES:
+            raise RefusalError(Reason.ROSTER_INVALID, f"rule {roster.parameters.rule!r} is not in {RULE_NAMES}")
+        if self._embedded_replica_id and list(roster.select_members(Role.REPLICA)) != [self._embedded_replica_id]:
+            raise RefusalError(Reason.ROSTER_INVALID, "an embedded store has exactly one replica")

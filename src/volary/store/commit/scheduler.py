@@ -1,0 +1,49 @@
+"""Decides when this replica seals or steps. The ranking only saves work: racing replicas produce the same version."""
+
+import time
+from collections.abc import Callable, Sequence
+
+from volary.aggregation.step import RULE_VERSION
+from volary.protocol.chain import rank_candidates
+from volary.protocol.messages import ReplicaHealth
+from volary.store.commit.committer import Committer
+from volary.store.ledger.transactions import Ledger
+
+SEAL_STAGGER_SECONDS = 0.3
+STEP_STAGGER_SECONDS = 3.0
+"""Per rank among the ready replicas. A failed replica leaves the ranking after one missed heartbeat."""
+FOREIGN_RULE_TIMEOUT = 20.0
+"""During an upgrade, how long a seal of another rule version is left to the replicas that run it."""
+
+
+class CommitScheduler:
+    def __init__(
+        self, ledger: Ledger, committer: Committer, list_health: Callable[[], Sequence[ReplicaHealth]]
+    ) -> None:
+        """`list_health` returns this replica first."""
+        self._ledger = ledger
+        self._committer = committer
+        self._list_health = list_health
+        self._opportunity: tuple[str, int, int] | None = None
+        self._opportunity_time = 0.0
+
+    async def advance_chain(self) -> None:
+        view = self._ledger.view
+        if view.can_seal() and self._is_due("seal", SEAL_STAGGER_SECONDS):
+            await self._committer.seal_buffer()
+        if view.is_sealed and not view.control.is_halted and self._is_due("step", STEP_STAGGER_SECONDS):
+            if view.seal.rule_version == RULE_VERSION:
+                await self._committer.commit_sealed_buffer(view.seal)
+            elif time.monotonic() - self._opportunity_time >= FOREIGN_RULE_TIMEOUT:
+                await self._ledger.replace_rule_version(view.seal, RULE_VERSION)
+
+    def _is_due(self, action: str, stagger_seconds: float) -> bool:
+        view = self._ledger.view
+        version = view.head.version + 1
+        if self._opportunity != (opportunity := (action, version, view.seal.rule_version)):
+            self._opportunity, self._opportunity_time = opportunity, time.monotonic()
+        replicas = self._list_health()
+        ranking = rank_candidates((health.member_id for health in replicas if health.state == "ready"), str(version))
+        own_id = replicas[0].member_id
+        rank = ranking.index(own_id) if own_id in ranking else len(ranking)
+        return time.monotonic() - self._opportunity_time >= rank * stagger_seconds

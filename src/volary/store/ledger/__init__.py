@@ -1,0 +1,1 @@
+"""The ledger: its keys, every transaction on them, and the newest roster."""

@@ -1,0 +1,181 @@
+"""Every write to the metadata store.
+
+Invariant: each decision is made on a view that may be old, and the transaction compares everything that the
+decision relied on. A lost comparison returns False; an outage raises UnavailableError and the write may still land.
+Submits never write a key that seals or commits compare, so neither can starve the other.
+"""
+
+import time
+from collections.abc import Awaitable, Callable, Sequence
+
+import msgspec
+
+from volary.concurrency import Batcher, Notifier
+from volary.protocol.chain import Seal
+from volary.protocol.encoding import decode_object, encode_object
+from volary.protocol.roster import Roster
+from volary.protocol.update import UpdateHeader
+from volary.store.ledger.view import (
+    CONTROL_KEY,
+    CUT_AT_OWN_REVISION,
+    HEAD_KEY,
+    INBOX_PREFIX,
+    KEY_PREFIX,
+    PINS_KEY,
+    ROSTER_KEY,
+    SEAL_KEY,
+    Control,
+    InboxValue,
+    LedgerHead,
+    LedgerView,
+    encode_versioned,
+    require_version_at_least,
+    require_version_at_most,
+)
+from volary.store.metadata.interface import MAX_BATCH_SIZE, MetadataStore, RevisionEquals, Transaction, ValueCompare
+
+INBOX_WRITE_CONCURRENCY = 16
+"""Transactions in flight. At 160 ms each, 40 submits/s never wait for one another (journal/interleaving-test.md)."""
+
+
+class Ledger:
+    def __init__(self, metadata: MetadataStore, load_roster: Callable[[str], Awaitable[Roster]]) -> None:
+        self.view = LedgerView()
+        self.changed = Notifier()
+        self._metadata = metadata
+        self._load_roster = load_roster
+        self._reads = Batcher(self._read_changes, concurrency=1, max_batch_size=2**31)
+        self._inbox_writes = Batcher(
+            self._write_inbox_batch, concurrency=INBOX_WRITE_CONCURRENCY, max_batch_size=MAX_BATCH_SIZE
+        )
+        self._needs_reload = False
+        self.refresh_time = float("-inf")
+        """Monotonic time of the last successful read."""
+
+    async def close(self) -> None:
+        await self._reads.close()
+        await self._inbox_writes.close()
+
+    async def refresh(self, *, barrier: bool = True) -> LedgerView:
+        """With `barrier`, the returned view reflects every write that completed before the call."""
+        return await self._reads.enqueue(barrier)
+
+    async def reload(self) -> LedgerView:
+        """Read everything again. Needed after the local member was replaced, since revisions may have been reused."""
+        self._needs_reload = True
+        return await self.refresh()
+
+    async def _read_changes(self, barriers: list[bool]) -> list[LedgerView]:
+        is_reload = self._needs_reload and any(barriers)
+        view = LedgerView() if is_reload else self.view
+        changes = await self._metadata.read([KEY_PREFIX], after_revision=view.revision, barrier=any(barriers))
+        if changes.revision > view.revision:
+            hashes = [decode_object(entry.value, str) for entry in changes.entries if entry.key == ROSTER_KEY]
+            view.apply_changes(changes, {name: await self._load_roster(name) for name in hashes})
+            self.changed.notify_all()
+        if is_reload:
+            self.view, self._needs_reload = view, False
+        self.refresh_time = time.monotonic()
+        return [self.view] * len(barriers)
+
+    async def _write(self, comparisons: Sequence[RevisionEquals | ValueCompare], *puts: tuple[str, bytes]) -> bool:
+        [revision] = await self._metadata.transact([Transaction(comparisons, puts)])
+        await self.refresh(barrier=revision is None)
+        if revision is not None and self.view.revision < revision:
+            await self.refresh()
+        return revision is not None
+
+    async def create_chain(self, manifest_hash: str, roster_hash: str) -> bool:
+        """Write version 0 unless a head exists. Its seal is a placeholder that only carries version and cut."""
+        seal = Seal(0, 0, b"", 0, roster_hash, 0, 0, 0, "", 0, 0.0)
+        return await self._write(
+            [RevisionEquals(HEAD_KEY, 0)],
+            (HEAD_KEY, encode_versioned(LedgerHead(0, manifest_hash, 0))),
+            (SEAL_KEY, encode_versioned(seal)),
+            (ROSTER_KEY, encode_object(roster_hash)),
+        )
+
+    async def add_update(self, update_id: str, header: UpdateHeader, roster_hash: str) -> bool:
+        """Put an update in the inbox. Its payload was admitted, and then stored on a majority, under `roster_hash`."""
+        view = self.view
+        if view.control.is_halted or view.roster_hash != roster_hash or view.find_refusal(header) is not None:
+            return False
+        key = INBOX_PREFIX + header.trainer
+        previous = view.inbox.get(header.trainer)
+        comparisons = [
+            RevisionEquals(key, previous.revision if previous else 0),
+            # The head's cut only grows with its version, so this also keeps the previous entry consumed.
+            require_version_at_least(HEAD_KEY, view.head.version),
+            # An entry written after the seal of version v is merged onto v.
+            require_version_at_most(SEAL_KEY, header.base_version + view.roster.parameters.max_staleness),
+            *view.require_unchanged(ROSTER_KEY, CONTROL_KEY),
+        ]
+        value = encode_object(InboxValue(update_id, header.sequence, header.base_version))
+        return await self._inbox_writes.enqueue(Transaction(comparisons, [(key, value)]))
+
+    async def _write_inbox_batch(self, transactions: list[Transaction]) -> list[bool]:
+        """A batch may write a key only once: of several transactions for one trainer, the others lose."""
+        index_by_key = {transaction.puts[0][0]: index for index, transaction in enumerate(transactions)}
+        revisions = await self._metadata.transact([transactions[index] for index in index_by_key.values()])
+        revision_by_index = dict(zip(index_by_key.values(), revisions, strict=True))
+        return [revision_by_index.get(index) is not None for index in range(len(transactions))]
+
+    async def seal_buffer(self, *, seed: bytes, delta_byte_budget: int, rule_version: int, unix_time: float) -> bool:
+        """Seal every pending update. While version numbers are being skipped, seal none."""
+        view = self.view
+        if not view.can_seal():
+            return False
+        parameters = view.roster.parameters
+        seal = Seal(
+            version=view.head.version + 1,
+            cut=view.head.cut if view.is_skipping_versions else CUT_AT_OWN_REVISION,
+            seed=seed,
+            delta_byte_budget=delta_byte_budget,
+            roster_hash=view.roster_hash,
+            buffer_size=parameters.buffer_size,
+            max_byzantine_count=parameters.max_byzantine_count,
+            max_staleness=parameters.max_staleness,
+            rule=parameters.rule,
+            rule_version=rule_version,
+            time=unix_time,
+            is_discarded=not view.is_skipping_versions and view.count_mergeable_updates() < parameters.buffer_size,
+        )
+        comparisons = view.require_unchanged(HEAD_KEY, SEAL_KEY, ROSTER_KEY, CONTROL_KEY)
+        return await self._write(comparisons, (SEAL_KEY, encode_versioned(seal)))
+
+    async def amend_seal(self, seal: Seal, unavailable_ids: Sequence[str]) -> bool:
+        """Mark payloads as destroyed. A step that was computed for `seal` can no longer commit."""
+        amended = msgspec.structs.replace(seal, unavailable_ids=(*seal.unavailable_ids, *unavailable_ids))
+        return await self._write_if_sealed(seal, (SEAL_KEY, encode_versioned(amended)))
+
+    async def replace_rule_version(self, seal: Seal, rule_version: int) -> bool:
+        """Let a release with another rule version finish `seal`, whose own release may no longer run anywhere."""
+        amended = msgspec.structs.replace(seal, rule_version=rule_version)
+        return await self._write_if_sealed(seal, (SEAL_KEY, encode_versioned(amended)))
+
+    async def commit_version(self, seal: Seal, manifest_hash: str) -> bool:
+        """The commit point. The manifest, record and delta are already on a majority."""
+        head = LedgerHead(seal.version, manifest_hash, seal.cut)
+        return await self._write_if_sealed(seal, (HEAD_KEY, encode_versioned(head)))
+
+    async def _write_if_sealed(self, seal: Seal, put: tuple[str, bytes]) -> bool:
+        view = self.view
+        if view.control.is_halted or not view.is_sealed or view.seal != seal:
+            return False
+        return await self._write(view.require_unchanged(HEAD_KEY, SEAL_KEY, CONTROL_KEY), put)
+
+    async def replace_roster(self, parent_hash: str, roster_hash: str) -> bool:
+        if self.view.control.is_halted or self.view.roster_hash != parent_hash:
+            return False
+        comparisons = self.view.require_unchanged(ROSTER_KEY, CONTROL_KEY)
+        return await self._write(comparisons, (ROSTER_KEY, encode_object(roster_hash)))
+
+    async def replace_pins(self, pins: Sequence[int], max_head_version: int | None = None) -> bool:
+        """`max_head_version` is the last head at which retention still keeps a newly pinned version."""
+        comparisons = self.view.require_unchanged(PINS_KEY)
+        if max_head_version is not None:
+            comparisons.append(require_version_at_most(HEAD_KEY, max_head_version))
+        return await self._write(comparisons, (PINS_KEY, encode_object(sorted(pins))))
+
+    async def replace_control(self, control: Control) -> bool:
+        return await self._write(self.view.require_unchanged(CONTROL_KEY), (CONTROL_KEY, encode_object(control)))

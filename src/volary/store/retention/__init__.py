@@ -1,0 +1,1 @@
+"""What a replica keeps: snapshots, deltas and payloads, and their verification."""

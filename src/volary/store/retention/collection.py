@@ -1,0 +1,66 @@
+"""Deletes payloads.
+
+Invariant: a payload is deleted only after its outcome is committed and past retention, or once no submit that wrote
+this copy can enter the inbox, even through a transaction that timed out and lands late. A later roster may admit the
+update again; that submit writes a new copy, which is kept.
+"""
+
+import asyncio
+
+from volary.protocol.blobs import BlobKind
+from volary.protocol.errors import Reason
+from volary.protocol.update import decode_envelope
+from volary.store.blobs.replication import ReplicatedBlobs
+from volary.store.chain.index import ChainIndex
+from volary.store.chain.outcomes import Outcomes
+from volary.store.ledger.transactions import Ledger
+
+_FINAL_REFUSALS = (Reason.TOO_STALE, Reason.SEQUENCE_MISMATCH, Reason.NOT_A_MEMBER)
+"""They hold for as long as the roster does."""
+
+
+class PayloadCollector:
+    def __init__(
+        self, retained_version_count: int, ledger: Ledger, chain: ChainIndex, outcomes: Outcomes, blobs: ReplicatedBlobs
+    ) -> None:
+        self._retained_version_count = retained_version_count
+        self._ledger = ledger
+        self._chain = chain
+        self._outcomes = outcomes
+        self._blobs = blobs
+        self._outcome_versions: dict[str, int] = {}
+        self._unreferenced_ids: set[str] = set()
+
+    async def collect_payloads(self) -> None:
+        payloads = self._blobs.directory.payloads
+        locations = await asyncio.to_thread(payloads.list_locations)
+        update_ids = locations.keys()
+        view = await self._ledger.refresh()
+        await self._chain.catch_up()
+        versions = {name: version for name, version in self._outcome_versions.items() if name in update_ids}
+        unreferenced_ids = set()
+        for update_id in update_ids - versions.keys() - view.pending.keys():
+            if (outcome := self._chain.get_outcome(update_id)) and outcome.version is not None:
+                versions[update_id] = outcome.version
+            else:
+                unreferenced_ids.add(update_id)
+        self._outcome_versions = versions
+        last_expired_version = view.head.version - self._retained_version_count
+        expired_ids = [name for name, version in versions.items() if version <= last_expired_version]
+        await self._blobs.delete_locally(BlobKind.UPDATE, expired_ids)
+        # Most unreferenced payloads are submits in progress: only those seen twice are worth reading.
+        suspect_ids, self._unreferenced_ids = unreferenced_ids & self._unreferenced_ids, unreferenced_ids
+        dead_records = {name: locations[name] for name in suspect_ids if await self._is_dead(name)}
+        await asyncio.to_thread(payloads.delete_records, dead_records)
+
+    async def _is_dead(self, update_id: str) -> bool:
+        envelope = await self._blobs.read_locally(BlobKind.UPDATE, update_id)
+        if envelope is None:
+            return False
+        header, _ = decode_envelope(envelope)
+        view = self._ledger.view
+        refusal = view.find_refusal(header)
+        # A replica stores a payload only after admitting it, so its sequence number was next at that time.
+        if refusal is None or refusal.reason not in _FINAL_REFUSALS or view.control.is_halted:
+            return False
+        return not await self._outcomes.is_saved(update_id)

@@ -1,0 +1,1 @@
+"""Uploads, admission and the durability of pending updates."""

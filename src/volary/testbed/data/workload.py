@@ -1,0 +1,114 @@
+"""The data of a run: synthetic or from a directory of Parquet files, encoded once and memory-mapped by each trainer."""
+
+import dataclasses
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+
+from volary.fraud.input.dataset import Dataset, concatenate_datasets
+from volary.fraud.model.network import ModelSpecification, design_model, encode_specification
+from volary.protocol.errors import InputError
+from volary.protocol.roster import get_bank
+from volary.testbed.data.trainer_files import find_trainer_files
+from volary.testbed.reporting.output import RunPaths
+from volary.testbed.scenario.spec import Scenario
+from volary.testbed.scenario.topology import Topology, create_topology
+from volary.testbed.synthetic import create_generator
+
+TEST_FILE_NAME = "test.parquet"
+
+
+@dataclass(frozen=True)
+class Workload:
+    topology: Topology
+    specification: ModelSpecification
+    test_data: Dataset
+    load_trainer_data: Callable[[str], Dataset]
+    rare_patterns: tuple[int, ...] = ()
+    """Fraud patterns that only slow banks hold."""
+    target_pattern: int | None = None
+    """The pattern that a backdoor attack hides. Files carry no patterns."""
+
+
+def create_workload(scenario: Scenario, data_directory: Path | None = None) -> Workload:
+    workload = _generate_workload(scenario) if data_directory is None else _read_workload(scenario, data_directory)
+    labels = workload.test_data.labels
+    if labels.all() or not labels.any():
+        source = "`data.test_record_count`" if data_directory is None else data_directory / TEST_FILE_NAME
+        raise InputError(f"{source}: {labels.sum()} of {len(labels)} test rows are fraud, expected both classes")
+    return workload
+
+
+def _generate_workload(scenario: Scenario) -> Workload:
+    topology = create_topology(scenario)
+    banks = list(topology.trainers_by_bank)
+    generator = create_generator(
+        scenario.data.generator,
+        seed=scenario.seed,
+        bank_count=len(banks),
+        slow_banks=[banks.index(bank) for bank in topology.slow_banks],
+        mean_record_count=scenario.data.mean_record_count,
+    )
+
+    def generate_trainer_data(trainer_id: str) -> Dataset:
+        bank = get_bank(trainer_id)
+        return generator.generate_trainer_data(banks.index(bank), topology.trainers_by_bank[bank].index(trainer_id))
+
+    return Workload(
+        topology=topology,
+        specification=design_model(generator.schema, scenario.model.parameter_count, scenario.seed),
+        test_data=generator.generate_test_data(scenario.data.test_record_count),
+        load_trainer_data=generate_trainer_data,
+        rare_patterns=generator.rare_patterns,
+        target_pattern=generator.common_patterns[0],
+    )
+
+
+def _read_workload(scenario: Scenario, directory: Path) -> Workload:
+    from volary.fraud.input.tabular import (
+        infer_schema,
+        read_dataset,
+    )  # pyarrow starts threads, so no forking parent loads it.
+
+    paths = find_trainer_files(directory)
+    if not (directory / TEST_FILE_NAME).is_file():
+        raise InputError(f"{directory} has no {TEST_FILE_NAME}")
+    schema = infer_schema(list(paths.values()))
+
+    def read_trainer_data(trainer_id: str) -> Dataset:
+        if not len(dataset := read_dataset(paths[trainer_id], schema)):
+            raise InputError(f"{paths[trainer_id]} has no rows")
+        return dataset
+
+    return Workload(
+        topology=create_topology(scenario, list(paths)),
+        specification=design_model(schema, scenario.model.parameter_count, scenario.seed),
+        test_data=read_dataset(directory / TEST_FILE_NAME, schema),
+        load_trainer_data=read_trainer_data,
+    )
+
+
+def save_workload(workload: Workload, paths: RunPaths) -> None:
+    """Write what the trainers and the baselines read."""
+    paths.specification.write_bytes(encode_specification(workload.specification))
+    _save_dataset(paths.test_data, workload.test_data)
+    frauds = []
+    for trainer_id in workload.topology.trainer_ids:
+        dataset = workload.load_trainer_data(trainer_id)
+        _save_dataset(paths.get_dataset_directory(trainer_id), dataset)
+        frauds.append(dataset.select_rows(dataset.labels))
+    _save_dataset(paths.frauds, concatenate_datasets(frauds))
+
+
+def _save_dataset(directory: Path, dataset: Dataset) -> None:
+    directory.mkdir(parents=True)
+    for field in dataclasses.fields(dataset):
+        np.save(directory / f"{field.name}.npy", getattr(dataset, field.name), allow_pickle=False)
+
+
+def map_dataset(directory: Path) -> Dataset:
+    """Open a dataset that `save_workload` wrote, without reading it into memory."""
+    paths = (directory / f"{field.name}.npy" for field in dataclasses.fields(Dataset))
+    return Dataset(*(np.asarray(np.load(path, mmap_mode="r", allow_pickle=False)) for path in paths))

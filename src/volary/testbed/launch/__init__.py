@@ -1,0 +1,1 @@
+"""Provisions a run's nodes, starts them and follows the chain."""

@@ -1,0 +1,86 @@
+"""What makes a trainer process an attacker: poisoned data, updates shared with colluders, and a crafted payload."""
+
+import time
+from pathlib import Path
+
+import numpy as np
+
+from volary.codec.layout import FloatArray
+from volary.codec.sparse import encode_update, encode_with_feedback
+from volary.fraud.input.dataset import NO_PATTERN
+from volary.fraud.training.loop import Controller
+from volary.fraud.training.optimizer import LocalOptimizer
+from volary.testbed.attacks import Attacker, Coalition, load_attack
+from volary.testbed.data.workload import map_dataset
+from volary.testbed.launch.plan import AttackPlan, TrainerPlan
+from volary.testbed.reporting.output import RunPaths
+from volary.trainer.accumulator import UpdateDraft
+
+
+class CoalitionFiles:
+    """Each attacker's newest honest update, as one file that is replaced atomically."""
+
+    def __init__(self, directory: Path, plan: AttackPlan) -> None:
+        directory.mkdir(exist_ok=True)
+        group_count = -(-plan.count // plan.coalition_size)
+        self._own_path = directory / f"{plan.index}.npy"
+        self._paths = [directory / f"{index}.npy" for index in range(plan.index % group_count, plan.count, group_count)]
+
+    def exchange_update(self, own_update: FloatArray) -> Coalition:
+        temporary_path = self._own_path.with_suffix(".tmp.npy")
+        np.save(temporary_path, own_update, allow_pickle=False)
+        temporary_path.replace(self._own_path)
+        return Coalition([np.asarray(np.load(path, mmap_mode="r")) for path in self._paths if path.exists()])
+
+
+class AttackingTrainer:
+    """Takes the place of the optimizer, the controller and the encoder of an honest trainer."""
+
+    def __init__(
+        self,
+        plan: TrainerPlan,
+        attack_plan: AttackPlan,
+        optimizer: LocalOptimizer,
+        controller: Controller | None = None,
+    ) -> None:
+        paths = RunPaths(plan.output_directory)
+        tensor_shapes = optimizer.model.specification.tensor_shapes
+        attack = load_attack(attack_plan.name)
+        self._attacker = Attacker(attack, tensor_shapes, attack_plan.index, attack_plan.count, plan.seed)
+        self._optimizer, self._controller = optimizer, controller
+        self._coalition_files = CoalitionFiles(paths.coalitions, attack_plan)
+        self._start_time = paths.start_marker.stat().st_mtime
+        self._duration_seconds = plan.duration_seconds
+        target_pattern = NO_PATTERN if attack_plan.target_pattern is None else attack_plan.target_pattern
+        self._attack_optimizer = self._attacker.create_optimizer(optimizer, map_dataset(paths.frauds), target_pattern)
+
+    def start_update(self) -> None:
+        """An active attacker runs plain steps, with no drift correction or pattern emphasis."""
+        if self._controller is not None and not self._attacker.is_active(self._get_progress()):
+            self._controller.start_update()
+
+    def finish_update(self) -> None:
+        if self._controller is not None:
+            self._controller.finish_update()
+
+    def run_steps(self, step_count: int) -> None:
+        is_active = self._attacker.is_active(self._get_progress())
+        (self._attack_optimizer if is_active else self._optimizer).run_steps(step_count)
+
+    def encode_draft(self, draft: UpdateDraft) -> tuple[bytes, int]:
+        """The codec has no NaN or infinity, so they are sent as zero and as its largest magnitude."""
+        progress, own_update = self._get_progress(), draft.values.copy()
+        honest_payload = encode_with_feedback(draft.layout, draft.values)
+        if not self._attacker.is_active(progress):
+            return honest_payload, draft.base_version
+        payload = encode_update(draft.layout, self.craft_update(own_update, draft.model))
+        versions = draft.base_version, draft.head_version, draft.max_staleness
+        return payload, self._attacker.claim_base_version(*versions, progress)
+
+    def craft_update(self, own_update: FloatArray, model: FloatArray) -> FloatArray:
+        """Return the dense update to send, which is `own_update` while the attack is inactive."""
+        coalition = self._coalition_files.exchange_update(own_update)
+        return np.nan_to_num(self._attacker.create_update(own_update, coalition, model, self._get_progress()))
+
+    def _get_progress(self) -> float:
+        return min(1.0, (time.time() - self._start_time) / self._duration_seconds)

@@ -1,0 +1,236 @@
+"""Provisions a consortium for a topology, and creates a handle for each of its nodes."""
+
+import asyncio
+import sys
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from volary.configuration import ClientConfig, Section, save_config
+from volary.fraud.model.network import FraudModel, encode_specification
+from volary.identity.provisioning import DEFAULT_ADMIN_ID, Consortium, MemberSpec, provision_consortium
+from volary.identity.roster import parse_url
+from volary.protocol.roster import Role, get_bank
+from volary.store.config import EtcdConfig, StoreConfig
+from volary.testbed.checking.history import FaultEvent, HistoryWriter
+from volary.testbed.data.workload import Workload
+from volary.testbed.faults.auditor import AUDITOR_ID
+from volary.testbed.launch.monitor import MONITOR_ID
+from volary.testbed.launch.nodes import Node
+from volary.testbed.launch.plan import AttackPlan, TrainerPlan
+from volary.testbed.launch.process_server import ExitEvent, ProcessSpec
+from volary.testbed.launch.processes import COMMAND_ENTRY_POINT, LaunchError, ProcessPool
+from volary.testbed.network import LOOPBACK, Network, Site
+from volary.testbed.reporting.output import RunPaths
+from volary.testbed.scenario.spec import Scenario
+from volary.testbed.scenario.topology import Topology
+from volary.trainer.config import RelayConfig, TrainerConfig
+
+TRAINER_MODULE = "volary.testbed.launch.trainer_process"
+
+TRAINER_NICENESS = 5
+"""In production each trainer has its own machine, so trainers must not take the store's CPU time."""
+_LOG_EXCERPT_LINE_COUNT = 15
+
+
+def list_replica_ids(scenario: Scenario) -> list[str]:
+    return [f"volary-store-{index + 1}/replica" for index in range(scenario.store.replica_count)]
+
+
+def list_aggregator_ids(scenario: Scenario) -> list[str]:
+    return [f"volary-compute-{index + 1}/aggregator" for index in range(scenario.store.aggregator_count)]
+
+
+def get_link_rates(scenario: Scenario, topology: Topology) -> dict[str, float | None]:
+    """Return Mbit/s by site. Each replica and each aggregator has a site of its own."""
+    store_sites = map(get_bank, [*list_replica_ids(scenario), *list_aggregator_ids(scenario)])
+    return dict.fromkeys(store_sites, scenario.links.store_mbps if scenario.links else None) | topology.link_rates
+
+
+def plan_trainer(scenario: Scenario, workload: Workload, paths: RunPaths, member_id: str) -> TrainerPlan:
+    topology, attack = workload.topology, scenario.attack
+    attack_plan, work_period = None, topology.work_periods[member_id]
+    if member_id in topology.attackers:
+        work_period = min(topology.work_periods.values())
+        attack_plan = AttackPlan(
+            name=attack.name,
+            index=topology.attackers.index(member_id),
+            count=len(topology.attackers),
+            coalition_size=attack.coalition_size,
+            is_in_every_buffer=attack.placement.is_in_every_buffer,
+            target_pattern=workload.target_pattern,
+        )
+    return TrainerPlan(
+        member_id=member_id,
+        output_directory=paths.directory,
+        seed=scenario.seed,
+        index=topology.trainer_ids.index(member_id),
+        work_period_seconds=work_period,
+        step_count=scenario.work.step_count,
+        optimizer=scenario.work.optimizer,
+        duration_seconds=scenario.duration_seconds,
+        attack=attack_plan,
+    )
+
+
+def describe_exit(spec: ProcessSpec, event: ExitEvent) -> str:
+    excerpt = Path(spec.log_path).read_text(errors="replace").splitlines()[-_LOG_EXCERPT_LINE_COUNT:]
+    return "\n".join([f"{spec.name} exited with code {event.exit_code}; {spec.log_path} ends with:", *excerpt])
+
+
+@dataclass(kw_only=True)
+class Cluster:
+    """Construction writes every node's credentials and configuration, and starts nothing."""
+
+    scenario: Scenario
+    workload: Workload
+    paths: RunPaths
+    network: Network
+    pool: ProcessPool
+    history: HistoryWriter
+    on_unexpected_exit: Callable[[Node, ExitEvent], None]
+    on_fault: Callable[[FaultEvent], None]
+    nodes: dict[str, Node] = field(init=False, default_factory=dict)
+    consortium: Consortium = field(init=False)
+    replica_urls: dict[str, str] = field(init=False)
+
+    def __post_init__(self) -> None:
+        topology, specification = self.workload.topology, self.workload.specification
+        replica_ids, aggregator_ids = list_replica_ids(self.scenario), list_aggregator_ids(self.scenario)
+        self.replica_urls = {member_id: self._reserve_url(self.get_site(member_id)) for member_id in replica_ids}
+        replicas = [self._specify_replica(member_id) for member_id in replica_ids]
+        members = [
+            *replicas,
+            *(MemberSpec(member_id, Role.AGGREGATOR) for member_id in aggregator_ids),
+            *(MemberSpec(member_id, Role.TRAINER) for member_id in topology.trainer_ids),
+            MemberSpec(MONITOR_ID, Role.OBSERVER),
+            *([MemberSpec(AUDITOR_ID, Role.AGGREGATOR)] if self.scenario.is_audited else []),
+        ]
+        tensors, application = FraudModel(specification).tensors, encode_specification(specification)
+        directory = self.paths.state / "consortium"
+        self.consortium = provision_consortium(directory, members, tensors, topology.parameters, application)
+        save_config(self.paths.admin_config, self.create_client_config(DEFAULT_ADMIN_ID))
+        for replica in replicas:
+            self._add_replica(replica)
+        for member_id in aggregator_ids:
+            self._add_command(member_id, Role.AGGREGATOR, self.create_client_config(member_id), ["aggregate"])
+        for trainer_ids in topology.trainers_by_bank.values():
+            self._add_trainers(trainer_ids)
+
+    def select_nodes(self, role: Role) -> list[Node]:
+        return [node for node in self.nodes.values() if node.role is role]
+
+    def get_site(self, member_id: str) -> Site:
+        return self.network.sites[get_bank(member_id)]
+
+    def create_client_config(self, member_id: str) -> ClientConfig:
+        credentials = self.consortium.credentials[member_id]
+        return ClientConfig(credentials=credentials, replica_urls=tuple(self.replica_urls.values()))
+
+    def record_fault(self, event: FaultEvent) -> None:
+        self.history.record_event(event)
+        self.on_fault(event)
+
+    async def run_process(self, spec: ProcessSpec) -> None:
+        """Run a process that is no node until it exits, and raise LaunchError if it fails."""
+        event = await self.pool.spawn_process(spec).wait_for_exit()
+        if event.exit_code != 0:
+            raise LaunchError(describe_exit(spec, event))
+
+    async def start_replicas(self) -> None:
+        """Initialize each replica's data directory, then start it."""
+        replicas = self.select_nodes(Role.REPLICA)
+        specs = (self.specify_command(node.member_id, ["store", "init", str(node.config_path)]) for node in replicas)
+        await asyncio.gather(*map(self.run_process, specs))
+        self.start_nodes(Role.REPLICA)
+
+    def start_nodes(self, role: Role) -> None:
+        for node in self.select_nodes(role):
+            node.start_process()
+
+    async def kill_nodes(self, role: Role) -> None:
+        await asyncio.gather(*(node.kill_process() for node in self.select_nodes(role)))
+
+    def specify_command(self, member_id: str, arguments: Sequence[str]) -> ProcessSpec:
+        """Describe `volary ARGUMENTS` at the member's site, with output in the member's log."""
+        return self._specify_process(member_id, COMMAND_ENTRY_POINT, [sys.executable, "-P", "-m", "volary", *arguments])
+
+    def _specify_process(
+        self, member_id: str, entry_point: str, arguments: Sequence[str], niceness: int = 0
+    ) -> ProcessSpec:
+        namespace_path = self.get_site(member_id).namespace_path
+        return ProcessSpec(
+            name=member_id,
+            entry_point=entry_point,
+            arguments=tuple(arguments),
+            log_path=str(self.paths.get_log_path(member_id)),
+            namespace_path=None if namespace_path is None else str(namespace_path),
+            niceness=niceness,
+        )
+
+    def _reserve_url(self, site: Site) -> str:
+        return f"https://{site.address}:{self.network.reserve_port()}"
+
+    def _specify_replica(self, member_id: str) -> MemberSpec:
+        peer_url = self._reserve_url(self.get_site(member_id)) if self.scenario.store.backend == "etcd" else None
+        return MemberSpec(member_id, Role.REPLICA, self.replica_urls[member_id], peer_url)
+
+    def _add_replica(self, replica: MemberSpec) -> None:
+        etcd = None
+        if replica.peer_url is not None:
+            etcd = EtcdConfig(listen_client_url=self._reserve_url(LOOPBACK), listen_peer_url=replica.peer_url)
+        host, port = parse_url(self.replica_urls[replica.member_id])
+        config = StoreConfig(
+            credentials=self.consortium.credentials[replica.member_id],
+            data_directory=self.paths.get_data_directory(replica.member_id),
+            genesis_directory=self.consortium.genesis_directory,
+            listen_host=host,
+            listen_port=port,
+            etcd=etcd,
+            retention=self.scenario.store.retention,
+        )
+        self._add_command(replica.member_id, Role.REPLICA, config, ["store", "run"])
+
+    def _add_command(self, member_id: str, role: Role, config: Section, command: Sequence[str]) -> None:
+        spec = self.specify_command(member_id, [*command, str(self.paths.get_config_path(member_id))])
+        self._add_node(role, config, spec)
+
+    def _add_trainers(self, trainer_ids: Sequence[str]) -> None:
+        """Add one bank's trainers. Their relays listen on loopback, which the bank's link does not limit."""
+        has_relays = self.scenario.banks.has_relays and len(trainer_ids) > 1
+        relay_urls = {member_id: self._reserve_url(LOOPBACK) for member_id in trainer_ids if has_relays}
+        for member_id in trainer_ids:
+            config = TrainerConfig(
+                credentials=self.consortium.credentials[member_id],
+                replica_urls=tuple(self.replica_urls.values()),
+                state_directory=self.paths.get_data_directory(member_id),
+                timeout_seconds=2 * self.scenario.duration_seconds + 60,
+                relay=RelayConfig(url=relay_urls[member_id], peer_urls=(*relay_urls.values(),)) if has_relays else None,
+            )
+            if (checkpoint_interval := self.scenario.work.checkpoint_interval_seconds) is not None:
+                config = replace(config, checkpoint_interval_seconds=checkpoint_interval)
+            config_path = self.paths.get_config_path(member_id)
+            plan_path = config_path.with_name("plan.toml")
+            arguments = [str(config_path), str(plan_path)]
+            spec = self._specify_process(member_id, f"{TRAINER_MODULE}:run_trainer", arguments, TRAINER_NICENESS)
+            self._add_node(Role.TRAINER, config, spec)
+            save_config(plan_path, plan_trainer(self.scenario, self.workload, self.paths, member_id))
+
+    def _add_node(self, role: Role, config: Section, spec: ProcessSpec) -> None:
+        member_id = spec.name
+        config_path = self.paths.get_config_path(member_id)
+        config_path.parent.mkdir(parents=True)
+        save_config(config_path, config)
+        self.nodes[member_id] = Node(
+            member_id=member_id,
+            role=role,
+            site=self.get_site(member_id),
+            spec=spec,
+            config_path=config_path,
+            data_directory=self.paths.get_data_directory(member_id),
+            pool=self.pool,
+            history=self.history,
+            on_unexpected_exit=self.on_unexpected_exit,
+        )

@@ -1,0 +1,129 @@
+"""The launcher's own client: it follows the chain, rebuilds the model and evaluates versions as they commit."""
+
+import asyncio
+import contextlib
+import os
+import time
+from collections.abc import Iterable
+
+import msgspec
+
+from volary.client.store_client import POLL_SECONDS, StoreClient
+from volary.codec.layout import Layout
+from volary.codec.snapshot import describe_snapshot
+from volary.codec.sparse import apply_delta
+from volary.fraud.evaluation.metrics import Metrics, evaluate_model
+from volary.fraud.input.dataset import Dataset
+from volary.fraud.model.network import FraudModel, ModelSpecification
+from volary.protocol.blobs import BlobKind
+from volary.protocol.chain import Manifest, VersionRecord
+from volary.protocol.encoding import compute_hash, decode_object
+from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
+from volary.testbed.checking.history import (
+    ChainEntry,
+    HistoryWriter,
+    OutcomeEvent,
+    ReadEvent,
+    compute_model_hash,
+    create_chain_entry,
+)
+
+MONITOR_ID = "testbed/monitor"
+
+_RETRY_SECONDS = 0.2
+EVALUATION_CPU_SHARE = 0.1
+"""Of the machine. Versions that commit while the evaluation runs or pauses are skipped."""
+
+
+class Evaluation(msgspec.Struct, frozen=True):
+    version: int
+    metrics: Metrics
+
+
+class ChainMonitor:
+    """`model` is always the model of the last entry of `chain`."""
+
+    def __init__(
+        self, client: StoreClient, history: HistoryWriter, specification: ModelSpecification, test_data: Dataset
+    ) -> None:
+        self.model = FraudModel(specification)
+        self.chain: list[ChainEntry] = []
+        self.evaluations: list[Evaluation] = []
+        self._client = client
+        self._history = history
+        self._test_data = test_data
+        self._layout = Layout(specification.tensor_shapes)
+        self._chain_changed = asyncio.Condition()
+
+    @property
+    def version(self) -> int:
+        return len(self.chain) - 1
+
+    async def follow_chain(self) -> None:
+        """Run until cancelled, through any outage of the store. A fork is left for the checker to report."""
+        while True:
+            try:
+                await self._poll_chain()
+            except (UnavailableError, RefusalError, IntegrityError) as error:
+                if isinstance(error, RefusalError) and error.reason is not Reason.NOT_FOUND:
+                    raise
+                await asyncio.sleep(_RETRY_SECONDS)
+
+    async def wait_for_version(self, version: int) -> None:
+        async with self._chain_changed:
+            await self._chain_changed.wait_for(lambda: self.version >= version)
+
+    async def evaluate_versions(self) -> None:
+        """Run until cancelled."""
+        core_share = min(1.0, EVALUATION_CPU_SHARE * len(os.sched_getaffinity(0)))
+        while True:
+            await self.wait_for_version(self.evaluations[-1].version + 1 if self.evaluations else 0)
+            start_time = time.process_time()
+            await self.evaluate_newest_version()
+            await asyncio.sleep((time.process_time() - start_time) * (1 / core_share - 1))
+
+    async def evaluate_newest_version(self) -> None:
+        version = self.version
+        if not self.evaluations or self.evaluations[-1].version < version:
+            model = FraudModel(self.model.specification, self.model.flat.copy())
+            metrics = await asyncio.to_thread(evaluate_model, model, self._test_data)
+            self.evaluations.append(Evaluation(version, metrics))
+
+    async def resolve_updates(self, update_ids: Iterable[str], min_version: int, timeout: float) -> None:
+        """Record the outcome of each update that is in no version yet, and follow the chain as far as they reach.
+
+        What is unresolved after `timeout` is left for the checker to report.
+        """
+        resolved_ids = {update.update_id for entry in self.chain for update in entry.updates}
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout):
+                for update_id in sorted(set(update_ids) - resolved_ids):
+                    min_version = max(min_version, await self._record_outcome(update_id) or 0)
+                await self.wait_for_version(min_version)
+
+    async def _record_outcome(self, update_id: str) -> int | None:
+        while True:
+            with contextlib.suppress(UnavailableError):
+                outcome = await self._client.get_outcome(update_id)
+                self._history.record_event(OutcomeEvent(MONITOR_ID, update_id, outcome.state, outcome.version))
+                return outcome.version
+
+    async def _poll_chain(self) -> None:
+        head = (await self._client.poll_head(self.version, POLL_SECONDS)).head
+        if head.version > self.version:
+            read = ReadEvent(MONITOR_ID, head.version, head.hash)
+            self._history.record_event(read)
+            for encoded_manifest in await self._client.get_manifests(self.version + 1, head.version):
+                await self._append_version(encoded_manifest, read.time)
+
+    async def _append_version(self, encoded_manifest: bytes, read_time: float) -> None:
+        manifest = decode_object(encoded_manifest, Manifest)
+        record = decode_object(await self._client.get_blob(BlobKind.CHAIN, manifest.record_hash), VersionRecord)
+        delta = manifest.delta_hash and await self._client.get_blob(BlobKind.DELTA, manifest.delta_hash)
+        async with self._chain_changed:
+            if delta:
+                apply_delta(self._layout, self.model.flat, delta)
+            version_hash = compute_hash(encoded_manifest)
+            model_hash = compute_model_hash(describe_snapshot(manifest.version, self.model.flat))
+            self.chain.append(create_chain_entry(manifest, version_hash, record, read_time, model_hash))
+            self._chain_changed.notify_all()

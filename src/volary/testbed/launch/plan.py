@@ -1,0 +1,27 @@
+"""The file that tells a trainer process of the test bed what to do besides its ordinary configuration."""
+
+from pathlib import Path
+
+from volary.configuration import Section
+from volary.fraud.training.optimizer import OptimizerConfig
+
+
+class AttackPlan(Section, frozen=True, kw_only=True):
+    name: str
+    index: int
+    count: int
+    coalition_size: int
+    is_in_every_buffer: bool
+    target_pattern: int | None = None
+
+
+class TrainerPlan(Section, frozen=True, kw_only=True):
+    member_id: str
+    output_directory: Path
+    seed: int
+    index: int
+    work_period_seconds: float
+    step_count: int
+    optimizer: OptimizerConfig
+    duration_seconds: float
+    attack: AttackPlan | None = None

@@ -1,0 +1,1 @@
+"""A run's output files, report and display."""

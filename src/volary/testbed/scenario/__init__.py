@@ -1,0 +1,1 @@
+"""The scenario file, and the topology that it determines."""
