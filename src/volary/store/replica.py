@@ -27,7 +27,7 @@ from volary.store.peers import Peers
 from volary.store.retention.archive import Archive
 from volary.store.retention.collection import PayloadCollector
 from volary.store.retention.snapshots import Snapshots
-from volary.store.status import describe_status
+from volary.store.status import StatusReporter
 from volary.store.submit.payload_repair import PayloadRepair
 from volary.store.submit.submission import Submissions
 from volary.store.submit.uploads import Uploads
@@ -86,6 +86,17 @@ class Replica:
         self.step_process = StepProcess(blobs.directory, config.step_thread_count)
         self.committer = Committer(ledger, chain, blobs, self.repair, self.pacing, self.step_process)
         self.scheduler = CommitScheduler(ledger, self.committer, self.list_replica_health)
+        self.status_reporter = StatusReporter(
+            member_id=self.member_id,
+            membership=self.membership,
+            ledger=self.ledger,
+            outcomes=self.outcomes,
+            pacing=self.pacing,
+            publisher=self.publisher,
+            committer=self.committer,
+            supervisor=self.supervisor,
+            list_replica_health=self.list_replica_health,
+        )
 
     async def close(self) -> None:
         for part in (self.submissions, self.committer, self.chain, self.ledger, self.blobs, self.peers, self._metadata):
@@ -124,4 +135,4 @@ class Replica:
         return [self.get_health(), *map(self.peers.get_health, self.peers.list_peers())]
 
     async def get_status(self) -> Status:
-        return describe_status(self)
+        return self.status_reporter.get_status()

@@ -1,65 +1,81 @@
 """Describes a replica's state, and names what the next version is waiting for."""
 
-from collections.abc import Sequence
-from typing import TYPE_CHECKING
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 
 from volary.protocol.messages import ReplicaHealth, Status
 from volary.protocol.roster import Role
-
-if TYPE_CHECKING:
-    from volary.store.replica import Replica
-
-
-def describe_status(replica: "Replica") -> Status:
-    replicas = replica.list_replica_health()
-    publication, roster = replica.publisher.publication, replica.membership.roster
-    trainer_count = len(roster.select_members(Role.TRAINER))
-    waiting_for, explanation = _find_outage(replica, replicas) or _describe_progress(replica, trainer_count)
-    return Status(
-        replica=replica.member_id,
-        head=publication.head if publication else None,
-        seconds_since_commit=replica.pacing.get_seconds_since_commit() if publication else None,
-        pending_count=len(replica.ledger.view.pending),
-        parameters=roster.parameters,
-        trainer_count=trainer_count,
-        replicas=tuple(sorted(replicas, key=lambda health: health.member_id)),
-        pinned_versions=replica.ledger.view.pins,
-        refused_proposals=dict(replica.committer.refused_proposals),
-        waiting_for=waiting_for,
-        explanation=explanation,
-    )
+from volary.store.chain.outcomes import Outcomes
+from volary.store.commit.committer import Committer
+from volary.store.commit.pacing import Pacing
+from volary.store.commit.publisher import Publisher
+from volary.store.ledger.membership import Membership
+from volary.store.ledger.transactions import Ledger
+from volary.store.supervisor import EtcdSupervisor
 
 
-def _find_outage(replica: "Replica", replicas: Sequence[ReplicaHealth]) -> tuple[str, str] | None:
-    majority_size = replica.membership.majority_size
-    reachable_count = sum(health.state != "unreachable" for health in replicas)
-    full_replicas = [health.member_id for health in replicas if health.state == "disk_full"]
-    if replica.ledger.view.control.is_halted:
-        return "recovery", "a client proved that confirmed data was lost; an admin must run `volary store recover`"
-    if reachable_count < majority_size:
-        return "quorum", f"{reachable_count} of {len(replicas)} replicas are reachable, {majority_size} are needed"
-    if not replica.publisher.is_caught_up:
-        cause = replica.supervisor and replica.supervisor.wait_reason
-        return "catch_up", f"{replica.member_id} is catching up" + (f": {cause}" if cause else "")
-    if not replica.publisher.is_ready:
-        return "quorum", f"the etcd member of {replica.member_id} has no contact with a majority"
-    if replica.publisher.is_lagging and not replica.is_disk_full:
-        return "catch_up", f"{replica.member_id} cannot index version {replica.ledger.view.head.version}"
-    if reachable_count - len(full_replicas) < majority_size:
-        return "disk_space", f"free disk space is below min_free_disk_bytes at {', '.join(full_replicas)}"
-    return None
+@dataclass(frozen=True)
+class StatusReporter:
+    member_id: str
+    membership: Membership
+    ledger: Ledger
+    outcomes: Outcomes
+    pacing: Pacing
+    publisher: Publisher
+    committer: Committer
+    supervisor: EtcdSupervisor | None
+    list_replica_health: Callable[[], list[ReplicaHealth]]
 
+    def get_status(self) -> Status:
+        replicas = self.list_replica_health()
+        publication, roster = self.publisher.publication, self.membership.roster
+        trainer_count = len(roster.select_members(Role.TRAINER))
+        waiting_for, explanation = self._find_outage(replicas) or self._describe_progress(trainer_count)
+        return Status(
+            replica=self.member_id,
+            head=publication.head if publication else None,
+            seconds_since_commit=self.pacing.get_seconds_since_commit() if publication else None,
+            pending_count=len(self.ledger.view.pending),
+            parameters=roster.parameters,
+            trainer_count=trainer_count,
+            replicas=tuple(sorted(replicas, key=lambda health: health.member_id)),
+            pinned_versions=self.ledger.view.pins,
+            refused_proposals=dict(self.committer.refused_proposals),
+            waiting_for=waiting_for,
+            explanation=explanation,
+        )
 
-def _describe_progress(replica: "Replica", trainer_count: int) -> tuple[str, str]:
-    view = replica.ledger.view
-    version, buffer_size = view.head.version + 1, view.roster.parameters.buffer_size
-    if view.is_sealed and (missing_count := len(replica.outcomes.missing_since)):
-        return "payloads", f"version {version} waits for trainers to upload {missing_count} lost payloads again"
-    if view.is_sealed or view.can_seal():
-        return "step", f"version {version} is being computed"
-    explanation = f"version {version} has {view.count_mergeable_updates()} of the {buffer_size} updates that it needs"
-    if trainer_count < buffer_size:
-        explanation += f"; the roster has only {trainer_count} trainers, so add trainers or lower buffer_size"
-    elif replica.pacing.is_starving:
-        explanation += "; any trainer that is running is asked for its partial work"
-    return "updates", explanation
+    def _find_outage(self, replicas: Sequence[ReplicaHealth]) -> tuple[str, str] | None:
+        majority_size = self.membership.majority_size
+        reachable_count = sum(health.state != "unreachable" for health in replicas)
+        full_replicas = [health.member_id for health in replicas if health.state == "disk_full"]
+        if self.ledger.view.control.is_halted:
+            return "recovery", "a client proved that confirmed data was lost; an admin must run `volary store recover`"
+        if reachable_count < majority_size:
+            return "quorum", f"{reachable_count} of {len(replicas)} replicas are reachable, {majority_size} are needed"
+        if not self.publisher.is_caught_up:
+            cause = self.supervisor and self.supervisor.wait_reason
+            return "catch_up", f"{self.member_id} is catching up" + (f": {cause}" if cause else "")
+        if not self.publisher.is_ready:
+            return "quorum", f"the etcd member of {self.member_id} has no contact with a majority"
+        if self.publisher.is_lagging and self.member_id not in full_replicas:
+            return "catch_up", f"{self.member_id} cannot index version {self.ledger.view.head.version}"
+        if reachable_count - len(full_replicas) < majority_size:
+            return "disk_space", f"free disk space is below min_free_disk_bytes at {', '.join(full_replicas)}"
+        return None
+
+    def _describe_progress(self, trainer_count: int) -> tuple[str, str]:
+        view = self.ledger.view
+        version, buffer_size = view.head.version + 1, view.roster.parameters.buffer_size
+        if view.is_sealed and (missing_count := len(self.outcomes.missing_since)):
+            return "payloads", f"version {version} waits for trainers to upload {missing_count} lost payloads again"
+        if view.is_sealed or view.can_seal():
+            return "step", f"version {version} is being computed"
+        explanation = (
+            f"version {version} has {view.count_mergeable_updates()} of the {buffer_size} updates that it needs"
+        )
+        if trainer_count < buffer_size:
+            explanation += f"; the roster has only {trainer_count} trainers, so add trainers or lower buffer_size"
+        elif self.pacing.is_starving:
+            explanation += "; any trainer that is running is asked for its partial work"
+        return "updates", explanation
