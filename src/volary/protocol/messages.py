@@ -8,6 +8,7 @@ import msgspec
 from volary.protocol.chain import Seal
 from volary.protocol.encoding import Count, Hash, PositiveCount
 from volary.protocol.errors import Reason
+from volary.protocol.evaluation import EvaluationStatus
 from volary.protocol.roster import Parameters, Signed
 from volary.protocol.update import BufferEntry
 
@@ -150,3 +151,4 @@ class Status(msgspec.Struct, frozen=True):
     waiting_for: str
     """`updates`, `step`, `payloads`, `quorum`, `disk_space`, `catch_up` or `recovery`."""
     explanation: str
+    evaluation: EvaluationStatus = EvaluationStatus()
