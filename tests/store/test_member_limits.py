@@ -68,7 +68,7 @@ async def test_largest_parameters_still_commit(cluster):
 
 
 async def test_manifest_reads_are_limited_per_member(cluster, monkeypatch):
-    monkeypatch.setattr("volary.store.api.members.MANIFESTS_PER_SECOND", 1)
+    monkeypatch.setattr("volary.store.api.objects.MANIFESTS_PER_SECOND", 1)
     request = Request("GET", "/v1/manifests?first=0&last=1023")
     reasons = [await send_request(cluster, name, request) for name in (OBSERVER_ID, OBSERVER_ID, AGGREGATOR_ID)]
     assert reasons == [None, Reason.RATE_LIMITED, None]

@@ -4,11 +4,9 @@ from collections.abc import Callable
 
 from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector
 
-from volary.store.replica import Replica
-
 
 class Metrics:
-    def __init__(self, replica: Replica) -> None:
+    def __init__(self) -> None:
         self.registry = registry = CollectorRegistry()
         ProcessCollector(registry=registry)
         self.refusals = Counter("volary_refusals", "Refused requests.", ["reason"], registry=registry)
@@ -20,16 +18,6 @@ class Metrics:
             registry=registry,
             buckets=(0.005, 0.01, 0.025, 0.05, 0.1, 0.15, 0.2, 0.25, 0.5, 1, 2.5, 5),
         )
-        gauges: dict[str, tuple[str, Callable[[], float]]] = {
-            "ready": ("1 while this replica serves clients.", lambda: replica.publisher.is_ready),
-            "halted": ("1 while the store awaits recovery.", lambda: replica.ledger.view.control.is_halted),
-            "head_version": ("Newest committed version.", lambda: replica.ledger.view.head.version),
-            "seconds_since_commit": ("Age of the last merging version.", replica.pacing.get_seconds_since_commit),
-            "pending_updates": ("Acknowledged updates with no outcome.", lambda: len(replica.ledger.view.pending)),
-            "buffer_size": ("Updates that a version needs.", lambda: replica.membership.roster.parameters.buffer_size),
-            "reachable_peers": ("Other replicas that answer.", lambda: len(replica.peers.list_reachable_peers())),
-            "free_disk_bytes": ("Free space under data_directory.", lambda: replica.free_disk_bytes),
-            "refused_proposals": ("Wrong proposals since start.", replica.committer.refused_proposals.total),
-        }
-        for name, (description, get_value) in gauges.items():
-            Gauge(f"volary_{name}", description, registry=registry).set_function(get_value)
+
+    def add_gauge(self, name: str, description: str, get_value: Callable[[], float]) -> None:
+        Gauge(f"volary_{name}", description, registry=self.registry).set_function(get_value)

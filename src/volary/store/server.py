@@ -16,12 +16,8 @@ from volary.identity.tls import create_server_context
 from volary.limits import raise_descriptor_limit
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Role
-from volary.store.api.access import AccessControl
-from volary.store.api.members import MemberApi
-from volary.store.api.peers import PeerApi
 from volary.store.config import StoreConfig
-from volary.store.dashboard import add_dashboard_routes
-from volary.store.metrics import Metrics
+from volary.store.endpoints import create_application
 from volary.store.replica import SQLITE_FILE_NAME, Replica
 from volary.store.supervisor import initialize_member
 from volary.store.tasks import ReplicaTasks
@@ -80,13 +76,9 @@ def _lock_directory(directory: Path) -> Iterator[None]:
 
 @contextlib.asynccontextmanager
 async def _serve_api(replica: Replica) -> AsyncIterator[None]:
-    config, metrics = replica.config, Metrics(replica)
-    access = AccessControl(replica, metrics)
-    app = web.Application(middlewares=[access.handle_request])
-    app.add_routes([*MemberApi(replica, access, metrics).list_routes(), *PeerApi(replica, access).list_routes()])
-    add_dashboard_routes(app, replica)
+    config = replica.config
     runner = web.AppRunner(
-        app,
+        create_application(replica),
         access_log=None,
         handler_cancellation=True,
         auto_decompress=False,

@@ -7,7 +7,6 @@ import asyncio
 import errno
 import logging
 from collections import Counter
-from collections.abc import Collection
 from dataclasses import dataclass
 
 from aiohttp import web
@@ -19,8 +18,11 @@ from volary.protocol.errors import IntegrityError, Reason, RefusalError, Unavail
 from volary.protocol.messages import Refusal
 from volary.protocol.roster import Role
 from volary.store.api.messages import create_json_response
+from volary.store.api.routes import Route, check_role
+from volary.store.commit.publisher import Publisher
+from volary.store.ledger.membership import Membership
+from volary.store.ledger.transactions import Ledger
 from volary.store.metrics import Metrics
-from volary.store.replica import Replica
 
 MAX_REQUESTS_PER_MEMBER = 64
 """In progress at one replica. Replicas are exempt."""
@@ -53,23 +55,27 @@ class _Caller:
 
 
 class AccessControl:
-    def __init__(self, replica: Replica, metrics: Metrics) -> None:
-        self._replica = replica
+    def __init__(self, membership: Membership, ledger: Ledger, publisher: Publisher, metrics: Metrics) -> None:
+        self._membership = membership
+        self._ledger = ledger
+        self._publisher = publisher
         self._metrics = metrics
         self._callers: dict[asyncio.Transport, _Caller] = {}
         self._connections: dict[str, list[asyncio.Transport]] = {}
         """By certificate fingerprint, oldest first."""
         self._prune_size = 0
         self._request_counts: Counter[str] = Counter()
-        replica.membership.listeners.append(self._close_revoked_connections)
+        membership.listeners.append(self._close_revoked_connections)
 
-    def get_identity(self, request: web.Request) -> Identity:
-        return self._get_caller(request).identity
+    def guard_route(self, route: Route) -> web.RouteDef:
+        async def handle_if_allowed(request: web.Request) -> web.StreamResponse:
+            caller = self._get_caller(request).identity
+            check_role(request, caller, route.roles)
+            if route.requires_ready:
+                self._publisher.check_ready()
+            return await route.handler(request, caller)
 
-    def check_role(self, request: web.Request, roles: Collection[Role]) -> None:
-        role = self.get_identity(request).role
-        if role not in roles:
-            raise RefusalError(Reason.ROLE_FORBIDDEN, f"role {role} may not call {request.method} on this path")
+        return web.route(route.method, route.path, handle_if_allowed)
 
     @web.middleware
     async def handle_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -106,12 +112,12 @@ class AccessControl:
 
     def _is_member(self, caller: _Caller) -> bool:
         identity = caller.identity
-        return self._replica.membership.has_certificate(identity.member_id, identity.role, caller.fingerprint)
+        return self._membership.has_certificate(identity.member_id, identity.role, caller.fingerprint)
 
     async def _check_newest_roster(self, caller: _Caller) -> None:
         """A member that was just added may be ahead of this replica's view."""
-        self._replica.publisher.check_ready()
-        await self._replica.ledger.refresh(barrier=False)
+        self._publisher.check_ready()
+        await self._ledger.refresh(barrier=False)
         if not self._is_member(caller):
             message = f"the roster does not list this certificate of {caller.identity.member_id}"
             raise RefusalError(Reason.NOT_A_MEMBER, message)

@@ -6,12 +6,23 @@ from typing import TypeVar
 import msgspec
 from aiohttp import web
 
+from volary.protocol.blobs import BlobKind
+from volary.protocol.encoding import Count, Hash
 from volary.protocol.errors import Reason, RefusalError
 
 MAX_MESSAGE_BYTES = 64 * 1024
 MAX_ROSTER_BYTES = 16 * 2**20
 
 T = TypeVar("T")
+
+
+class VersionPath(msgspec.Struct):
+    version: Count
+
+
+class BlobPath(msgspec.Struct):
+    kind: BlobKind
+    name: Hash
 
 
 def create_json_response(value: object, status: int = 200) -> web.Response:

@@ -1,0 +1,50 @@
+"""The endpoints that only admins call."""
+
+from dataclasses import dataclass
+
+from aiohttp import web
+
+from volary.identity.certificates import Identity
+from volary.protocol.roster import Role, Signed
+from volary.store.api.messages import (
+    MAX_ROSTER_BYTES,
+    VersionPath,
+    create_empty_response,
+    parse_fields,
+    read_message,
+)
+from volary.store.api.routes import Route
+from volary.store.chain.outcomes import WitnessChecker
+from volary.store.commit.roster_changes import RosterChanges
+from volary.store.retention.archive import Archive
+
+
+@dataclass(kw_only=True)
+class AdministrationApi:
+    roster_changes: RosterChanges
+    archive: Archive
+    witnesses: WitnessChecker
+
+    def list_routes(self) -> list[Route]:
+        return [
+            Route("PUT", "/v1/roster", self._put_roster, [Role.ADMIN]),
+            Route("PUT", "/v1/pins/{version}", self._pin_version, [Role.ADMIN]),
+            Route("DELETE", "/v1/pins/{version}", self._unpin_version, [Role.ADMIN]),
+            Route("POST", "/v1/recover", self._recover_store, [Role.ADMIN]),
+        ]
+
+    async def _put_roster(self, request: web.Request, caller: Identity) -> web.Response:
+        await self.roster_changes.change_roster(await read_message(request, Signed, MAX_ROSTER_BYTES))
+        return create_empty_response()
+
+    async def _pin_version(self, request: web.Request, caller: Identity) -> web.Response:
+        await self.archive.pin_version(parse_fields(request.match_info, VersionPath).version)
+        return create_empty_response()
+
+    async def _unpin_version(self, request: web.Request, caller: Identity) -> web.Response:
+        await self.archive.unpin_version(parse_fields(request.match_info, VersionPath).version)
+        return create_empty_response()
+
+    async def _recover_store(self, request: web.Request, caller: Identity) -> web.Response:
+        await self.witnesses.recover_store()
+        return create_empty_response()

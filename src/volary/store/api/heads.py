@@ -1,0 +1,64 @@
+"""The head poll, and the check of a client's witness against the head."""
+
+from dataclasses import dataclass
+
+from aiohttp import web
+
+from volary.identity.certificates import Identity
+from volary.protocol.messages import (
+    HeadQuery,
+    HeadResponse,
+    Witness,
+)
+from volary.store.api.messages import (
+    create_empty_response,
+    create_json_response,
+    parse_fields,
+    read_message,
+)
+from volary.store.api.routes import ANY_ROLE, Route
+from volary.store.chain.outcomes import Outcomes, WitnessChecker
+from volary.store.commit.pacing import Pacing
+from volary.store.commit.publisher import Publisher
+from volary.store.ledger.transactions import Ledger
+from volary.store.retention.archive import Archive
+from volary.store.retention.snapshots import Snapshots
+
+
+@dataclass(kw_only=True)
+class HeadApi:
+    publisher: Publisher
+    ledger: Ledger
+    pacing: Pacing
+    snapshots: Snapshots
+    archive: Archive
+    outcomes: Outcomes
+    witnesses: WitnessChecker
+
+    def list_routes(self) -> list[Route]:
+        return [
+            Route("GET", "/v1/head", self._poll_head, ANY_ROLE),
+            Route("POST", "/v1/witness", self._check_witness, ANY_ROLE),
+        ]
+
+    async def _poll_head(self, request: web.Request, caller: Identity) -> web.Response:
+        query = parse_fields(request.query, HeadQuery)
+        publication = await self.publisher.wait_for_head(query)
+        view = self.ledger.view
+        response = HeadResponse(
+            head=publication.signed_head,
+            manifest=publication.manifest,
+            roster_hash=view.roster_hash,
+            parameters=view.roster.parameters,
+            pending_count=self.pacing.mergeable_count,
+            is_starving=self.pacing.is_starving,
+            snapshot_version=self.snapshots.get_newest_version(publication.head.version),
+            oldest_version=self.archive.get_plan().oldest_version,
+            last_sequence=view.get_last_sequence(caller.member_id),
+            outcome=self.outcomes.get_cached_outcome(query.update_id) if query.update_id else None,
+        )
+        return create_json_response(response)
+
+    async def _check_witness(self, request: web.Request, caller: Identity) -> web.Response:
+        await self.witnesses.check_witness(await read_message(request, Witness))
+        return create_empty_response()

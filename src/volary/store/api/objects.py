@@ -1,0 +1,100 @@
+"""The endpoints that return stored objects: manifests, blobs, snapshots and the roster."""
+
+import asyncio
+from dataclasses import dataclass, field
+
+import msgspec
+from aiohttp import web
+
+from volary.codec.snapshot import compress_chunk
+from volary.identity.certificates import Identity
+from volary.protocol.blobs import BlobKind
+from volary.protocol.encoding import Count, decode_object
+from volary.protocol.errors import Reason, RefusalError
+from volary.protocol.messages import (
+    MAX_MANIFESTS_PER_REQUEST,
+)
+from volary.protocol.roster import Role, Signed
+from volary.store.api.downloads import DownloadPacer
+from volary.store.api.messages import (
+    BlobPath,
+    VersionPath,
+    create_json_response,
+    parse_fields,
+)
+from volary.store.api.routes import ANY_ROLE, Route, check_role
+from volary.store.blobs.replication import BlobMissingError, ReplicatedBlobs
+from volary.store.chain.index import ChainIndex
+from volary.store.ledger.transactions import Ledger
+from volary.store.metrics import Metrics
+from volary.store.retention.archive import Archive
+from volary.store.submit.uploads import RateLimiter
+
+MANIFESTS_PER_SECOND = 16 * MAX_MANIFESTS_PER_REQUEST
+"""Per member. A page is read on the event loop, which one member could otherwise occupy."""
+
+_UPDATE_READERS = (Role.REPLICA, Role.AGGREGATOR)
+
+
+class _BlobQuery(msgspec.Struct):
+    is_compressed: bool = False
+
+
+class _ManifestQuery(msgspec.Struct):
+    first: Count
+    last: Count
+
+
+@dataclass(kw_only=True)
+class ObjectApi:
+    ledger: Ledger
+    chain: ChainIndex
+    blobs: ReplicatedBlobs
+    archive: Archive
+    downloads: DownloadPacer
+    metrics: Metrics
+    _manifest_limiter: RateLimiter = field(default_factory=lambda: RateLimiter("manifests"), init=False)
+
+    def list_routes(self) -> list[Route]:
+        return [
+            Route("GET", "/v1/manifests", self._get_manifests, ANY_ROLE),
+            Route("GET", "/v1/blobs/{kind}/{name}", self._get_blob, ANY_ROLE),
+            Route("GET", "/v1/snapshots/{version}", self._get_snapshot, ANY_ROLE),
+            Route("GET", "/v1/roster", self._get_roster, ANY_ROLE),
+        ]
+
+    async def _get_manifests(self, request: web.Request, caller: Identity) -> web.Response:
+        query = parse_fields(request.query, _ManifestQuery)
+        if query.last - query.first >= MAX_MANIFESTS_PER_REQUEST:
+            raise RefusalError(Reason.BAD_REQUEST, f"first to last spans over {MAX_MANIFESTS_PER_REQUEST} versions")
+        member_id = caller.member_id
+        self._manifest_limiter.check_rate(member_id, MANIFESTS_PER_SECOND, max(0, query.last + 1 - query.first))
+        if query.last > self.ledger.view.head.version:
+            await self.ledger.refresh()
+        await self.chain.catch_up()
+        return create_json_response(self.chain.get_manifests(query.first, query.last))
+
+    async def _get_blob(self, request: web.Request, caller: Identity) -> web.StreamResponse:
+        path, query = parse_fields(request.match_info, BlobPath), parse_fields(request.query, _BlobQuery)
+        if query.is_compressed and path.kind is not BlobKind.CHUNK:
+            raise RefusalError(Reason.BAD_REQUEST, f"is_compressed requires kind {BlobKind.CHUNK}, not {path.kind}")
+        if path.kind is BlobKind.UPDATE:
+            check_role(request, caller, _UPDATE_READERS)
+        try:
+            data = await self.blobs.read_blob(path.kind, path.name)
+        except BlobMissingError as error:
+            raise RefusalError(Reason.NOT_FOUND, str(error)) from error
+        if query.is_compressed:
+            data = await asyncio.to_thread(compress_chunk, data)
+        response = await self.downloads.send_blob(request, data)
+        self.metrics.sent_bytes.labels(path.kind).inc(response.content_length or 0)
+        return response
+
+    async def _get_snapshot(self, request: web.Request, caller: Identity) -> web.Response:
+        version = parse_fields(request.match_info, VersionPath).version
+        return create_json_response(await self.archive.find_base_snapshot(version))
+
+    async def _get_roster(self, request: web.Request, caller: Identity) -> web.Response:
+        view = await self.ledger.refresh()
+        data = await self.blobs.read_blob(BlobKind.CHAIN, view.roster_hash)
+        return create_json_response(decode_object(data, Signed))

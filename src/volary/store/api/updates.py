@@ -1,0 +1,88 @@
+"""The endpoints that accept updates and report their outcomes."""
+
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+import msgspec
+from aiohttp import web
+
+from volary.identity.certificates import Identity
+from volary.identity.signatures import Signer
+from volary.protocol.encoding import Hash
+from volary.protocol.messages import (
+    SubmitQuery,
+    UploadProgress,
+)
+from volary.protocol.roster import Role
+from volary.protocol.update import UpdateHeader
+from volary.store.api.messages import (
+    create_json_response,
+    parse_fields,
+)
+from volary.store.api.routes import ANY_ROLE, Route
+from volary.store.chain.outcomes import Outcomes
+from volary.store.ledger.membership import Membership
+from volary.store.metrics import Metrics
+from volary.store.submit.submission import Submissions
+from volary.store.submit.uploads import RateLimiter, Uploads
+
+MIN_SUBMITS_PER_SECOND = 1.0
+"""Per trainer, however large `max_trainers_per_bank` is."""
+
+
+class _UpdatePath(msgspec.Struct):
+    update_id: Hash
+
+
+@dataclass(kw_only=True)
+class UpdateApi:
+    submissions: Submissions
+    uploads: Uploads
+    outcomes: Outcomes
+    membership: Membership
+    check_free_space: Callable[[], None]
+    signer: Signer
+    metrics: Metrics
+    bank_submits_per_second: int
+    _submit_limiter: RateLimiter = field(default_factory=lambda: RateLimiter("submits"), init=False)
+
+    def list_routes(self) -> list[Route]:
+        return [
+            Route("PUT", "/v1/updates/{update_id}", self._submit_update, [Role.TRAINER]),
+            Route("GET", "/v1/updates/{update_id}", self._get_outcome, ANY_ROLE),
+            Route("GET", "/v1/uploads/{update_id}", self._get_upload_progress, [Role.TRAINER]),
+        ]
+
+    async def _submit_update(self, request: web.Request, caller: Identity) -> web.Response:
+        trainer = caller.member_id
+        trainers_per_bank = self.membership.roster.parameters.max_trainers_per_bank
+        submit_rate = max(MIN_SUBMITS_PER_SECOND, self.bank_submits_per_second / trainers_per_bank)
+        self._submit_limiter.check_rate(trainer, submit_rate)
+        update_id = parse_fields(request.match_info, _UpdatePath).update_id
+        query = parse_fields(request.query, SubmitQuery)
+        receive_time = None
+
+        async def receive_payload() -> bytes:
+            nonlocal receive_time
+            self.check_free_space()
+            size, body = query.payload_size, request.content
+            payload = await self.uploads.receive_payload(trainer, update_id, query.offset, size, body)
+            receive_time = time.monotonic()
+            self.metrics.received_bytes.inc(len(payload))
+            return payload
+
+        header = UpdateHeader(trainer, query.sequence, query.base_version, query.payload_hash)
+        acknowledgement = await self.submissions.submit_update(update_id, header, query, receive_payload)
+        if receive_time is not None:
+            self.metrics.acknowledgement_seconds.observe(time.monotonic() - receive_time)
+        return create_json_response(self.signer.sign(acknowledgement))
+
+    async def _get_outcome(self, request: web.Request, caller: Identity) -> web.Response:
+        update_id = parse_fields(request.match_info, _UpdatePath).update_id
+        return create_json_response(await self.outcomes.find_outcome(update_id))
+
+    async def _get_upload_progress(self, request: web.Request, caller: Identity) -> web.Response:
+        update_id = parse_fields(request.match_info, _UpdatePath).update_id
+        offset = self.uploads.get_offset(caller.member_id, update_id)
+        return create_json_response(UploadProgress(offset))

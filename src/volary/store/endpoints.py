@@ -1,0 +1,96 @@
+"""Assembles a replica's HTTP application: each group of handlers receives the services that it uses."""
+
+from collections.abc import Callable
+
+from aiohttp import web
+
+from volary.protocol.errors import Reason, RefusalError
+from volary.store.api.access import AccessControl
+from volary.store.api.administration import AdministrationApi
+from volary.store.api.aggregators import AggregatorApi
+from volary.store.api.downloads import DownloadPacer
+from volary.store.api.heads import HeadApi
+from volary.store.api.monitoring import MonitoringApi
+from volary.store.api.objects import ObjectApi
+from volary.store.api.peers import PeerApi
+from volary.store.api.routes import RouteGroup
+from volary.store.api.updates import UpdateApi
+from volary.store.dashboard import add_dashboard_routes
+from volary.store.metrics import Metrics
+from volary.store.replica import Replica
+
+
+def create_application(replica: Replica) -> web.Application:
+    metrics = _create_metrics(replica)
+    access = AccessControl(replica.membership, replica.ledger, replica.publisher, metrics)
+    app = web.Application(middlewares=[access.handle_request])
+    for group in _create_route_groups(replica, metrics):
+        app.add_routes(map(access.guard_route, group.list_routes()))
+    add_dashboard_routes(app, replica)
+    return app
+
+
+def _create_route_groups(replica: Replica, metrics: Metrics) -> list[RouteGroup]:
+    def check_free_space() -> None:
+        if replica.is_disk_full:
+            raise RefusalError(Reason.DISK_FULL, f"{replica.member_id} has {replica.free_disk_bytes} bytes free")
+
+    return [
+        UpdateApi(
+            submissions=replica.submissions,
+            uploads=replica.uploads,
+            outcomes=replica.outcomes,
+            membership=replica.membership,
+            check_free_space=check_free_space,
+            signer=replica.signer,
+            metrics=metrics,
+            bank_submits_per_second=replica.config.bank_submits_per_second,
+        ),
+        HeadApi(
+            publisher=replica.publisher,
+            ledger=replica.ledger,
+            pacing=replica.pacing,
+            snapshots=replica.snapshots,
+            archive=replica.archive,
+            outcomes=replica.outcomes,
+            witnesses=replica.witnesses,
+        ),
+        ObjectApi(
+            ledger=replica.ledger,
+            chain=replica.chain,
+            blobs=replica.blobs,
+            archive=replica.archive,
+            downloads=DownloadPacer(replica.config.download_bytes_per_second),
+            metrics=metrics,
+        ),
+        AdministrationApi(roster_changes=replica.roster_changes, archive=replica.archive, witnesses=replica.witnesses),
+        AggregatorApi(ledger=replica.ledger, committer=replica.committer),
+        MonitoringApi(get_status=replica.get_status, registry=metrics.registry),
+        PeerApi(
+            blobs=replica.blobs,
+            chain=replica.chain,
+            snapshots=replica.snapshots,
+            membership=replica.membership,
+            check_free_space=check_free_space,
+            supervisor=replica.supervisor,
+            get_health=replica.get_health,
+        ),
+    ]
+
+
+def _create_metrics(replica: Replica) -> Metrics:
+    metrics = Metrics()
+    gauges: dict[str, tuple[str, Callable[[], float]]] = {
+        "ready": ("1 while this replica serves clients.", lambda: replica.publisher.is_ready),
+        "halted": ("1 while the store awaits recovery.", lambda: replica.ledger.view.control.is_halted),
+        "head_version": ("Newest committed version.", lambda: replica.ledger.view.head.version),
+        "seconds_since_commit": ("Age of the last merging version.", replica.pacing.get_seconds_since_commit),
+        "pending_updates": ("Acknowledged updates with no outcome.", lambda: len(replica.ledger.view.pending)),
+        "buffer_size": ("Updates that a version needs.", lambda: replica.membership.roster.parameters.buffer_size),
+        "reachable_peers": ("Other replicas that answer.", lambda: len(replica.peers.list_reachable_peers())),
+        "free_disk_bytes": ("Free space under data_directory.", lambda: replica.free_disk_bytes),
+        "refused_proposals": ("Wrong proposals since start.", replica.committer.refused_proposals.total),
+    }
+    for name, (description, get_value) in gauges.items():
+        metrics.add_gauge(name, description, get_value)
+    return metrics
