@@ -6,7 +6,6 @@ import signal
 import subprocess
 import sys
 import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -21,7 +20,7 @@ from volary.cli.main import create_app
 from volary.configuration import save_config
 from volary.fraud.evaluation.metrics import compute_auprc
 from volary.fraud.evaluation.monitor import LAST_GOOD_FILE_NAME
-from volary.fraud.input.local_data import DataConfig, LocalData, ResamplingOptimizer
+from volary.fraud.input.local_data import DataConfig
 from volary.fraud.model.files import save_model
 from volary.fraud.model.network import FraudModel, design_model, encode_specification
 from volary.fraud.training.loop import WorkSchedule, run_training
@@ -133,19 +132,3 @@ def test_slow_trainer_submits_partial_work_before_it_is_stale(cluster):
             stop.set()
     for future in futures:
         future.result()
-
-
-def test_training_covers_a_file_that_exceeds_the_sample(tmp_path):
-    path = write_records(tmp_path / "data.parquet", GENERATOR.generate_test_columns(1000)[0])
-    config = DataConfig(path=path, sample_byte_count=40_000)
-    data = LocalData(config, GENERATOR.schema, np.random.default_rng(0))
-    sample = data.draw_sample()
-    assert len(sample.training) < sample.training_record_count / 2
-    optimizer = LocalOptimizer(FraudModel(SPECIFICATION), sample.training, np.random.default_rng(0))
-    seen_rows, deadline = set(), time.monotonic() + 60
-    with ResamplingOptimizer(optimizer, data, sample.training_record_count) as resampling_optimizer:
-        while len(seen_rows) < sample.training_record_count and time.monotonic() < deadline:
-            resampling_optimizer.run_steps(8)
-            seen_rows.update(map(bytes, optimizer.dataset.numeric))
-    assert len(seen_rows) == sample.training_record_count
-    assert seen_rows.isdisjoint(map(bytes, sample.holdout.numeric))

@@ -10,7 +10,6 @@ import pytest
 
 from volary.fraud.input import table_files
 from volary.fraud.input.dataset import encode_columns
-from volary.fraud.input.sampling import draw_sample
 from volary.fraud.input.schema import MISSING_CATEGORY_KEY, FeatureSchema, compute_text_keys, is_identifier
 from volary.fraud.input.table_files import CsvOptions
 from volary.fraud.input.tabular import infer_schema, read_dataset
@@ -206,27 +205,3 @@ def test_inferred_schema_omits_a_column_that_some_files_lack(tmp_path, caplog):
     first = write_parquet(tmp_path, TYPED_COLUMNS | {"branch": ["a", "b", "c"]}, "first.parquet")
     assert infer_schema([first, write_parquet(tmp_path, TYPED_COLUMNS, "second.parquet")]) == SCHEMA
     assert "['branch'] are not features" in caplog.text
-
-
-def sample_sorted_stream(seed):
-    """Each record's amount is its index. The last 200 of 50,000 records are the fraud."""
-    schema = FeatureSchema(numeric_columns=("amount",))
-    indices = np.arange(50_000)
-    dataset = encode_columns(schema, {"amount": indices, "is_fraud": indices >= 49_800})
-    batches = (dataset.select_rows(slice(start, start + 7000)) for start in range(0, 50_000, 7000))
-    sample = draw_sample(batches, schema, np.random.default_rng(seed), byte_count=28_000)
-    assert sum(array.nbytes for array in sample.training.get_arrays()) <= 28_000
-    return [np.sinh(part.numeric[:, 0].astype(float)).round().astype(int) for part in (sample.training, sample.holdout)]
-
-
-def test_sample_of_a_sorted_stream_is_uniform_and_disjoint_from_the_holdout():
-    training, holdout = sample_sorted_stream(0)
-    assert len(set(training)) == len(training)
-    assert set(range(49_800, 50_000)) <= {*training, *holdout}
-    counts, _ = np.histogram(training, 10, (0, 49_799))
-    assert np.abs(counts - 300).max() < 60
-    assert len(holdout) == pytest.approx(5000, rel=0.05)
-    other_training, other_holdout = sample_sorted_stream(1)
-    assert set(other_training) != set(training)
-    assert set(other_holdout) == set(holdout)
-    assert not set(holdout) & {*training, *other_training}

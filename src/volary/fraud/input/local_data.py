@@ -1,8 +1,10 @@
-"""Training on a file that may exceed memory: a uniform sample, replaced in the background once it has been used."""
+"""Training on files that may change and may exceed memory: a uniform sample, replaced in the background."""
 
+import logging
 import threading
-from collections.abc import Iterator
-from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import CancelledError, ThreadPoolExecutor
 from pathlib import Path
 from typing import Annotated, Self
 
@@ -10,12 +12,21 @@ import msgspec
 import numpy as np
 
 from volary.fraud.input.dataset import Dataset
-from volary.fraud.input.sampling import DEFAULT_HOLDOUT_FRACTION, DEFAULT_SAMPLE_BYTE_COUNT, Sample, draw_sample
+from volary.fraud.input.discovery import FileRevision, list_files
+from volary.fraud.input.holdout import DEFAULT_HOLDOUT_FRACTION, HoldoutSplit, update_split
+from volary.fraud.input.sampling import DEFAULT_SAMPLE_BYTE_COUNT, Sample, draw_sample
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.input.table_files import CsvOptions
 from volary.fraud.input.tabular import stream_dataset
 from volary.fraud.training.optimizer import LocalOptimizer
 from volary.protocol.errors import InputError
+
+logger = logging.getLogger(__name__)
+
+_POLL_INTERVAL_SECONDS = 1.0
+_RETRY_INTERVAL_SECONDS = 60.0
+_MAX_UNSTABLE_POLL_COUNT = 5
+"""Files are read once they are equal in two consecutive polls, or after this many polls if they keep changing."""
 
 
 class DataConfig(CsvOptions, frozen=True, kw_only=True):
@@ -25,13 +36,20 @@ class DataConfig(CsvOptions, frozen=True, kw_only=True):
 
 
 class LocalData:
-    """Setting `stop` ends a pass over the file with CancelledError."""
+    """Setting `stop` ends a pass over the files, or a wait, with CancelledError."""
 
-    def __init__(self, config: DataConfig, schema: FeatureSchema, rng: np.random.Generator) -> None:
+    def __init__(
+        self, config: DataConfig, schema: FeatureSchema, rng: np.random.Generator, state_directory: Path | None = None
+    ) -> None:
+        """`state_directory` records the holdout split, so that a later change of it holds out no training record."""
         self.stop = threading.Event()
         self._config = config
         self._schema = schema
         self._rng = rng
+        self._sampled_files: list[FileRevision] = []
+        self._split = HoldoutSplit(config.holdout_fraction)
+        if state_directory is not None:
+            self._split = update_split(state_directory, config.holdout_fraction, config.path, self._stream_batches())
 
     def _stream_batches(self) -> Iterator[Dataset]:
         for batch in stream_dataset(self._config.path, self._schema, self._config):
@@ -39,27 +57,73 @@ class LocalData:
                 raise CancelledError
             yield batch
 
+    def _list_files(self) -> list[FileRevision]:
+        """A path that cannot be listed has no files. Reading it reports the cause."""
+        try:
+            return list_files(self._config.path)
+        except InputError:
+            return []
+
+    def wait_for_next_poll(self) -> None:
+        if self.stop.wait(_POLL_INTERVAL_SECONDS):
+            raise CancelledError
+
+    def detect_change(self) -> bool:
+        """Return whether the files differ from those of the last pass. If so, first wait for their writer to finish."""
+        if (files := self._list_files()) == self._sampled_files:
+            return False
+        for _ in range(_MAX_UNSTABLE_POLL_COUNT):
+            self.wait_for_next_poll()
+            previous_files, files = files, self._list_files()
+            if files == previous_files:
+                break
+        return True
+
     def draw_sample(self) -> Sample:
-        """Read and validate the whole file."""
+        """Read and validate every file."""
+        self._sampled_files = self._list_files()
         config = self._config
-        sample = draw_sample(
-            self._stream_batches(), self._schema, self._rng, config.holdout_fraction, config.sample_byte_count
-        )
+        sample = draw_sample(self._stream_batches(), self._schema, self._rng, self._split, config.sample_byte_count)
         if not len(sample.training):
-            raise InputError(f"{config.path}: the file has no records outside the holdout")
+            raise InputError(f"{config.path}: there are no records" + " outside the holdout" * bool(sample.holdout))
         return sample
 
 
-class ResamplingOptimizer:
-    """Gives `optimizer` a new sample whenever it has drawn as many rows as the current one holds."""
+def describe_sample(sample: Sample) -> dict[str, int]:
+    """Return the fields of a log record."""
+    return {
+        "record_count": sample.training_record_count,
+        "sampled_record_count": len(sample.training),
+        "holdout_record_count": sample.holdout_legitimate_count + sample.holdout_fraud_count,
+    }
 
-    def __init__(self, optimizer: LocalOptimizer, data: LocalData, training_record_count: int) -> None:
+
+def warn_of_missing_class(dataset: Dataset) -> None:
+    if dataset.labels.all() or not dataset.labels.any():
+        missing_class = "legitimate" if dataset.labels.any() else "fraud"
+        logger.warning(f"the training data has no {missing_class} record; check the label column of `data.path`")
+
+
+class ResamplingOptimizer:
+    """Gives `optimizer` a new sample when the files change, or when it has drawn as many rows as a partial one holds.
+
+    `on_refresh` receives the first sample of changed files, in the thread that calls `run_steps`. While the files are
+    unreadable, training continues on the previous sample.
+    """
+
+    def __init__(
+        self,
+        optimizer: LocalOptimizer,
+        data: LocalData,
+        training_record_count: int,
+        on_refresh: Callable[[Sample], None] = lambda _: None,
+    ) -> None:
         self._optimizer = optimizer
         self._data = data
-        self._is_partial = len(optimizer.dataset) < training_record_count
-        self._drawn_row_count = 0
+        self._on_refresh = on_refresh
         self._executor = ThreadPoolExecutor(1, "sampler")
-        self._next_sample: Future[Sample] | None = None
+        warn_of_missing_class(optimizer.dataset)
+        self._request_sample(training_record_count)
 
     def __enter__(self) -> Self:
         return self
@@ -68,12 +132,35 @@ class ResamplingOptimizer:
         self._data.stop.set()
         self._executor.shutdown()
 
+    def _request_sample(self, training_record_count: int) -> None:
+        self._drawn_row_count = 0
+        self._next_sample = self._executor.submit(self._wait_for_sample, training_record_count)
+
+    def _wait_for_sample(self, training_record_count: int) -> tuple[Sample, bool]:
+        """Return the next sample, and whether the files changed."""
+        has_changed, retry_time = False, None
+        while True:
+            row_count = len(self._optimizer.dataset)
+            is_exhausted = row_count < training_record_count and self._drawn_row_count >= row_count
+            is_due = is_exhausted if retry_time is None else time.monotonic() >= retry_time
+            if self._data.detect_change():
+                has_changed = is_due = True
+            if is_due:
+                try:
+                    return self._data.draw_sample(), has_changed
+                except InputError as error:
+                    retry_time = time.monotonic() + _RETRY_INTERVAL_SECONDS
+                    logger.error("the data is unreadable; training on the previous sample", extra={"error": str(error)})
+            self._data.wait_for_next_poll()
+
     def run_steps(self, step_count: int) -> None:
-        if self._next_sample is None:
-            if self._is_partial and self._drawn_row_count >= len(self._optimizer.dataset):
-                self._next_sample = self._executor.submit(self._data.draw_sample)
-        elif self._next_sample.done():
-            self._optimizer.set_dataset(self._next_sample.result().training)
-            self._next_sample, self._drawn_row_count = None, 0
+        if self._next_sample.done():
+            sample, has_changed = self._next_sample.result()
+            self._optimizer.set_dataset(sample.training)
+            self._request_sample(sample.training_record_count)
+            if has_changed:
+                logger.info("the data was refreshed", extra=describe_sample(sample))
+                warn_of_missing_class(sample.training)
+                self._on_refresh(sample)
         self._optimizer.run_steps(step_count)
         self._drawn_row_count += step_count * self._optimizer.config.batch_size

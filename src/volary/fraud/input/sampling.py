@@ -7,10 +7,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from volary.fraud.input.dataset import Dataset, allocate_dataset, concatenate_datasets
-from volary.fraud.input.schema import FeatureSchema, hash_categories
+from volary.fraud.input.holdout import HoldoutSplit
+from volary.fraud.input.schema import FeatureSchema
 
 DEFAULT_SAMPLE_BYTE_COUNT = 256 << 20
-DEFAULT_HOLDOUT_FRACTION = 0.1
 MAX_HOLDOUT_FRAUD_COUNT = 2_000
 MAX_HOLDOUT_LEGITIMATE_COUNT = 10_000
 
@@ -42,32 +42,34 @@ class Reservoir:
 class Sample:
     training: Dataset
     holdout: Dataset
-    """Disjoint from `training` of every sample of the same stream."""
+    """Disjoint from `training` of every sample with the same split, whatever the stream."""
     training_record_count: int
     """Records of the stream that are eligible for `training`."""
+    holdout_legitimate_count: int
+    holdout_fraud_count: int
+    """Held-out records of the stream by class. `holdout` caps each class, so its own fraud rate may be higher."""
 
 
 def draw_sample(
     batches: Iterable[Dataset],
     schema: FeatureSchema,
     rng: np.random.Generator,
-    holdout_fraction: float = DEFAULT_HOLDOUT_FRACTION,
+    split: HoldoutSplit | None = None,
     byte_count: int = DEFAULT_SAMPLE_BYTE_COUNT,
 ) -> Sample:
     """Sample each class separately, so that rare fraud rows are not thinned. `training` takes at most `byte_count`.
 
-    A hash of a record's index decides whether it is held out, so that does not depend on `rng`.
+    `holdout` does not depend on `rng`.
     """
+    split = split or HoldoutSplit()
     row_count = max(4, byte_count // sum(array.nbytes for array in allocate_dataset(schema, 1).get_arrays()))
     capacities = (row_count - row_count // 4, row_count // 4, MAX_HOLDOUT_LEGITIMATE_COUNT, MAX_HOLDOUT_FRAUD_COUNT)
-    reservoirs = [Reservoir(schema, capacity, rng) for capacity in capacities]
-    record_count = 0
+    rngs = (rng, rng, np.random.default_rng(0), np.random.default_rng(1))
+    reservoirs = [Reservoir(schema, *arguments) for arguments in zip(capacities, rngs, strict=True)]
     for batch in batches:
-        is_held_out = hash_categories("holdout", record_count + np.arange(len(batch))) < holdout_fraction * 2**32
-        strata = 2 * is_held_out + batch.labels
+        strata = 2 * split.is_held_out(batch) + batch.labels
         for stratum, reservoir in enumerate(reservoirs):
             reservoir.add_rows(batch, np.flatnonzero(strata == stratum))
-        record_count += len(batch)
     parts = [reservoir.get_rows() for reservoir in reservoirs]
-    training_record_count = reservoirs[0].seen_count + reservoirs[1].seen_count
-    return Sample(concatenate_datasets(parts[:2]), concatenate_datasets(parts[2:]), training_record_count)
+    counts = [reservoir.seen_count for reservoir in reservoirs]
+    return Sample(concatenate_datasets(parts[:2]), concatenate_datasets(parts[2:]), sum(counts[:2]), *counts[2:])

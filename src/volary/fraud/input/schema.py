@@ -13,6 +13,8 @@ from volary.configuration import Section
 DEFAULT_LABEL_COLUMN = "is_fraud"
 FEATURES_PER_NUMERIC_COLUMN = 3
 MISSING_CATEGORY_KEY = np.uint64(2**63)
+MIXING_ROUNDS = ((30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB), (31, 1))
+"""(shift, factor) of each round of the SplitMix64 finalizer."""
 
 _IDENTIFIER_PATTERN = re.compile(
     r"(.*_)?(pan|iban|ssn|(card|cc|account|acct|cardholder|customer)_?(id|no|nr|num|number|hash|token|name))"
@@ -99,9 +101,21 @@ def compute_text_keys(texts: Iterable[str]) -> NDArray[np.uint64]:
     return np.frombuffer(b"".join(blake3(text.encode()).digest(8) for text in texts), "<u8")
 
 
+def mix_bits(state: NDArray[np.uint64]) -> NDArray[np.uint64]:
+    """Apply the SplitMix64 finalizer."""
+    for shift, factor in MIXING_ROUNDS:
+        state = (state ^ (state >> np.uint64(shift))) * np.uint64(factor)
+    return state
+
+
+def compute_column_salts(columns: Iterable[str]) -> NDArray[np.uint64]:
+    return compute_text_keys(map(normalize_column_name, columns))
+
+
+def hash_salted_keys(salted_keys: NDArray[np.uint64]) -> NDArray[np.uint32]:
+    return (mix_bits(salted_keys) >> np.uint64(32)).astype(np.uint32)
+
+
 def hash_categories(column: str, keys: NDArray[np.integer]) -> NDArray[np.uint32]:
-    """Hash integer categories or text keys, salted with `column`, by the SplitMix64 finalizer."""
-    state = keys.astype(np.uint64) + compute_text_keys([normalize_column_name(column)])
-    state = (state ^ (state >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
-    state = (state ^ (state >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
-    return np.asarray((state ^ (state >> np.uint64(31))) >> np.uint64(32), np.uint32)
+    """Hash integer categories or text keys, salted with `column`."""
+    return hash_salted_keys(keys.astype(np.uint64) + compute_column_salts([column]))

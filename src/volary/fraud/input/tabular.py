@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from volary.fraud.input import columns
 from volary.fraud.input.dataset import Dataset, allocate_dataset, concatenate_datasets, encode_columns
+from volary.fraud.input.discovery import list_files
 from volary.fraud.input.schema import DEFAULT_LABEL_COLUMN, FeatureSchema, is_identifier, normalize_column_name
 from volary.fraud.input.table_files import CsvOptions, RawBatch, TableFile
 from volary.protocol.errors import InputError
@@ -130,9 +131,13 @@ def encode_batch(path: Path, schema: FeatureSchema, batch: RawBatch, decimal_mar
 def stream_dataset(
     path: Path, schema: FeatureSchema, options: CsvOptions | None = None, *, has_labels: bool = True
 ) -> Iterator[Dataset]:
-    """Yield every record of `path` in order. Without `has_labels` the label column is not read."""
-    options = options or CsvOptions()
+    """Yield every record of a file, directory or glob in order. Without `has_labels` the label column is not read."""
     names = [*schema.feature_columns, schema.label_column] if has_labels else schema.feature_columns
+    for file in list_files(path):
+        yield from _stream_file(file.path, schema, names, options or CsvOptions())
+
+
+def _stream_file(path: Path, schema: FeatureSchema, names: Sequence[str], options: CsvOptions) -> Iterator[Dataset]:
     file = TableFile(path, names, options)
     decimal_mark: str | None = options.decimal_mark
     for batch in file.read_batches(names):

@@ -1,18 +1,25 @@
-"""A trainer of the reference model on one local file."""
+"""A trainer of the reference model on local files."""
 
 import asyncio
 import functools
 import logging
 import threading
 from collections.abc import Callable
+from pathlib import Path
 
 import numpy as np
 
 from volary.client.download import fetch_genesis
 from volary.client.store_client import StoreClient
-from volary.fraud.evaluation.monitor import HoldoutMonitor, is_holdout_sufficient
+from volary.fraud.evaluation.monitor import (
+    MIN_LEGITIMATE_COUNT,
+    MIN_LOST_CASE_COUNT,
+    HoldoutMonitor,
+    is_holdout_sufficient,
+)
 from volary.fraud.input.dataset import Dataset
-from volary.fraud.input.local_data import DataConfig, LocalData, ResamplingOptimizer
+from volary.fraud.input.local_data import DataConfig, LocalData, ResamplingOptimizer, describe_sample
+from volary.fraud.input.sampling import Sample
 from volary.fraud.model.network import FraudModel, ModelSpecification, decode_specification
 from volary.fraud.training.controller import UpdateController
 from volary.fraud.training.loop import WorkSchedule, run_training
@@ -45,11 +52,35 @@ async def fetch_specification(config: TrainerConfig) -> ModelSpecification:
     return decode_specification(genesis.application)
 
 
-def create_monitor(config: TrainConfig, model: FraudModel, holdout: Dataset) -> HoldoutMonitor | None:
-    if is_holdout_sufficient(holdout):
-        return HoldoutMonitor(model, holdout, config.state_directory)
-    logger.warning("the holdout alarm is off: the holdout has too few records; raise `data.holdout_fraction`")
-    return None
+class RefreshedMonitor:
+    """Checks versions on the newest holdout. An alarm keeps the holdout that raised it, so a refresh cannot end it."""
+
+    def __init__(self, model: FraudModel, state_directory: Path) -> None:
+        self._model = model
+        self._state_directory = state_directory
+        self._monitor: HoldoutMonitor | None = None
+        self._next_holdout: Dataset | None = None
+
+    def set_sample(self, sample: Sample) -> None:
+        if is_holdout_sufficient(sample.holdout):
+            self._next_holdout = sample.holdout
+            return
+        effect = "is off" if self._monitor is None and self._next_holdout is None else "keeps the previous holdout"
+        logger.warning(
+            f"the holdout alarm {effect}: the holdout has {sample.holdout_fraud_count} fraud and"
+            f" {sample.holdout_legitimate_count} legitimate records, and needs {MIN_LOST_CASE_COUNT} and"
+            f" {MIN_LEGITIMATE_COUNT}"
+        )
+
+    def check_version(self, version: int) -> None:
+        if self._monitor is not None:
+            self._monitor.check_version(version)
+            if self._monitor.status is not None and self._monitor.status.is_alarm:
+                return
+        if self._next_holdout is not None:
+            self._monitor = HoldoutMonitor(self._model, self._next_holdout, self._state_directory)
+            self._next_holdout = None
+            self._monitor.check_version(version)
 
 
 def stop_at_version(final_version: int | None, stop: threading.Event, event: events.Event) -> None:
@@ -62,17 +93,18 @@ def run_node(config: TrainConfig, stop: threading.Event, on_ready: Callable[[], 
     logger.info("connecting to the store", extra={"replica_urls": config.replica_urls})
     model = FraudModel(asyncio.run(fetch_specification(config)))
     logger.info("reading the data", extra={"path": str(config.data.path)})
-    data = LocalData(config.data, model.specification.schema, np.random.default_rng())
+    data = LocalData(config.data, model.specification.schema, np.random.default_rng(), config.state_directory)
     sample = data.draw_sample()
     optimizer = LocalOptimizer(model, sample.training, np.random.default_rng(), config.optimizer)
     controller = UpdateController(optimizer, np.random.default_rng())
     observer = functools.partial(stop_at_version, config.final_version, stop)
+    monitor = RefreshedMonitor(model, config.state_directory)
+    monitor.set_sample(sample)
     with (
         Trainer(config, model.tensors, observer) as trainer,
-        ResamplingOptimizer(optimizer, data, sample.training_record_count) as resampling_optimizer,
+        ResamplingOptimizer(optimizer, data, sample.training_record_count, monitor.set_sample) as resampling_optimizer,
     ):
-        monitor = create_monitor(config, model, sample.holdout)
-        fields = {"record_count": sample.training_record_count, "sampled_record_count": len(sample.training)}
+        fields = describe_sample(sample)
         del sample  # The first sample is freed when the optimizer replaces it.
         logger.info("training starts", extra={"version": trainer.synchronize(), **fields})
         on_ready()

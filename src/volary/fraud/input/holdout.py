@@ -1,0 +1,107 @@
+"""Which records a trainer never trains on.
+
+Invariant: a record that was eligible for training is never held out later. Membership is a function of the record's
+features, so it survives any change of files, row order or labels. See journal/holdout-split.md.
+"""
+
+import logging
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from volary.files import create_directory, write_file_atomically
+from volary.fraud.input.dataset import Dataset
+from volary.fraud.input.schema import hash_categories, mix_bits
+from volary.protocol.encoding import decode_object, encode_object
+from volary.protocol.errors import InputError, IntegrityError
+
+logger = logging.getLogger(__name__)
+
+DEFAULT_HOLDOUT_FRACTION = 0.1
+SPLIT_FILE_NAME = "holdout_split"
+
+_STEPS_PER_UNIT = 1024
+"""Numbers count to about 0.1%, so that storing them as float32 or with fewer digits rarely changes a fingerprint."""
+_MISSING_STEP = 2**24
+
+
+def compute_fingerprints(dataset: Dataset) -> NDArray[np.uint64]:
+    """Hash the features of each record. The result must be the same in every release."""
+    steps = np.nan_to_num(np.rint(dataset.numeric * _STEPS_PER_UNIT), copy=False, nan=_MISSING_STEP)
+    words = np.concatenate([steps.astype(np.int32).view(np.uint32), dataset.categorical], axis=1, dtype=np.uint64)
+    factors = mix_bits(np.arange(1, words.shape[1] + 2, dtype=np.uint64)) | np.uint64(1)
+    return mix_bits(words @ factors[1:] + factors[0])
+
+
+@dataclass(frozen=True)
+class HoldoutSplit:
+    fraction: float = DEFAULT_HOLDOUT_FRACTION
+    trained_fingerprints: NDArray[np.uint64] = field(default_factory=lambda: np.empty(0, np.uint64))
+    """Sorted. Records within `fraction` that an earlier split gave to training."""
+
+    def is_held_out(self, dataset: Dataset) -> NDArray[np.bool_]:
+        fingerprints = compute_fingerprints(dataset)
+        is_held_out = fingerprints < np.uint64(int(self.fraction * 2**64))
+        if len(trained := self.trained_fingerprints):
+            candidates = fingerprints[is_held_out]
+            is_held_out[is_held_out] = trained.take(trained.searchsorted(candidates), mode="clip") != candidates
+        return is_held_out
+
+
+class _StoredSplit(msgspec.Struct, frozen=True):
+    fraction: float
+    trained_fingerprints: bytes
+
+
+def load_split(state_directory: Path) -> HoldoutSplit | None:
+    """Return the split with which the trainer last started, if it recorded one."""
+    path = state_directory / SPLIT_FILE_NAME
+    try:
+        stored = decode_object(path.read_bytes(), _StoredSplit)
+        return HoldoutSplit(stored.fraction, np.frombuffer(stored.trained_fingerprints, "<u8"))
+    except FileNotFoundError:
+        return None
+    except (OSError, IntegrityError, ValueError) as error:
+        raise InputError(f"{path}: cannot read the holdout split: {error}") from error
+
+
+def update_split(state_directory: Path, fraction: float, data_path: Path, batches: Iterable[Dataset]) -> HoldoutSplit:
+    """Record and return the split for `fraction`. `batches` is read only if the split would gain training records."""
+    previous = load_split(state_directory)
+    if previous is not None and previous.fraction == fraction:
+        return previous
+    split = HoldoutSplit(fraction, previous.trained_fingerprints) if previous else HoldoutSplit(fraction)
+    lock_path = state_directory / "lock"  # Created at the trainer's first start and never written.
+    if previous is not None and fraction > previous.fraction:
+        split = _exclude_records(split, (batch.select_rows(~previous.is_held_out(batch)) for batch in batches))
+    elif previous is None and lock_path.exists():
+        is_unchanged = data_path.is_file() and data_path.stat().st_ctime_ns <= lock_path.stat().st_mtime_ns
+        split = _exclude_records(split, _omit_index_holdout(batches, fraction) if is_unchanged else batches)
+    try:
+        create_directory(state_directory)
+        stored = _StoredSplit(fraction, split.trained_fingerprints.astype("<u8").tobytes())
+        write_file_atomically(state_directory / SPLIT_FILE_NAME, encode_object(stored))
+    except OSError as error:
+        raise InputError(f"state_directory {state_directory}: {error}") from error
+    return split
+
+
+def _omit_index_holdout(batches: Iterable[Dataset], fraction: float) -> Iterable[Dataset]:
+    """Yield the training records of releases up to 0.5.0, which held out by a hash of the row index."""
+    record_count = 0
+    for batch in batches:
+        yield batch.select_rows(hash_categories("holdout", record_count + np.arange(len(batch))) >= fraction * 2**32)
+        record_count += len(batch)
+
+
+def _exclude_records(split: HoldoutSplit, trained_batches: Iterable[Dataset]) -> HoldoutSplit:
+    parts = [compute_fingerprints(batch.select_rows(split.is_held_out(batch))) for batch in trained_batches]
+    logger.warning(
+        "records that were already trained on stay out of the holdout; it reaches `holdout_fraction` with new records",
+        extra={"excluded_record_count": sum(map(len, parts))},
+    )
+    return HoldoutSplit(split.fraction, np.unique(np.concatenate([split.trained_fingerprints, *parts])))

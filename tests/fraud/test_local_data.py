@@ -1,0 +1,147 @@
+"""Sampling, the holdout split and the refresh of a running trainer. A record's amount is its index."""
+
+import os
+import time
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.csv
+import pyarrow.parquet
+import pytest
+
+from volary.fraud.input import local_data
+from volary.fraud.input.dataset import encode_columns
+from volary.fraud.input.holdout import compute_fingerprints
+from volary.fraud.input.local_data import DataConfig, LocalData, ResamplingOptimizer
+from volary.fraud.input.sampling import draw_sample
+from volary.fraud.input.schema import FeatureSchema, hash_categories
+from volary.fraud.model.network import FraudModel, design_model
+from volary.fraud.training.optimizer import LocalOptimizer
+
+SCHEMA = FeatureSchema(numeric_columns=("amount",), categorical_columns=("merchant",))
+
+
+@pytest.fixture(autouse=True)
+def shorten_poll_interval(monkeypatch):
+    monkeypatch.setattr(local_data, "_POLL_INTERVAL_SECONDS", 0.005)
+
+
+def create_columns(indices):
+    indices = np.asarray(indices)
+    return {"amount": indices + 0.1, "merchant": indices, "is_fraud": indices % 50 == 0}
+
+
+def write_records(path, indices, **changes):
+    write_table = pyarrow.csv.write_csv if path.suffix == ".csv" else pyarrow.parquet.write_table
+    path.parent.mkdir(exist_ok=True)
+    write_table(pa.table(create_columns(indices) | changes), path.with_suffix(".tmp"))
+    return path.with_suffix(".tmp").replace(path)
+
+
+def get_indices(dataset):
+    return set(np.sinh(dataset.numeric[:, 0].astype(float)).round().astype(int).tolist())
+
+
+def split_records(path, state_directory=None, **options):
+    data = LocalData(DataConfig(path=path, **options), SCHEMA, np.random.default_rng(0), state_directory)
+    sample = data.draw_sample()
+    return get_indices(sample.training), get_indices(sample.holdout)
+
+
+def test_sample_of_a_sorted_stream_is_uniform_and_keeps_every_fraud():
+    indices = np.arange(50_000)
+    dataset = encode_columns(SCHEMA, create_columns(indices) | {"is_fraud": indices >= 49_800})
+    batches = [dataset.select_rows(slice(start, start + 7000)) for start in range(0, 50_000, 7000)]
+    sample, other = (draw_sample(batches, SCHEMA, np.random.default_rng(seed), byte_count=44_000) for seed in (0, 1))
+    assert sum(array.nbytes for array in sample.training.get_arrays()) <= 44_000
+    training, holdout = get_indices(sample.training), get_indices(sample.holdout)
+    assert len(training) == len(sample.training)
+    assert set(range(49_800, 50_000)) <= training | holdout
+    assert np.abs(np.histogram(list(training), 10, (0, 49_799))[0] - 300).max() < 60
+    assert len(holdout) == sample.holdout_fraud_count + sample.holdout_legitimate_count == pytest.approx(5000, rel=0.05)
+    assert get_indices(other.training) != training
+    assert get_indices(other.holdout) == holdout
+
+
+def test_fingerprints_never_change():
+    dataset = encode_columns(SCHEMA, {"amount": np.array([-12.5, np.nan]), "merchant": np.array([7, 8])})
+    assert compute_fingerprints(dataset).tolist() == [13820678233711413307, 17542200742946036539]
+
+
+def test_membership_survives_a_change_of_rows_order_labels_and_format(tmp_path):
+    training, holdout = split_records(write_records(tmp_path / "old.parquet", range(6000)))
+    indices = np.random.default_rng(0).permutation(np.arange(200, 6200))
+    new_training, new_holdout = split_records(write_records(tmp_path / "new.csv", indices, is_fraud=indices % 3 == 0))
+    assert not new_holdout & training and not holdout & new_training
+    assert len(new_holdout) == pytest.approx(600, rel=0.15)
+
+
+def test_larger_holdout_fraction_holds_out_only_new_records(tmp_path):
+    path, state_directory = write_records(tmp_path / "data.parquet", range(3000)), tmp_path / "state"
+    training, holdout = split_records(path, state_directory)
+    assert split_records(path, state_directory, holdout_fraction=0.4) == (training, holdout)
+    _, new_holdout = split_records(write_records(path, range(6000)), state_directory, holdout_fraction=0.4)
+    assert not new_holdout & training
+    assert len(new_holdout - holdout) == pytest.approx(1200, rel=0.1)
+
+
+@pytest.mark.parametrize("was_replaced", [False, True])
+def test_upgrade_holds_out_no_record_that_the_index_split_trained_on(tmp_path, was_replaced):
+    path = write_records(tmp_path / "data.parquet", range(6000))
+    (tmp_path / "lock").touch()
+    if was_replaced:
+        os.utime(tmp_path / "lock", (0, 0))
+    trained = set(np.flatnonzero(was_replaced | (hash_categories("holdout", np.arange(6000)) >= 0.1 * 2**32)))
+    _, holdout = split_records(path, tmp_path)
+    assert not holdout & trained and bool(holdout) != was_replaced
+    _, new_holdout = split_records(write_records(path, range(200, 9000)), tmp_path)
+    assert not new_holdout & trained and len(new_holdout) > 250
+
+
+def train_until(optimizer, condition):
+    deadline = time.monotonic() + 60
+    while not condition():
+        assert time.monotonic() < deadline
+        optimizer.run_steps(4)
+
+
+def start_optimizer(config, on_refresh):
+    data = LocalData(config, SCHEMA, np.random.default_rng(0))
+    sample = data.draw_sample()
+    optimizer = LocalOptimizer(FraudModel(design_model(SCHEMA, 10_000)), sample.training, np.random.default_rng(0))
+    return optimizer, ResamplingOptimizer(optimizer, data, sample.training_record_count, on_refresh)
+
+
+def test_training_covers_files_that_exceed_the_sample(tmp_path):
+    path = write_records(tmp_path / "data.parquet", range(1000))
+    optimizer, resampling_optimizer = start_optimizer(DataConfig(path=path, sample_byte_count=5000), pytest.fail)
+    expected, seen = split_records(path)[0], set()
+    assert len(optimizer.dataset) < len(expected) / 2
+    with resampling_optimizer:
+        train_until(resampling_optimizer, lambda: seen.update(get_indices(optimizer.dataset)) or seen >= expected)
+    assert seen == expected
+
+
+def test_running_optimizer_follows_added_replaced_invalid_and_removed_files(tmp_path, caplog):
+    first_path, second_path = tmp_path / "day=1/part.parquet", tmp_path / "day=2/part.csv"
+    write_records(first_path, range(1000))
+    samples = []
+    optimizer, resampling_optimizer = start_optimizer(DataConfig(path=tmp_path), samples.append)
+
+    def expect_records(indices):
+        train_until(resampling_optimizer, lambda: samples)
+        assert get_indices(optimizer.dataset) | get_indices(samples.pop().holdout) == set(indices)
+
+    with resampling_optimizer:
+        write_records(second_path, range(1000, 2000))
+        expect_records(range(2000))
+        write_records(first_path, range(2000, 3000))
+        expect_records(range(1000, 3000))
+        first_path.write_bytes(b"PAR1")
+        train_until(resampling_optimizer, lambda: any(record.levelname == "ERROR" for record in caplog.records))
+        assert str(first_path) in caplog.records[-1].error and not samples
+        first_path.unlink()
+        expect_records(range(1000, 2000))
+        write_records(second_path, range(1, 50))
+        expect_records(range(1, 50))
+    assert "no fraud record" in caplog.text
