@@ -10,7 +10,8 @@ INSTALL := .venv/bin/python -m pip install --quiet --constraint requirements.loc
 install: .venv/installed
 	@scripts/install-etcd.sh
 
-demo: install
+demo: .venv/installed
+	-@scripts/install-etcd.sh
 	volary demo
 
 lint: .venv/installed-for-tests
