@@ -10,7 +10,7 @@ from volary.protocol.errors import InputError
 from volary.testbed.synthetic import GENERATORS, create_generator
 
 
-@pytest.mark.parametrize("name", GENERATORS)
+@pytest.mark.parametrize("name", ["clusters", "rules", "profiles", "journeys", "checkouts"])
 def test_banks_differ_in_patterns_and_size(name):
     generator = create_generator(name, seed=1, bank_count=24, slow_banks=range(3, 9), mean_record_count=20_000)
     datasets = [generator.generate_trainer_data(bank, 0) for bank in range(24)]

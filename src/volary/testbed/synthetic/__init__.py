@@ -7,10 +7,12 @@ from volary.testbed.synthetic.base import DEFAULT_MEAN_RECORD_COUNT, SyntheticGe
 from volary.testbed.synthetic.checkouts import CheckoutGenerator
 from volary.testbed.synthetic.clusters import ClusterGenerator
 from volary.testbed.synthetic.journeys import JourneyGenerator
+from volary.testbed.synthetic.payments import PaymentGenerator
 from volary.testbed.synthetic.profiles import ProfileGenerator
 from volary.testbed.synthetic.rules import RuleGenerator
+from volary.testbed.synthetic.skewed import SkewedGenerator
 
-__all__ = ["DEFAULT_MEAN_RECORD_COUNT", "GENERATORS", "SyntheticGenerator", "create_generator"]
+__all__ = ["DEFAULT_MEAN_RECORD_COUNT", "GENERATORS", "SkewedGenerator", "SyntheticGenerator", "create_generator"]
 
 GENERATORS: dict[str, type[SyntheticGenerator]] = {
     "clusters": ClusterGenerator,
@@ -18,6 +20,7 @@ GENERATORS: dict[str, type[SyntheticGenerator]] = {
     "profiles": ProfileGenerator,
     "journeys": JourneyGenerator,
     "checkouts": CheckoutGenerator,
+    "payments": PaymentGenerator,
 }
 
 

@@ -53,8 +53,7 @@ class SyntheticGenerator(ABC):
         self.mean_record_count = mean_record_count
         rng = np.random.default_rng([seed, _STRUCTURE_STREAM])
         self._draw_structure(rng)
-        self._fraud_rates = rng.uniform(*FRAUD_RATE_RANGE, bank_count)
-        self._pattern_shares = self._draw_pattern_shares(rng, slow_banks)
+        self._fraud_rates, self._pattern_shares = self._draw_banks(rng, slow_banks)
 
     @abstractmethod
     def _draw_structure(self, rng: np.random.Generator) -> None:
@@ -65,6 +64,12 @@ class SyntheticGenerator(ABC):
         self, rng: np.random.Generator, banks: NDArray[np.int64], patterns: NDArray[np.int16]
     ) -> Columns:
         """Return the schema's feature columns for records of `banks` with `patterns`."""
+
+    def _draw_banks(
+        self, rng: np.random.Generator, slow_banks: Sequence[int]
+    ) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+        """Return each bank's fraud rate, and each pattern's share of its frauds, indexed [bank, pattern]."""
+        return rng.uniform(*FRAUD_RATE_RANGE, self.bank_count), self._draw_pattern_shares(rng, slow_banks)
 
     def _draw_pattern_shares(self, rng: np.random.Generator, slow_banks: Sequence[int]) -> NDArray[np.float64]:
         """Common patterns are dealt from successive permutations, so each has nearly the same number of holders."""
@@ -83,20 +88,24 @@ class SyntheticGenerator(ABC):
 
     def _draw_unreported_patterns(self, rng: np.random.Generator, banks: NDArray[np.int64]) -> list[int]:
         """Return one pattern per element of `banks`, in that bank's proportions, for fraud that is labelled 0."""
-        return [rng.choice(PATTERN_COUNT, p=self._pattern_shares[bank]) for bank in banks]
+        return [rng.choice(len(shares), p=shares) for shares in self._pattern_shares[banks]]
 
     def get_pattern_holders(self, pattern: int) -> list[int]:
         """Return the indices of the banks at which `pattern` occurs."""
         return [int(bank) for bank in np.flatnonzero(self._pattern_shares[:, pattern])]
 
     def generate_trainer_columns(self, bank_index: int, trainer_index: int) -> tuple[Columns, NDArray[np.int16]]:
-        """Return one trainer's raw columns with the label, and its patterns. Record counts are log-normal."""
+        """Return one trainer's raw columns with the label, and its patterns."""
         rng = np.random.default_rng([self.seed, _TRAINER_STREAM, bank_index, trainer_index])
-        factor = np.clip(rng.lognormal(-(_RECORD_COUNT_DEVIATION**2) / 2, _RECORD_COUNT_DEVIATION), 0.125, 5)
+        factor = self._draw_size_factor(rng, bank_index, trainer_index)
         return self._generate_columns(rng, np.full(max(1, round(self.mean_record_count * factor)), bank_index))
 
+    def _draw_size_factor(self, rng: np.random.Generator, bank_index: int, trainer_index: int) -> float:
+        """Return the trainer's record count divided by `mean_record_count`."""
+        return float(np.clip(rng.lognormal(-(_RECORD_COUNT_DEVIATION**2) / 2, _RECORD_COUNT_DEVIATION), 0.125, 5))
+
     def generate_test_columns(self, row_count: int) -> tuple[Columns, NDArray[np.int16]]:
-        """Like `generate_trainer_columns`, for new records drawn equally from all banks."""
+        """Like `generate_trainer_columns`, for new records of the banks that `get_test_banks` returns."""
         return self._generate_columns(*self._draw_test_banks(row_count))
 
     def get_test_banks(self, row_count: int) -> NDArray[np.int64]:
