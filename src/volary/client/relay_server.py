@@ -14,10 +14,9 @@ from aiohttp import web
 from volary.client.store_client import StoreClient
 from volary.concurrency import Notifier, cancel_tasks
 from volary.configuration import Credentials
-from volary.identity.certificates import read_identity
+from volary.identity.certificates import read_fingerprint, read_identity
 from volary.identity.tls import create_server_context
 from volary.protocol.blobs import BlobKind
-from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError, VolaryError
 from volary.protocol.messages import Refusal
 from volary.protocol.roster import Role
@@ -200,6 +199,6 @@ class RelayServer:
         if identity.role is not Role.TRAINER or identity.bank != self._bank:
             raise RefusalError(Reason.ROLE_FORBIDDEN, f"{identity.member_id} is not a trainer of bank {self._bank}")
         member = self._client.roster.members.get(identity.member_id) if self._client.roster else None
-        if member is None or compute_hash(certificate) not in member.fingerprints:
+        if member is None or read_fingerprint(certificate) not in member.fingerprints:
             raise RefusalError(Reason.NOT_A_MEMBER, f"the certificate of {identity.member_id} is not in the roster")
         return identity.member_id

@@ -4,6 +4,8 @@ The issuer decides every field of a certificate except the public key. The subje
 CN=<bank>/<name>. Only replicas carry host names, so ordinary host name verification proves the replica role.
 """
 
+import base64
+import functools
 import ipaddress
 import re
 from collections.abc import Sequence
@@ -11,6 +13,7 @@ from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 
 from cryptography import x509
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
@@ -32,8 +35,13 @@ MAX_MEMBER_ID_LENGTH = 64
 """The X.509 limit on a common name."""
 
 _CLOCK_SKEW_ALLOWANCE = timedelta(days=1)
+_ORIGINAL_URI_PREFIX = "data:application/pkix-cert;base64,"
 NAME_PATTERN = r"[A-Za-z0-9][A-Za-z0-9._-]*"
 _MEMBER_ID_PATTERN = re.compile(f"({NAME_PATTERN})/({NAME_PATTERN})")
+_PARSE_ERRORS = (
+    *(ValueError, TypeError, UnsupportedAlgorithm, x509.InvalidVersion),
+    *(x509.ExtensionNotFound, x509.DuplicateExtension, x509.UnsupportedGeneralNameType),
+)
 _HOST_PATTERN = re.compile(r"[a-z0-9][a-z0-9._-]{0,252}")
 
 
@@ -75,7 +83,29 @@ def encode_certificate(certificate: x509.Certificate) -> bytes:
 
 
 def compute_fingerprint(certificate: x509.Certificate) -> str:
-    return compute_hash(encode_certificate(certificate))
+    """Return the hash under which a roster lists `certificate`. An extended certificate has that of its original."""
+    return compute_hash(encode_certificate(_find_original(certificate)))
+
+
+@functools.lru_cache(256)
+def read_fingerprint(der: bytes) -> str:
+    """Like `compute_fingerprint`, for a DER certificate. The issuer is not checked."""
+    try:
+        return compute_fingerprint(x509.load_der_x509_certificate(der))
+    except _PARSE_ERRORS:
+        return compute_hash(der)
+
+
+def _find_original(certificate: x509.Certificate) -> x509.Certificate:
+    for uri in _get_alternative_names(certificate).get_values_for_type(x509.UniformResourceIdentifier):
+        original = x509.load_der_x509_certificate(base64.b64decode(uri.removeprefix(_ORIGINAL_URI_PREFIX)))
+        if (original.subject, original.public_key()) == (certificate.subject, certificate.public_key()):
+            return original
+    return certificate
+
+
+def _get_alternative_names(certificate: x509.Certificate) -> x509.SubjectAlternativeName:
+    return certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
 
 
 def read_identity(der: bytes) -> Identity:
@@ -85,7 +115,7 @@ def read_identity(der: bytes) -> Identity:
         (common_name,) = subject.get_attributes_for_oid(NameOID.COMMON_NAME)
         (role,) = subject.get_attributes_for_oid(NameOID.ORGANIZATIONAL_UNIT_NAME)
         return Identity(*parse_member_id(str(common_name.value)), Role(str(role.value)))
-    except (ValueError, TypeError, x509.InvalidVersion, InputError) as error:
+    except (*_PARSE_ERRORS, InputError) as error:
         raise IntegrityError(f"not a member certificate: {error}") from error
 
 
@@ -140,13 +170,42 @@ def issue_certificate(
             x509.NameAttribute(NameOID.COMMON_NAME, identity.member_id),
         ]
     )
+    return _sign_certificate(authority, subject, public_key, _list_alternative_names(identity, hosts), validity_days)
+
+
+def extend_certificate(
+    authority: Authority, certificate: x509.Certificate, validity_days: int = DEFAULT_VALIDITY_DAYS
+) -> x509.Certificate:
+    """Issue `certificate` again with a new validity period. The result embeds the original and keeps its key and
+    fingerprint, so no roster changes, and revoking either revokes both."""
+    public_key = certificate.public_key()
+    is_member_certificate = certificate != authority.certificate and is_issued_by(certificate, authority.certificate)
+    if not is_member_certificate or not isinstance(public_key, PublicKey):
+        raise InputError(f"{certificate.subject.rfc4514_string()} is not a member certificate of this consortium")
+    original = _find_original(certificate)
+    uri = _ORIGINAL_URI_PREFIX + base64.b64encode(encode_certificate(original)).decode()
+    names = [*_get_alternative_names(original), x509.UniformResourceIdentifier(uri)]
+    return _sign_certificate(authority, original.subject, public_key, names, validity_days)
+
+
+def is_issued_by(certificate: x509.Certificate, authority_certificate: x509.Certificate) -> bool:
+    try:
+        certificate.verify_directly_issued_by(authority_certificate)
+    except (ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm):
+        return False
+    return True
+
+
+def _sign_certificate(
+    authority: Authority, subject: x509.Name, public_key: PublicKey, names: list[x509.GeneralName], validity_days: int
+) -> x509.Certificate:
     usage = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.CLIENT_AUTH, ExtendedKeyUsageOID.SERVER_AUTH])
     key_identifier = x509.AuthorityKeyIdentifier.from_issuer_public_key(authority.private_key.public_key())
     return (
         _create_builder(subject, authority.certificate.subject, public_key, validity_days, is_authority=False)
         .add_extension(usage, critical=False)
         .add_extension(key_identifier, critical=False)
-        .add_extension(x509.SubjectAlternativeName(_list_alternative_names(identity, hosts)), critical=False)
+        .add_extension(x509.SubjectAlternativeName(names), critical=False)
         .sign(authority.private_key, hashes.SHA256())
     )
 

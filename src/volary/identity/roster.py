@@ -10,7 +10,7 @@ from urllib.parse import urlsplit
 import msgspec
 from msgspec.structs import replace
 
-from volary.identity.certificates import parse_member_id
+from volary.identity.certificates import parse_member_id, read_fingerprint
 from volary.identity.signatures import Verifier
 from volary.protocol.encoding import compute_hash, encode_object
 from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError
@@ -46,7 +46,7 @@ def validate_roster_change(
             f"roster {roster.number} has parent {roster.parent}; expected {expected_number} with {expected_parent}",
         )
     admin = (current or roster).members.get(signer.member_id)
-    if admin is None or admin.role is not Role.ADMIN or compute_hash(signed.certificate) not in admin.fingerprints:
+    if admin is None or admin.role is not Role.ADMIN or read_fingerprint(signed.certificate) not in admin.fingerprints:
         raise RefusalError(Reason.SIGNATURE_INVALID, f"the roster does not list this certificate of {signer.member_id}")
     try:
         check_roster(roster, current)

@@ -1,16 +1,26 @@
-"""Signed objects: ECDSA with SHA-256 over the canonical bytes."""
+"""Signed objects: ECDSA with SHA-256 over the canonical bytes.
+
+Invariant: a signature holds for one chain only, although a model and its successors share their certificates.
+"""
 
 import functools
 from pathlib import Path
 from typing import TypeVar
 
 from cryptography import x509
-from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
+from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from volary.configuration import Credentials
-from volary.identity.certificates import Identity, PrivateKey, PublicKey, encode_certificate, read_identity
+from volary.identity.certificates import (
+    Identity,
+    PrivateKey,
+    PublicKey,
+    encode_certificate,
+    is_issued_by,
+    read_identity,
+)
 from volary.identity.pem import load_certificate, load_private_key
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import InputError, IntegrityError
@@ -22,13 +32,19 @@ _ALGORITHM = ec.ECDSA(hashes.SHA256())
 _CERTIFICATE_CACHE_SIZE = 256
 
 
-def sign_object(value: object, certificate: bytes, private_key: PrivateKey) -> Signed:
+def sign_object(value: object, certificate: bytes, private_key: PrivateKey, chain_id: str = "") -> Signed:
     body = encode_object(value)
-    return Signed(body, certificate, private_key.sign(body, _ALGORITHM))
+    return Signed(body, certificate, private_key.sign(_bind_to_chain(body, chain_id), _ALGORITHM), chain_id)
+
+
+def _bind_to_chain(body: bytes, chain_id: str) -> bytes:
+    """Return the bytes to sign. No body starts with a zero byte, so the two forms cannot be confused."""
+    return b"\0" + encode_object(chain_id) + body if chain_id else body
 
 
 class Signer:
-    def __init__(self, credentials: Credentials) -> None:
+    def __init__(self, credentials: Credentials, chain_id: str = "") -> None:
+        self.chain_id = chain_id
         certificate = load_certificate(credentials.certificate)
         self.certificate = encode_certificate(certificate)
         try:
@@ -37,14 +53,16 @@ class Signer:
             raise InputError(f"{credentials.certificate}: {error}") from error
         self._private_key = load_private_key(credentials.private_key, certificate)
 
-    def sign(self, value: object) -> Signed:
-        return sign_object(value, self.certificate, self._private_key)
+    def sign(self, value: object, chain_id: str | None = None) -> Signed:
+        return sign_object(value, self.certificate, self._private_key, self.chain_id if chain_id is None else chain_id)
 
 
 class Verifier:
     """Checks issuer, role and signature. Expiry and revocation are ignored, so that old signatures stay verifiable."""
 
-    def __init__(self, authority_certificate_path: Path) -> None:
+    def __init__(self, authority_certificate_path: Path, chain_id: str | None = None) -> None:
+        """With `chain_id` None, the first object that verifies selects the chain."""
+        self.chain_id = chain_id
         authority_certificate = load_certificate(authority_certificate_path)
         self._check_certificate = functools.lru_cache(_CERTIFICATE_CACHE_SIZE)(
             functools.partial(_check_certificate, authority_certificate)
@@ -56,19 +74,26 @@ class Verifier:
         if identity.role is not role:
             raise IntegrityError(f"signer {identity.member_id} has role {identity.role}, expected {role}")
         try:
-            public_key.verify(signed.signature, signed.body, _ALGORITHM)
+            public_key.verify(signed.signature, _bind_to_chain(signed.body, signed.chain_id), _ALGORITHM)
         except InvalidSignature as error:
             raise IntegrityError(f"invalid signature of {identity.member_id} on a {body_type.__name__}") from error
+        if self.chain_id is None:
+            self.chain_id = signed.chain_id
+        if signed.chain_id != self.chain_id:
+            actual, expected = _describe_chain(signed.chain_id), _describe_chain(self.chain_id)
+            raise IntegrityError(f"the {body_type.__name__} belongs to {actual}, expected {expected}")
         return decode_object(signed.body, body_type), identity
+
+
+def _describe_chain(chain_id: str) -> str:
+    return f"successor model {chain_id!r}" if chain_id else "the consortium's first model"
 
 
 def _check_certificate(authority_certificate: x509.Certificate, der: bytes) -> tuple[Identity, PublicKey]:
     identity = read_identity(der)
     certificate = x509.load_der_x509_certificate(der)
-    try:
-        certificate.verify_directly_issued_by(authority_certificate)
-    except (ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm) as error:
-        raise IntegrityError(f"the consortium's authority did not issue {identity.member_id}'s certificate") from error
+    if not is_issued_by(certificate, authority_certificate):
+        raise IntegrityError(f"the consortium's authority did not issue {identity.member_id}'s certificate")
     public_key = certificate.public_key()
     if not isinstance(public_key, PublicKey):
         raise IntegrityError(f"the key of {identity.member_id} is not an ECDSA key")

@@ -1,17 +1,10 @@
 """TLS 1.3 contexts that trust the consortium's authority and nothing else."""
 
-import logging
 import ssl
-from datetime import UTC, datetime, timedelta
-from pathlib import Path
 
 from volary.configuration import Credentials
-from volary.identity.pem import load_certificate
+from volary.identity.expiry import ExpiryMonitor
 from volary.protocol.errors import InputError
-
-_EXPIRY_WARNING_PERIOD = timedelta(days=30)
-
-logger = logging.getLogger(__name__)
 
 
 def create_server_context(credentials: Credentials, *, require_certificate: bool = False) -> ssl.SSLContext:
@@ -30,7 +23,7 @@ def create_client_context(credentials: Credentials) -> ssl.SSLContext:
 
 
 def _create_context(protocol: int, credentials: Credentials) -> ssl.SSLContext:
-    _check_expiry(credentials.certificate)
+    ExpiryMonitor(credentials.certificate, is_warning_due=True).check_expiry()
     context = ssl.SSLContext(protocol)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.verify_flags |= ssl.VERIFY_X509_STRICT
@@ -45,12 +38,3 @@ def _create_context(protocol: int, credentials: Credentials) -> ssl.SSLContext:
             f"{credentials.private_key}: cannot load it as the key of {credentials.certificate}: {error}"
         ) from error
     return context
-
-
-def _check_expiry(path: Path) -> None:
-    expiry_time = load_certificate(path).not_valid_after_utc
-    remaining_time = expiry_time - datetime.now(UTC)
-    if remaining_time <= timedelta(0):
-        raise InputError(f"{path}: the certificate expired on {expiry_time:%Y-%m-%d}; renew it")
-    if remaining_time < _EXPIRY_WARNING_PERIOD:
-        logger.warning("%s: the certificate expires on %s; renew it", path, f"{expiry_time:%Y-%m-%d}")

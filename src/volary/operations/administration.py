@@ -50,7 +50,7 @@ async def change_roster(client: StoreClient, signer: Signer, edit: Callable[[Ros
         roster = replace(edit(current), number=current.number + 1, parent=compute_roster_hash(signed))
         check_roster(roster, current)
         try:
-            await client.put_roster(signer.sign(roster))
+            await client.put_roster(signer.sign(roster, signed.chain_id))
         except RefusalError as error:
             if error.reason is not Reason.ROSTER_CONFLICT or backoff.is_expired:
                 raise

@@ -1,6 +1,7 @@
 """Who takes part, and under which parameters. Rosters form a hash chain of their own; each seal names one."""
 
 from enum import StrEnum
+from typing import Annotated
 
 import msgspec
 
@@ -15,12 +16,14 @@ class Role(StrEnum):
     OBSERVER = "observer"
 
 
-class Signed(msgspec.Struct, frozen=True):
+class Signed(msgspec.Struct, frozen=True, omit_defaults=True):
     """`body` (from `encode_object`) with the signer's DER certificate and its signature over `body`."""
 
     body: bytes
     certificate: bytes
     signature: bytes
+    chain_id: Annotated[str, msgspec.Meta(max_length=128)] = ""
+    """Empty for a consortium's first model, and unique for each successor model. The signature covers it."""
 
 
 class Member(msgspec.Struct, frozen=True, omit_defaults=True):

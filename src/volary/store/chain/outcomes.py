@@ -2,8 +2,8 @@
 
 import logging
 
+from volary.identity.certificates import read_fingerprint
 from volary.identity.signatures import Verifier
-from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import IntegrityError, Reason, RefusalError
 from volary.protocol.messages import Acknowledgement, Head, Outcome, UpdateState, Witness
 from volary.protocol.roster import Role, Signed
@@ -72,7 +72,7 @@ class WitnessChecker:
 
     def _is_current_signer(self, signed: Signed) -> bool:
         """The key of a revoked replica must not be able to halt the store."""
-        fingerprint = compute_hash(signed.certificate)
+        fingerprint = read_fingerprint(signed.certificate)
         replicas = self._ledger.view.roster.select_members(Role.REPLICA)
         return any(fingerprint in member.fingerprints for member in replicas.values())
 

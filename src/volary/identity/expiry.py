@@ -1,0 +1,33 @@
+"""Names the expiry of a node's own certificate. In TLS 1.3 the node itself would see only a closed connection."""
+
+import logging
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+from volary.identity.pem import load_certificate
+from volary.protocol.errors import InputError
+
+_WARNING_PERIOD = timedelta(days=30)
+_WARNING_INTERVAL = timedelta(days=1)
+_REMEDY = "an admin runs `volary consortium extend` on it, and the node is restarted with the result"
+
+logger = logging.getLogger(__name__)
+
+
+class ExpiryMonitor:
+    def __init__(self, path: Path, is_warning_due: bool = False) -> None:
+        self._path = path
+        self._expiry_time = load_certificate(path).not_valid_after_utc
+        self._next_warning_time = datetime.now(UTC) + (timedelta(0) if is_warning_due else _WARNING_INTERVAL)
+
+    @property
+    def is_expired(self) -> bool:
+        return datetime.now(UTC) >= self._expiry_time
+
+    def check_expiry(self) -> None:
+        """Raise InputError once the certificate has expired. Warn once a day during its last 30 days."""
+        if self.is_expired:
+            raise InputError(f"{self._path}: the certificate expired on {self._expiry_time:%Y-%m-%d}; {_REMEDY}")
+        if (now := datetime.now(UTC)) >= max(self._next_warning_time, self._expiry_time - _WARNING_PERIOD):
+            self._next_warning_time = now + _WARNING_INTERVAL
+            logger.warning("%s: the certificate expires on %s; renew it", self._path, f"{self._expiry_time:%Y-%m-%d}")
