@@ -23,6 +23,8 @@ from volary.operations.viewer import serve_viewer
 from volary.protocol.encoding import Hash
 from volary.protocol.errors import InputError
 from volary.protocol.messages import Outcome, Status, UpdateState
+from volary.protocol.verification import describe_alarm
+from volary.protocol.version_ranges import format_ranges
 
 STALL_SECONDS = 60
 """The longest gap between commits that promise 5 allows."""
@@ -114,7 +116,9 @@ def _print_status(status: Status) -> None:
     lines["Waiting for"] = f"{status.waiting_for}: {status.explanation}"
     lines["Pinned"] = ", ".join(map(str, status.pinned_versions))
     lines["Bad proposals"] = ", ".join(f"{name} ({count})" for name, count in status.refused_proposals.items())
-    for label, text in lines.items():
+    lines["Not verified"] = format_ranges(status.unverified_versions) if status.unverified_versions else ""
+    alarms = [("ALARM", describe_alarm(*alarm)) for alarm in status.mismatched_versions.items()]
+    for label, text in (*alarms, *lines.items()):
         if text:
             typer.echo(f"{label:<15}{text}")
     typer.echo()

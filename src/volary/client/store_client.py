@@ -11,9 +11,11 @@ from volary.client.failover import ReplicaSet
 from volary.client.transport import MIN_RESUMABLE_SIZE, Request, Transport
 from volary.codec.snapshot import decompress_chunk
 from volary.configuration import ClientConfig
-from volary.identity.certificates import REPLICA_DNS_NAME
+from volary.identity.certificates import REPLICA_DNS_NAME, read_fingerprint
+from volary.identity.expiry import ExpiryMonitor
 from volary.identity.signatures import Verifier
 from volary.identity.tls import create_client_context
+from volary.protocol.attribution import VersionUpdates
 from volary.protocol.blobs import BlobKind, verify_blob
 from volary.protocol.chain import Manifest, Snapshot
 from volary.protocol.encoding import Buffer, compute_hash, decode_object
@@ -33,6 +35,7 @@ from volary.protocol.messages import (
 )
 from volary.protocol.roster import Role, Roster, Signed
 from volary.protocol.update import UpdateHeader, compute_update_id
+from volary.protocol.verification import VerificationReports
 
 T = TypeVar("T")
 
@@ -75,6 +78,7 @@ class StoreClient:
         self.roster: Roster | None = None
         self._roster_hash: str | None = None
         self._context = create_client_context(config.credentials)
+        self._expiry = ExpiryMonitor(config.credentials.certificate)
         self._witnessed_failure_count = -1
         self.roster_urls: tuple[str, ...] = ()
         self._replica_fingerprints: set[str] = set()
@@ -230,6 +234,15 @@ class StoreClient:
     async def propose_version(self, proposal: Proposal) -> None:
         await self._call(Request("POST", "/v1/proposals", msgspec.json.encode(proposal), _SLOW_CALL_SECONDS))
 
+    async def get_version_updates(self, version: int) -> VersionUpdates:
+        return await self._call_json(Request("GET", f"/v1/versions/{version}/updates"), VersionUpdates)
+
+    async def get_verification_reports(self) -> VerificationReports:
+        return await self._call_json(Request("GET", "/v1/verifications"), VerificationReports)
+
+    async def put_verification_report(self, signed: Signed) -> None:
+        await self._call(Request("PUT", "/v1/verifications", msgspec.json.encode(signed), _SLOW_CALL_SECONDS))
+
     async def recover_store(self) -> None:
         await self._call(Request("POST", "/v1/recover", wait_seconds=_SLOW_CALL_SECONDS))
 
@@ -271,6 +284,7 @@ class StoreClient:
 
     async def _present_witness_if_due(self, url: str, stall_timeout: float) -> None:
         """Present the witness before the first poll or submit, and before the first one after any failure."""
+        self._expiry.check_expiry()
         if (failure_count := self.replicas.failure_count) != self._witnessed_failure_count:
             await self._send_witness(url, stall_timeout)
             self._witnessed_failure_count = failure_count
@@ -288,7 +302,7 @@ class StoreClient:
                 raise
 
     def _verify_signed(self, signed: Signed, body_type: type[T]) -> T:
-        if self._revoked_fingerprints and compute_hash(signed.certificate) in self._revoked_fingerprints:
+        if self._revoked_fingerprints and read_fingerprint(signed.certificate) in self._revoked_fingerprints:
             raise IntegrityError(f"{body_type.__name__} is signed with a revoked replica certificate")
         return self.verifier.verify(signed, body_type, Role.REPLICA)[0]
 

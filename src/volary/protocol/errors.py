@@ -27,6 +27,7 @@ class Reason(StrEnum):
     BUFFER_NOT_FULL = "buffer_not_full"
     PROPOSAL_MISMATCH = "proposal_mismatch"
     ROSTER_CONFLICT = "roster_conflict"
+    REPORT_CONFLICT = "report_conflict"
     ROSTER_INVALID = "roster_invalid"
     SIGNATURE_INVALID = "signature_invalid"
     DISK_FULL = "disk_full"

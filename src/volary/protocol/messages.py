@@ -11,6 +11,7 @@ from volary.protocol.errors import Reason
 from volary.protocol.evaluation import EvaluationStatus
 from volary.protocol.roster import Parameters, Signed
 from volary.protocol.update import BufferEntry
+from volary.protocol.version_ranges import VersionRanges
 
 MAX_POLL_SECONDS = 60.0
 MAX_MANIFESTS_PER_REQUEST = 1024
@@ -151,4 +152,8 @@ class Status(msgspec.Struct, frozen=True):
     waiting_for: str
     """`updates`, `step`, `payloads`, `quorum`, `disk_space`, `catch_up` or `recovery`."""
     explanation: str
+    mismatched_versions: dict[str, VersionRanges] = msgspec.field(default_factory=dict)
+    """Alarms: by member, the versions that differ from its recomputation. Either it or the store is wrong."""
+    unverified_versions: VersionRanges = ()
+    """No member has reported a recomputation that equals them."""
     evaluation: EvaluationStatus = EvaluationStatus()

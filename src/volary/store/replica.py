@@ -13,6 +13,7 @@ from volary.store.blobs.directory import BlobDirectory
 from volary.store.blobs.replication import ReplicatedBlobs
 from volary.store.chain.index import ChainIndex
 from volary.store.chain.outcomes import Outcomes, WitnessChecker
+from volary.store.chain.verifications import Verifications
 from volary.store.commit.committer import Committer
 from volary.store.commit.pacing import Pacing
 from volary.store.commit.publisher import Publisher
@@ -39,9 +40,10 @@ SQLITE_FILE_NAME = "metadata.sqlite"
 class Replica:
     def __init__(self, config: StoreConfig) -> None:
         self.config = config
-        self.signer = Signer(config.credentials)
+        chain_id = read_initial_roster(config.genesis_directory).chain_id
+        self.signer = Signer(config.credentials, chain_id)
         self.member_id = self.signer.identity.member_id
-        self.verifier = Verifier(config.credentials.authority_certificate)
+        self.verifier = Verifier(config.credentials.authority_certificate, chain_id)
         genesis = read_genesis_directory(config.genesis_directory).genesis
         self.genesis_data = encode_object(genesis)
         self._create_storage()
@@ -76,6 +78,7 @@ class Replica:
         self.witnesses = WitnessChecker(ledger, chain, self.outcomes, self.verifier)
         self.submissions = Submissions(layout, ledger, self.outcomes, blobs)
         self.uploads = Uploads()
+        self.verifications = Verifications(config.retention.update_versions, ledger, chain, self.verifier)
         self.roster_changes = RosterChanges(ledger, blobs, self.verifier, None if self.supervisor else self.member_id)
         self.pacing = Pacing(ledger)
         self.publisher = Publisher(self.signer, ledger, chain, self.pacing)
@@ -91,6 +94,7 @@ class Replica:
             membership=self.membership,
             ledger=self.ledger,
             outcomes=self.outcomes,
+            verifications=self.verifications,
             pacing=self.pacing,
             publisher=self.publisher,
             committer=self.committer,

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from volary.protocol.messages import ReplicaHealth, Status
 from volary.protocol.roster import Role
 from volary.store.chain.outcomes import Outcomes
+from volary.store.chain.verifications import Verifications
 from volary.store.commit.committer import Committer
 from volary.store.commit.pacing import Pacing
 from volary.store.commit.publisher import Publisher
@@ -20,6 +21,7 @@ class StatusReporter:
     membership: Membership
     ledger: Ledger
     outcomes: Outcomes
+    verifications: Verifications
     pacing: Pacing
     publisher: Publisher
     committer: Committer
@@ -43,6 +45,8 @@ class StatusReporter:
             refused_proposals=dict(self.committer.refused_proposals),
             waiting_for=waiting_for,
             explanation=explanation,
+            mismatched_versions=self.verifications.get_alarms(),
+            unverified_versions=self.verifications.get_unverified_versions(),
         )
 
     def _find_outage(self, replicas: Sequence[ReplicaHealth]) -> tuple[str, str] | None:

@@ -13,7 +13,7 @@ import msgspec
 from volary.concurrency import Batcher, Notifier
 from volary.protocol.chain import Seal
 from volary.protocol.encoding import decode_object, encode_object
-from volary.protocol.roster import Roster
+from volary.protocol.roster import Roster, Signed
 from volary.protocol.update import UpdateHeader
 from volary.store.ledger.view import (
     CONTROL_KEY,
@@ -24,6 +24,7 @@ from volary.store.ledger.view import (
     PINS_KEY,
     ROSTER_KEY,
     SEAL_KEY,
+    VERIFICATION_PREFIX,
     Control,
     InboxValue,
     LedgerHead,
@@ -176,6 +177,11 @@ class Ledger:
         if max_head_version is not None:
             comparisons.append(require_version_at_most(HEAD_KEY, max_head_version))
         return await self._write(comparisons, (PINS_KEY, encode_object(sorted(pins))))
+
+    async def replace_verification_report(self, member_id: str, report: Signed) -> bool:
+        """No submit, seal or commit compares this key, so a report cannot delay them."""
+        key = VERIFICATION_PREFIX + member_id
+        return await self._write(self.view.require_unchanged(key), (key, encode_object(report)))
 
     async def replace_control(self, control: Control) -> bool:
         return await self._write(self.view.require_unchanged(CONTROL_KEY), (CONTROL_KEY, encode_object(control)))

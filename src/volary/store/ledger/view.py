@@ -13,7 +13,7 @@ from volary.protocol.chain import Seal
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import Reason, RefusalError
 from volary.protocol.messages import SealedBuffer
-from volary.protocol.roster import Roster
+from volary.protocol.roster import Roster, Signed
 from volary.protocol.update import BufferEntry, UpdateHeader
 from volary.store.metadata.interface import Entry, ReadResult, RevisionEquals, ValueCompare
 
@@ -24,6 +24,7 @@ ROSTER_KEY = KEY_PREFIX + "roster"
 CONTROL_KEY = KEY_PREFIX + "control"
 PINS_KEY = KEY_PREFIX + "pins"
 INBOX_PREFIX = KEY_PREFIX + "inbox/"
+VERIFICATION_PREFIX = KEY_PREFIX + "verification/"
 
 CUT_AT_OWN_REVISION = -1
 """A new seal cannot contain the revision that its transaction will receive."""
@@ -95,6 +96,8 @@ class LedgerView:
         self.inbox: dict[str, InboxEntry] = {}
         self.pending: dict[str, InboxEntry] = {}
         """By update ID: entries after the head's cut."""
+        self.verification_reports: dict[str, Signed] = {}
+        """By member ID."""
         self._key_revisions: dict[str, int] = {}
 
     @property
@@ -142,6 +145,8 @@ class LedgerView:
             self.control = decode_object(entry.value, Control)
         elif entry.key == PINS_KEY:
             self.pins = decode_object(entry.value, tuple[int, ...])
+        elif entry.key.startswith(VERIFICATION_PREFIX):
+            self.verification_reports[entry.key.removeprefix(VERIFICATION_PREFIX)] = decode_object(entry.value, Signed)
 
     def require_unchanged(self, *keys: str) -> list[RevisionEquals | ValueCompare]:
         return [RevisionEquals(key, self._key_revisions.get(key, 0)) for key in keys]

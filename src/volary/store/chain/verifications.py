@@ -1,0 +1,77 @@
+"""Keeps each member's verification report in the ledger. A report may be false, so nothing in the store acts on one."""
+
+import logging
+
+from volary.identity.certificates import Identity
+from volary.identity.signatures import Verifier
+from volary.protocol.encoding import decode_object
+from volary.protocol.errors import IntegrityError, Reason, RefusalError
+from volary.protocol.roster import Signed
+from volary.protocol.verification import (
+    MAX_REPORT_SIZE,
+    VERIFIER_ROLES,
+    VerificationReport,
+    VerificationReports,
+    describe_alarm,
+    find_unverified_versions,
+)
+from volary.protocol.version_ranges import VersionRanges
+from volary.store.chain.index import ChainIndex
+from volary.store.ledger.transactions import Ledger
+
+logger = logging.getLogger(__name__)
+
+
+class Verifications:
+    def __init__(self, retained_version_count: int, ledger: Ledger, chain: ChainIndex, verifier: Verifier) -> None:
+        self._retained_version_count = retained_version_count
+        self._ledger = ledger
+        self._chain = chain
+        self._verifier = verifier
+
+    async def read_reports(self) -> VerificationReports:
+        view = await self._ledger.refresh()
+        return VerificationReports(self._select_reports(), max(1, view.head.version + 1 - self._retained_version_count))
+
+    def get_alarms(self) -> dict[str, VersionRanges]:
+        return {key: report.mismatched for key, report in self._decode_reports().items() if report.mismatched}
+
+    def get_unverified_versions(self) -> VersionRanges:
+        return find_unverified_versions(self._ledger.view.head.version, self._decode_reports().values())
+
+    async def save_report(self, sender: Identity, signed: Signed) -> None:
+        member_id, report = sender.member_id, self._authenticate_report(sender, signed)
+        await self._ledger.refresh()
+        await self._chain.catch_up()
+        if self._chain.get_hash(report.head_version) != report.head_hash:
+            raise RefusalError(Reason.BAD_REQUEST, f"head_hash is not the hash of version {report.head_version}")
+        while (current := self._ledger.view.verification_reports.get(member_id)) != signed:
+            previous = decode_object(current.body, VerificationReport) if current else None
+            if report.number != (expected_number := previous.number + 1 if previous else 1):
+                raise RefusalError(Reason.REPORT_CONFLICT, f"number is {report.number}, expected {expected_number}")
+            is_new_alarm = report.mismatched and (previous is None or report.mismatched != previous.mismatched)
+            if await self._ledger.replace_verification_report(member_id, signed) and is_new_alarm:
+                logger.critical("alarm: %s", describe_alarm(member_id, report.mismatched))
+
+    def _authenticate_report(self, sender: Identity, signed: Signed) -> VerificationReport:
+        if (size := len(signed.body)) > MAX_REPORT_SIZE:
+            raise RefusalError(Reason.BAD_REQUEST, f"the report has {size} bytes, the limit is {MAX_REPORT_SIZE}")
+        try:
+            report, signer = self._verifier.verify(signed, VerificationReport, sender.role)
+        except IntegrityError as error:
+            raise RefusalError(Reason.SIGNATURE_INVALID, str(error)) from error
+        if signer != sender:
+            raise RefusalError(Reason.SIGNATURE_INVALID, f"{sender.member_id} sent a report of {signer.member_id}")
+        return report
+
+    def _select_reports(self) -> dict[str, Signed]:
+        """Revoking a member withdraws both its alarms and its confirmations."""
+        view = self._ledger.view
+        return {
+            member_id: signed
+            for member_id, signed in view.verification_reports.items()
+            if (member := view.roster.members.get(member_id)) and member.role in VERIFIER_ROLES
+        }
+
+    def _decode_reports(self) -> dict[str, VerificationReport]:
+        return {key: decode_object(signed.body, VerificationReport) for key, signed in self._select_reports().items()}
