@@ -66,6 +66,21 @@ def test_rebase_keeps_the_work_in_the_parameters(monkeypatch, max_base_copy_size
     np.testing.assert_allclose(accumulator.extract_residual(), work, rtol=0, atol=1e-4 * work)
 
 
+@pytest.mark.parametrize("max_base_copy_size", [0, LAYOUT.size])
+@pytest.mark.parametrize("dtype", ["f2", "f4"])
+def test_a_change_of_any_single_parameter_is_work(monkeypatch, max_base_copy_size, dtype):
+    monkeypatch.setattr(accumulator_module, "MAX_BASE_COPY_SIZE", max_base_copy_size)
+    rng, (accumulator, flat) = np.random.default_rng(0), create_accumulator(dtype)
+    model, delta = np.zeros(LAYOUT.size, np.float32), encode_delta(LAYOUT, rng.standard_normal(LAYOUT.size), 1000)
+    for index in rng.integers(LAYOUT.size, size=20):
+        accumulator.load_model(model)
+        for change in (0, 1):
+            flat[index] += change
+            apply_delta(LAYOUT, model, delta)
+            assert accumulator.rebase_work(model, [delta])
+            assert accumulator.has_work() == bool(change)
+
+
 def test_residual_decays_once_per_update():
     accumulator, flat = create_accumulator()
     model = np.ones(LAYOUT.size, np.float32)

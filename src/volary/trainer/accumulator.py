@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from typing import TypeAlias
 
 import numpy as np
+from blake3 import blake3
 
 from volary.codec.layout import FloatArray, Layout
 from volary.codec.sparse import apply_delta, decode_sparse, encode_with_feedback
@@ -19,8 +20,6 @@ from volary.trainer.parameters import ParameterAdapter
 RESIDUAL_DECAY = 0.9
 MAX_BASE_COPY_SIZE = 8_000_000
 """Up to this many parameters a copy of the base is kept: deltas are nearly dense, and rebasing by it is faster."""
-
-_SAMPLE_SIZE = 4096
 
 
 @dataclass(frozen=True, slots=True)
@@ -50,7 +49,8 @@ class WorkAccumulator:
         self._values = np.zeros(layout.size, np.float32) if residual is None else residual
         self._tensors = layout.split(self._values)
         self._base = layout.split(np.zeros(layout.size, np.float32)) if layout.size <= MAX_BASE_COPY_SIZE else None
-        self._untrained_samples: dict[str, bytes] | None = None
+        self._untrained_hashes: dict[str, bytes] | None = None
+        """Of each tensor as it was loaded, smallest tensor first. None once work was detected."""
         self._has_base = False
         self._is_intact = True
 
@@ -59,13 +59,18 @@ class WorkAccumulator:
         """Whether `rebase_work` needs the deltas since the last load or rebase."""
         return self._base is None
 
+    @property
+    def has_detected_work(self) -> bool:
+        """The value of `has_work()` at the last load or rebase. It reads no parameter."""
+        return self._untrained_hashes is None
+
     def has_work(self) -> bool:
-        """Return whether training changed a sample of the parameters since they were loaded."""
-        if self._untrained_samples is not None:
+        """Return whether training changed any parameter since the load. It stops at the smallest changed tensor."""
+        if self._untrained_hashes is not None:
             self._parameters.check_layout(self._layout)
-            if self._untrained_samples != self._sample_parameters():
-                self._untrained_samples = None
-        return self._untrained_samples is None
+            if any(self._hash_tensor(name) != digest for name, digest in self._untrained_hashes.items()):
+                self._untrained_hashes = None
+        return self.has_detected_work
 
     def rebase_work(self, model: FloatArray, deltas: Sequence[bytes] | None) -> bool:
         """Add the change of the global model to the parameters, which keep their work. Return whether that was done."""
@@ -80,7 +85,7 @@ class WorkAccumulator:
             else:
                 for delta in deltas or ():
                     self._add_delta(delta)
-        self._untrained_samples = None if had_work else self._sample_parameters()
+        self._untrained_hashes = None if had_work else self._hash_parameters()
         self._is_intact = True
         return True
 
@@ -140,7 +145,7 @@ class WorkAccumulator:
             tensor -= (loaded := self._parameters.read_tensor(name))
             if self._base is not None:
                 self._base[name][...] = loaded
-        self._untrained_samples = self._sample_parameters()
+        self._untrained_hashes = self._hash_parameters()
         self._has_base = self._is_intact = True
 
     def _rebase_tensor(self, name: str, base: FloatArray, model_tensor: FloatArray) -> None:
@@ -165,9 +170,12 @@ class WorkAccumulator:
                 self._parameters.write_tensor(name, current)
                 tensor.put(changed, tensor.take(changed) + previous - self._parameters.read_tensor(name).take(changed))
 
-    def _sample_parameters(self) -> dict[str, bytes]:
-        tensors = ((name, self._parameters.read_tensor(name)) for name in self._tensors)
-        return {name: tensor.flat[:: tensor.size // _SAMPLE_SIZE | 1].tobytes() for name, tensor in tensors}
+    def _hash_parameters(self) -> dict[str, bytes]:
+        names = sorted(self._tensors, key=lambda name: self._tensors[name].size)
+        return {name: self._hash_tensor(name) for name in names}
+
+    def _hash_tensor(self, name: str) -> bytes:
+        return blake3(self._parameters.read_tensor(name).ravel().view(np.uint8).data).digest()
 
 
 def _check_finite(name: str, tensor: FloatArray) -> None:
