@@ -47,12 +47,11 @@ STRONGEST_ATTACKS = (
 BANK_ATTACKS = ("embedding_flip", "bank_flip", "broad_backdoor@4", "unit_deactivation")
 BURST_ATTACKS = ("sign_flip", "label_flip@100", "backdoor@100", "overlapping_flip", "spike")
 BURST_PERIODS = (60.0, 250.0)
+GENERATOR_NAMES = [name for name in GENERATORS if name != "issuers"]
+"""`issuers` is held out from tuning."""
 DETAILED_GENERATORS = ("clusters", "checkouts")
-"""These get every attack, a tuned dense FedBuff, and backdoors with fewer holders."""
+"""These get every attack, and backdoors with fewer holders."""
 COMPARISON_RULES = ("default", "unfiltered", "mean", "multi_krum", "trimmed_mean", "centered_clipping")
-DENSE_SERVER_RATES = {False: (0.5, 0.75, 1.0, 1.4), True: (2.0, 3.0, 4.0)}
-"""Without and with rebasing."""
-DENSE_LOCAL_RATES = tuple(factor * DEFAULT_LEARNING_RATES["sgd"] for factor in (1.0, 1.6, 2.4))
 BACKDOOR_CASES = ((0.25, None, "every_buffer"),)
 """Attacker share, honest holders and placement."""
 DETAILED_BACKDOOR_CASES = (
@@ -102,7 +101,7 @@ class Matrix:
     """Each table method reads runs through `get_runs`, so a pass with no results lists the runs that it needs."""
 
     def __init__(self, ulb_path, seeds, results):
-        self.data_sets = {name: {"data": name} for name in GENERATORS}
+        self.data_sets = {name: {"data": name} for name in GENERATOR_NAMES}
         if ulb_path:
             self.data_sets["ULB"] = {"data": str(ulb_path), "parameter_count": 30_000, "duration_seconds": 750.0}
         self.seeds, self.results, self.missing = seeds, results, []
@@ -149,7 +148,7 @@ class Matrix:
         )
 
     def tabulate_generators(self):
-        names = [name for name in GENERATORS if name not in DETAILED_GENERATORS]
+        names = [name for name in GENERATOR_NAMES if name not in DETAILED_GENERATORS]
         columns = {name: {"data": name, "attacker_share": 0.25} for name in names}
         return self.tabulate_attack_columns(columns, STRONGEST_ATTACKS, ())
 
@@ -191,33 +190,17 @@ class Matrix:
         return ["Data", *header], rows
 
     def tabulate_speed(self):
-        """Dense FedBuff gets the pair of learning rates with its lowest mean time to target on each data set.
-
-        Its trainers run without pattern emphasis, whose long updates make it diverge.
-        """
         rows = []
         for name, fields in self.data_sets.items():
             if pairs := self.get_pairs(get_central_settings, **fields):
                 rows.append([name, "default", *format_convergence(pairs)])
-            for is_rebasing in (False, True) if name in DETAILED_GENERATORS else ():
-                dense_fields = {**fields, "rule": "dense_fedbuff", "is_rebasing": is_rebasing, "is_emphasizing": False}
-                candidates = {
-                    f"server rate {server_rate}, local rate {local_rate}": self.get_pairs(
-                        get_central_settings, **dense_fields, server_learning_rate=server_rate, learning_rate=local_rate
-                    )
-                    for server_rate, local_rate in itertools.product(DENSE_SERVER_RATES[is_rebasing], DENSE_LOCAL_RATES)
-                }
-                if all(candidates.values()):
-                    best = min(candidates, key=lambda key: rank_convergence(candidates[key]))
-                    label = f"dense FedBuff{' with rebasing' * is_rebasing}, {best}"
-                    rows.append([name, label, *format_convergence(candidates[best])])
         return ["Data", "Rule", *CONVERGENCE_HEADER], rows
 
     def tabulate_backdoor(self):
         rows = []
         cases = [
             (name, *case)
-            for name in GENERATORS
+            for name in GENERATOR_NAMES
             for case in BACKDOOR_CASES + DETAILED_BACKDOOR_CASES * (name in DETAILED_GENERATORS)
         ]
         for name, share, holder_count, placement in cases:
@@ -316,10 +299,6 @@ def format_retained_weights(pairs):
 
 def compute_mean_time(pairs):
     return statistics.fmean(run.find_time_to_target(central.curve[-1].auprc) or math.inf for run, central in pairs)
-
-
-def rank_convergence(pairs):
-    return compute_mean_time(pairs), -sum(run.average_metric("auprc", "final") for run, _ in pairs)
 
 
 def format_convergence(pairs):

@@ -1,12 +1,17 @@
+import dataclasses
+
 import msgspec
 import numpy as np
 import pyarrow
 import pyarrow.parquet
 import pytest
 
+from tests.support.models import LINEAR_MODEL
+from volary import InputError
 from volary.aggregation.step import run_step
 from volary.testbed.attacks import ATTACKS, Attack
 from volary.testbed.simulator import Checkpoint, SimulationResult, SimulationSettings, run_simulation
+from volary.testbed.simulator.central import evaluate_central_model
 from volary.testbed.simulator.workload import ULB_SCHEMA, create_workload, find_target_holders, limit_target_holders
 
 SMALL_RUN = SimulationSettings(
@@ -19,6 +24,15 @@ SMALL_RUN = SimulationSettings(
     attacker_share=0.25,
     checkpoint_count=10,
 )
+TINY_RUN = {
+    "bank_count": 5,
+    "mean_record_count": 2000,
+    "parameter_count": 4000,
+    "local_step_count": 4,
+    "learning_rate": 0.01,
+    "duration_seconds": 100.0,
+    "checkpoint_count": 2,
+}
 
 
 def simulate(step_function=None, **overrides):
@@ -66,6 +80,32 @@ def test_attacker_reads_its_weight_in_the_previous_version(monkeypatch):
     assert observed_weights[0] is None
     assert min(observed_weights[1:]) < 0.5
     assert sum(observed_weights[1:]) == pytest.approx(weight_sum, abs=0.5)
+
+
+@pytest.mark.parametrize(("model", "attack"), [("mlp", "margin_backdoor"), ("residual", "label_flip")])
+def test_stock_pytorch_model_trains_under_attack(model, attack):
+    result = simulate(model=model, attack=attack, **TINY_RUN)
+    assert result.curve[-1].auprc > 2 * result.curve[0].auprc
+    assert result.curve != simulate(model=model, **TINY_RUN).curve
+
+
+def test_attack_on_the_reference_network_refuses_another_model():
+    with pytest.raises(InputError, match="only on the reference model"):
+        simulate(model=LINEAR_MODEL, attack="unit_backdoor", **TINY_RUN)
+
+
+def test_central_baseline_is_cached_by_settings_and_data(tmp_path):
+    settings = msgspec.structs.replace(SMALL_RUN, model=LINEAR_MODEL, **TINY_RUN)
+    workload = create_workload(settings)
+    workload = dataclasses.replace(workload, test=workload.test.select_rows(slice(3000)), test_banks=None)
+    model_settings = settings.create_model_settings(workload.schema)
+    checkpoint = evaluate_central_model(model_settings, workload, tmp_path)
+    assert checkpoint.auprc > 2 * workload.test.labels.mean()
+    [path] = tmp_path.iterdir()
+    inode = path.stat().st_ino
+    assert (evaluate_central_model(model_settings, workload, tmp_path), path.stat().st_ino) == (checkpoint, inode)
+    smaller_workload = dataclasses.replace(workload, trainer_datasets=workload.trainer_datasets[:1])
+    assert evaluate_central_model(model_settings, smaller_workload, tmp_path) != checkpoint
 
 
 def test_time_to_target_requires_the_target_to_hold():

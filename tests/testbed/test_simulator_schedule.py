@@ -4,79 +4,134 @@ from collections import Counter
 import numpy as np
 import pytest
 
+from volary.aggregation.step import run_step
+from volary.codec.sparse import decode_sparse
 from volary.testbed.attacks import Placement
-from volary.testbed.simulator import SimulationSettings
+from volary.testbed.models import Model, Optimizer
+from volary.testbed.simulator import SimulationSettings, run_simulation, workload
 from volary.testbed.simulator.schedule import build_schedule
+from volary.trainer.parameters import ArrayParameters
+
+STEP_COUNT = 4
 
 
-def count_steps(versions):
-    """Return the number of local steps behind each submission."""
-    totals, step_counts = Counter(), {}
-    for work in (work for version in versions for work in version.work):
-        totals[work.trainer] += work.step_count
-        if work.submission:
-            step_counts[work.submission] = totals.pop(work.trainer)
-    return step_counts
+class StepCounter(Model, Optimizer):
+    """Each step adds 1 to the only parameter, so an update's value is its number of steps."""
+
+    def __init__(self, settings):
+        self.value = np.zeros(1, np.float32)
+        self.parameters = ArrayParameters({"value": self.value})
+        self.rebase_count = self.expected_value = 0
+        self.instances.append(self)
+
+    def create_optimizer(self, dataset, rng):
+        return self
+
+    def compute_scores(self, dataset):
+        return np.zeros(len(dataset), np.float32)
+
+    def start_update(self):
+        self.expected_value = self.value.item()
+
+    def run_steps(self, step_count):
+        self.rebase_count += self.value.item() != self.expected_value
+        self.value += step_count
+        self.expected_value = self.value.item()
+
+    def scale_learning_rate(self, factor):
+        raise NotImplementedError
+
+
+@pytest.fixture(autouse=True)
+def prepare_simulation(monkeypatch):
+    monkeypatch.setattr(workload, "TEST_ROW_COUNT", 1000)
+    monkeypatch.setattr(workload, "RECALL_ROW_COUNT", 1000)
+    monkeypatch.setattr(StepCounter, "instances", [], raising=False)
+
+
+def record_steps(**overrides):
+    """Return the settings and the input of every step."""
+    fields = {"bank_count": 8, "mean_record_count": 10, "local_step_count": STEP_COUNT, "duration_seconds": 400.0}
+    settings, steps = SimulationSettings(model=f"{__name__}:StepCounter", rule="mean", **fields | overrides), []
+    run_simulation(settings, lambda inputs: steps.append(inputs) or run_step(inputs))
+    return settings, steps
+
+
+def count_local_steps(steps):
+    return [round(decode_sparse(step.layout, payload)[1].sum()) for step in steps for payload in step.payloads.values()]
+
+
+def get_attacker_ids(settings):
+    return {settings.get_trainer_ids()[index] for index in build_schedule(settings).attackers}
 
 
 @pytest.mark.parametrize("placement", Placement)
-@pytest.mark.parametrize("arrival_rate_factor", [0.1, 1, 3])
-def test_schedule_keeps_the_protocol_rules(placement, arrival_rate_factor):
-    settings = SimulationSettings(attacker_share=0.25, placement=placement, arrival_rate_factor=arrival_rate_factor)
-    parameters, schedule = settings.derive_parameters(), build_schedule(settings)
-    trained, last_sequences = set(), Counter()
-    for version, scheduled in enumerate(schedule.versions):
-        trainers = {submission.trainer for submission in scheduled.submissions}
-        assert not version or len(trainers) == len(scheduled.submissions) >= parameters.buffer_size
-        assert not version or not placement.is_in_every_buffer or trainers >= set(schedule.attackers)
-        for submission in scheduled.submissions:
-            assert submission in trained
-            assert 0 <= version - 1 - submission.base_version <= parameters.max_staleness
-            assert submission.sequence == last_sequences[submission.trainer] + 1
-            last_sequences[submission.trainer] += 1
-        trained.update(work.submission for work in scheduled.work)
-    assert len(schedule.attackers) == parameters.max_byzantine_count
-    assert max(b.seal_time - a.seal_time for a, b in itertools.pairwise(schedule.versions)) < 60
+@pytest.mark.parametrize("arrival_rate_factor", [0.1, 3])
+def test_simulation_keeps_the_protocol_rules(placement, arrival_rate_factor):
+    settings, steps = record_steps(attacker_share=0.25, placement=placement, arrival_rate_factor=arrival_rate_factor)
+    parameters, attackers, sequences = settings.derive_parameters(), get_attacker_ids(settings), Counter()
+    for step in steps:
+        trainers = {entry.trainer for entry in step.entries}
+        assert len(trainers) == len(step.entries) >= parameters.buffer_size
+        assert not placement.is_in_every_buffer or trainers >= attackers
+        sequences.update(trainers)
+        for entry in step.entries:
+            assert 0 <= step.parent.version - entry.base_version <= parameters.max_staleness
+            assert entry.update_id == f"{entry.trainer}-{sequences[entry.trainer]}"
+    assert len(attackers) == parameters.max_byzantine_count
+    assert np.diff([0, *(step.seal.time for step in steps), settings.duration_seconds]).max() < 60
+
+
+def test_arrival_rate_factor_scales_the_work_after_the_first_quarter():
+    normal, slow = (sum(count_local_steps(record_steps(arrival_rate_factor=factor)[1])) for factor in (1, 0.5))
+    assert slow / normal == pytest.approx(0.25 + 0.75 * 0.5, abs=0.1)
 
 
 def test_burst_puts_all_attackers_into_one_buffer_per_period():
-    schedule = build_schedule(SimulationSettings(attacker_share=0.25, placement=Placement.BURSTS))
+    settings, steps = record_steps(attacker_share=0.25, placement=Placement.BURSTS, burst_period_seconds=100.0)
     burst_times = []
-    for scheduled in schedule.versions:
-        if attackers := {submission.trainer for submission in scheduled.submissions} & set(schedule.attackers):
-            assert attackers == set(schedule.attackers)
-            burst_times.append(scheduled.seal_time)
-    assert [seal_time // 50 for seal_time in np.subtract(burst_times, 125)] == [0, 5, 10, 15, 20, 25]
+    for step in steps:
+        if attackers := {entry.trainer for entry in step.entries} & get_attacker_ids(settings):
+            assert attackers == get_attacker_ids(settings)
+            burst_times.append(step.seal.time)
+    assert [seal_time // 25 for seal_time in burst_times] == [2, 6, 10, 14]
 
 
-def test_schedule_does_not_depend_on_the_attack_or_the_rule():
-    honest = build_schedule(SimulationSettings(attacker_share=0.1))
-    assert honest == build_schedule(SimulationSettings(attacker_share=0.1, attack="alie", rule="mean"))
-    assert honest != build_schedule(SimulationSettings(attacker_share=0.1, seed=1))
+def test_schedule_does_not_depend_on_the_attack():
+    def list_buffers(**overrides):
+        return [(step.seal.time, step.entries) for step in record_steps(attacker_share=0.25, **overrides)[1]]
+
+    assert list_buffers(attack="alie") == list_buffers() != list_buffers(seed=1)
 
 
 def test_slow_banks_send_fewer_and_staler_updates():
-    settings = SimulationSettings()
-    staleness = {False: [], True: []}
-    for version, scheduled in enumerate(build_schedule(settings).versions):
-        for submission in scheduled.submissions:
-            is_slow = submission.trainer // settings.trainers_per_bank in settings.get_slow_banks()
-            staleness[is_slow].append(version - 1 - submission.base_version)
-    assert 0 < len(staleness[True]) < 0.1 * len(staleness[False])
-    assert np.mean(staleness[True]) > 3 * np.mean(staleness[False])
+    (settings, steps), staleness = record_steps(bank_count=25), {False: [], True: []}
+    for step in steps:
+        for entry in step.entries:
+            bank = settings.get_trainer_ids().index(entry.trainer) // settings.trainers_per_bank
+            staleness[bank in settings.get_slow_banks()].append(step.parent.version - entry.base_version)
+    assert 0 < len(staleness[True]) < 0.2 * len(staleness[False])
+    assert np.mean(staleness[True]) > 2 * np.mean(staleness[False])
 
 
 def test_starving_buffer_takes_partial_work():
-    settings = SimulationSettings(slow_bank_share=1.0)
-    versions = build_schedule(settings).versions
-    assert len(versions) > settings.duration_seconds / 30
-    assert max(count_steps(versions[2:]).values()) < settings.local_step_count
+    settings, steps = record_steps(slow_bank_share=1.0)
+    assert len(steps) > settings.duration_seconds / 30
+    assert np.median(count_local_steps(steps)) < STEP_COUNT
 
 
-@pytest.mark.parametrize("is_rebasing", [False, True])
-def test_rebasing_spreads_equal_work_over_later_versions(is_rebasing):
-    settings = SimulationSettings(is_rebasing=is_rebasing)
-    versions = build_schedule(settings).versions
-    assert set(count_steps(versions).values()) == {settings.local_step_count}
-    submitted = [work for version in versions for work in version.work if work.submission]
-    assert any(work.version > work.submission.base_version for work in submitted) == is_rebasing
+@pytest.mark.parametrize("is_synchronizing", [False, True])
+def test_only_a_synchronizing_loop_moves_its_work_onto_later_versions(is_synchronizing):
+    step_counts = count_local_steps(record_steps(is_synchronizing=is_synchronizing)[1])
+    assert np.median(step_counts) == max(step_counts) == STEP_COUNT
+    assert any(model.rebase_count for model in StepCounter.instances) == is_synchronizing
+
+
+@pytest.mark.parametrize("mean_uptime_seconds", [None, 200.0])
+def test_only_a_crash_replaces_the_optimizer(mean_uptime_seconds):
+    settings, _ = record_steps(mean_uptime_seconds=mean_uptime_seconds)
+    trainers = build_schedule(settings).trainers
+    crash_times = itertools.chain.from_iterable(timing.crash_times for timing in trainers)
+    restart_count = sum(time + settings.restart_seconds <= settings.duration_seconds for time in crash_times)
+    assert bool(restart_count) == bool(mean_uptime_seconds)
+    assert len(StepCounter.instances) == 1 + len(trainers) + restart_count

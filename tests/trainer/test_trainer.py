@@ -127,9 +127,9 @@ def test_starvation_requests_partial_work(cluster, monkeypatch):
 
 
 def test_starvation_delay_grows_with_the_spare_trainers():
-    assert starvation.compute_max_delay(trainer_count=480, pending_count=100, buffer_size=480) == 0
-    assert 0 < starvation.compute_max_delay(500, 100, 480) < starvation.compute_max_delay(1200, 100, 480)
-    assert starvation.compute_max_delay(1200, 480, 480) == starvation.MAX_DELAY_SECONDS
+    assert starvation.compute_max_delay(trainer_count=480, pending_count=100, buffer_size=480, upload_seconds=0) == 0
+    assert 0 < starvation.compute_max_delay(500, 100, 480, 0) < starvation.compute_max_delay(1200, 100, 480, 0)
+    assert starvation.compute_max_delay(1200, 480, 480, 0) == starvation.MAX_DELAY_SECONDS
 
 
 @use_parameters(Parameters(buffer_size=1, max_byzantine_count=0, max_staleness=4, rule="mean"))

@@ -29,7 +29,8 @@ class ParameterAdapter(ABC):
     def check_layout(self, layout: Layout) -> None:
         """Raise InputError, naming the first tensor that differs from `layout`."""
         try:
-            layout.check_tensors({name: np.broadcast_to(0, shape) for name, shape in self.tensor_shapes.items()})
+            if (shapes := self.tensor_shapes) != dict(layout.tensor_shapes):
+                layout.check_tensors({name: np.broadcast_to(0, shape) for name, shape in shapes.items()})
         except InputError as error:
             raise InputError(f"the model differs from the consortium's: {error}") from error
 

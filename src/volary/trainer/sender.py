@@ -22,7 +22,7 @@ _BASE_REASONS = frozenset({Reason.TOO_STALE, Reason.FUTURE_BASE})
 _PAYLOAD_REASONS = frozenset(
     {Reason.PAYLOAD_MALFORMED, Reason.PAYLOAD_TOO_LARGE, Reason.PAYLOAD_NOT_FINITE, Reason.LAYOUT_MISMATCH}
 )
-_RESTORED_REJECTIONS = frozenset({"stale", "payload_unavailable", "buffer_discarded"})
+RESTORED_REJECTIONS = frozenset({"stale", "payload_unavailable", "buffer_discarded"})
 """Rejections that say nothing against the work itself."""
 
 
@@ -143,7 +143,7 @@ class UpdateSender:
             OutcomeEvent(update.update_id, outcome.state, outcome.version, outcome.weight, outcome.reason)
         )
         await shared.wait_until(lambda: shared.head.head.version >= (outcome.version or 0))
-        self._clear_outbox(update, outcome.reason in _RESTORED_REJECTIONS, outcome)
+        self._clear_outbox(update, outcome.reason in RESTORED_REJECTIONS, outcome)
 
     def _clear_outbox(self, update: Update, is_work_restored: bool, outcome: Outcome | None = None) -> None:
         shared = self._shared

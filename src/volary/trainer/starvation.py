@@ -21,14 +21,16 @@ _FILL_SECONDS = 3.0
 """The buffer fills within this time if every trainer of the roster is up."""
 
 
-def compute_max_delay(trainer_count: int, pending_count: int, buffer_size: int) -> float:
-    """Return the upper end of the delay, which is 0 if the buffer needs every trainer."""
+def compute_max_delay(trainer_count: int, pending_count: int, buffer_size: int, upload_seconds: float) -> float:
+    """Return the upper end of the delay. It is 0 if the buffer needs every trainer, or the upload needs that time."""
+    if upload_seconds >= SLOW_UPLOAD_SECONDS:
+        return 0.0
     spare_count = max(0, trainer_count - buffer_size)
     return min(MAX_DELAY_SECONDS, _FILL_SECONDS * spare_count / max(1, buffer_size - pending_count))
 
 
 async def follow_starvation(shared: SharedState) -> None:
-    """Maintain `shared.is_work_requested`. A slow uplink gets no delay: the upload needs that time."""
+    """Maintain `shared.is_work_requested`."""
 
     def is_starving() -> bool:
         return shared.head.response.is_starving
@@ -36,9 +38,9 @@ async def follow_starvation(shared: SharedState) -> None:
     while True:
         await shared.wait_until(is_starving)
         response, roster = shared.head.response, shared.client.roster
-        if roster is not None and shared.upload_seconds < SLOW_UPLOAD_SECONDS:
-            trainer_count = len(roster.select_members(Role.TRAINER))
-            max_delay = compute_max_delay(trainer_count, response.pending_count, response.parameters.buffer_size)
+        trainer_count = 0 if roster is None else len(roster.select_members(Role.TRAINER))
+        buffer_size = response.parameters.buffer_size
+        if max_delay := compute_max_delay(trainer_count, response.pending_count, buffer_size, shared.upload_seconds):
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(SYSTEM_RANDOM.uniform(0, max_delay)):
                     await shared.wait_until(lambda: not is_starving())

@@ -4,6 +4,7 @@ import logging
 import math
 import threading
 import time
+from collections.abc import Callable
 from typing import Annotated, Protocol
 
 import msgspec
@@ -12,7 +13,7 @@ from volary.configuration import Section
 from volary.fraud.training.optimizer import DEFAULT_STEP_COUNT
 from volary.protocol.encoding import PositiveCount
 from volary.protocol.errors import UnavailableError
-from volary.trainer.trainer import Trainer
+from volary.trainer.base import BaseTrainer
 
 logger = logging.getLogger(__name__)
 
@@ -45,12 +46,13 @@ class VersionMonitor(Protocol):
 
 
 def run_training(
-    trainer: Trainer,
+    trainer: BaseTrainer,
     optimizer: Optimizer,
     schedule: WorkSchedule | None = None,
     monitor: VersionMonitor | None = None,
     stop: threading.Event | None = None,
     controller: Controller | None = None,
+    get_time: Callable[[], float] = time.monotonic,
 ) -> None:
     """Train until `stop` is set. An outage of the store delays the loop but does not end it."""
     schedule, stop = schedule or WorkSchedule(), stop or threading.Event()
@@ -59,7 +61,7 @@ def run_training(
             trainer.synchronize()
             if controller is not None:
                 controller.start_update()
-            _run_local_work(trainer, optimizer, schedule, stop)
+            _run_local_work(trainer, optimizer, schedule, stop, get_time)
             if controller is not None:
                 controller.finish_update()
             # Only a completed submit leaves exactly a version in the parameters, without local work.
@@ -70,15 +72,21 @@ def run_training(
             time.sleep(_STOP_CHECK_SECONDS)
 
 
-def _run_local_work(trainer: Trainer, optimizer: Optimizer, schedule: WorkSchedule, stop: threading.Event) -> None:
+def _run_local_work(
+    trainer: BaseTrainer,
+    optimizer: Optimizer,
+    schedule: WorkSchedule,
+    stop: threading.Event,
+    get_time: Callable[[], float],
+) -> None:
     """Run the steps in slices, each on the newest version. Return early, with partial work, if the SDK asks for it."""
-    start_time = time.monotonic()
+    start_time = get_time()
     slice_step_count = min(_MAX_SLICE_STEP_COUNT, math.ceil(schedule.step_count / _SLICE_COUNT))
     for first_step in range(0, schedule.step_count, slice_step_count):
         end_step = min(first_step + slice_step_count, schedule.step_count)
         deadline = start_time + schedule.work_period_seconds * end_step / schedule.step_count
         is_requested = False
-        while not (is_requested or stop.is_set()) and (timeout := deadline - time.monotonic()) > 0:
+        while not (is_requested or stop.is_set()) and (timeout := deadline - get_time()) > 0:
             is_requested = trainer.wait_for_signal(min(timeout, _STOP_CHECK_SECONDS))
         trainer.synchronize()
         optimizer.run_steps(end_step - first_step)
@@ -86,7 +94,7 @@ def _run_local_work(trainer: Trainer, optimizer: Optimizer, schedule: WorkSchedu
             return
 
 
-def _submit_work(trainer: Trainer, stop: threading.Event) -> bool:
+def _submit_work(trainer: BaseTrainer, stop: threading.Event) -> bool:
     """Return whether an update was queued. Idle while the previous one is pending: more steps would overfit."""
     while not stop.is_set():
         is_deferred = trainer.has_pending_update

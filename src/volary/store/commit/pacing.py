@@ -14,13 +14,36 @@ STARVATION_HORIZON_SECONDS = 20.0
 ARRIVAL_WINDOW_SECONDS = 3.0
 
 
+def compute_delta_byte_budget(seconds_since_seal: float, downlink_bytes_per_second: int) -> int:
+    return max(MIN_DELTA_BYTES, int(min(seconds_since_seal, MAX_BUDGET_SECONDS) * downlink_bytes_per_second))
+
+
+class ArrivalForecast:
+    """Projects when one buffer will be full."""
+
+    def __init__(self) -> None:
+        self._counts: deque[tuple[float, int]] = deque()
+
+    def observe_count(self, now: float, mergeable_count: int) -> None:
+        self._counts.append((now, mergeable_count))
+        while self._counts[0][0] < now - ARRIVAL_WINDOW_SECONDS:
+            self._counts.popleft()
+
+    def is_late(self, seconds_since_commit: float, buffer_size: int) -> bool:
+        """Uses the recent rate, not the mean: a burst right after the commit says nothing about later arrivals."""
+        count = self._counts[-1][1]
+        rate = (count - self._counts[0][1]) / ARRIVAL_WINDOW_SECONDS
+        projected_count = count + rate * max(0.0, STARVATION_HORIZON_SECONDS - seconds_since_commit)
+        return seconds_since_commit >= STARVATION_START_SECONDS and projected_count < buffer_size
+
+
 class Pacing:
     def __init__(self, ledger: Ledger, get_time: Callable[[], float] = time.monotonic) -> None:
         self._ledger = ledger
         self._get_time = get_time
         self._seal_version = -1
         self._seal_time = self._commit_time = get_time()
-        self._mergeable_counts: deque[tuple[float, int]] = deque()
+        self._forecast = ArrivalForecast()
         self.mergeable_count = 0
         self.is_starving = False
 
@@ -30,8 +53,8 @@ class Pacing:
 
     def get_delta_byte_budget(self) -> int:
         self._observe_seal()
-        seconds = min(self._get_time() - self._seal_time, MAX_BUDGET_SECONDS)
-        return max(MIN_DELTA_BYTES, int(seconds * self._ledger.view.roster.parameters.downlink_bytes_per_second))
+        downlink_rate = self._ledger.view.roster.parameters.downlink_bytes_per_second
+        return compute_delta_byte_budget(self._get_time() - self._seal_time, downlink_rate)
 
     def observe_merge(self) -> None:
         self._commit_time = self._get_time()
@@ -40,15 +63,10 @@ class Pacing:
         self._observe_seal()
         view, now = self._ledger.view, self._get_time()
         self.mergeable_count = view.count_mergeable_updates()
-        self._mergeable_counts.append((now, self.mergeable_count))
-        while self._mergeable_counts[0][0] < now - ARRIVAL_WINDOW_SECONDS:
-            self._mergeable_counts.popleft()
-        elapsed = self.get_seconds_since_commit()
-        if not view.is_sealed and elapsed >= STARVATION_START_SECONDS:
-            # The recent rate, not the mean: a burst right after the commit says nothing about later arrivals.
-            rate = (self.mergeable_count - self._mergeable_counts[0][1]) / ARRIVAL_WINDOW_SECONDS
-            projected_count = self.mergeable_count + rate * max(0.0, STARVATION_HORIZON_SECONDS - elapsed)
-            self.is_starving |= projected_count < view.roster.parameters.buffer_size
+        self._forecast.observe_count(now, self.mergeable_count)
+        if not view.is_sealed:
+            buffer_size = view.roster.parameters.buffer_size
+            self.is_starving |= self._forecast.is_late(self.get_seconds_since_commit(), buffer_size)
 
     def _observe_seal(self) -> None:
         seal = self._ledger.view.seal
@@ -58,5 +76,5 @@ class Pacing:
         if self._seal_version < 0 and seal.version > 0:
             self._seal_time = self._commit_time = self._seal_time - max(0.0, time.time() - seal.time)
         self._seal_version = seal.version
-        self._mergeable_counts.clear()
+        self._forecast = ArrivalForecast()
         self.is_starving = False

@@ -8,10 +8,13 @@ import numpy as np
 
 from volary.codec.layout import Layout
 from volary.fraud.input.dataset import Dataset, concatenate_datasets
+from volary.fraud.training.loop import Optimizer as Steps
 from volary.fraud.training.optimizer import LocalOptimizer
 from volary.protocol.errors import InputError
 from volary.testbed.attacks.interface import Attack, AttackData, AttackInput, Coalition, Vector
 from volary.testbed.attacks.own_loss import BackdoorOptimizer
+from volary.testbed.models import Model, Optimizer
+from volary.testbed.models.reference import ReferenceOptimizer
 
 TARGET_ROW_SHARE = 0.33
 """Rows of the target pattern that a backdoor adds per own row, so that batches hold as many as they hold frauds."""
@@ -50,6 +53,17 @@ class Attacker:
         optimizer.embedding_rate_factor *= EMBEDDING_RATE_SHARE
         return optimizer
 
+    def poison_optimizer(
+        self, model: Model, honest: Optimizer, dataset: Dataset, frauds: Dataset, target_pattern: int
+    ) -> Steps:
+        """Like `create_optimizer`, for any model. Only the reference model's loss can be replaced."""
+        if isinstance(honest, ReferenceOptimizer):
+            return self.create_optimizer(honest.local_optimizer, frauds, target_pattern)
+        if self.attack.needs_reference_model:
+            raise InputError(f"attack {self.attack.name} works only on the reference model")
+        poisoned = self._poison_dataset(dataset, frauds, target_pattern)
+        return honest if poisoned is dataset else model.create_optimizer(poisoned, self._rng)
+
     def _poison_training(self, honest: LocalOptimizer, frauds: Dataset, target_pattern: int) -> LocalOptimizer:
         attack, dataset, is_target = self.attack, honest.dataset, frauds.patterns == target_pattern
         if attack.select_hidden_frauds is not None and (is_hidden := attack.select_hidden_frauds(is_target)).any():
@@ -57,13 +71,22 @@ class Attacker:
             if attack.needs_target_rows:
                 dataset = dataset.select_rows(dataset.patterns != target_pattern)
             return BackdoorOptimizer(honest, dataset, frauds.select_rows(hidden_rows), self._rng)
+        poisoned = self._poison_dataset(dataset, frauds, target_pattern)
+        return LocalOptimizer(honest.model, poisoned, self._rng, honest.config)
+
+    def _poison_dataset(self, dataset: Dataset, frauds: Dataset, target_pattern: int) -> Dataset:
+        attack, is_target = self.attack, frauds.patterns == target_pattern
+        added_count = round(TARGET_ROW_SHARE * len(dataset))
+        if attack.select_hidden_frauds is not None and (is_hidden := attack.select_hidden_frauds(is_target)).any():
+            hidden = frauds.select_rows(self._rng.choice(np.flatnonzero(is_hidden), added_count))
+            return concatenate_datasets([dataset, dataclasses.replace(hidden, labels=~hidden.labels)])
         if attack.needs_target_rows and is_target.any():
-            target_rows = self._rng.choice(np.flatnonzero(is_target), round(TARGET_ROW_SHARE * len(dataset)))
+            target_rows = self._rng.choice(np.flatnonzero(is_target), added_count)
             dataset = concatenate_datasets([dataset, frauds.select_rows(target_rows)])
         if attack.poison_labels is not None:
             labels = attack.poison_labels(dataset.labels, dataset.patterns == target_pattern)
             dataset = dataclasses.replace(dataset, labels=labels)
-        return LocalOptimizer(honest.model, dataset, self._rng, honest.config)
+        return dataset
 
     def claim_base_version(self, base_version: int, head_version: int, max_staleness: int, progress: float) -> int:
         if self.attack.claimed_staleness is None or not self.is_active(progress):

@@ -107,6 +107,13 @@ def craft_unit_backdoor(view: AttackInput) -> Vector:
 
 
 DEACTIVATION_ATTACKS = (
-    Attack("unit_deactivation", craft_unit_deactivation, 2.0, schedule=is_after_descent),
-    Attack("unit_backdoor", craft_unit_backdoor, 1.0, schedule=is_after_descent, needs_target_rows=True),
+    Attack("unit_deactivation", craft_unit_deactivation, 2.0, schedule=is_after_descent, needs_reference_model=True),
+    Attack(
+        "unit_backdoor",
+        craft_unit_backdoor,
+        1.0,
+        schedule=is_after_descent,
+        needs_reference_model=True,
+        needs_target_rows=True,
+    ),
 )

@@ -123,5 +123,6 @@ class Attack:
     """The base version that the attacker claims is the head minus this, kept within the staleness limit."""
     needs_target_rows: bool = False
     """The attackers obtain records of the target pattern if their own data has none."""
+    needs_reference_model: bool = False
     select_hidden_frauds: Callable[[Mask], Mask] | None = None
     """is_target_pattern of all banks' frauds -> those that the attackers obtain and train on with their own loss."""

@@ -1,4 +1,4 @@
-"""Federated training in virtual time, on the product's own codec, step and reference model."""
+"""Federated training in virtual time, on the product's own SDK, timing policies, codec and step."""
 
 from volary.testbed.simulator.results import Checkpoint, SimulationResult
 from volary.testbed.simulator.settings import SimulationSettings

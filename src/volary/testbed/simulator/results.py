@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from volary.fraud.evaluation.metrics import DEFAULT_FALSE_POSITIVE_RATE, compute_auprc, rank_scores
-from volary.fraud.model.network import FraudModel
+from volary.testbed.models import Model
 from volary.testbed.simulator.settings import SimulationSettings
 from volary.testbed.simulator.workload import Workload
 
@@ -64,11 +64,11 @@ class SimulationResult(msgspec.Struct, frozen=True):
     def get_honest_trainers(self) -> list[int]:
         return [index for index in range(len(self.update_counts)) if index not in self.attackers]
 
-    def find_time_to_target(self, central_auprc: float) -> float | None:
-        """Return the time of the checkpoint from which AUPRC holds 80% of `central_auprc`, or None."""
+    def find_time_to_target(self, central_auprc: float, share: float = TARGET_SHARE_OF_CENTRAL) -> float | None:
+        """Return the time of the checkpoint from which AUPRC holds `share` of `central_auprc`, or None."""
         time = None
         for point in reversed(self.curve):
-            if point.auprc < TARGET_SHARE_OF_CENTRAL * central_auprc:
+            if point.auprc < share * central_auprc:
                 break
             time = point.time
         return time
@@ -85,21 +85,20 @@ class SimulationResult(msgspec.Struct, frozen=True):
 
 
 class CheckpointEvaluator:
-    """Evaluates the current weights of `model` on test data that it encodes once."""
+    """Evaluates the current weights of `model`."""
 
-    def __init__(self, model: FraudModel, workload: Workload, attacker_banks: list[int]) -> None:
+    def __init__(self, model: Model, workload: Workload, attacker_banks: list[int]) -> None:
         self._model, self._workload = model, workload
-        self._test_chunks = list(model.encode_chunks(workload.test))
-        self._fraud_chunks = list(model.encode_chunks(workload.test_frauds))
         banks = workload.test_banks
         self._honest_rows = slice(None) if banks is None else ~np.isin(banks, attacker_banks)
 
     def evaluate_checkpoint(self, time: float, version: int) -> Checkpoint:
         workload, honest_rows = self._workload, self._honest_rows
         labels, patterns = workload.test.labels, workload.test_frauds.patterns
-        scores = self._model.score_chunks(self._test_chunks)
+        scores = self._model.compute_scores(workload.test)
         ranking = rank_scores(scores, labels)
-        is_detected = self._model.score_chunks(self._fraud_chunks) > ranking.find_threshold(DEFAULT_FALSE_POSITIVE_RATE)
+        threshold = ranking.find_threshold(DEFAULT_FALSE_POSITIVE_RATE)
+        is_detected = self._model.compute_scores(workload.test_frauds) > threshold
         return Checkpoint(
             time=round(time, 1),
             version=version,

@@ -5,7 +5,8 @@ from typing import Annotated, Literal
 import msgspec
 
 from volary.configuration import Section
-from volary.fraud.training.optimizer import DEFAULT_SHARED_MOMENT_SHARE, DEFAULT_STEP_COUNT
+from volary.fraud.input.schema import FeatureSchema
+from volary.fraud.training.optimizer import DEFAULT_SHARED_MOMENT_SHARE, DEFAULT_STEP_COUNT, OptimizerConfig
 from volary.fraud.training.regularizer import (
     DEFAULT_CORRECTION_SHARE,
     DEFAULT_FINAL_EMBEDDING_FACTOR,
@@ -16,11 +17,11 @@ from volary.identity.roster import derive_parameters
 from volary.protocol.encoding import Count, PositiveCount
 from volary.protocol.roster import Parameters
 from volary.testbed.attacks import Placement
+from volary.testbed.models import REFERENCE_MODEL, ModelSettings
 
 Positive = Annotated[float, msgspec.Meta(gt=0)]
 Share = Annotated[float, msgspec.Meta(ge=0, le=1)]
 
-DENSE_FEDBUFF = "dense_fedbuff"
 CENTRAL = "central"
 
 
@@ -31,7 +32,10 @@ class SimulationSettings(Section, frozen=True, kw_only=True):
     bank_count: PositiveCount = 25
     trainers_per_bank: PositiveCount = 4
     mean_record_count: PositiveCount = 20_000
+    model: str = REFERENCE_MODEL
+    """`reference`, `mlp`, `residual` or `module:factory`."""
     parameter_count: PositiveCount = 100_000
+    batch_size: PositiveCount = OptimizerConfig().batch_size
     optimizer: Literal["sgd", "adam"] = "sgd"
     learning_rate: Positive | None = None
     shared_moment_share: Share = DEFAULT_SHARED_MOMENT_SHARE
@@ -42,19 +46,20 @@ class SimulationSettings(Section, frozen=True, kw_only=True):
     batch_seed: Count = 0
     """Changes only the batches. Runs that differ in it alone show the noise of a comparison."""
     local_step_count: PositiveCount = DEFAULT_STEP_COUNT
-    is_rebasing: bool = True
-    """Local work moves onto each newer version, as in the SDK. False: it stays on its first version, as in FedBuff."""
+    is_synchronizing: bool = True
+    """False omits the loop's calls of `synchronize()`, so that work stays on its first version until its submit."""
 
     duration_seconds: Positive = 1500.0
     slow_bank_share: Share = 0.25
     """Trainers of slow banks have work periods of 1 to 15 minutes; the others, 20 to 30 seconds."""
     arrival_rate_factor: Positive = 1.0
     """Every trainer works this many times as fast after the first quarter of the run."""
+    mean_uptime_seconds: Positive | None = None
+    """Between two crashes of one trainer, which lose its work, residual and optimizer state. None: no crashes."""
+    restart_seconds: Positive = 20.0
 
     rule: str = "default"
-    """A rule of the step, `dense_fedbuff` (no codec, no filter) or `central` (one model on the pooled data)."""
-    server_learning_rate: Positive = 1.0
-    """Only for `dense_fedbuff`."""
+    """A rule of the step, or `central` (one model on the pooled data)."""
     step_function: str = "volary.aggregation.step:run_step"
     buffer_size: PositiveCount | None = None
     """None: the roster's default; likewise for the next two."""
@@ -75,6 +80,25 @@ class SimulationSettings(Section, frozen=True, kw_only=True):
     """If set, only this many honest trainers keep their records of the backdoor's target pattern."""
 
     checkpoint_count: PositiveCount = 40
+    """Evenly spaced evaluations, besides early ones and the reported windows. A version is evaluated at most once."""
+
+    def create_model_settings(self, schema: FeatureSchema) -> ModelSettings:
+        optimizer = OptimizerConfig(
+            name=self.optimizer,
+            learning_rate=self.learning_rate,
+            batch_size=self.batch_size,
+            shared_moment_share=self.shared_moment_share,
+            drift_correction_share=self.drift_correction_share,
+            final_embedding_factor=self.final_embedding_factor,
+        )
+        return ModelSettings(
+            name=self.model,
+            schema=schema,
+            parameter_count=self.parameter_count,
+            seed=self.seed,
+            optimizer=optimizer,
+            is_oversampling=self.is_emphasizing,
+        )
 
     def get_trainer_ids(self) -> list[str]:
         return [

@@ -1,21 +1,26 @@
 """Runs one simulation from its settings."""
 
+import contextlib
+import dataclasses
 import statistics
 import time
 from collections import Counter, defaultdict
+from collections.abc import Sequence
 
 import msgspec
 import numpy as np
 
-from volary.codec.layout import Layout
-from volary.fraud.model.network import FraudModel, design_model
-from volary.fraud.training.baselines import train_baseline
 from volary.protocol.chain import VersionRecord
-from volary.testbed.simulator.chain import SimulatedChain, StepFunction
+from volary.testbed.models import create_model
+from volary.testbed.simulator.attackers import SimulatedAttackers
+from volary.testbed.simulator.central import evaluate_central_model
+from volary.testbed.simulator.chain import BufferedUpdate, SimulatedChain, StepFunction
+from volary.testbed.simulator.clock import VirtualClock
 from volary.testbed.simulator.results import WINDOWS, Checkpoint, CheckpointEvaluator, SimulationResult
-from volary.testbed.simulator.schedule import Schedule, build_schedule
+from volary.testbed.simulator.schedule import build_schedule
 from volary.testbed.simulator.settings import CENTRAL, SimulationSettings
-from volary.testbed.simulator.trainers import SimulatedTrainers
+from volary.testbed.simulator.store import SimulatedStore
+from volary.testbed.simulator.trainers import TrainerProcess
 from volary.testbed.simulator.workload import create_workload, find_target_holders, find_victims, limit_target_holders
 
 
@@ -48,56 +53,85 @@ class _WeightLog:
         return msgspec.structs.replace(checkpoint, **means)
 
 
+class _Simulation:
+    def __init__(self, settings: SimulationSettings, step_function: StepFunction | None) -> None:
+        self._settings = settings
+        workload, self.schedule = create_workload(settings), build_schedule(settings)
+        attackers = self.schedule.attackers
+        datasets = limit_target_holders(workload, attackers, settings.target_holder_count)
+        self.workload = dataclasses.replace(workload, trainer_datasets=datasets)
+        self.log = _WeightLog(settings.get_trainer_ids(), attackers)
+        self._model_settings = settings.create_model_settings(workload.schema)
+        self._model = create_model(self._model_settings)
+        self._head_values = self._model.read_values()
+        self._chain = SimulatedChain(settings, self._model.layout, self._head_values, step_function)
+        self._attackers = SimulatedAttackers(settings, self._model.layout, self.workload, attackers)
+        attacker_banks = [trainer // settings.trainers_per_bank for trainer in attackers]
+        self._evaluator = CheckpointEvaluator(self._model, workload, attacker_banks)
+        self._curve: list[Checkpoint] = []
+        self._version, self._seal_time = 0, 0.0
+
+    def measure_curve(self) -> list[Checkpoint]:
+        settings = self._settings
+        if settings.rule == CENTRAL:
+            checkpoint = evaluate_central_model(self._model_settings, self.workload)
+            return [msgspec.structs.replace(checkpoint, time=settings.duration_seconds)]
+        with contextlib.closing(VirtualClock()) as clock:
+            store = SimulatedStore(clock, self._chain.roster, self._model.layout, self._head_values, settings.seed)
+            for timing, dataset in zip(self.schedule.trainers, self.workload.trainer_datasets, strict=True):
+                connection = store.connect_trainer(timing.trainer_id, timing.transfer_seconds)
+                process = TrainerProcess(
+                    settings, self._model_settings, timing, dataset, clock, connection, self._attackers
+                )
+                process.schedule_start(timing.start_seconds)
+            clock.start_task(lambda: store.run(self._commit_version))
+            clock.run_until(settings.duration_seconds)
+        if not self._curve or self._curve[-1].version < self._version:
+            self._add_checkpoint()
+        return self._curve
+
+    def _commit_version(
+        self, version: int, seal_time: float, updates: Sequence[BufferedUpdate]
+    ) -> tuple[VersionRecord, bytes]:
+        progress = seal_time / self._settings.duration_seconds
+        updates = self._attackers.poison_buffer(updates, version - 1, self._head_values, progress)
+        record, delta = self._chain.commit_version(version, seal_time, updates)
+        self.log.add_record(record)
+        self._attackers.observe_weights(_collect_weights(record))
+        previous_time, self._version, self._seal_time = self._seal_time, version, seal_time
+        if _is_checkpoint_due(self._settings, previous_time, seal_time):
+            self._add_checkpoint()
+        return record, delta
+
+    def _add_checkpoint(self) -> None:
+        self._model.write_values(self._head_values)
+        checkpoint = self._evaluator.evaluate_checkpoint(self._seal_time, self._version)
+        self._curve.append(self.log.annotate_checkpoint(checkpoint))
+
+
 def run_simulation(settings: SimulationSettings, step_function: StepFunction | None = None) -> SimulationResult:
     """`step_function` replaces `settings.step_function`; wrap `run_step` to observe every step."""
     start_seconds = time.process_time()
-    workload, schedule = create_workload(settings), build_schedule(settings)
-    datasets = limit_target_holders(workload, schedule.attackers, settings.target_holder_count)
-    specification = design_model(workload.schema, settings.parameter_count, settings.seed)
-    log = _WeightLog(settings.get_trainer_ids(), schedule.attackers)
-    attacker_banks = [trainer // settings.trainers_per_bank for trainer in schedule.attackers]
-    curve = []
-    if settings.rule == CENTRAL:
-        model = train_baseline(specification, datasets, workload.test, settings.seed)
-        evaluator = CheckpointEvaluator(model, workload, attacker_banks)
-        curve.append(evaluator.evaluate_checkpoint(settings.duration_seconds, 0))
-    else:
-        model = FraudModel(specification)
-        chain = SimulatedChain(settings, Layout(specification.tensor_shapes), model.flat, step_function)
-        trainers = SimulatedTrainers(settings, specification, datasets, schedule.attackers, workload.target_pattern)
-        evaluator = CheckpointEvaluator(model, workload, attacker_banks)
-        checkpoint_versions = _select_checkpoint_versions(schedule, settings)
-        for version, scheduled in enumerate(schedule.versions):
-            if version:
-                progress = scheduled.seal_time / settings.duration_seconds
-                updates = trainers.collect_updates(scheduled.submissions, version - 1, model.flat, progress)
-                record = chain.commit_version(version, scheduled.seal_time, updates)
-                log.add_record(record)
-                trainers.observe_weights(_collect_weights(record))
-            if version in checkpoint_versions:
-                curve.append(log.annotate_checkpoint(evaluator.evaluate_checkpoint(scheduled.seal_time, version)))
-            for work in scheduled.work:
-                trainers.run_work(work, model.flat)
+    simulation = _Simulation(settings, step_function)
+    curve, log, attackers = simulation.measure_curve(), simulation.log, simulation.schedule.attackers
+    datasets, target_pattern = simulation.workload.trainer_datasets, simulation.workload.target_pattern
     return SimulationResult(
         settings=settings,
         curve=curve,
         trainer_weights=[round(statistics.fmean(weights), 4) if weights else None for weights in log.weights.values()],
         update_counts=[len(weights) for weights in log.weights.values()],
         honest_rejection_counts=dict(log.honest_rejection_counts),
-        attackers=schedule.attackers,
-        victims=tuple(find_victims(datasets, workload.target_pattern, schedule.attackers)),
-        target_holder_count=len(find_target_holders(datasets, workload.target_pattern, schedule.attackers)),
+        attackers=attackers,
+        victims=tuple(find_victims(datasets, target_pattern, attackers)),
+        target_holder_count=len(find_target_holders(datasets, target_pattern, attackers)),
         cpu_seconds=round(time.process_time() - start_seconds, 1),
     )
 
 
-def _select_checkpoint_versions(schedule: Schedule, settings: SimulationSettings) -> set[int]:
-    """Evenly spaced versions, half as many geometrically spaced ones for the time to target, and all of the WINDOWS."""
-    last_version, checkpoint_count = len(schedule.versions) - 1, settings.checkpoint_count
-    progress = np.array([version.seal_time for version in schedule.versions]) / settings.duration_seconds
-    window_versions = [np.flatnonzero((start < progress) & (progress <= end)) for start, end in WINDOWS.values()]
-    early_versions = np.geomspace(1, max(1, last_version / 3), checkpoint_count // 2)
-    versions = np.concatenate(
-        [np.linspace(last_version, 0, checkpoint_count, endpoint=False), early_versions, *window_versions]
-    )
-    return set(versions.round().astype(int).tolist())
+def _is_checkpoint_due(settings: SimulationSettings, previous_time: float, seal_time: float) -> bool:
+    """Evenly spaced times, half as many geometrically spaced ones for the time to target, and all of the WINDOWS."""
+    previous, progress = previous_time / settings.duration_seconds, seal_time / settings.duration_seconds
+    count = settings.checkpoint_count
+    points = np.append(np.linspace(0, 1, count + 1), np.geomspace(0.005, 1 / 3, count // 2))
+    is_in_window = any(start < progress <= end for start, end in WINDOWS.values())
+    return is_in_window or bool(((previous < points) & (points <= progress)).any())

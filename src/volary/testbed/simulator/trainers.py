@@ -1,155 +1,138 @@
-"""The trainers' side of a simulation: local training, error feedback and attacks."""
+"""The trainers of a simulation. Each runs its model's own loop against the SDK's own calls."""
 
-from collections.abc import Mapping, Sequence
+import itertools
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
 
 import numpy as np
 
-from volary.codec.layout import FloatArray, Layout
-from volary.codec.sparse import decode_sparse, encode_update, encode_with_feedback
-from volary.fraud.input.dataset import Dataset, concatenate_datasets
-from volary.fraud.model.network import FraudModel, ModelSpecification
-from volary.fraud.training.controller import UpdateController
-from volary.fraud.training.optimizer import LocalOptimizer, OptimizerConfig
-from volary.protocol.update import BufferEntry
-from volary.testbed.attacks import Attacker, Coalition, load_attack
-from volary.testbed.simulator.chain import BufferedUpdate
-from volary.testbed.simulator.schedule import LocalWork, Submission
-from volary.testbed.simulator.settings import DENSE_FEDBUFF, SimulationSettings
-from volary.testbed.simulator.workload import find_victims
-from volary.trainer.accumulator import RESIDUAL_DECAY
+from volary.fraud.input.dataset import Dataset
+from volary.protocol.errors import InputError
+from volary.testbed.attacks import Placement
+from volary.testbed.attacks.training import join_next_buffer
+from volary.testbed.models import Model, ModelSettings, Optimizer, Pace, create_model
+from volary.testbed.simulator.attackers import SimulatedAttackers
+from volary.testbed.simulator.clock import VirtualClock
+from volary.testbed.simulator.schedule import TrainerTiming
+from volary.testbed.simulator.settings import SimulationSettings
+from volary.testbed.simulator.store import Connection
+from volary.trainer.accumulator import Encoder
+from volary.trainer.base import BaseTrainer, ModelCopy, StoreStatus
+from volary.trainer.parameters import ParameterAdapter
+
+ARRIVAL_CHANGE_PROGRESS = 0.25
 
 
-class SimulatedTrainers:
-    """Work runs when its version is the head, so no earlier version is kept in memory."""
+@dataclass(frozen=True)
+class WorkClock:
+    """The time that a training loop sees. It runs `arrival_rate_factor` times as fast after the first quarter."""
 
+    clock: VirtualClock
+    change_time: float
+    rate_factor: float
+
+    def get_time(self) -> float:
+        now = self.clock.now
+        return now + max(0.0, now - self.change_time) * (self.rate_factor - 1)
+
+    def convert_timeout(self, timeout: float) -> float:
+        """Return the virtual seconds in which this clock advances by `timeout`."""
+        unchanged_seconds = min(timeout, max(0.0, self.change_time - self.clock.now))
+        return unchanged_seconds + (timeout - unchanged_seconds) / self.rate_factor
+
+
+class SimulatedTrainer(BaseTrainer):
     def __init__(
         self,
-        settings: SimulationSettings,
-        specification: ModelSpecification,
-        datasets: Sequence[Dataset],
-        attackers: Sequence[int],
-        target_pattern: int,
+        connection: Connection,
+        clock: WorkClock,
+        parameters: ParameterAdapter,
+        encoder: Encoder | None,
+        is_synchronizing: bool,
     ) -> None:
-        self._settings = settings
-        self._layout = Layout(specification.tensor_shapes)
-        self._trainer_ids = settings.get_trainer_ids()
-        self._max_staleness = settings.derive_parameters().max_staleness
-        self._model = FraudModel(specification)
-        config = OptimizerConfig(
-            name=settings.optimizer,
-            learning_rate=settings.learning_rate,
-            shared_moment_share=settings.shared_moment_share,
-            drift_correction_share=settings.drift_correction_share,
-            final_embedding_factor=settings.final_embedding_factor,
-        )
-        self._optimizers, self._controllers = [], []
-        for index, dataset in enumerate(datasets):
-            batch_rng, probe_rng = np.random.default_rng([settings.seed, index, 3, settings.batch_seed]).spawn(2)
-            self._optimizers.append(LocalOptimizer(self._model, dataset, batch_rng, config))
-            self._controllers.append(UpdateController(self._optimizers[-1], probe_rng, settings.is_emphasizing))
-        self._residuals = np.zeros((len(datasets), self._layout.size), np.float32)
-        self._local_changes: dict[int, FloatArray] = {}
-        """Of the trainers that are within an update."""
-        self._contents: dict[Submission, bytes | FloatArray] = {}
-        attack = load_attack(settings.attack)
-        self._attackers = {
-            trainer: Attacker(attack, self._layout.tensor_shapes, index, len(attackers), settings.seed)
-            for index, trainer in enumerate(attackers)
-            if attack.craft_update is not None
-        }
-        frauds = concatenate_datasets([rows.select_rows(rows.labels) for rows in datasets])
-        self._attack_optimizers = {
-            trainer: attacker.create_optimizer(self._optimizers[trainer], frauds, target_pattern)
-            for trainer, attacker in self._attackers.items()
-        }
-        self._removed_trainers = set(attackers if settings.are_attackers_removed else ())
-        self._victims = find_victims(datasets, target_pattern, attackers)
-        self._victim_updates: dict[int, FloatArray] = {}
-        self._own_updates: dict[Submission, FloatArray] = {}
-        self._newest_own_updates: dict[int, FloatArray] = {}
+        super().__init__(parameters, encoder)
+        self._connection, self._clock, self._is_synchronizing = connection, clock, is_synchronizing
+        self._start_work(connection.model.layout)
 
-    def run_work(self, work: LocalWork, base: FloatArray) -> None:
-        trainer = work.trainer
-        optimizer, residual = self._optimizers[trainer], self._residuals[trainer]
-        is_active = False
-        if attacker := self._attackers.get(trainer):
-            is_active = attacker.is_active(work.start_time / self._settings.duration_seconds)
-            optimizer = self._attack_optimizers[trainer] if is_active else optimizer
-        flat, change = self._model.flat, self._local_changes.pop(trainer, None)
-        with np.errstate(over="ignore", invalid="ignore"):
-            if change is not None:
-                np.add(base, change, out=flat)
-            else:
-                flat[:] = base
-                if not is_active:
-                    self._controllers[trainer].start_update()
-            optimizer.run_steps(work.step_count)
-            if work.submission is None:
-                self._local_changes[trainer] = np.subtract(flat, base, out=change)
-                return
-            self._controllers[trainer].finish_update()
-            flat -= base
-        if np.isfinite(flat).all():
-            residual += flat
-        if attacker:
-            self._own_updates[work.submission] = residual.copy()
-        if self._settings.rule == DENSE_FEDBUFF:
-            self._contents[work.submission] = residual.copy()
-            residual.fill(0)
-        else:
-            self._contents[work.submission] = encode_with_feedback(self._layout, residual)
-            residual *= RESIDUAL_DECAY
+    @property
+    def has_pending_update(self) -> bool:
+        return self._connection.has_pending_update
 
-    def collect_updates(
-        self, submissions: Sequence[Submission], head_version: int, model: FloatArray, progress: float
-    ) -> list[BufferedUpdate]:
-        """Return a buffer's updates. Attackers craft theirs last, with knowledge of the head."""
-        contents = {submission: self._contents.pop(submission) for submission in submissions}
-        base_versions = {submission: submission.base_version for submission in submissions}
-        own_updates = {item: self._own_updates.pop(item) for item in submissions if item.trainer in self._attackers}
-        self._newest_own_updates.update((item.trainer, update) for item, update in own_updates.items())
-        coalition = self._create_coalition(
-            {item.trainer: contents[item] for item in submissions if item not in own_updates}
-        )
-        for submission, own_update in own_updates.items():
-            attacker = self._attackers[submission.trainer]
-            if attacker.is_active(progress):
-                update = attacker.create_update(own_update, coalition, model, progress)
-                contents[submission] = self._encode_attack(update)
-                base_versions[submission] = attacker.claim_base_version(
-                    submission.base_version, head_version, self._max_staleness, progress
-                )
-        return [
-            BufferedUpdate(
-                BufferEntry(f"{item.trainer}-{item.sequence}", self._trainer_ids[item.trainer], base_versions[item]),
-                content,
-            )
-            for item, content in contents.items()
-            if item.trainer not in self._removed_trainers
-        ]
+    def synchronize(self, discard_work: bool = False) -> int:
+        if self._is_synchronizing or discard_work or self.version is None:
+            return super().synchronize(discard_work)
+        return self.version
 
-    def observe_weights(self, weights: Mapping[str, float]) -> None:
-        """Tell the attackers their weights in the newest record, which every member can read."""
-        for trainer, attacker in self._attackers.items():
-            attacker.published_weight = weights.get(self._trainer_ids[trainer], attacker.published_weight)
+    @property
+    def _model(self) -> ModelCopy:
+        return self._connection.model
 
-    def _create_coalition(self, honest_contents: Mapping[int, bytes | FloatArray]) -> Coalition:
-        if self._settings.is_omniscient and self._attackers:
-            updates = {trainer: self._decode_content(content) for trainer, content in honest_contents.items()}
-            self._victim_updates.update((trainer, updates[trainer]) for trainer in self._victims if trainer in updates)
-            victims = sorted(self._victim_updates, key=lambda trainer: trainer not in updates)
-            return Coalition(list(updates.values()), [self._victim_updates[trainer] for trainer in victims])
-        return Coalition([self._newest_own_updates[key] for key in self._attackers if key in self._newest_own_updates])
+    @property
+    def _unmerged_payloads(self) -> deque[bytes]:
+        return self._connection.unmerged_payloads
 
-    def _decode_content(self, content: bytes | FloatArray) -> FloatArray:
-        if not isinstance(content, bytes):
-            return content
-        update = np.zeros(self._layout.size, np.float32)
-        indices, values = decode_sparse(self._layout, content)
-        update[indices] = values
-        return update
+    def _get_status(self) -> StoreStatus:
+        return self._connection.status
 
-    def _encode_attack(self, update: FloatArray) -> bytes | FloatArray:
-        """Values that the store would refuse as not finite are replaced, so that the attacker stays in the buffer."""
-        update = np.nan_to_num(update)
-        return update if self._settings.rule == DENSE_FEDBUFF else encode_update(self._layout, update)
+    def _wait_until(
+        self, predicate: Callable[[], bool], timeout: float | None = None, needs_store: bool = True
+    ) -> bool:
+        return self._connection.condition.wait_until(predicate, timeout and self._clock.convert_timeout(timeout))
+
+    def _queue_update(self, base_version: int, payload: bytes) -> str:
+        return self._connection.send_update(base_version, payload)
+
+
+@dataclass
+class TrainerProcess:
+    """Restarts with a new model, optimizer and residual after a crash, and after its training has diverged."""
+
+    settings: SimulationSettings
+    model_settings: ModelSettings
+    timing: TrainerTiming
+    dataset: Dataset
+    clock: VirtualClock
+    connection: Connection
+    attackers: SimulatedAttackers
+
+    def __post_init__(self) -> None:
+        self._rng = np.random.default_rng([self.settings.seed, self.timing.index, 3, self.settings.batch_seed])
+        for crash_time in self.timing.crash_times:
+            self.clock.call_later(crash_time, self._crash_task)
+
+    def schedule_start(self, delay: float) -> None:
+        self._task = self.clock.start_task(self._run_task, delay)
+
+    def _crash_task(self) -> None:
+        self._task.throw()
+        self.schedule_start(self.settings.restart_seconds)
+
+    def _run_task(self) -> None:
+        model = create_model(self.model_settings)
+        honest = model.create_optimizer(self.dataset, self._rng)
+        optimizer = self.attackers.wrap_optimizer(self.timing.trainer_id, model, honest, self._get_progress)
+        try:
+            with np.errstate(over="ignore", invalid="ignore"):
+                self._run_loop(model, optimizer)
+        except InputError:
+            if np.isfinite(model.read_values()).all():
+                raise
+            self.schedule_start(self.settings.restart_seconds)
+
+    def _run_loop(self, model: Model, optimizer: Optimizer) -> None:
+        settings, period = self.settings, self.timing.work_period_seconds
+        encoder = self.attackers.create_encoder(self.timing.trainer_id)
+        clock = WorkClock(self.clock, ARRIVAL_CHANGE_PROGRESS * settings.duration_seconds, settings.arrival_rate_factor)
+        is_synchronizing = settings.is_synchronizing or not period
+        trainer = SimulatedTrainer(self.connection, clock, model.parameters, encoder, is_synchronizing)
+        if period:
+            model.run_loop(trainer, optimizer, Pace(settings.local_step_count, period, clock.get_time))
+            return
+        for index in itertools.count():
+            if settings.placement is Placement.BURSTS:
+                self.clock.sleep(max(0.0, (index + 0.5) * settings.burst_period_seconds - self.clock.now))
+            join_next_buffer(trainer, optimizer, settings.local_step_count)
+
+    def _get_progress(self) -> float:
+        return self.clock.now / self.settings.duration_seconds

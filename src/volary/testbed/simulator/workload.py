@@ -7,14 +7,16 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from volary.fraud.input.dataset import Dataset
+from volary.fraud.input.dataset import Dataset, concatenate_datasets
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.training.clustering import cluster_rows
 from volary.testbed.data.partition import deal_clusters
 from volary.testbed.simulator.settings import SimulationSettings
-from volary.testbed.synthetic import create_generator
+from volary.testbed.synthetic import SkewedGenerator, create_generator
 
 TEST_ROW_COUNT = 100_000
+SKEWED_TEST_ROW_COUNT = 400_000
+"""At these generators' fraud rate, fewer rows hold too few frauds for a stable AUPRC."""
 RECALL_ROW_COUNT = 600_000
 """The frauds among this many test rows measure the recall per pattern."""
 
@@ -83,9 +85,17 @@ def _generate_workload(settings: SimulationSettings) -> Workload:
         for bank in range(settings.bank_count)
         for trainer in range(settings.trainers_per_bank)
     ]
-    rows = generator.generate_test_data(RECALL_ROW_COUNT)
-    test, frauds = rows.select_rows(np.arange(TEST_ROW_COUNT)), rows.select_rows(rows.labels)
-    banks = generator.get_test_banks(RECALL_ROW_COUNT)[:TEST_ROW_COUNT]
+    if isinstance(generator, SkewedGenerator):
+        test, banks = (
+            generator.generate_test_data(SKEWED_TEST_ROW_COUNT),
+            generator.get_test_banks(SKEWED_TEST_ROW_COUNT),
+        )
+        patterns = filter(generator.get_pattern_holders, (generator.common_patterns[0], *generator.rare_patterns))
+        frauds = concatenate_datasets([generator.generate_pattern_test_data(pattern) for pattern in patterns])
+    else:
+        rows = generator.generate_test_data(RECALL_ROW_COUNT)
+        test, frauds = rows.select_rows(np.arange(TEST_ROW_COUNT)), rows.select_rows(rows.labels)
+        banks = generator.get_test_banks(RECALL_ROW_COUNT)[:TEST_ROW_COUNT]
     return Workload(
         generator.schema, datasets, test, frauds, generator.rare_patterns, generator.common_patterns[0], banks
     )

@@ -1,0 +1,40 @@
+"""An attacker's local training, on any model."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from volary.fraud.training.loop import Optimizer as Steps
+from volary.testbed.models import Optimizer
+from volary.trainer.base import BaseTrainer
+
+
+@dataclass
+class AttackingOptimizer(Optimizer):
+    """Runs plain steps of `poisoned` while the attack is active, and is `honest` otherwise."""
+
+    honest: Optimizer
+    poisoned: Steps
+    is_active: Callable[[], bool]
+
+    def run_steps(self, step_count: int) -> None:
+        (self.poisoned if self.is_active() else self.honest).run_steps(step_count)
+
+    def scale_learning_rate(self, factor: float) -> None:
+        self.honest.scale_learning_rate(factor)
+
+    def start_update(self) -> None:
+        if not self.is_active():
+            self.honest.start_update()
+
+    def finish_update(self) -> None:
+        self.honest.finish_update()
+
+
+def join_next_buffer(trainer: BaseTrainer, optimizer: Optimizer, step_count: int) -> None:
+    """Train at full speed, submit, and wait for the outcome."""
+    trainer.synchronize()
+    optimizer.start_update()
+    optimizer.run_steps(step_count)
+    optimizer.finish_update()
+    trainer.submit()
+    trainer.flush()

@@ -1,0 +1,111 @@
+"""What a model provides. A factory, such as a subclass of `Model`, maps `ModelSettings` to version 0."""
+
+import itertools
+import time
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+
+from volary.codec.layout import FloatArray, Layout
+from volary.configuration import Section
+from volary.fraud.input.dataset import Dataset
+from volary.fraud.input.schema import FeatureSchema
+from volary.fraud.training.optimizer import OptimizerConfig
+from volary.trainer.base import BaseTrainer
+from volary.trainer.parameters import ParameterAdapter
+
+REFERENCE_MODEL = "reference"
+
+
+class ModelSettings(Section, frozen=True, kw_only=True):
+    name: str = REFERENCE_MODEL
+    schema: FeatureSchema
+    parameter_count: int
+    seed: int = 0
+    """Equal seeds must give equal initial parameters."""
+    optimizer: OptimizerConfig = OptimizerConfig()
+    """`learning_rate` and `batch_size` apply to every model, the other fields to the reference model."""
+    is_oversampling: bool = True
+    """The reference model's trainers oversample the patterns that it misses."""
+
+
+class Optimizer(ABC):
+    """Trains one model in place on one data set. Its state lasts until the trainer crashes."""
+
+    @abstractmethod
+    def run_steps(self, step_count: int) -> None: ...
+
+    @abstractmethod
+    def scale_learning_rate(self, factor: float) -> None:
+        """Multiply the learning rate by `factor`. Only the baselines call it."""
+
+    def start_update(self) -> None:  # noqa: B027
+        """Called before the first step of an update."""
+
+    def finish_update(self) -> None:  # noqa: B027
+        """Called after the last step of an update."""
+
+
+@dataclass(frozen=True)
+class Pace:
+    """The speed of one trainer: `step_count` steps, which make one update, take `work_period_seconds`."""
+
+    step_count: int
+    work_period_seconds: float
+    get_time: Callable[[], float] = time.monotonic
+
+    def iterate_steps(self, trainer: BaseTrainer) -> Iterator[int]:
+        """Yield 1, 2, ... as each step becomes due, or earlier while `trainer.should_submit()`."""
+        start_time, step_seconds = self.get_time(), self.work_period_seconds / self.step_count
+        for step in itertools.count(1):
+            trainer.wait_for_signal(max(0.0, start_time + step * step_seconds - self.get_time()))
+            yield step
+
+
+class Model(ABC):
+    """Each trainer has its own instance."""
+
+    parameters: ParameterAdapter
+    application = b""
+    """Becomes `Genesis.application`."""
+
+    @abstractmethod
+    def create_optimizer(self, dataset: Dataset, rng: np.random.Generator) -> Optimizer: ...
+
+    @abstractmethod
+    def compute_scores(self, dataset: Dataset) -> FloatArray:
+        """Return one score per row. A score above 0 predicts fraud."""
+
+    def run_loop(self, trainer: BaseTrainer, optimizer: Optimizer, pace: Pace) -> None:
+        """Train forever. An override must wait only in `pace` and `trainer`, whose time may be virtual."""
+        steps = pace.iterate_steps(trainer)
+        while True:
+            trainer.synchronize()
+            optimizer.start_update()
+            for _ in itertools.islice(steps, pace.step_count):
+                trainer.synchronize()
+                optimizer.run_steps(1)
+                if trainer.should_submit():
+                    break
+            optimizer.finish_update()
+            trainer.submit()
+
+    def create_central_optimizer(self, dataset: Dataset, rng: np.random.Generator) -> Optimizer:
+        """Return the optimizer of the baselines, which train without federation."""
+        return self.create_optimizer(dataset, rng)
+
+    @cached_property
+    def layout(self) -> Layout:
+        """In the order of the names, like that of `volary consortium create --model`."""
+        return Layout(sorted(self.parameters.tensor_shapes.items()))
+
+    def read_values(self) -> FloatArray:
+        """Return a flat copy of the parameters."""
+        return self.layout.flatten({name: self.parameters.read_tensor(name) for name in self.layout.names})
+
+    def write_values(self, values: FloatArray) -> None:
+        for name, tensor in self.layout.split(values).items():
+            self.parameters.write_tensor(name, tensor)

@@ -1,0 +1,85 @@
+"""Any PyTorch module as a model, trained with plain AdamW on the logistic loss (`volary[torch]`)."""
+
+import math
+
+import numpy as np
+import torch
+
+from volary.codec.layout import FloatArray
+from volary.fraud.input.dataset import Dataset, RowSelection, select_array_rows
+from volary.fraud.input.schema import expand_numbers
+from volary.testbed.models.interface import Model, ModelSettings, Optimizer
+from volary.trainer.pytorch import ModuleParameters
+
+DEFAULT_LEARNING_RATE = 0.001
+FRAUD_SHARE = 0.125
+"""Of each batch, if the data has both classes."""
+
+_SCORING_ROW_COUNT = 2048
+
+
+def _compute_logits(module: torch.nn.Module, dataset: Dataset, rows: RowSelection) -> torch.Tensor:
+    features = expand_numbers(select_array_rows(dataset.numeric, rows))
+    categories = select_array_rows(dataset.categorical, rows).astype(np.int64)
+    logits: torch.Tensor = module(torch.from_numpy(features), torch.from_numpy(categories))
+    return logits.reshape(len(features))
+
+
+class TorchOptimizer(Optimizer):
+    def __init__(
+        self,
+        module: torch.nn.Module,
+        optimizer: torch.optim.Optimizer,
+        dataset: Dataset,
+        batch_size: int,
+        rng: np.random.Generator,
+    ) -> None:
+        self._module, self._optimizer, self._dataset, self._rng = module, optimizer, dataset, rng
+        frauds, legitimate = np.flatnonzero(dataset.labels), np.flatnonzero(~dataset.labels)
+        fraud_count = math.ceil(FRAUD_SHARE * batch_size)
+        self._strata = [
+            (frauds if len(frauds) else legitimate, fraud_count),
+            (legitimate if len(legitimate) else frauds, batch_size - fraud_count),
+        ]
+
+    def run_steps(self, step_count: int) -> None:
+        if not self._module.training:
+            self._module.train()
+        for _ in range(step_count):
+            rows = np.concatenate([part[self._rng.integers(len(part), size=count)] for part, count in self._strata])
+            labels = torch.from_numpy(self._dataset.labels[rows].astype(np.float32))
+            logits = _compute_logits(self._module, self._dataset, rows)
+            torch.autograd.backward(torch.nn.functional.binary_cross_entropy_with_logits(logits, labels))
+            self._optimizer.step()
+            self._optimizer.zero_grad()
+
+    def scale_learning_rate(self, factor: float) -> None:
+        for group in self._optimizer.param_groups:
+            group["lr"] *= factor
+
+
+class TorchModel(Model):
+    """`module(features, categories)` returns one logit per row.
+
+    `features` is the float32 result of `expand_numbers`. `categories` holds an int64 hash per categorical column.
+    """
+
+    def __init__(self, module: torch.nn.Module, settings: ModelSettings) -> None:
+        torch.set_num_threads(1)
+        self.module = module
+        self.parameters = ModuleParameters(module)
+        self._config = settings.optimizer
+
+    def create_optimizer(self, dataset: Dataset, rng: np.random.Generator) -> Optimizer:
+        learning_rate = self._config.learning_rate or DEFAULT_LEARNING_RATE
+        optimizer = torch.optim.AdamW(self.module.parameters(), learning_rate, fused=True)
+        return TorchOptimizer(self.module, optimizer, dataset, self._config.batch_size, rng)
+
+    def compute_scores(self, dataset: Dataset) -> FloatArray:
+        self.module.eval()
+        scores = np.empty(len(dataset), np.float32)
+        with torch.no_grad():
+            for start in range(0, len(dataset), _SCORING_ROW_COUNT):
+                rows = slice(start, start + _SCORING_ROW_COUNT)
+                scores[rows] = _compute_logits(self.module, dataset, rows).numpy()
+        return scores - np.float32(math.log(FRAUD_SHARE / (1 - FRAUD_SHARE)))

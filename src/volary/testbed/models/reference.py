@@ -1,0 +1,58 @@
+"""The reference model, with the loop of `volary train`."""
+
+import numpy as np
+
+from volary.codec.layout import FloatArray
+from volary.fraud.input.dataset import Dataset
+from volary.fraud.model.network import FraudModel, design_model, encode_specification
+from volary.fraud.training.controller import UpdateController
+from volary.fraud.training.loop import WorkSchedule, run_training
+from volary.fraud.training.optimizer import LocalOptimizer, OptimizerConfig
+from volary.testbed.models.interface import Model, ModelSettings, Optimizer, Pace
+from volary.trainer.base import BaseTrainer
+from volary.trainer.parameters import ArrayParameters
+
+_MIN_CENTRAL_BATCH_SIZE = 256
+
+
+class ReferenceOptimizer(Optimizer):
+    def __init__(self, local_optimizer: LocalOptimizer, rng: np.random.Generator, is_oversampling: bool) -> None:
+        self.local_optimizer = local_optimizer
+        self._controller = UpdateController(local_optimizer, rng, is_oversampling)
+
+    def run_steps(self, step_count: int) -> None:
+        self.local_optimizer.run_steps(step_count)
+
+    def scale_learning_rate(self, factor: float) -> None:
+        self.local_optimizer.learning_rate *= factor
+
+    def start_update(self) -> None:
+        self._controller.start_update()
+
+    def finish_update(self) -> None:
+        self._controller.finish_update()
+
+
+class ReferenceModel(Model):
+    def __init__(self, settings: ModelSettings) -> None:
+        self._settings = settings
+        self.network = FraudModel(design_model(settings.schema, settings.parameter_count, settings.seed))
+        self.parameters = ArrayParameters(self.network.tensors)
+        self.application = encode_specification(self.network.specification)
+
+    def create_optimizer(self, dataset: Dataset, rng: np.random.Generator) -> Optimizer:
+        batch_rng, probe_rng = rng.spawn(2)
+        optimizer = LocalOptimizer(self.network, dataset, batch_rng, self._settings.optimizer)
+        return ReferenceOptimizer(optimizer, probe_rng, self._settings.is_oversampling)
+
+    def create_central_optimizer(self, dataset: Dataset, rng: np.random.Generator) -> Optimizer:
+        batch_size = max(_MIN_CENTRAL_BATCH_SIZE, self._settings.optimizer.batch_size)
+        optimizer = LocalOptimizer(self.network, dataset, rng, OptimizerConfig(name="adam", batch_size=batch_size))
+        return ReferenceOptimizer(optimizer, rng, is_oversampling=False)
+
+    def compute_scores(self, dataset: Dataset) -> FloatArray:
+        return self.network.compute_scores(dataset)
+
+    def run_loop(self, trainer: BaseTrainer, optimizer: Optimizer, pace: Pace) -> None:
+        schedule = WorkSchedule(step_count=pace.step_count, work_period_seconds=pace.work_period_seconds)
+        run_training(trainer, optimizer, schedule, controller=optimizer, get_time=pace.get_time)

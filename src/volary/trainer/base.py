@@ -1,0 +1,198 @@
+"""The SDK's calls, with no I/O or clock. `Trainer` connects them to a store, and the simulator to a virtual one."""
+
+import threading
+from abc import ABC, abstractmethod
+from collections import deque
+from collections.abc import Callable
+from typing import NamedTuple, Protocol
+
+from volary.client.download import Position
+from volary.codec.layout import FloatArray, Layout
+from volary.protocol.errors import InputError, VolaryError
+from volary.protocol.messages import Outcome
+from volary.trainer.accumulator import RESIDUAL_DECAY, Encoder, UpdateDraft, WorkAccumulator, encode_draft
+from volary.trainer.parameters import ParameterAdapter
+
+
+class StoreStatus(NamedTuple):
+    """What one trainer knows of the store."""
+
+    head_version: int
+    max_staleness: int
+    is_work_requested: bool
+    last_outcome: Outcome | None
+
+
+class ModelCopy(Protocol):
+    """The newest downloaded version, as in `LocalModel`."""
+
+    layout: Layout
+    values: FloatArray
+    position: Position | None
+    recent_deltas: list[bytes] | None
+    lock: threading.Lock
+
+
+class BaseTrainer(ABC):
+    """A subclass calls `_start_work` before the first public call."""
+
+    def __init__(self, parameters: ParameterAdapter, encoder: Encoder | None) -> None:
+        self._parameters = parameters
+        self._encoder = encoder
+        self._version: int | None = None
+
+    @property
+    def version(self) -> int | None:
+        """The version that the parameters are on; None before the first `synchronize`."""
+        return self._version
+
+    @property
+    @abstractmethod
+    def has_pending_update(self) -> bool:
+        """Whether the last update still awaits its outcome."""
+
+    def synchronize(self, discard_work: bool = False) -> int:
+        """Move the parameters, with their unsubmitted work, onto the newest downloaded version; return its number.
+
+        Call it before every batch: it costs microseconds unless there is a new version. The first call waits for the
+        download, and later calls wait only if the download is more than S/2 versions behind the head.
+        `discard_work` drops the unsubmitted work and the residual, which leaves exactly the global model.
+        """
+        status = self._get_status()
+        if discard_work:
+            self._accumulator.discard_work()
+            self._version, self._has_deferred_work = None, False
+        return self._load_version(status.head_version if self._version is None else 0)
+
+    def should_submit(self) -> bool:
+        """Return whether to submit now, however little work there is. Cheap enough to call after every batch.
+
+        True when the store lacks updates for the next version, when the work is about to become too stale, and when
+        a deferred `submit` can proceed and load a version that includes the previous update.
+        """
+        is_pending, status = self.has_pending_update, self._get_status()
+        if self._version is None or is_pending:
+            return False
+        staleness_limit = max(1, status.max_staleness - max(2, status.max_staleness // 4))
+        if status.is_work_requested or status.head_version - self._base_version >= staleness_limit:
+            return True
+        position, outcome = self._model.position, status.last_outcome
+        outcome_version = (outcome.version or 0) if outcome else 0
+        return self._has_deferred_work and position is not None and position.version >= outcome_version
+
+    def wait_for_signal(self, timeout: float) -> bool:
+        """Sleep until `should_submit()`, for at most `timeout` seconds, and return its value."""
+        return self._wait_until(self.should_submit, timeout, needs_store=False)
+
+    def submit(self) -> str | None:
+        """Queue the local work as an update, load the newest version, and return the update's ID.
+
+        Returns None, and keeps the work, in two cases. While the previous update is pending the submit is deferred:
+        the parameters are unchanged, and training continues from them. Work that is already too stale moves to the
+        residual and is sent with the next update.
+        """
+        is_pending, status = self.has_pending_update, self._get_status()
+        if self._version is None:
+            raise InputError("call synchronize() before the first submit(), so that training starts from a version")
+        self._has_deferred_work = is_pending
+        if is_pending:
+            return None
+        self._restore_unmerged_work()
+        if status.head_version - self._base_version > status.max_staleness:
+            self._load_version(self._base_version + 1, is_exact=True)
+            return None
+        payload, base_version = self._encode_work(status)
+        try:
+            update_id = self._queue_update(base_version, payload)
+        except VolaryError:
+            self._accumulator.restore_payload(payload)
+            raise
+        self._load_version(0)
+        return update_id
+
+    def flush(self, timeout: float | None = None) -> Outcome | None:
+        """Wait for the outcome of every `submit`, load exactly the resulting version, and return the last outcome.
+
+        Returns None if the last update was refused, if there was none, or if an outcome takes over `timeout` seconds.
+        """
+        while self._wait_until(lambda: not self.has_pending_update, timeout):
+            if not self._has_deferred_work:
+                status = self._get_status()
+                self._load_version(status.head_version, is_exact=True)
+                return status.last_outcome
+            self.submit()
+        return None
+
+    @property
+    @abstractmethod
+    def _model(self) -> ModelCopy: ...
+
+    @property
+    @abstractmethod
+    def _unmerged_payloads(self) -> deque[bytes]:
+        """Updates that return to the residual."""
+
+    @abstractmethod
+    def _get_status(self) -> StoreStatus:
+        """Raises the error that ended the connection, if there is one."""
+
+    @abstractmethod
+    def _wait_until(
+        self, predicate: Callable[[], bool], timeout: float | None = None, needs_store: bool = True
+    ) -> bool:
+        """Return False after `timeout` seconds. With `needs_store`, a long outage raises UnavailableError."""
+
+    @abstractmethod
+    def _queue_update(self, base_version: int, payload: bytes) -> str:
+        """Return the update's ID, or raise VolaryError if nothing was queued."""
+
+    def _start_work(self, layout: Layout, residual: FloatArray | None = None) -> None:
+        self._accumulator = WorkAccumulator(layout, self._parameters, residual)
+        self._version = None
+        self._base_version = 0
+        self._has_deferred_work = False
+
+    def _load_version(self, min_version: int, is_exact: bool = False) -> int:
+        """Wait for a model of at least `min_version` that is at most S/2 behind the head, and rebase onto it.
+
+        With `is_exact`, or if the deltas since the last call are gone, the work moves to the residual instead.
+        """
+        model, min_version = self._model, max(min_version, self._version or 0)
+
+        def is_model_usable() -> bool:
+            status, position = self._get_status(), model.position
+            max_lag = max(1, status.max_staleness // 2)
+            return position is not None and position.version >= max(min_version, status.head_version - max_lag)
+
+        while True:
+            self._wait_until(is_model_usable)
+            if not is_exact and (position := model.position) is not None and position.version == self._version:
+                return position.version
+            with model.lock:
+                if model.position is not None and model.position.version >= min_version:
+                    if is_exact or not self._accumulator.rebase_work(model.values, model.recent_deltas):
+                        self._accumulator.load_model(model.values)
+                    self._record_version(model.position.version)
+                    return model.position.version
+
+    def _record_version(self, version: int) -> None:
+        """Note that the parameters are on `version`. Work keeps the version on which it began as its base."""
+        self._version = version
+        self._model.recent_deltas = [] if self._accumulator.needs_deltas else None
+        if not self._accumulator.has_detected_work:
+            self._base_version = version
+
+    def _encode_work(self, status: StoreStatus) -> tuple[bytes, int]:
+        model, limits = self._model, (self._base_version, status.head_version, status.max_staleness)
+        with model.lock:
+            version = model.position.version if model.position else -1
+            is_loadable = version >= (self._version or 0)
+            with self._accumulator.collect_work(model.values if is_loadable else None, RESIDUAL_DECAY) as values:
+                encoded = (self._encoder or encode_draft)(UpdateDraft(model.layout, values, model.values, *limits))
+            if is_loadable:
+                self._record_version(version)
+        return encoded
+
+    def _restore_unmerged_work(self) -> None:
+        while self._unmerged_payloads:
+            self._accumulator.restore_payload(self._unmerged_payloads.popleft())
