@@ -12,8 +12,7 @@ from dataclasses import dataclass
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from volary.identity.certificates import Identity, read_identity
-from volary.protocol.encoding import compute_hash
+from volary.identity.certificates import Identity, read_fingerprint, read_identity
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from volary.protocol.messages import Refusal
 from volary.protocol.roster import Role
@@ -41,7 +40,7 @@ _STATUS_BY_REASON = {
     **dict.fromkeys((Reason.UNAVAILABLE, Reason.HALTED), 503),
     **dict.fromkeys((Reason.FUTURE_BASE, Reason.TOO_STALE, Reason.SEQUENCE_MISMATCH, Reason.UPDATE_PENDING), 409),
     **dict.fromkeys((Reason.OFFSET_MISMATCH, Reason.UPLOAD_INTERRUPTED, Reason.BUFFER_NOT_FULL), 409),
-    **dict.fromkeys((Reason.PROPOSAL_MISMATCH, Reason.ROSTER_CONFLICT), 409),
+    **dict.fromkeys((Reason.PROPOSAL_MISMATCH, Reason.ROSTER_CONFLICT, Reason.REPORT_CONFLICT), 409),
 }
 
 logger = logging.getLogger(__name__)
@@ -66,6 +65,9 @@ class AccessControl:
         self._prune_size = 0
         self._request_counts: Counter[str] = Counter()
         membership.listeners.append(self._close_revoked_connections)
+
+    def get_identity(self, request: web.Request) -> Identity:
+        return self._get_caller(request).identity
 
     def guard_route(self, route: Route) -> web.RouteDef:
         async def handle_if_allowed(request: web.Request) -> web.StreamResponse:
@@ -131,7 +133,7 @@ class AccessControl:
             if certificate is None:
                 raise RefusalError(Reason.CERTIFICATE_REQUIRED, "present a certificate of the consortium")
             try:
-                caller = _Caller(read_identity(certificate), compute_hash(certificate))
+                caller = _Caller(read_identity(certificate), read_fingerprint(certificate))
             except IntegrityError as error:
                 raise RefusalError(Reason.NOT_A_MEMBER, str(error)) from error
             if len(self._callers) >= self._prune_size:
