@@ -105,7 +105,7 @@ class Cluster:
             *replicas,
             *(MemberSpec(member_id, Role.AGGREGATOR) for member_id in aggregator_ids),
             *(MemberSpec(member_id, Role.TRAINER) for member_id in topology.trainer_ids),
-            MemberSpec(MONITOR_ID, Role.OBSERVER),
+            MemberSpec(MONITOR_ID, Role.AGGREGATOR),
             *([MemberSpec(AUDITOR_ID, Role.AGGREGATOR)] if self.scenario.is_audited else []),
         ]
         tensors, application = FraudModel(specification).tensors, encode_specification(specification)
