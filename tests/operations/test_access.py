@@ -44,6 +44,8 @@ ALLOWED_ROLES = {
     ("POST", "/v1/peer/blobs"): {Role.REPLICA},
     ("GET", f"/v1/peer/blobs/update/{NAME}"): {Role.REPLICA},
     ("GET", f"/v1/peer/snapshots/{NAME}/0"): {Role.REPLICA},
+    ("POST", "/v1/peer/reads/update"): {Role.REPLICA},
+    ("GET", f"/v1/peer/history/{NAME}/8"): {Role.REPLICA},
     ("GET", "/v1/peer/health"): {Role.REPLICA},
     ("GET", "/v1/peer/roster"): {Role.REPLICA},
     ("POST", "/v1/peer/supervisor"): {Role.REPLICA},

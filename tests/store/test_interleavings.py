@@ -44,7 +44,7 @@ def test_no_schedule_violates_an_invariant(results):
 def test_schedules_contain_every_fault_and_outcome(results):
     counts = sum((result.counts for result in results), Counter())
     faults = ("crash", "timeout", "late_transaction", "stale_read", "lost_comparison", "retry", "unreferenced_deletion")
-    outcomes = ("merged", "stale", "revoked", "payload_unavailable", "buffer_discarded")
+    outcomes = ("merged", "stale", "revoked", "payload_unavailable", "buffer_discarded", "deferral")
     assert [name for name in (*faults, *outcomes) if counts[name] < 50] == []
 
 

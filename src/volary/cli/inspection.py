@@ -114,13 +114,19 @@ def _print_status(status: Status) -> None:
             f"S = {parameters.max_staleness}, rule {parameters.rule}"
         )
     lines["Waiting for"] = f"{status.waiting_for}: {status.explanation}"
+    if status.unrecoverable_versions:
+        lines["UNRECOVERABLE"] = format_ranges(status.unrecoverable_versions)
+    lines["Under-replicated"] = ", ".join(
+        f"{format_ranges(copies.ranges)} ({copies.copy_count} of {len(status.replicas)} copies)"
+        for copies in status.under_replicated_versions
+    )
     lines["Pinned"] = ", ".join(map(str, status.pinned_versions))
     lines["Bad proposals"] = ", ".join(f"{name} ({count})" for name, count in status.refused_proposals.items())
     lines["Not verified"] = format_ranges(status.unverified_versions) if status.unverified_versions else ""
     alarms = [("ALARM", describe_alarm(*alarm)) for alarm in status.mismatched_versions.items()]
     for label, text in (*alarms, *lines.items()):
         if text:
-            typer.echo(f"{label:<15}{text}")
+            typer.echo(f"{label:<14} {text}")
     typer.echo()
     rows: list[list[object]] = [
         [

@@ -5,6 +5,9 @@ from volary.protocol.messages import SealedBuffer
 from volary.protocol.roster import Role, Roster
 from volary.protocol.update import BufferEntry
 
+UNREAD_PAYLOAD_REASONS = frozenset({"revoked", "stale", "payload_unavailable", "buffer_discarded"})
+"""The step gives these without reading the payload."""
+
 
 def get_rejection_reason(entry: BufferEntry, parent_version: int, max_staleness: int, roster: Roster) -> str | None:
     """Return why `entry` cannot be merged onto `parent_version`, or None if it can."""

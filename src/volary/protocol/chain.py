@@ -53,6 +53,9 @@ class Seal(msgspec.Struct, frozen=True):
     is_discarded: bool = False
     """Stale updates keep the buffer below K. The step rejects the others as `buffer_discarded`, which lets all of
     their trainers submit again."""
+    deferred_ids: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
+    """Updates that were moved to a later buffer, since only an unreachable replica can hold their payload.
+    An unset field is not encoded, so a seal from before its introduction keeps its bytes."""
 
 
 class MergedUpdate(msgspec.Struct, frozen=True, array_like=True):

@@ -6,6 +6,7 @@ from typing import Annotated
 import msgspec
 
 from volary.protocol.chain import Seal
+from volary.protocol.durability import Inventory, VersionCopies
 from volary.protocol.encoding import Count, Hash, PositiveCount
 from volary.protocol.errors import Reason
 from volary.protocol.evaluation import EvaluationStatus
@@ -129,11 +130,13 @@ class ReplicaHealth(msgspec.Struct, frozen=True):
     member_id: str
     url: str
     state: str
-    """`ready`, `starting` (not yet caught up), `no_quorum` (it or its etcd member has lost the majority), `disk_full`,
-    `lagging` (it cannot index the head) or `unreachable`."""
+    """`ready`, `starting` (not yet caught up), `repairing` (it serves, but lacks something that the store retains),
+    `no_quorum` (it or its etcd member has lost the majority), `disk_full`, `lagging` (it cannot index the head) or
+    `unreachable`."""
     head_version: int | None = None
     is_metadata_leader: bool = False
     free_disk_bytes: int | None = None
+    inventory: Inventory | None = None
 
 
 class Status(msgspec.Struct, frozen=True):
@@ -152,6 +155,10 @@ class Status(msgspec.Struct, frozen=True):
     waiting_for: str
     """`updates`, `step`, `payloads`, `quorum`, `disk_space`, `catch_up` or `recovery`."""
     explanation: str
+    under_replicated_versions: tuple[VersionCopies, ...] = ()
+    """A replica that is unreachable or starting counts as holding no retained version."""
+    unrecoverable_versions: VersionRanges = ()
+    """Every replica reports that it lacks them."""
     mismatched_versions: dict[str, VersionRanges] = msgspec.field(default_factory=dict)
     """Alarms: by member, the versions that differ from its recomputation. Either it or the store is wrong."""
     unverified_versions: VersionRanges = ()

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from aiohttp import web
 
 from volary.protocol.errors import Reason, RefusalError
+from volary.protocol.version_ranges import count_versions
 from volary.store.api.access import AccessControl
 from volary.store.api.administration import AdministrationApi
 from volary.store.api.aggregators import AggregatorApi
@@ -79,9 +80,20 @@ def _create_route_groups(replica: Replica, metrics: Metrics) -> list[RouteGroup]
 
 
 def _create_metrics(replica: Replica) -> Metrics:
-    metrics = Metrics()
+    metrics, get_status = Metrics(), replica.status_reporter.get_status
     gauges: dict[str, tuple[str, Callable[[], float]]] = {
-        "ready": ("1 while this replica serves clients.", lambda: replica.publisher.is_ready),
+        "ready": (
+            "1 while it serves and holds all that is retained.",
+            lambda: replica.publisher.is_ready and replica.inventory_checker.is_complete,
+        ),
+        "under_replicated_versions": (
+            "Retained versions that a replica lacks.",
+            lambda: sum(count_versions(copies.ranges) for copies in get_status().under_replicated_versions),
+        ),
+        "unrecoverable_versions": (
+            "Retained versions that every replica lacks.",
+            lambda: count_versions(get_status().unrecoverable_versions),
+        ),
         "halted": ("1 while the store awaits recovery.", lambda: replica.ledger.view.control.is_halted),
         "head_version": ("Newest committed version.", lambda: replica.ledger.view.head.version),
         "seconds_since_commit": ("Age of the last merging version.", replica.pacing.get_seconds_since_commit),

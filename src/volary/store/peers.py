@@ -72,8 +72,8 @@ class Peers:
         except (aiohttp.ClientError, OSError) as error:
             raise UnavailableError(f"{url}: {type(error).__name__}: {error}") from error
 
-    async def fetch_resource(self, peer: str, path: str) -> bytes | None:
-        return await self._request(self._get_url(peer) + path, None, _FETCH_TIMEOUT)
+    async def fetch_resource(self, peer: str, path: str, body: bytes | None = None) -> bytes | None:
+        return await self._request(self._get_url(peer) + path, body, _FETCH_TIMEOUT)
 
     async def fetch_from_any(self, path: str) -> bytes | None:
         for peer in self.list_reachable_peers():

@@ -26,7 +26,10 @@ from volary.store.ledger.transactions import Ledger
 from volary.store.metadata.sqlite import SqliteMetadataStore
 from volary.store.peers import Peers
 from volary.store.retention.archive import Archive
+from volary.store.retention.chain_repair import ChainRepair
 from volary.store.retention.collection import PayloadCollector
+from volary.store.retention.inventory import InventoryChecker
+from volary.store.retention.payloads import RetainedPayloads
 from volary.store.retention.snapshots import Snapshots
 from volary.store.status import StatusReporter
 from volary.store.submit.payload_repair import PayloadRepair
@@ -79,12 +82,19 @@ class Replica:
         self.submissions = Submissions(layout, ledger, self.outcomes, blobs)
         self.uploads = Uploads()
         self.verifications = Verifications(config.retention.update_versions, ledger, chain, self.verifier)
-        self.roster_changes = RosterChanges(ledger, blobs, self.verifier, None if self.supervisor else self.member_id)
+        self.roster_changes = RosterChanges(
+            ledger, blobs, self.verifier, None if self.supervisor else self.member_id, self.list_replica_health
+        )
         self.pacing = Pacing(ledger)
         self.publisher = Publisher(self.signer, ledger, chain, self.pacing)
         self.snapshots = Snapshots(config.data_directory / "snapshots", layout, chain, blobs, self.peers)
         self.archive = Archive(config.retention, ledger, chain, blobs, self.snapshots)
         self.repair = PayloadRepair(ledger, self.outcomes, blobs)
+        self.chain_repair = ChainRepair(ledger, chain, blobs)
+        self.retained_payloads = RetainedPayloads(config.retention.update_versions, chain, blobs)
+        self.inventory_checker = InventoryChecker(
+            chain, self.archive, self.chain_repair, self.retained_payloads, self.repair
+        )
         self.collector = PayloadCollector(config.retention.update_versions, ledger, chain, self.outcomes, blobs)
         self.step_process = StepProcess(blobs.directory, config.step_thread_count)
         self.committer = Committer(ledger, chain, blobs, self.repair, self.pacing, self.step_process)
@@ -94,6 +104,7 @@ class Replica:
             membership=self.membership,
             ledger=self.ledger,
             outcomes=self.outcomes,
+            archive=self.archive,
             verifications=self.verifications,
             pacing=self.pacing,
             publisher=self.publisher,
@@ -105,6 +116,7 @@ class Replica:
     async def close(self) -> None:
         for part in (self.submissions, self.committer, self.chain, self.ledger, self.blobs, self.peers, self._metadata):
             await part.close()
+        self.blobs.directory.packs.close()
 
     async def _load_roster(self, roster_hash: str) -> Roster:
         data = await self.blobs.read_blob(BlobKind.CHAIN, roster_hash)
@@ -121,7 +133,11 @@ class Replica:
         # Behind a one-way firewall etcd still works, but no blob can be stored, so steps must go to other replicas.
         if not self.publisher.is_ready or len(self.peers.list_reachable_peers()) + 1 < self.membership.majority_size:
             return "no_quorum"
-        return "disk_full" if self.is_disk_full else "lagging" if self.publisher.is_lagging else "ready"
+        if self.is_disk_full:
+            return "disk_full"
+        if self.publisher.is_lagging:
+            return "lagging"
+        return "ready" if self.inventory_checker.is_complete else "repairing"
 
     def get_health(self) -> ReplicaHealth:
         member, publication = self.membership.replicas.get(self.member_id), self.publisher.publication
@@ -132,6 +148,7 @@ class Replica:
             head_version=publication.head.version if publication else None,
             is_metadata_leader=self.supervisor.is_leader if self.supervisor else True,
             free_disk_bytes=self.free_disk_bytes,
+            inventory=self.inventory_checker.inventory,
         )
 
     def list_replica_health(self) -> list[ReplicaHealth]:

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
+from volary.protocol.durability import VersionCopies, VersionRange, count_copies
 from volary.protocol.messages import ReplicaHealth, Status
 from volary.protocol.roster import Role
 from volary.store.chain.outcomes import Outcomes
@@ -12,6 +13,7 @@ from volary.store.commit.pacing import Pacing
 from volary.store.commit.publisher import Publisher
 from volary.store.ledger.membership import Membership
 from volary.store.ledger.transactions import Ledger
+from volary.store.retention.archive import Archive
 from volary.store.supervisor import EtcdSupervisor
 
 
@@ -21,6 +23,7 @@ class StatusReporter:
     membership: Membership
     ledger: Ledger
     outcomes: Outcomes
+    archive: Archive
     verifications: Verifications
     pacing: Pacing
     publisher: Publisher
@@ -33,6 +36,7 @@ class StatusReporter:
         publication, roster = self.publisher.publication, self.membership.roster
         trainer_count = len(roster.select_members(Role.TRAINER))
         waiting_for, explanation = self._find_outage(replicas) or self._describe_progress(trainer_count)
+        under_replicated_versions, unrecoverable_versions = self._count_copies(replicas)
         return Status(
             replica=self.member_id,
             head=publication.head if publication else None,
@@ -45,9 +49,34 @@ class StatusReporter:
             refused_proposals=dict(self.committer.refused_proposals),
             waiting_for=waiting_for,
             explanation=explanation,
+            under_replicated_versions=under_replicated_versions,
+            unrecoverable_versions=unrecoverable_versions,
             mismatched_versions=self.verifications.get_alarms(),
             unverified_versions=self.verifications.get_unverified_versions(),
         )
+
+    def _count_copies(
+        self, replicas: Sequence[ReplicaHealth]
+    ) -> tuple[tuple[VersionCopies, ...], tuple[VersionRange, ...]]:
+        """Return the under-replicated and the unrecoverable versions."""
+        if not self.publisher.is_caught_up:
+            return (), ()
+        retained_ranges = self.archive.get_plan().list_version_ranges()
+        # Release 0.5.0 is ready without an inventory.
+        all_copies = count_copies(
+            [
+                health.inventory.missing_versions
+                if health.inventory
+                else ()
+                if health.state == "ready"
+                else retained_ranges
+                for health in replicas
+            ]
+        )
+        if not all(health.inventory for health in replicas):
+            return tuple(all_copies), ()
+        unrecoverable_ranges = tuple((copies.first, copies.last) for copies in all_copies if copies.copy_count == 0)
+        return tuple(copies for copies in all_copies if copies.copy_count > 0), unrecoverable_ranges
 
     def _find_outage(self, replicas: Sequence[ReplicaHealth]) -> tuple[str, str] | None:
         majority_size = self.membership.majority_size
@@ -78,6 +107,8 @@ class StatusReporter:
         explanation = (
             f"version {version} has {view.count_mergeable_updates()} of the {buffer_size} updates that it needs"
         )
+        if view.unreachable_ids:
+            explanation += f"; {len(view.unreachable_ids)} more wait for an unreachable replica that holds them"
         if trainer_count < buffer_size:
             explanation += f"; the roster has only {trainer_count} trainers, so add trainers or lower buffer_size"
         elif self.pacing.is_starving:

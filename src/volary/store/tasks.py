@@ -16,17 +16,20 @@ from volary.identity.genesis import read_genesis_directory, read_initial_roster
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest, VersionRecord
 from volary.protocol.encoding import compute_hash, encode_object
-from volary.protocol.errors import UnavailableError
 from volary.store.blobs.directory import Blob
 from volary.store.heap import TRIM_INTERVAL, trim_heap
 from volary.store.peers import HEARTBEAT_INTERVAL
 from volary.store.replica import Replica
-from volary.store.retention.scrubbing import repair_rosters, scrub_blobs
+from volary.store.retention.scrubbing import scrub_history, scrub_retained_blobs
 
 POLL_INTERVAL = 0.1
 REPAIR_INTERVAL = 2.0
 RETENTION_INTERVAL = 3.0
 SCRUB_INTERVAL = 600.0
+INVENTORY_INTERVAL = 1.0
+PACK_INTERVAL = 30.0
+_STARTUP_CHAIN_CHECK_SECONDS = 1.0
+"""The check of a longer chain continues while the replica serves, so that a restart does not delay commits."""
 
 logger = logging.getLogger(__name__)
 
@@ -51,7 +54,12 @@ class ReplicaTasks:
             run_periodically(self._when_ready(replica.repair.repair_pending_payloads), REPAIR_INTERVAL),
             run_periodically(self._when_ready(replica.collector.collect_payloads), RETENTION_INTERVAL),
             run_periodically(self._when_ready(replica.archive.apply_retention), RETENTION_INTERVAL),
+            run_periodically(self._when_ready(self._repair_retained_payloads), INVENTORY_INTERVAL),
+            run_periodically(self._when_ready(replica.chain_repair.repair_chain), INVENTORY_INTERVAL),
+            run_periodically(self._when_ready(replica.inventory_checker.update_inventory), INVENTORY_INTERVAL),
+            run_periodically(self._when_ready(self._pack_chain_blobs), PACK_INTERVAL),
             run_periodically(self._when_ready(self._scrub_blobs), SCRUB_INTERVAL),
+            run_periodically(self._when_ready(self._scrub_history), SCRUB_INTERVAL),
             *([replica.supervisor.run()] if replica.supervisor else []),
         ]
         tasks = list(map(asyncio.ensure_future, loops))
@@ -85,7 +93,7 @@ class ReplicaTasks:
                 await self._catch_up()
                 self._caught_up_rejoin_count = rejoin_count
                 replica.publisher.is_caught_up = True
-                logger.info("ready", extra={"version": replica.ledger.view.head.version})
+                logger.info("serving", extra={"version": replica.ledger.view.head.version})
             await replica.ledger.refresh(barrier=False)
         except RETRYABLE_ERRORS:
             await asyncio.sleep(POLL_INTERVAL)
@@ -103,15 +111,16 @@ class ReplicaTasks:
             await replica.ledger.create_chain(compute_hash(manifest_data), compute_hash(roster_data))
         await replica.chain.catch_up()
         replica.snapshots.load_snapshots()
-        if 0 not in replica.snapshots.by_version:
+        if 0 not in await replica.snapshots.list_intact_versions():
             bundle = await asyncio.to_thread(read_genesis_directory, replica.config.genesis_directory)
             await replica.snapshots.store_model(0, bundle.model)
         await replica.repair.fetch_payloads(list(replica.ledger.view.pending))
         # Blobs that no reachable replica holds must not keep this replica from forming a majority.
-        with contextlib.suppress(UnavailableError):
-            await repair_rosters(replica.blobs, replica.ledger.view.roster_hash)
-        with contextlib.suppress(UnavailableError):
-            await replica.archive.repair_deltas()
+        with contextlib.suppress(*RETRYABLE_ERRORS):
+            await asyncio.wait_for(replica.chain_repair.repair_chain(), _STARTUP_CHAIN_CHECK_SECONDS)
+        for repair in (replica.archive.repair_deltas, replica.inventory_checker.update_inventory):
+            with contextlib.suppress(*RETRYABLE_ERRORS):
+                await repair()
         await replica.ledger.refresh()
         await replica.publisher.publish_head()
 
@@ -121,6 +130,16 @@ class ReplicaTasks:
         replica.uploads.discard_expired()
         replica.free_disk_bytes = replica.blobs.directory.get_free_bytes()
 
+    async def _repair_retained_payloads(self) -> None:
+        if not self._replica.is_disk_full:
+            await self._replica.retained_payloads.repair_payloads()
+
+    async def _pack_chain_blobs(self) -> None:
+        await asyncio.to_thread(self._replica.blobs.directory.pack_chain_blobs)
+
     async def _scrub_blobs(self) -> None:
-        replica, view = self._replica, self._replica.ledger.view
-        await scrub_blobs(replica.chain, replica.blobs, view.head.version, view.roster_hash)
+        await scrub_retained_blobs(self._replica.blobs)
+
+    async def _scrub_history(self) -> None:
+        replica = self._replica
+        await scrub_history(replica.chain, replica.blobs, replica.chain_repair, replica.ledger.view.head.version)

@@ -53,11 +53,12 @@ def get_key_name(key):
 
 
 def classify_transaction(transaction):
-    if len(transaction.puts) > 1:
+    key, value = transaction.puts[0]
+    if (name := get_key_name(key)) == "head" and len(transaction.puts) > 1:
         return "create"
-    [(key, value)] = transaction.puts
-    if (name := get_key_name(key)) == "seal":
-        return "amend" if decode_object(value[8:], Seal).unavailable_ids else "seal"
+    if name == "seal":
+        seal = decode_object(value[8:], Seal)
+        return "amend" if seal.unavailable_ids or seal.deferred_ids else "seal"
     return {"inbox": "submit", "head": "commit"}.get(name, name)
 
 

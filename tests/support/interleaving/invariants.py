@@ -55,7 +55,7 @@ class InvariantChecker:
     def check_transaction(self, kind, puts, revision):
         self.require(not self.control.is_halted or kind in ("control", "pins"), "a halted store does not change")
         if self.violation is None:
-            getattr(self, f"_check_{kind}")(*(puts[0] if len(puts) == 1 else (None, puts)), revision)
+            getattr(self, f"_check_{kind}")(*((None, puts) if kind in ("create", "amend") else puts[0]), revision)
 
     def _read_saved_blob(self, kind, name):
         copies = [disk.blobs[kind][name] for disk in self.disks if name in disk.blobs[kind]]
@@ -90,11 +90,24 @@ class InvariantChecker:
         self.require(seal.roster_hash == self.roster_hash, "a seal names the current roster")
         self.seal = msgspec.structs.replace(seal, cut=revision) if seal.cut == CUT_AT_OWN_REVISION else seal
 
-    def _check_amend(self, _, value, revision):
-        seal = decode_object(value[8:], Seal)
+    def _check_deferral(self, seal, inbox_puts, revision):
+        self._counts["deferral"] += 1
+        expected = msgspec.structs.replace(self.seal, cut=seal.cut, seed=seal.seed, deferred_ids=seal.deferred_ids)
+        self.require(seal == expected and seal.cut <= self.seal.cut, "a deferral only shrinks the current buffer")
+        for _, value in inbox_puts:
+            update_id = decode_object(value, InboxValue).update_id
+            self.require(update_id in self.pending, "only a pending update is deferred")
+            self.pending[update_id] = (*self.pending.get(update_id, ())[:2], revision)
+        self.seal = seal
+
+    def _check_amend(self, _, puts, revision):
+        seal = decode_object(puts[0][1][8:], Seal)
+        self.require(seal.version == self.head_version + 1, "a committed seal is not amended")
+        if seal.seed != self.seal.seed:
+            self._check_deferral(seal, puts[1:], revision)
+            return
         added_ids = seal.unavailable_ids[len(self.seal.unavailable_ids) :]
         expected = msgspec.structs.replace(self.seal, unavailable_ids=(*self.seal.unavailable_ids, *added_ids))
-        self.require(seal.version == self.head_version + 1, "a committed seal is not amended")
         self.require(seal == expected, "an amendment extends the current seal")
         self.require(self.destroyed_ids.issuperset(added_ids), "only a destroyed payload is given up")
         self.seal = seal

@@ -52,7 +52,7 @@ class SimulatedReplica:
         self.outcomes = Outcomes(ledger, chain)
         self.witnesses = WitnessChecker(ledger, chain, self.outcomes, SIGNATURES)
         self.submissions = Submissions(LAYOUT, ledger, self.outcomes, blobs)
-        self.roster_changes = RosterChanges(ledger, blobs, SIGNATURES, embedded_replica_id=None)
+        self.roster_changes = RosterChanges(ledger, blobs, SIGNATURES, embedded_replica_id=None, list_health=list)
         pacing = Pacing(ledger, schedule.loop.time)
         self.publisher = Publisher(SIGNATURES, ledger, chain, pacing)
         self.archive = Archive(_RETENTION, ledger, chain, blobs, None)

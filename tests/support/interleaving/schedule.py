@@ -104,6 +104,7 @@ def run_schedule(seed, removed_comparison=None):
             "secrets.token_bytes": schedule.rng.randbytes,
             "sqlite3.connect": lambda path, **_: open_database(path),
             "volary.store.submit.payload_repair.REUPLOAD_GRACE_SECONDS": schedule.rng.choice([0.0, 0.05]),
+            "volary.store.submit.payload_repair.DEFERRAL_GRACE_SECONDS": -1.0,
         }
         for target, replacement in replacements.items():
             stack.enter_context(mock.patch(target, replacement))

@@ -1,5 +1,6 @@
 """The endpoints that only replicas call. They work before the replica has caught up."""
 
+import asyncio
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -8,7 +9,7 @@ from aiohttp import web
 
 from volary.identity.certificates import Identity
 from volary.protocol.blobs import BlobKind, verify_blob
-from volary.protocol.encoding import Count, Hash, decode_object
+from volary.protocol.encoding import Count, Hash, decode_object, encode_object
 from volary.protocol.errors import IntegrityError, Reason, RefusalError
 from volary.protocol.messages import ReplicaHealth
 from volary.protocol.roster import Role
@@ -16,6 +17,7 @@ from volary.store.api.messages import BlobPath, create_empty_response, create_js
 from volary.store.api.routes import Route
 from volary.store.blobs.directory import Blob
 from volary.store.blobs.replication import ReplicatedBlobs
+from volary.store.chain.history import read_local_page
 from volary.store.chain.index import ChainIndex
 from volary.store.ledger.membership import Membership
 from volary.store.retention.snapshots import Snapshots
@@ -25,6 +27,19 @@ from volary.store.supervisor import EtcdSupervisor
 class _SnapshotPath(msgspec.Struct):
     manifest_hash: Hash
     version: Count
+
+
+class _SnapshotQuery(msgspec.Struct):
+    is_intact: bool = False
+
+
+class _HistoryPath(msgspec.Struct):
+    manifest_hash: Hash
+    version_count: Count
+
+
+class _KindPath(msgspec.Struct):
+    kind: BlobKind
 
 
 @dataclass(kw_only=True)
@@ -41,6 +56,8 @@ class PeerApi:
         routes = [
             ("POST", "blobs", self._store_blobs),
             ("GET", "blobs/{kind}/{name}", self._get_blob),
+            ("POST", "reads/{kind}", self._read_blobs),
+            ("GET", "history/{manifest_hash}/{version_count}", self._get_history),
             ("GET", "snapshots/{manifest_hash}/{version}", self._get_snapshot),
             ("GET", "health", self._get_health),
             ("GET", "roster", self._get_roster),
@@ -71,11 +88,29 @@ class PeerApi:
             raise RefusalError(Reason.NOT_FOUND, f"no local {path.kind} blob {path.name}")
         return web.Response(body=data)
 
+    async def _read_blobs(self, request: web.Request, caller: Identity) -> web.Response:
+        kind = parse_fields(request.match_info, _KindPath).kind
+        try:
+            names = decode_object(await request.read(), list[Hash])
+        except IntegrityError as error:
+            raise RefusalError(Reason.BAD_REQUEST, str(error)) from error
+        return web.Response(body=encode_object(await asyncio.to_thread(self.blobs.directory.read_blobs, kind, names)))
+
+    async def _get_history(self, request: web.Request, caller: Identity) -> web.Response:
+        path = parse_fields(request.match_info, _HistoryPath)
+        page = await read_local_page(self.blobs, path.manifest_hash, path.version_count)
+        if not page:
+            raise RefusalError(Reason.NOT_FOUND, f"no local version with hash {path.manifest_hash}")
+        return web.Response(body=encode_object(page))
+
     async def _get_snapshot(self, request: web.Request, caller: Identity) -> web.Response:
         path = parse_fields(request.match_info, _SnapshotPath)
         snapshot = self.snapshots.by_version.get(path.version)
         if snapshot is None or self.chain.get_hash(path.version) != path.manifest_hash:
             raise RefusalError(Reason.NOT_FOUND, f"no local snapshot of version {path.version}")
+        is_intact_required = parse_fields(request.query, _SnapshotQuery).is_intact
+        if is_intact_required and await self.blobs.select_missing(BlobKind.CHUNK, snapshot.chunk_hashes):
+            raise RefusalError(Reason.NOT_FOUND, f"the local snapshot of version {path.version} lacks chunks")
         return create_json_response(snapshot)
 
     async def _get_health(self, request: web.Request, caller: Identity) -> web.Response:

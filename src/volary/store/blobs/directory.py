@@ -3,6 +3,7 @@
 Invariant: a file that has its final name was complete and fsynced before it received that name.
 """
 
+import contextlib
 import logging
 import os
 import shutil
@@ -15,7 +16,12 @@ from volary.files import TEMPORARY_SUFFIX, create_directory, is_data_lost, write
 from volary.protocol.blobs import BlobKind, verify_blob
 from volary.protocol.encoding import Hash
 from volary.protocol.errors import IntegrityError
+from volary.store.blobs.packs import MAX_PACK_BYTES, ChainPacks
 from volary.store.blobs.payload_log import PayloadLog
+
+UNPACKED_CHAIN_BLOB_COUNT = 1024
+"""The newest chain blobs stay in files of their own. Older ones are packed once there are as many again."""
+_PACK_DIRECTORY = "packs"
 
 logger = logging.getLogger(__name__)
 
@@ -44,15 +50,17 @@ def read_blob_file(root: Path, kind: BlobKind, name: str) -> bytes | None:
 
 
 class BlobDirectory:
-    """Updates go to the payload log; every other blob is one file."""
+    """Updates go to the payload log, and old chain blobs to packs; every other blob is one file."""
 
     def __init__(self, root: Path) -> None:
         self.root = root
-        for kind in BlobKind:
-            create_directory(root / kind)
-            for interrupted_write in (root / kind).glob(f"*{TEMPORARY_SUFFIX}"):
+        for name in (*BlobKind, _PACK_DIRECTORY):
+            create_directory(root / name)
+            for interrupted_write in (root / name).glob(f"*{TEMPORARY_SUFFIX}"):
                 interrupted_write.unlink()
         self.payloads = PayloadLog(root / BlobKind.UPDATE)
+        self.packs = ChainPacks(root / _PACK_DIRECTORY)
+        self._chain_files: set[str] = set()
 
     def write_blobs(self, blobs: Sequence[Blob]) -> None:
         """Store `blobs` durably. An existing copy is replaced, since it may be corrupt."""
@@ -63,9 +71,48 @@ class BlobDirectory:
                 write_file_atomically(self.root / blob.kind / blob.name, blob.data)
 
     def read_blob(self, kind: BlobKind, name: str) -> bytes | None:
-        return self.payloads.read_envelope(name) if kind is BlobKind.UPDATE else read_blob_file(self.root, kind, name)
+        if kind is BlobKind.UPDATE:
+            return self.payloads.read_envelope(name)
+        data = read_blob_file(self.root, kind, name)
+        return self.packs.read_blob(name) if data is None and kind is BlobKind.CHAIN else data
+
+    def read_blobs(self, kind: BlobKind, names: Iterable[str]) -> list[bytes | None]:
+        """Return one element for each of the first `names`, until they exceed MAX_PACK_BYTES."""
+        blobs, size = [], 0
+        for name in names:
+            blobs.append(data := self.read_blob(kind, name))
+            if (size := size + len(data or b"")) >= MAX_PACK_BYTES:
+                break
+        return blobs
+
+    def select_missing(self, kind: BlobKind, names: Iterable[str]) -> set[str]:
+        if kind is BlobKind.UPDATE:
+            return {name for name in names if self.payloads.find_location(name) is None}
+        missing_names = {name for name in names if not os.path.exists(f"{self.root}/{kind}/{name}")}
+        return missing_names - self.packs.select_packed(missing_names) if kind is BlobKind.CHAIN else missing_names
+
+    def detect_chain_loss(self) -> bool:
+        """Return whether a chain blob's file or a pack has disappeared since the previous call."""
+        files = self.list_names(BlobKind.CHAIN)
+        is_lost = self.packs.detect_loss() or bool(self.select_missing(BlobKind.CHAIN, self._chain_files - files))
+        self._chain_files = files
+        return is_lost
+
+    def pack_chain_blobs(self) -> None:
+        if len(names := self.list_names(BlobKind.CHAIN)) < 2 * UNPACKED_CHAIN_BLOB_COUNT:
+            return
+        modification_times = {}
+        for name in names:
+            with contextlib.suppress(FileNotFoundError):
+                modification_times[name] = (self.root / BlobKind.CHAIN / name).stat().st_mtime_ns
+        old_names = sorted(modification_times, key=modification_times.__getitem__)[:-UNPACKED_CHAIN_BLOB_COUNT]
+        while blobs := self.read_blobs(BlobKind.CHAIN, old_names):
+            self.packs.write_pack(filter(None, blobs))
+            self.delete_blobs(BlobKind.CHAIN, old_names[: len(blobs)])
+            del old_names[: len(blobs)]
 
     def list_names(self, kind: BlobKind) -> set[str]:
+        """Packed blobs are not listed."""
         if kind is BlobKind.UPDATE:
             return self.payloads.list_update_ids()
         return {name for name in os.listdir(self.root / kind) if not name.endswith(TEMPORARY_SUFFIX)}

@@ -4,16 +4,21 @@ import asyncio
 import contextlib
 import errno
 import random
+import time
 from collections.abc import Iterable
 
 from volary.concurrency import Batcher, cancel_tasks, map_concurrently, retrieve_exception
 from volary.protocol.blobs import BlobKind, verify_blob
+from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from volary.store.blobs.directory import Blob, BlobDirectory
 from volary.store.ledger.membership import Membership
 from volary.store.peers import Peers
 
 WRITE_TIMEOUT = 5.0
+_MAX_NAMES_PER_REQUEST = 1024
+_TARGET_REQUEST_SECONDS = 1.0
+"""Sets the size of a batch, so that a slow peer receives small ones."""
 _MAX_APPEND_BYTES = 8 * 2**20
 _CACHED_DELTA_COUNT = 4
 """Every bank asks for the newest deltas."""
@@ -21,6 +26,10 @@ _CACHED_DELTA_COUNT = 4
 
 class BlobMissingError(UnavailableError):
     """A majority of the replicas answered that they lack the blob, and no reachable replica has it."""
+
+
+class BlobDestroyedError(BlobMissingError):
+    """Every replica answered that it lacks the blob."""
 
 
 class ReplicatedBlobs:
@@ -87,17 +96,51 @@ class ReplicatedBlobs:
 
     async def repair_blobs(self, kind: BlobKind, names: Iterable[str]) -> None:
         """Fetch each blob that has no local file. Raise UnavailableError, after trying all, if any is unobtainable."""
-        errors: list[UnavailableError] = []
+        for error in (await self.fetch_missing(kind, names)).values():
+            raise error
 
-        async def repair_blob(name: str) -> None:
+    async def fetch_missing(self, kind: BlobKind, names: Iterable[str]) -> dict[str, UnavailableError]:
+        """Fetch and store each blob that this replica lacks. Return the errors by name."""
+        missing_names = await self.select_missing(kind, names)
+        errors: dict[str, UnavailableError] = {}
+        if not missing_names:
+            return errors
+
+        async def fetch_blob(name: str) -> None:
             try:
-                await self._read_or_fetch(kind, name)
+                await self.store_locally(Blob(kind, name, memoryview(await self._fetch_from_peers(kind, name))))
             except UnavailableError as error:
-                errors.append(error)
+                errors[name] = error
 
-        await map_concurrently(repair_blob, set(names) - await self.list_local_names(kind), concurrency=4)
-        if errors:
-            raise errors[0]
+        peers, ordered_names = self._peers.list_reachable_peers(), list(missing_names)
+        await map_concurrently(lambda peer: self._fetch_batches(peer, kind, ordered_names), peers)
+        await map_concurrently(fetch_blob, await self.select_missing(kind, missing_names), concurrency=4)
+        return errors
+
+    async def _fetch_batches(self, peer: str, kind: BlobKind, names: list[str]) -> None:
+        """Take names from the end of `names`, which the peers share, until none remains or `peer` fails."""
+        batch_size = 1
+        while batch := names[-batch_size:]:
+            del names[-batch_size:]
+            start_time = time.monotonic()
+            try:
+                body = await self._peers.fetch_resource(peer, f"/v1/peer/reads/{kind}", encode_object(batch))
+                received = list(zip(batch, decode_object(body or b"", list[bytes | None]), strict=False))
+                blobs = [Blob(kind, name, memoryview(data)) for name, data in received if data is not None]
+                for blob in blobs:
+                    verify_blob(kind, blob.name, blob.data)
+            except (UnavailableError, IntegrityError):
+                names += batch
+                return
+            names += batch[len(received) :]
+            await self.store_locally(*blobs)
+            if not blobs:
+                return
+            factor = 4 if time.monotonic() - start_time < _TARGET_REQUEST_SECONDS else 1
+            batch_size = min(factor * len(received), _MAX_NAMES_PER_REQUEST)
+
+    async def select_missing(self, kind: BlobKind, names: Iterable[str]) -> set[str]:
+        return await asyncio.to_thread(self.directory.select_missing, kind, names)
 
     async def list_local_names(self, kind: BlobKind) -> set[str]:
         return await asyncio.to_thread(self.directory.list_names, kind)
@@ -124,5 +167,7 @@ class ReplicatedBlobs:
                     verify_blob(kind, name, data)
                     return data
                 missing_count += 1
+        if missing_count > len(self._peers.list_peers()):
+            raise BlobDestroyedError(f"no replica holds {kind} blob {name}")
         error_type = BlobMissingError if missing_count >= self._membership.majority_size else UnavailableError
         raise error_type(f"no reachable replica holds {kind} blob {name}")

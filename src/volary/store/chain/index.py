@@ -7,26 +7,23 @@ blobs, so a damaged database is rebuilt, and queries raise UnavailableError unti
 import asyncio
 import functools
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
-
-import msgspec
 
 from volary.concurrency import Batcher, map_concurrently
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest, VersionRecord
-from volary.protocol.encoding import compute_hash, decode_object
+from volary.protocol.durability import VersionRange
+from volary.protocol.encoding import decode_object
 from volary.protocol.errors import InputError, UnavailableError
-from volary.protocol.messages import MAX_MANIFESTS_PER_REQUEST, Outcome
-from volary.store.blobs.directory import Blob
+from volary.protocol.messages import Outcome
 from volary.store.blobs.replication import ReplicatedBlobs
+from volary.store.chain.history import Page, load_page
 from volary.store.chain.index_database import IndexDatabase
 from volary.store.ledger.transactions import Ledger
 from volary.store.peers import Peers
 
 RECENT_VERSION_COUNT = 64
-_VERSIONS_PER_TRANSACTION = 64
-_PAGING_THRESHOLD = 8
 
 
 class ChainIndex:
@@ -63,6 +60,9 @@ class ChainIndex:
         manifests = (decode_object(data, Manifest) for data in self.get_manifests(first, last))
         return [manifest.delta_hash for manifest in manifests if manifest.delta_hash is not None]
 
+    def collect_delta_hashes(self, ranges: Iterable[VersionRange]) -> set[str]:
+        return {name for first, last in ranges for name in self.list_delta_hashes(first, last)}
+
     def get_outcome(self, update_id: str) -> Outcome | None:
         return self._get_database().get_outcome(update_id)
 
@@ -97,46 +97,49 @@ class ChainIndex:
             await self._run_write(database.recreate)
         if self._hash == head.hash:
             return requests
-        manifests = await self._collect_new_manifests(head.version, head.hash)
-        first_version = head.version + 1 - len(manifests)
+        first_version, pages = await self._fetch_new_versions(head.version, head.hash)
         if database.get_hash(first_version) is not None:
             await self._run_write(lambda: database.delete_versions(first_version))
             self._recent.clear()
-        if not self._recent:
-            indexed = database.get_manifests(first_version - RECENT_VERSION_COUNT, first_version - 1)
-            self._recent.extend(await map_concurrently(self._load_version, indexed))
-        for start in range(0, len(manifests), _VERSIONS_PER_TRANSACTION):
-            batch = manifests[start : start + _VERSIONS_PER_TRANSACTION]
-            versions = await map_concurrently(self._load_version, batch)
-            await self._run_write(functools.partial(database.insert_versions, batch, [item for _, item in versions]))
-            self._recent.extend(versions)
+        for manifest_hash, version_count in reversed(pages):
+            page = await self._load_whole_page(manifest_hash, version_count)
+            await self._run_write(functools.partial(database.insert_versions, page[::-1], manifest_hash == head.hash))
+        if not pages:
+            await self._run_write(lambda: database.insert_versions([], is_last=True))
+        recent_version = self._recent[-1][0].version if self._recent else -1
+        manifests = database.get_manifests(max(recent_version, head.version - RECENT_VERSION_COUNT) + 1, head.version)
+        self._recent.extend(await map_concurrently(self._load_version, manifests))
         self._is_rebuilding, self._hash = False, head.hash
         return requests
 
-    async def _collect_new_manifests(self, version: int, manifest_hash: str | None) -> list[bytes]:
-        """Follow parent hashes from the head down to a version that is indexed. Return the oldest first."""
-        manifests: list[bytes] = []
-        page: dict[str, bytes] = {}
-        while manifest_hash is not None and self._database.get_hash(version) != manifest_hash:
-            if manifest_hash not in page and len(manifests) % MAX_MANIFESTS_PER_REQUEST == _PAGING_THRESHOLD:
-                page = await self._fetch_manifest_page(version)
-            data = page.get(manifest_hash) or await self._blobs.read_blob(BlobKind.CHAIN, manifest_hash)
-            manifests.append(data)
-            version, manifest_hash = version - 1, decode_object(data, Manifest).parent
-        return manifests[::-1]
+    async def _fetch_new_versions(self, version: int, manifest_hash: str | None) -> tuple[int, list[tuple[str, int]]]:
+        """Follow parent hashes from the head down to a version that is indexed, storing the blobs on the way.
 
-    async def _fetch_manifest_page(self, last: int) -> dict[str, bytes]:
-        """Fetch many manifests in one round trip, for a replica that is far behind."""
-        first = max(min(self._database.count_versions(), last), last + 1 - MAX_MANIFESTS_PER_REQUEST)
-        body = await self._peers.fetch_from_any(f"/v1/manifests?first={first}&last={last}")
-        page = {compute_hash(data): data for data in msgspec.json.decode(body or b"[]", type=list[bytes])}
-        await self._blobs.store_locally(*(Blob(BlobKind.CHAIN, name, memoryview(data)) for name, data in page.items()))
+        Return the first version to index, and each page's last hash and version count, newest first.
+        """
+        pages = []
+        while manifest_hash is not None and self._database.get_hash(version) != manifest_hash:
+            max_count = max(1, version + 1 - self._database.count_versions())
+            page = await load_page(self._blobs, self._peers, manifest_hash, max_count)
+            pages.append((manifest_hash, len(page)))
+            version, manifest_hash = version - len(page), self._decode_manifest(page[-1][0]).parent
+        return version + 1, pages
+
+    async def _load_whole_page(self, manifest_hash: str | None, version_count: int) -> Page:
+        page: Page = []
+        while manifest_hash is not None and len(page) < version_count:
+            page += await load_page(self._blobs, self._peers, manifest_hash, version_count - len(page))
+            manifest_hash = self._decode_manifest(page[-1][0]).parent
         return page
 
-    async def _load_version(self, data: bytes) -> tuple[Manifest, VersionRecord]:
+    def _decode_manifest(self, data: bytes) -> Manifest:
         manifest = decode_object(data, Manifest)
         if manifest.genesis_hash != self._genesis_hash:
             raise InputError(f"genesis_directory holds {self._genesis_hash}, the chain has {manifest.genesis_hash}")
+        return manifest
+
+    async def _load_version(self, data: bytes) -> tuple[Manifest, VersionRecord]:
+        manifest = self._decode_manifest(data)
         record = await self._blobs.read_blob(BlobKind.CHAIN, manifest.record_hash)
         return manifest, decode_object(record, VersionRecord)
 

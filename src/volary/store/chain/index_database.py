@@ -17,12 +17,17 @@ from volary.protocol.messages import Outcome, UpdateState
 _SCHEMA = """
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = NORMAL;
+PRAGMA journal_size_limit = 16777216;
 PRAGMA user_version = 1;
 CREATE TABLE IF NOT EXISTS versions (version INTEGER PRIMARY KEY, hash BLOB NOT NULL, manifest BLOB NOT NULL);
 CREATE TABLE IF NOT EXISTS outcomes (
     update_id TEXT PRIMARY KEY, version INTEGER NOT NULL, trainer TEXT NOT NULL, weight REAL, reason TEXT
 ) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS unsorted_outcomes AS SELECT * FROM outcomes LIMIT 0;
 """
+_MAX_UNSORTED_ROW_COUNT = 2**25
+"""Update IDs are random, so inserting them one by one writes a page per row. A catch-up sorts this many at a time,
+in about 4 GB of temporary files."""
 
 logger = logging.getLogger(__name__)
 
@@ -97,19 +102,25 @@ class IndexDatabase:
     def delete_versions(self, first_version: int) -> None:
         """Drop versions that the store no longer has, which happens only after faults beyond a minority."""
         with self._detect_damage(), self._writer:
-            self._writer.execute("DELETE FROM versions WHERE version >= ?", (first_version,))
-            self._writer.execute("DELETE FROM outcomes WHERE version >= ?", (first_version,))
+            for table in ("versions", "outcomes", "unsorted_outcomes"):
+                self._writer.execute(f"DELETE FROM {table} WHERE version >= ?", (first_version,))
 
-    def insert_versions(self, manifests: Sequence[bytes], records: Sequence[VersionRecord]) -> None:
+    def insert_versions(self, versions: Sequence[tuple[bytes, bytes]], is_last: bool) -> None:
+        """Add (manifest, record) pairs. Their outcomes may stay invisible until a call with `is_last`."""
         with self._detect_damage(), self._writer:
-            for data, record in zip(manifests, records, strict=True):
+            for data, record_data in versions:
+                record = decode_object(record_data, VersionRecord)
                 version, name = decode_object(data, Manifest).version, compute_hash(data).encode()
                 merged = [(update.update_id, update.trainer, update.weight, None) for update in record.merged]
                 rejected = [(update.update_id, update.trainer, None, update.reason) for update in record.rejected]
                 self._writer.execute("INSERT INTO versions VALUES (?, ?, ?)", (version, name, data))
                 # One statement per version: executemany would release and retake the GIL for every row.
                 self._writer.execute(
-                    "INSERT INTO outcomes SELECT json_extract(value, '$[0]'), ?, json_extract(value, '$[1]'),"
+                    "INSERT INTO unsorted_outcomes SELECT json_extract(value, '$[0]'), ?, json_extract(value, '$[1]'),"
                     " json_extract(value, '$[2]'), json_extract(value, '$[3]') FROM json_each(?)",
                     (version, msgspec.json.encode([*merged, *rejected]).decode()),
                 )
+            (row_count,) = self._writer.execute("SELECT coalesce(max(rowid), 0) FROM unsorted_outcomes").fetchone()
+            if row_count >= (1 if is_last else _MAX_UNSORTED_ROW_COUNT):
+                self._writer.execute("INSERT INTO outcomes SELECT * FROM unsorted_outcomes ORDER BY update_id")
+                self._writer.execute("DELETE FROM unsorted_outcomes")

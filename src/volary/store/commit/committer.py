@@ -101,7 +101,7 @@ class Committer:
         update_ids = list_required_updates(buffer, roster)
         for _ in range(_MAX_STEP_ATTEMPTS):
             if missing_ids := await self._repair.fetch_payloads(update_ids):
-                await self._give_up_payloads(buffer.seal, missing_ids)
+                await self._exclude_payloads(buffer.seal, missing_ids, len(update_ids))
                 return None
             start_time = time.monotonic()
             response = await self._step_process.run_step(buffer)
@@ -110,19 +110,27 @@ class Committer:
                 self._computed = (buffer, response.result)
                 return response.result
             for kind, name in response.missing_blobs:
-                # A local read drops a corrupt payload from the index, and the next attempt fetches it.
-                await (self._blobs.read_blob if kind is BlobKind.CHAIN else self._blobs.read_locally)(kind, name)
+                if kind is BlobKind.CHAIN:
+                    # The step process reads no packs.
+                    await self._blobs.store_locally(Blob(kind, name, memoryview(await self._read_chain_blob(name))))
+                else:
+                    # A local read drops a corrupt payload from the index, and the next attempt fetches it.
+                    await self._blobs.read_locally(kind, name)
         raise UnavailableError(f"the inputs of version {buffer.seal.version} cannot be kept on the local disk")
 
     async def _read_chain_blob(self, name: str) -> bytes:
         return await self._blobs.read_blob(BlobKind.CHAIN, name)
 
-    async def _give_up_payloads(self, seal: Seal, missing_ids: list[str]) -> None:
-        destroyed_ids = self._repair.select_destroyed(missing_ids)
-        if not destroyed_ids:
+    async def _exclude_payloads(self, seal: Seal, missing_ids: list[str], update_count: int) -> None:
+        if deferred_ids := self._repair.select_unreachable(missing_ids):
+            is_full = update_count + len(seal.unavailable_ids) - len(deferred_ids) >= seal.buffer_size
+            if await self._ledger.defer_updates(seal, deferred_ids, secrets.token_bytes(32), is_full):
+                logger.warning("deferred updates", extra={"version": seal.version, "update_ids": deferred_ids})
+        elif destroyed_ids := self._repair.select_destroyed(missing_ids):
+            if await self._ledger.amend_seal(seal, destroyed_ids):
+                logger.error("payloads were destroyed", extra={"version": seal.version, "update_ids": destroyed_ids})
+        else:
             raise UnavailableError(f"version {seal.version} waits for {len(missing_ids)} payloads")
-        if await self._ledger.amend_seal(seal, destroyed_ids):
-            logger.error("payloads were destroyed", extra={"version": seal.version, "update_ids": destroyed_ids})
 
     async def check_proposal(self, aggregator: str, proposal: Proposal) -> None:
         """Return once the proposed version is committed; raise and record a proposal that differs from it."""

@@ -1,13 +1,15 @@
 """The procedure that replaces the roster."""
 
 import logging
+from collections.abc import Callable, Sequence
 
 from volary.aggregation.step import RULE_NAMES
 from volary.identity.roster import validate_roster_change
 from volary.identity.signatures import Verifier
 from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import compute_hash, encode_object
-from volary.protocol.errors import Reason, RefusalError
+from volary.protocol.errors import Reason, RefusalError, UnavailableError
+from volary.protocol.messages import ReplicaHealth
 from volary.protocol.roster import Role, Roster, Signed
 from volary.store.blobs.directory import Blob
 from volary.store.blobs.replication import ReplicatedBlobs
@@ -18,12 +20,18 @@ logger = logging.getLogger(__name__)
 
 class RosterChanges:
     def __init__(
-        self, ledger: Ledger, blobs: ReplicatedBlobs, verifier: Verifier, embedded_replica_id: str | None
+        self,
+        ledger: Ledger,
+        blobs: ReplicatedBlobs,
+        verifier: Verifier,
+        embedded_replica_id: str | None,
+        list_health: Callable[[], Sequence[ReplicaHealth]],
     ) -> None:
         """`embedded_replica_id` is this replica's member ID if the store runs on SQLite."""
         self._ledger = ledger
         self._blobs = blobs
         self._verifier = verifier
+        self._list_health = list_health
         self._embedded_replica_id = embedded_replica_id
 
     async def change_roster(self, signed: Signed) -> None:
@@ -35,11 +43,22 @@ class RosterChanges:
             parent_hash = view.roster_hash
             roster = validate_roster_change(view.roster, parent_hash, signed, self._verifier)
             self._check_support(roster)
+            self._check_remaining_replicas(roster)
             await self._blobs.store_on_majority(Blob(BlobKind.CHAIN, roster_hash, memoryview(data)))
             if await self._ledger.replace_roster(parent_hash, roster_hash):
                 logger.info("roster changed", extra={"number": roster.number, "hash": roster_hash})
                 return
             view = self._ledger.view
+
+    def _check_remaining_replicas(self, roster: Roster) -> None:
+        """Removing a ready replica discards its copies, so a majority of the others must hold theirs."""
+        ready_ids = {health.member_id for health in self._list_health() if health.state == "ready"}
+        remaining_ids = roster.select_members(Role.REPLICA).keys()
+        if (removed_ids := ready_ids - remaining_ids) and 2 * len(ready_ids & remaining_ids) <= len(remaining_ids):
+            raise UnavailableError(
+                f"{', '.join(removed_ids)} can be removed once a majority of the other replicas is ready;"
+                f" not ready: {', '.join(sorted(remaining_ids - ready_ids))}"
+            )
 
     def _check_support(self, roster: Roster) -> None:
         if roster.parameters.rule not in RULE_NAMES:

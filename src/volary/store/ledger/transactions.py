@@ -41,7 +41,9 @@ INBOX_WRITE_CONCURRENCY = 16
 
 class Ledger:
     def __init__(self, metadata: MetadataStore, load_roster: Callable[[str], Awaitable[Roster]]) -> None:
-        self.view = LedgerView()
+        self.unreachable_ids: set[str] = set()
+        """Pending updates whose payload only an unreachable replica can hold. They do not fill a buffer."""
+        self.view = LedgerView(self.unreachable_ids)
         self.changed = Notifier()
         self._metadata = metadata
         self._load_roster = load_roster
@@ -68,7 +70,7 @@ class Ledger:
 
     async def _read_changes(self, barriers: list[bool]) -> list[LedgerView]:
         is_reload = self._needs_reload and any(barriers)
-        view = LedgerView() if is_reload else self.view
+        view = LedgerView(self.unreachable_ids) if is_reload else self.view
         changes = await self._metadata.read([KEY_PREFIX], after_revision=view.revision, barrier=any(barriers))
         if changes.revision > view.revision:
             hashes = [decode_object(entry.value, str) for entry in changes.entries if entry.key == ROSTER_KEY]
@@ -149,6 +151,28 @@ class Ledger:
         amended = msgspec.structs.replace(seal, unavailable_ids=(*seal.unavailable_ids, *unavailable_ids))
         return await self._write_if_sealed(seal, (SEAL_KEY, encode_versioned(amended)))
 
+    async def defer_updates(self, seal: Seal, update_ids: Sequence[str], seed: bytes, is_full: bool) -> bool:
+        """Move updates to the next buffer by writing their inbox entries again, which puts them after the cut.
+
+        Unless the buffer `is_full` without them, all of it is deferred and the version is empty. The new `seed`
+        invalidates the steps of `seal` at a replica of release 0.5.0 too, which does not read `deferred_ids`.
+        """
+        view = self.view
+        if not view.is_sealed or view.seal != seal:
+            return False
+        entries = [view.pending[update_id] for update_id in update_ids[:MAX_BATCH_SIZE]]
+        deferred_ids = (*(seal.deferred_ids or ()), *update_ids[:MAX_BATCH_SIZE])
+        cut = seal.cut if is_full else view.head.cut
+        amended = msgspec.structs.replace(seal, cut=cut, seed=seed, deferred_ids=deferred_ids)
+        puts = [
+            (
+                INBOX_PREFIX + entry.update.trainer,
+                encode_object(InboxValue(entry.update.update_id, entry.sequence, entry.update.base_version)),
+            )
+            for entry in entries
+        ]
+        return await self._write_if_sealed(seal, (SEAL_KEY, encode_versioned(amended)), *puts)
+
     async def replace_rule_version(self, seal: Seal, rule_version: int) -> bool:
         """Let a release with another rule version finish `seal`, whose own release may no longer run anywhere."""
         amended = msgspec.structs.replace(seal, rule_version=rule_version)
@@ -159,11 +183,11 @@ class Ledger:
         head = LedgerHead(seal.version, manifest_hash, seal.cut)
         return await self._write_if_sealed(seal, (HEAD_KEY, encode_versioned(head)))
 
-    async def _write_if_sealed(self, seal: Seal, put: tuple[str, bytes]) -> bool:
+    async def _write_if_sealed(self, seal: Seal, *puts: tuple[str, bytes]) -> bool:
         view = self.view
         if view.control.is_halted or not view.is_sealed or view.seal != seal:
             return False
-        return await self._write(view.require_unchanged(HEAD_KEY, SEAL_KEY, CONTROL_KEY), put)
+        return await self._write(view.require_unchanged(HEAD_KEY, SEAL_KEY, CONTROL_KEY), *puts)
 
     async def replace_roster(self, parent_hash: str, roster_hash: str) -> bool:
         if self.view.control.is_halted or self.view.roster_hash != parent_hash:

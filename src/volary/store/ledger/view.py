@@ -3,7 +3,7 @@
 Invariant: a view equals the metadata store at one revision. It may be old, never mixed.
 """
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import TypeVar
 
 import msgspec
@@ -88,7 +88,8 @@ class LedgerView:
     seal: Seal
     """The newest seal: of version `head.version + 1` while a step is in progress, otherwise of the head."""
 
-    def __init__(self) -> None:
+    def __init__(self, unreachable_ids: Collection[str] = ()) -> None:
+        self.unreachable_ids = unreachable_ids
         self.revision = 0
         self.head = LedgerHead(-1, "", 0)
         self.control = Control()
@@ -156,13 +157,14 @@ class LedgerView:
         return entry.sequence if entry else 0
 
     def _list_rejection_reasons(self) -> list[str | None]:
-        """One element for each update that the next seal would take: None if it is mergeable."""
+        """One element for each update that the next version would decide: None if it is mergeable."""
         max_staleness = self.roster.parameters.max_staleness
-        return [
-            get_rejection_reason(entry.update, self.seal.version, max_staleness, self.roster)
-            for entry in self.pending.values()
+        reasons = {
+            update_id: get_rejection_reason(entry.update, self.seal.version, max_staleness, self.roster)
+            for update_id, entry in self.pending.items()
             if entry.revision > self.seal.cut
-        ]
+        }
+        return [reason for update_id, reason in reasons.items() if reason or update_id not in self.unreachable_ids]
 
     def count_mergeable_updates(self) -> int:
         """Count the updates that the next seal would take, without the stale and revoked ones."""

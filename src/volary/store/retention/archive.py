@@ -1,9 +1,7 @@
-"""Brings the local snapshots and deltas in line with the retention plan, and manages pins.
+"""Brings the local snapshots and deltas in line with the retention plan, and manages pins."""
 
-Invariant: nothing is deleted until the snapshot that replaces it exists on this replica.
-"""
-
-import contextlib
+import functools
+from collections.abc import Awaitable, Callable
 
 from volary.concurrency import RETRYABLE_ERRORS
 from volary.protocol.blobs import BlobKind
@@ -13,6 +11,7 @@ from volary.store.blobs.replication import ReplicatedBlobs
 from volary.store.chain.index import ChainIndex
 from volary.store.config import RetentionConfig
 from volary.store.ledger.transactions import Ledger
+from volary.store.retention.deletion import ArchiveCollector
 from volary.store.retention.plan import RetentionPlan
 from volary.store.retention.snapshots import Snapshots
 
@@ -28,8 +27,7 @@ class Archive:
         self._chain = chain
         self._blobs = blobs
         self._snapshots = snapshots
-        self._unreferenced_deltas: dict[tuple[str, int], int] = {}
-        """(name, modification time) to the head version at which it was first seen unreferenced."""
+        self._collector = ArchiveCollector(chain, blobs, snapshots)
 
     def get_plan(self) -> RetentionPlan:
         return RetentionPlan(self._config, self._ledger.view.head.version, self._ledger.view.pins)
@@ -63,52 +61,45 @@ class Archive:
         while version in (pins := self._ledger.view.pins):
             await self._ledger.replace_pins([pin for pin in pins if pin != version])
 
-    def _list_required_deltas(self, plan: RetentionPlan) -> set[str]:
-        return {name for first, last in plan.list_delta_ranges() for name in self._chain.list_delta_hashes(first, last)}
+    async def list_missing_versions(self, plan: RetentionPlan) -> list[int]:
+        """Return the retained versions that this replica cannot rebuild from its own disk."""
+        local_deltas = await self._blobs.list_local_names(BlobKind.DELTA)
+        intact_versions = await self._snapshots.list_intact_versions()
+        missing_versions = []
+        for first, last in plan.list_version_ranges():
+            bases = [version for version in intact_versions if first - len(local_deltas) <= version <= first]
+            base_version, can_rebuild = max(bases, default=first), False
+            for version, name in enumerate(["", *self._chain.list_delta_hashes(base_version + 1, last)], base_version):
+                can_rebuild = version in intact_versions or (can_rebuild and name in local_deltas)
+                if version >= first and not can_rebuild:
+                    missing_versions.append(version)
+        return missing_versions
 
     async def repair_deltas(self) -> None:
-        await self._blobs.repair_blobs(BlobKind.DELTA, self._list_required_deltas(self.get_plan()))
+        names = self._chain.collect_delta_hashes(self.get_plan().list_delta_ranges())
+        await self._blobs.repair_blobs(BlobKind.DELTA, names)
 
     async def apply_retention(self) -> None:
+        """A failed repair is raised last: after a full disk, the deletions make room."""
         local_deltas = await self._blobs.list_local_names(BlobKind.DELTA)
         await self._ledger.refresh()
         plan = self.get_plan()
         await self._chain.catch_up()
-        errors = await self._create_snapshots(plan)
-        required_deltas = self._list_required_deltas(plan)
-        if plan.oldest_version in self._snapshots.by_version:
-            self._snapshots.delete_snapshots(list(self._snapshots.by_version.keys() - plan.list_snapshot_versions()))
-            await self._delete_deltas(local_deltas - required_deltas, plan.head_version)
-        required_chunks = {name for snapshot in self._snapshots.by_version.values() for name in snapshot.chunk_hashes}
-        unused_chunks = await self._blobs.list_local_names(BlobKind.CHUNK) - required_chunks
-        await self._blobs.delete_locally(BlobKind.CHUNK, unused_chunks)
-        await self._blobs.repair_blobs(BlobKind.DELTA, required_deltas)
-        await self._blobs.repair_blobs(BlobKind.CHUNK, required_chunks)
-        if errors:
-            raise errors[0]
-
-    async def _create_snapshots(self, plan: RetentionPlan) -> list[Exception]:
-        """Return the errors: after a full disk, the deletions that follow make room."""
+        versions = set(plan.list_snapshot_versions()) - await self._snapshots.list_intact_versions()
+        create_snapshot = functools.partial(
+            self._snapshots.create_snapshot, max_delta_count=plan.config.snapshot_interval
+        )
+        repairs: list[Callable[[], Awaitable[None]]] = [self.repair_deltas]
+        repairs += [functools.partial(create_snapshot, version) for version in sorted(versions)]
         errors: list[Exception] = []
-        for version in plan.list_snapshot_versions():
+        for repair in repairs:
             try:
-                if version not in self._snapshots.by_version:
-                    await self._snapshots.create_snapshot(version, self._config.snapshot_interval)
+                await repair()
             except RETRYABLE_ERRORS as error:
                 errors.append(error)
-        return errors
-
-    async def _delete_deltas(self, unreferenced_names: set[str], head_version: int) -> None:
-        """A delta is stored before its commit, which may land late. One that is still unreferenced after the next
-        version can no longer be committed, unless it was stored again, which changes its modification time."""
-        first_seen: dict[tuple[str, int], int] = {}
-        for name in unreferenced_names:
-            with contextlib.suppress(FileNotFoundError):
-                key = (name, (self._blobs.directory.root / BlobKind.DELTA / name).stat().st_mtime_ns)
-                first_seen[key] = self._unreferenced_deltas.get(key, head_version)
-        self._unreferenced_deltas = first_seen
-        expired_names = [name for (name, _), version in first_seen.items() if head_version > version + 1]
-        await self._blobs.delete_locally(BlobKind.DELTA, expired_names)
+        await self._collector.delete_expired(plan, local_deltas)
+        if errors:
+            raise errors[0]
 
 
 def _create_not_retained_error(plan: RetentionPlan, version: int) -> RefusalError:

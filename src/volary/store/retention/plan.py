@@ -7,6 +7,7 @@ in between.
 from collections.abc import Sequence
 from dataclasses import dataclass
 
+from volary.protocol.durability import VersionRange
 from volary.store.config import RetentionConfig
 
 
@@ -36,7 +37,10 @@ class RetentionPlan:
         recent = range(self.oldest_version, self.head_version + 1, self.config.snapshot_interval)
         return sorted({0, *recent, *map(self.get_snapshot_version, self.pins)})
 
-    def list_delta_ranges(self) -> list[tuple[int, int]]:
-        """Return inclusive (first, last) version ranges."""
-        pinned = [(self.get_snapshot_version(pin) + 1, pin) for pin in self.pins]
-        return [(self.oldest_version + 1, self.head_version), *pinned]
+    def list_version_ranges(self) -> list[VersionRange]:
+        """Return the retained versions in ascending order. Each range starts at a snapshot, and they may overlap."""
+        pinned = [(self.get_snapshot_version(pin), pin) for pin in self.pins if pin < self.oldest_version]
+        return [(0, 0), *sorted(pinned), (self.oldest_version, self.head_version)]
+
+    def list_delta_ranges(self) -> list[VersionRange]:
+        return [(first + 1, last) for first, last in self.list_version_ranges()]

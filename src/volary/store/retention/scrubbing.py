@@ -1,36 +1,33 @@
-"""Reads every stored blob at a bounded rate, and replaces the corrupt and the missing ones."""
+"""Reads every stored blob at a bounded rate. A read deletes a corrupt blob, which repair then fetches again."""
 
 import asyncio
-import contextlib
 
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest
 from volary.protocol.encoding import compute_hash, decode_object
-from volary.protocol.errors import UnavailableError
-from volary.protocol.roster import decode_roster
 from volary.store.blobs.replication import ReplicatedBlobs
 from volary.store.chain.index import ChainIndex
+from volary.store.retention.chain_repair import ChainRepair
 
 SCRUB_BYTES_PER_SECOND = 20e6
 _MIN_SECONDS_PER_BLOB = 0.005
 
 
-async def scrub_blobs(chain: ChainIndex, blobs: ReplicatedBlobs, head_version: int, roster_hash: str) -> None:
-    """A corrupt blob is deleted when it is read. Chain blobs are fetched again here, the others by their repair."""
-    await repair_rosters(blobs, roster_hash)
-    for kind in (BlobKind.UPDATE, BlobKind.DELTA, BlobKind.CHUNK):
+async def scrub_retained_blobs(blobs: ReplicatedBlobs) -> None:
+    for kind in BlobKind:
         for name in await blobs.list_local_names(kind):
             await _limit_rate(await blobs.read_locally(kind, name))
+
+
+async def scrub_history(chain: ChainIndex, blobs: ReplicatedBlobs, repair: ChainRepair, head_version: int) -> None:
+    """Covers the packs. A pass over a long chain takes hours, so it is separate from the other blobs' pass."""
     for version in range(head_version, -1, -1):
         for data in chain.get_manifests(version, version):
             for name in (compute_hash(data), decode_object(data, Manifest).record_hash):
-                with contextlib.suppress(UnavailableError):
-                    await _limit_rate(await blobs.read_blob(BlobKind.CHAIN, name))
-
-
-async def repair_rosters(blobs: ReplicatedBlobs, roster_hash: str | None) -> None:
-    while roster_hash is not None:
-        roster_hash = decode_roster(await blobs.read_blob(BlobKind.CHAIN, roster_hash)).parent
+                if (blob := await blobs.read_locally(BlobKind.CHAIN, name)) is None:
+                    repair.missing_versions.add(version)
+                await _limit_rate(blob)
+    repair.checked_rosters.clear()
 
 
 async def _limit_rate(data: bytes | None) -> None:

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Sequence
+from collections.abc import Iterable
 from pathlib import Path
 
 import msgspec
@@ -22,6 +22,7 @@ from volary.store.blobs.replication import ReplicatedBlobs
 from volary.store.chain.index import ChainIndex
 from volary.store.peers import Peers
 
+_DELTAS_PER_BATCH = 64
 _CHUNK_CONCURRENCY = 2
 """Low, so that a snapshot does not delay the fsyncs of submits."""
 
@@ -37,6 +38,7 @@ class Snapshots:
         self._chain = chain
         self._blobs = blobs
         self._peers = peers
+        self._verified_version = 0
         self.by_version: dict[int, Snapshot] = {}
 
     def load_snapshots(self) -> None:
@@ -66,9 +68,58 @@ class Snapshots:
         await asyncio.to_thread(write_file_atomically, self._get_path(snapshot), encode_object(snapshot))
         self.by_version[snapshot.version] = snapshot
 
-    def delete_snapshots(self, versions: Sequence[int]) -> None:
-        for version in versions:
-            self._get_path(self.by_version.pop(version)).unlink(missing_ok=True)
+    async def delete_snapshots(self, versions: Iterable[int]) -> None:
+        snapshots = [self.by_version.pop(version) for version in versions]
+        for snapshot in snapshots:
+            self._get_path(snapshot).unlink(missing_ok=True)
+        await self.delete_unused_chunks({name for snapshot in snapshots for name in snapshot.chunk_hashes})
+
+    async def delete_unused_chunks(self, names: set[str]) -> None:
+        unused_names = names.difference(*(snapshot.chunk_hashes for snapshot in self.by_version.values()))
+        await self._blobs.delete_locally(BlobKind.CHUNK, unused_names)
+
+    async def list_intact_versions(self) -> set[int]:
+        """Return the versions whose description and chunks are all on the disk."""
+        snapshots = list(self.by_version.values())
+        paths = await asyncio.to_thread(lambda: set(self._directory.iterdir()))
+        chunks = await self._blobs.list_local_names(BlobKind.CHUNK)
+        return {
+            snapshot.version
+            for snapshot in snapshots
+            if chunks.issuperset(snapshot.chunk_hashes) and self._get_path(snapshot) in paths
+        }
+
+    async def find_replicated_version(self, max_version: int) -> int:
+        """Return the newest version up to `max_version` whose snapshot is intact here and on a majority, or 0."""
+        for version in sorted((version for version in self.by_version if 0 < version <= max_version), reverse=True):
+            if await self._is_on_majority(version) and await self._verify_chunks(version):
+                return version
+        return 0
+
+    async def _is_on_majority(self, version: int) -> bool:
+        peers = self._peers.list_reachable_peers()
+        holder_count = 1 + sum(await map_concurrently(lambda peer: self._is_on_peer(peer, version), peers))
+        return 2 * holder_count > 1 + len(self._peers.list_peers())
+
+    async def _is_on_peer(self, peer: str, version: int) -> bool:
+        """A peer that can rebuild all that it retains, and no longer retains `version`, has a later replacement."""
+        health = self._peers.get_health(peer)
+        if health.state == "ready" and health.inventory is not None and health.inventory.oldest_version > version:
+            return True
+        with contextlib.suppress(UnavailableError):
+            return await self._peers.fetch_resource(peer, f"{self._get_peer_path(version)}?is_intact=true") is not None
+        return False
+
+    async def _verify_chunks(self, version: int) -> bool:
+        if version != self._verified_version:
+            for name in self.by_version[version].chunk_hashes:
+                if await self._blobs.read_locally(BlobKind.CHUNK, name) is None:
+                    return False
+            self._verified_version = version
+        return not await self._blobs.select_missing(BlobKind.CHUNK, self.by_version[version].chunk_hashes)
+
+    def _get_peer_path(self, version: int) -> str:
+        return f"/v1/peer/snapshots/{self._chain.get_hash(version)}/{version}"
 
     def get_newest_version(self, max_version: int) -> int:
         return max((version for version in self.by_version if version <= max_version), default=0)
@@ -77,12 +128,13 @@ class Snapshots:
         """Return the description of the snapshot at exactly `version`, from this replica or any other."""
         if version in self.by_version:
             return self.by_version[version]
-        body = await self._peers.fetch_from_any(f"/v1/peer/snapshots/{self._chain.get_hash(version)}/{version}")
+        body = await self._peers.fetch_from_any(self._get_peer_path(version))
         return msgspec.json.decode(body, type=Snapshot) if body else None
 
     async def create_snapshot(self, version: int, max_delta_count: int) -> None:
         """Build it from the previous one. Copy a peer's instead if that takes more than `max_delta_count` deltas."""
-        base = self.by_version[self.get_newest_version(version)]
+        base_versions = [other for other in await self.list_intact_versions() if other < version]
+        base = self.by_version[max(base_versions, default=0)]
         with contextlib.suppress(UnavailableError):
             if version - base.version <= max_delta_count:
                 return await self._materialize(base, version)
@@ -93,12 +145,12 @@ class Snapshots:
         return await self._add_snapshot(snapshot)
 
     async def _materialize(self, base: Snapshot, version: int) -> None:
-        delta_hashes = self._chain.list_delta_hashes(base.version + 1, version)
-        await self._blobs.repair_blobs(BlobKind.DELTA, delta_hashes)
         model = np.empty(self._layout.size, np.float32)
         for index, name in enumerate(base.chunk_hashes):
             chunk = np.frombuffer(await self._blobs.read_blob(BlobKind.CHUNK, name), "<f4")
             model[index * CHUNK_VALUE_COUNT :][: len(chunk)] = chunk
-        for name in delta_hashes:
-            await asyncio.to_thread(apply_delta, self._layout, model, await self._blobs.read_blob(BlobKind.DELTA, name))
+        for first in range(base.version + 1, version + 1, _DELTAS_PER_BATCH):
+            for name in self._chain.list_delta_hashes(first, min(version, first + _DELTAS_PER_BATCH - 1)):
+                delta = await self._blobs.read_blob(BlobKind.DELTA, name)
+                await asyncio.to_thread(apply_delta, self._layout, model, delta)
         await self.store_model(version, model)

@@ -1,4 +1,4 @@
-"""Keeps the payload of every pending update on this replica, and finds the ones that are destroyed."""
+"""Keeps the payload of every pending update on this replica, and finds the ones that are destroyed or unreachable."""
 
 import time
 from collections.abc import Sequence
@@ -6,18 +6,21 @@ from collections.abc import Sequence
 from volary.concurrency import map_concurrently
 from volary.protocol.blobs import BlobKind
 from volary.protocol.errors import UnavailableError
-from volary.store.blobs.replication import BlobMissingError, ReplicatedBlobs
+from volary.store.blobs.replication import BlobDestroyedError, BlobMissingError, ReplicatedBlobs
 from volary.store.chain.outcomes import Outcomes
 from volary.store.ledger.transactions import Ledger
 
 REUPLOAD_GRACE_SECONDS = 20.0
 """How long a step waits for a trainer to upload a destroyed payload again."""
+DEFERRAL_GRACE_SECONDS = 3.0
+"""How long a step waits for a payload that only an unreachable replica can hold."""
 
 
 class PayloadRepair:
     def __init__(self, ledger: Ledger, outcomes: Outcomes, blobs: ReplicatedBlobs) -> None:
         self._ledger = ledger
         self._missing_since = outcomes.missing_since
+        self._unreachable_ids = ledger.unreachable_ids
         self._blobs = blobs
         self._previously_pending: set[str] = set()
 
@@ -26,7 +29,7 @@ class PayloadRepair:
         pending_ids = set(self._ledger.view.pending)
         overdue_ids, self._previously_pending = pending_ids & self._previously_pending, pending_ids
         for update_id in self._missing_since.keys() - pending_ids:
-            del self._missing_since[update_id]
+            self._clear_missing(update_id)
         if overdue_ids:
             await self.fetch_payloads(list(overdue_ids))
 
@@ -34,7 +37,7 @@ class PayloadRepair:
         """Copy the payloads that this replica lacks from its peers. Return the IDs that it still lacks."""
         local_ids = await self._blobs.list_local_names(BlobKind.UPDATE)
         for update_id in self._missing_since.keys() & local_ids:
-            del self._missing_since[update_id]
+            self._clear_missing(update_id)
         absent_ids = [update_id for update_id in update_ids if update_id not in local_ids]
         results = await map_concurrently(self._fetch_payload, absent_ids)
         return [update_id for update_id, is_fetched in zip(absent_ids, results, strict=True) if not is_fetched]
@@ -42,16 +45,39 @@ class PayloadRepair:
     async def _fetch_payload(self, update_id: str) -> bool:
         try:
             await self._blobs.read_blob(BlobKind.UPDATE, update_id)
-        except BlobMissingError:
+        except BlobMissingError as error:
+            is_unreachable = not isinstance(error, BlobDestroyedError)
+            if is_unreachable != (update_id in self._unreachable_ids):
+                self._clear_missing(update_id)
             self._missing_since.setdefault(update_id, time.monotonic())
+            if is_unreachable:
+                self._unreachable_ids.add(update_id)
             return False
         except UnavailableError:
-            self._missing_since.pop(update_id, None)
+            self._clear_missing(update_id)
             return False
-        self._missing_since.pop(update_id, None)
+        self._clear_missing(update_id)
         return True
 
+    def _clear_missing(self, update_id: str) -> None:
+        self._missing_since.pop(update_id, None)
+        self._unreachable_ids.discard(update_id)
+
+    async def list_unfetched(self) -> set[str]:
+        """Return the pending updates whose payload this replica lacks, although a reachable one may hold it."""
+        update_ids = self._ledger.view.pending.keys() - self._missing_since.keys()
+        return await self._blobs.select_missing(BlobKind.UPDATE, update_ids)
+
     def select_destroyed(self, update_ids: Sequence[str]) -> list[str]:
-        """A saved payload was on a majority, so a majority that lacks it proves faults beyond a minority."""
+        """Return those that every replica has lacked for REUPLOAD_GRACE_SECONDS."""
+        overdue_ids = self._select_overdue(update_ids, REUPLOAD_GRACE_SECONDS)
+        return [update_id for update_id in overdue_ids if update_id not in self._unreachable_ids]
+
+    def select_unreachable(self, update_ids: Sequence[str]) -> list[str]:
+        """Return those that every reachable replica has lacked for DEFERRAL_GRACE_SECONDS, while one is unreachable."""
+        overdue_ids = self._select_overdue(update_ids, DEFERRAL_GRACE_SECONDS)
+        return [update_id for update_id in overdue_ids if update_id in self._unreachable_ids]
+
+    def _select_overdue(self, update_ids: Sequence[str], seconds: float) -> list[str]:
         now = time.monotonic()
-        return [name for name in update_ids if now - self._missing_since.get(name, now) > REUPLOAD_GRACE_SECONDS]
+        return [name for name in update_ids if now - self._missing_since.get(name, now) > seconds]

@@ -1,0 +1,142 @@
+"""Chain blobs in immutable pack files, so that one file and one fsync cover many versions. Every call blocks.
+
+A pack is the format version followed by length-prefixed blobs, and is named by its hash. A SQLite database maps each
+blob's name to its location. It is derived from the packs, so it is rebuilt if it is missing or damaged.
+"""
+
+import contextlib
+import logging
+import os
+import sqlite3
+import struct
+import threading
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+import msgspec
+
+from volary.files import is_data_lost, write_file_atomically
+from volary.protocol.encoding import FORMAT_VERSION, Buffer, compute_hash
+from volary.protocol.errors import UnavailableError
+
+MAX_PACK_BYTES = 8 * 2**20
+"""A pack ends with the first blob that exceeds it."""
+
+_SUFFIX = ".pack"
+_PREFIX = bytes([FORMAT_VERSION])
+_LENGTH = struct.Struct("<I")
+_SCHEMA = """
+BEGIN;
+CREATE TABLE packs (id INTEGER PRIMARY KEY AUTOINCREMENT, file TEXT NOT NULL UNIQUE);
+CREATE TABLE blobs (name TEXT PRIMARY KEY, pack INTEGER, offset INTEGER, size INTEGER) WITHOUT ROWID;
+PRAGMA user_version = 1;
+COMMIT;
+"""
+
+logger = logging.getLogger(__name__)
+
+
+class ChainPacks:
+    """Thread-safe."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+        self._database_path = directory / "locations.sqlite"
+        self._connection: sqlite3.Connection | None = None
+        self._lock = threading.Lock()
+        self._is_closed = False
+
+    def close(self) -> None:
+        with self._lock:
+            self._is_closed = True
+            self._close_database()
+
+    def _close_database(self) -> None:
+        if self._connection is not None:
+            self._connection.close()
+        self._connection = None
+
+    @contextlib.contextmanager
+    def _use_database(self) -> Iterator[sqlite3.Connection]:
+        with self._lock:
+            if self._is_closed:
+                raise UnavailableError("the replica has stopped")
+            try:
+                if self._connection is None:
+                    self._connection = sqlite3.connect(self._database_path, check_same_thread=False)
+                    if self._connection.execute("PRAGMA user_version").fetchone() == (0,):
+                        self._connection.executescript(_SCHEMA)
+                    self._synchronize_database(self._connection)
+                yield self._connection
+            except (sqlite3.DatabaseError, OSError) as error:
+                self._close_database()
+                # OperationalError is a full disk, which passes.
+                if not isinstance(error, sqlite3.OperationalError | OSError):
+                    self._database_path.unlink(missing_ok=True)
+                raise UnavailableError(f"{self._database_path}: {error}") from error
+
+    def _synchronize_database(self, database: sqlite3.Connection) -> bool:
+        """Index new packs and forget absent ones. Return whether any was absent."""
+        files = {file for file in os.listdir(self._directory) if file.endswith(_SUFFIX)}
+        indexed_files = {file for (file,) in database.execute("SELECT file FROM packs")}
+        for file in files - indexed_files:
+            _index_pack(database, file, self._read_file(file))
+        with database:
+            database.executemany("DELETE FROM packs WHERE file = ?", [(file,) for file in indexed_files - files])
+        return not indexed_files <= files
+
+    def detect_loss(self) -> bool:
+        """Return whether a pack has disappeared since the previous call."""
+        with self._use_database() as database:
+            return self._synchronize_database(database)
+
+    def _read_file(self, file: str, offset: int = 0, size: int = -1) -> bytes:
+        try:
+            with open(f"{self._directory}/{file}", "rb", buffering=0) as stream:
+                stream.seek(offset)
+                return stream.read(size)
+        except OSError as error:
+            if not is_data_lost(error):
+                raise
+            return b""
+
+    def write_pack(self, blobs: Iterable[Buffer]) -> None:
+        data = b"".join([_PREFIX, *(part for blob in blobs for part in (_LENGTH.pack(len(blob)), blob))])
+        file = compute_hash(data) + _SUFFIX
+        write_file_atomically(self._directory / file, data)
+        with self._use_database() as database:
+            _index_pack(database, file, data)
+
+    def read_blob(self, name: str) -> bytes | None:
+        """Return verified bytes, or None. A corrupt blob is forgotten, so that repair sees it as missing."""
+        with self._use_database() as database:
+            query = "SELECT file, offset, size FROM blobs JOIN packs ON pack = id WHERE name = ?"
+            location = database.execute(query, (name,)).fetchone()
+        if location is None:
+            return None
+        if compute_hash(data := self._read_file(*location)) == name:
+            return data
+        logger.warning("deleted a corrupt blob", extra={"pack": location[0], "blob": name})
+        with self._use_database() as database, database:
+            database.execute("DELETE FROM blobs WHERE name = ?", (name,))
+        return None
+
+    def select_packed(self, names: Iterable[str]) -> set[str]:
+        query = "SELECT name FROM blobs JOIN packs ON pack = id WHERE name IN (SELECT value FROM json_each(?))"
+        with self._use_database() as database:
+            return {name for (name,) in database.execute(query, (msgspec.json.encode(list(names)).decode(),))}
+
+
+def _index_pack(database: sqlite3.Connection, file: str, data: bytes) -> None:
+    """A corrupt blob is indexed under a name that nothing refers to."""
+    rows, offset = [], len(_PREFIX) + _LENGTH.size
+    while offset < len(data) and (size := _LENGTH.unpack_from(data, offset - _LENGTH.size)[0]):
+        rows.append((compute_hash(memoryview(data)[offset : offset + size]), offset, size))
+        offset += size + _LENGTH.size
+    with database:
+        pack_id = database.execute("REPLACE INTO packs (file) VALUES (?)", (file,)).lastrowid
+        database.execute(
+            "REPLACE INTO blobs SELECT json_extract(value, '$[0]'), ?, json_extract(value, '$[1]'),"
+            " json_extract(value, '$[2]') FROM json_each(?)",
+            (pack_id, msgspec.json.encode(rows).decode()),
+        )

@@ -1,0 +1,60 @@
+"""Reads manifests and records in pages, backwards from a trusted hash, from the local disk or from a peer."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+from functools import partial
+from typing import TypeAlias
+
+from volary.protocol.blobs import BlobKind
+from volary.protocol.chain import Manifest
+from volary.protocol.encoding import compute_hash, decode_object
+from volary.protocol.errors import IntegrityError
+from volary.store.blobs.packs import MAX_PACK_BYTES
+from volary.store.blobs.replication import ReplicatedBlobs
+from volary.store.peers import Peers
+
+MAX_VERSIONS_PER_PAGE = 2048
+_MIN_PACKED_VERSION_COUNT = 8
+
+Page: TypeAlias = list[tuple[bytes, bytes]]
+"""The manifests and records of consecutive versions, newest first."""
+
+
+def _collect_page(read_blob: Callable[[str], bytes | None], manifest_hash: str | None, max_count: int) -> Page:
+    """Follow parent hashes until a blob is missing or the page is full."""
+    page: Page = []
+    size = 0
+    while manifest_hash and len(page) < min(max_count, MAX_VERSIONS_PER_PAGE) and size < MAX_PACK_BYTES:
+        if (data := read_blob(manifest_hash)) is None:
+            break
+        manifest = decode_object(data, Manifest)
+        if (record := read_blob(manifest.record_hash)) is None:
+            break
+        page.append((data, record))
+        manifest_hash, size = manifest.parent, size + len(data) + len(record)
+    return page
+
+
+async def read_local_page(blobs: ReplicatedBlobs, manifest_hash: str, max_count: int) -> Page:
+    read_blob = partial(blobs.directory.read_blob, BlobKind.CHAIN)
+    return await asyncio.to_thread(_collect_page, read_blob, manifest_hash, max_count)
+
+
+async def load_page(blobs: ReplicatedBlobs, peers: Peers, manifest_hash: str, max_count: int) -> Page:
+    """Return 1 to `max_count` versions that end at `manifest_hash`. Those that came from a peer are stored."""
+    page = await read_local_page(blobs, manifest_hash, max_count)
+    if not page and max_count >= _MIN_PACKED_VERSION_COUNT:
+        body = await peers.fetch_from_any(f"/v1/peer/history/{manifest_hash}/{max_count}")
+        with contextlib.suppress(IntegrityError):
+            page = await asyncio.to_thread(_store_page, blobs, body, manifest_hash, max_count) if body else []
+    if not page:
+        data = await blobs.read_blob(BlobKind.CHAIN, manifest_hash)
+        page = [(data, await blobs.read_blob(BlobKind.CHAIN, decode_object(data, Manifest).record_hash))]
+    return page
+
+
+def _store_page(blobs: ReplicatedBlobs, body: bytes, manifest_hash: str, max_count: int) -> Page:
+    received = {compute_hash(data): data for version in decode_object(body, Page) for data in version}
+    blobs.directory.packs.write_pack(received.values())
+    return _collect_page(received.get, manifest_hash, max_count)

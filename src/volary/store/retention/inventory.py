@@ -1,0 +1,72 @@
+"""Compares this replica's disk with everything that the store keeps.
+
+Invariant: `is_complete` holds only while a recent comparison found nothing missing, so that an operator who waits for
+it before taking the next replica's disk loses nothing.
+"""
+
+import logging
+import math
+import time
+
+from volary.protocol.durability import Inventory
+from volary.protocol.version_ranges import collect_ranges
+from volary.store.chain.index import ChainIndex
+from volary.store.retention.archive import Archive
+from volary.store.retention.chain_repair import ChainRepair
+from volary.store.retention.payloads import RetainedPayloads
+from volary.store.submit.payload_repair import PayloadRepair
+
+MAX_INVENTORY_AGE_SECONDS = 6.0
+"""After a longer pause or partition, a replica does not know what it has missed."""
+
+logger = logging.getLogger(__name__)
+
+
+class InventoryChecker:
+    def __init__(
+        self,
+        chain: ChainIndex,
+        archive: Archive,
+        chain_repair: ChainRepair,
+        payloads: RetainedPayloads,
+        payload_repair: PayloadRepair,
+    ) -> None:
+        self._chain = chain
+        self._archive = archive
+        self._chain_repair = chain_repair
+        self._payloads = payloads
+        self._payload_repair = payload_repair
+        self._complete_time = -math.inf
+        self._head_version = 0
+        self._unfetched_ids: set[str] = set()
+        self.inventory: Inventory | None = None
+
+    @property
+    def is_complete(self) -> bool:
+        return self._chain_repair.is_checked and time.monotonic() - self._complete_time < MAX_INVENTORY_AGE_SECONDS
+
+    async def update_inventory(self) -> None:
+        plan = self._archive.get_plan()
+        await self._chain.catch_up()
+        model_versions = await self._archive.list_missing_versions(plan)
+        payload_versions = await self._payloads.find_missing_payloads(plan.head_version)
+        unfetched_ids = await self._payload_repair.list_unfetched()
+        # A write waits for a majority only, so the blobs that are new since the last inventory may still be in transit.
+        was_complete = self.is_complete
+        last_version = self._head_version if was_complete else plan.head_version
+        # Retention may have deleted the oldest ones meanwhile.
+        current_plan = self._archive.get_plan()
+        expired_version = current_plan.head_version - plan.config.update_versions
+        versions = self._chain_repair.missing_versions.union(
+            version for version in model_versions if version <= last_version and current_plan.is_retained(version)
+        )
+        payload_count = sum(expired_version < version <= last_version for version in payload_versions.values())
+        payload_count += len(unfetched_ids & self._unfetched_ids if was_complete else unfetched_ids)
+        ranges = collect_ranges(versions)
+        self.inventory = Inventory(current_plan.oldest_version, ranges, payload_count)
+        self._head_version, self._unfetched_ids = plan.head_version, unfetched_ids
+        self._complete_time = -math.inf if ranges or payload_count else time.monotonic()
+        if self.is_complete and not was_complete:
+            logger.info("ready", extra={"version": plan.head_version})
+        elif was_complete and not self.is_complete:
+            logger.warning("repairing", extra={"missing_versions": ranges, "missing_payload_count": payload_count})

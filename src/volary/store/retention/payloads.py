@@ -1,0 +1,45 @@
+"""Keeps on this replica the payloads from which an audit recomputes the recent versions."""
+
+from volary.protocol.admission import UNREAD_PAYLOAD_REASONS
+from volary.protocol.blobs import BlobKind
+from volary.protocol.chain import Manifest, VersionRecord
+from volary.protocol.encoding import decode_object
+from volary.store.blobs.replication import BlobDestroyedError, ReplicatedBlobs
+from volary.store.chain.index import ChainIndex
+
+
+class RetainedPayloads:
+    def __init__(self, retained_version_count: int, chain: ChainIndex, blobs: ReplicatedBlobs) -> None:
+        self._retained_version_count = retained_version_count
+        self._chain = chain
+        self._blobs = blobs
+        self._ids_by_manifest: dict[bytes, list[str]] = {}
+        self._missing_ids: set[str] = set()
+        self._destroyed_ids: set[str] = set()
+
+    async def find_missing_payloads(self, head_version: int) -> dict[str, int]:
+        """Return the version of each payload that this replica lacks and another may hold, by update ID."""
+        manifests = self._chain.get_manifests(head_version + 1 - self._retained_version_count, head_version)
+        ids_by_manifest = self._ids_by_manifest = {data: await self._list_update_ids(data) for data in manifests}
+        local_ids = await self._blobs.list_local_names(BlobKind.UPDATE)
+        versions = {
+            update_id: version
+            for version, update_ids in enumerate(ids_by_manifest.values(), head_version + 1 - len(manifests))
+            for update_id in update_ids
+            if update_id not in local_ids
+        }
+        self._missing_ids = set(versions)
+        return {update_id: version for update_id, version in versions.items() if update_id not in self._destroyed_ids}
+
+    async def _list_update_ids(self, manifest: bytes) -> list[str]:
+        if manifest in self._ids_by_manifest:
+            return self._ids_by_manifest[manifest]
+        data = await self._blobs.read_blob(BlobKind.CHAIN, decode_object(manifest, Manifest).record_hash)
+        record = decode_object(data, VersionRecord)
+        rejected_ids = [update.update_id for update in record.rejected if update.reason not in UNREAD_PAYLOAD_REASONS]
+        return [update.update_id for update in record.merged] + rejected_ids
+
+    async def repair_payloads(self) -> None:
+        """Fetch those that the last call of `find_missing_payloads` found."""
+        errors = await self._blobs.fetch_missing(BlobKind.UPDATE, self._missing_ids)
+        self._destroyed_ids = {name for name, error in errors.items() if isinstance(error, BlobDestroyedError)}
