@@ -21,7 +21,7 @@ from threadpoolctl import threadpool_limits
 from volary.testbed.simulator import SimulationResult, SimulationSettings, run_simulation
 from volary.testbed.simulator.settings import CENTRAL
 
-DATA_FIELDS = ("seed", "data", "bank_count", "trainers_per_bank", "mean_record_count", "parameter_count")
+DATA_FIELDS = ("seed", "data", "model", "bank_count", "trainers_per_bank", "mean_record_count", "parameter_count")
 
 
 def expand_grid(**axes):
