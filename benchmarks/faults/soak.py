@@ -27,7 +27,7 @@ DISK_PATTERNS = {
     "etcd directory MB": ["etcd/**/*"],
     "payloads MB": ["blobs/update/*"],
     "deltas and snapshots MB": ["blobs/delta/*", "blobs/chunk/*", "snapshots/*"],
-    "chain and index MB": ["blobs/chain/*", "index.sqlite*"],
+    "chain and index MB": ["blobs/chain/*", "blobs/packs/*", "index.sqlite*"],
 }
 PERMANENT_RESOURCE = "chain and index MB"
 

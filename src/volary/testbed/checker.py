@@ -15,6 +15,8 @@ from volary.testbed.checking.history import (
     AckEvent,
     AppliedEvent,
     AuditEvent,
+    ChainEntry,
+    ExportEvent,
     FaultEndEvent,
     FaultEvent,
     ModelEvent,
@@ -114,7 +116,10 @@ def _check_outcomes(record: RunRecord) -> Iterator[Violation]:
 
 
 def _check_buffer_order(record: RunRecord) -> Iterator[Violation]:
-    """An update that was acknowledged before another was submitted has its outcome no later than that one."""
+    """An update that was acknowledged before another was submitted has its outcome no later than that one.
+
+    Each seal that defers it allows one more version.
+    """
     submit_times = (
         max((record.submits[u.update_id].time for u in entry.updates if u.update_id in record.submits), default=0.0)
         for entry in record.chain
@@ -122,10 +127,16 @@ def _check_buffer_order(record: RunRecord) -> Iterator[Violation]:
     newest_submit_times = list(itertools.accumulate(submit_times, max))
     for update_id, acknowledgement in record.acknowledgements.items():
         deadline_version = bisect.bisect_right(newest_submit_times, acknowledgement.time)
+        while deadline_version < len(record.chain) and _is_deferred(update_id, record.chain[deadline_version]):
+            deadline_version += 1
         entry = record.entries_by_update_id.get(update_id)
         if deadline_version < len(record.chain) and (entry is None or entry.version > deadline_version):
             message = f"version {deadline_version} holds an update submitted after {update_id} was acknowledged"
             yield Violation(1, "update_skipped", message)
+
+
+def _is_deferred(update_id: str, entry: ChainEntry) -> bool:
+    return update_id in entry.deferred_ids or not entry.updates
 
 
 def _check_chain_links(record: RunRecord) -> Iterator[Violation]:
@@ -182,6 +193,10 @@ def _check_models(record: RunRecord) -> Iterator[Violation]:
     for event in record.select_events(ModelEvent):
         if hashes.get(event.version) not in (None, event.model_hash):
             yield Violation(2, "model_mismatch", f"{event.reader} holds other parameters as version {event.version}")
+    for export in record.select_events(ExportEvent):
+        if export.model_hash is None or export.model_hash != hashes.get(export.version):
+            cause = export.error or "the parameters differ"
+            yield Violation(2, "export_failed", f"version {export.version} at {export.replica}: {cause}")
 
 
 def _check_merges(record: RunRecord) -> Iterator[Violation]:

@@ -124,6 +124,15 @@ class RecomputationEvent(Event, frozen=True, tag="recomputation"):
     hash: str
 
 
+class ExportEvent(Event, frozen=True, tag="export"):
+    """After the stop, `version` was rebuilt from the disk of `replica` alone, or that failed with `error`."""
+
+    replica: str
+    version: int
+    model_hash: str | None
+    error: str | None = None
+
+
 class AuditEvent(Event, frozen=True, tag="audit"):
     """The result of `volary audit` after the stop."""
 
@@ -144,6 +153,7 @@ HistoryEvent: TypeAlias = (
     | AppliedEvent
     | ModelEvent
     | RecomputationEvent
+    | ExportEvent
     | AuditEvent
 )
 
@@ -171,6 +181,7 @@ class ChainEntry(msgspec.Struct, frozen=True):
     rejected: tuple[RejectedEntry, ...] = ()
     model_hash: str | None = None
     """Of version 0 with every delta up to this version applied."""
+    deferred_ids: tuple[str, ...] = ()
 
     @property
     def updates(self) -> tuple[MergedEntry | RejectedEntry, ...]:
@@ -182,7 +193,10 @@ def create_chain_entry(
 ) -> ChainEntry:
     merged = tuple(MergedEntry(u.update_id, u.trainer, u.base_version, u.weight) for u in record.merged)
     rejected = tuple(RejectedEntry(u.update_id, u.trainer, u.reason) for u in record.rejected)
-    return ChainEntry(manifest.version, version_hash, manifest.parent, read_time, merged, rejected, model_hash)
+    deferred_ids = (manifest.seal.deferred_ids or ()) if manifest.seal else ()
+    return ChainEntry(
+        manifest.version, version_hash, manifest.parent, read_time, merged, rejected, model_hash, deferred_ids
+    )
 
 
 class HistoryWriter:

@@ -91,7 +91,7 @@ async def fill_disk(fault: Fault) -> str:
     return "writes failed with ENOSPC"
 
 
-def _clear_directory(directory: Path) -> int:
+def clear_directory(directory: Path) -> int:
     """Return the number of deleted files. The directory itself may be a mount point."""
     file_count = sum(len(names) for _, _, names in os.walk(directory))
     for path in directory.iterdir():
@@ -104,7 +104,7 @@ def _clear_directory(directory: Path) -> int:
 async def wipe_disk(fault: Fault) -> str:
     fault.record_start()
     await fault.node.kill_process()
-    file_count = await asyncio.to_thread(_clear_directory, fault.node.data_directory)
+    file_count = await asyncio.to_thread(clear_directory, fault.node.data_directory)
     await fault.wait_for_end()
     fault.node.start_process()
     return f"{file_count} files were deleted"
@@ -126,7 +126,7 @@ async def restore_disk(fault: Fault) -> str:
         await wait_for_effect(lambda: _count_files_since(node.data_directory, backup_time), "a write after the copy")
         await node.kill_process()
         changed_count = _count_files_since(node.data_directory, backup_time)
-        await asyncio.to_thread(_clear_directory, node.data_directory)
+        await asyncio.to_thread(clear_directory, node.data_directory)
         await asyncio.to_thread(_copy_directory, backup, node.data_directory)
     finally:
         shutil.rmtree(backup, ignore_errors=True)

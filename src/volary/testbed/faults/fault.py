@@ -17,6 +17,7 @@ from volary.testbed.launch.cluster import Cluster
 from volary.testbed.launch.nodes import Node
 
 EFFECT_TIMEOUT_SECONDS = 45.0
+RECOVERY_TIMEOUT_SECONDS = 60.0
 _POLL_SECONDS = 0.1
 
 T = TypeVar("T")

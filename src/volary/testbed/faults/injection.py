@@ -1,6 +1,6 @@
 """Runs a scenario's faults against the cluster.
 
-Invariant: a node has one fault at a time, and a replica's fault lasts until it serves again.
+Invariant: a node has one fault at a time, and a replica's fault lasts until it is ready again.
 """
 
 import asyncio
@@ -14,16 +14,22 @@ from volary.concurrency import Notifier
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Role
 from volary.testbed.checking.history import FaultEndEvent
-from volary.testbed.faults import disk_faults, network_faults, process_faults
-from volary.testbed.faults.fault import EFFECT_TIMEOUT_SECONDS, Fault, FaultError, InjectFault
+from volary.testbed.faults import disk_faults, fault_sequences, network_faults, process_faults
+from volary.testbed.faults.fault import EFFECT_TIMEOUT_SECONDS, RECOVERY_TIMEOUT_SECONDS, Fault, FaultError, InjectFault
 from volary.testbed.faults.probe import ReplicaProbe, open_probes
 from volary.testbed.faults.schedule import draw_faults, get_last_start_seconds
-from volary.testbed.faults.spec import DISHONEST_TRAINER_KINDS, RELAY_KINDS, STATE_LOSS_KINDS, FaultSpec, Kind, Target
+from volary.testbed.faults.spec import (
+    DISHONEST_TRAINER_KINDS,
+    RELAY_KINDS,
+    SEQUENCE_KINDS,
+    STATE_LOSS_KINDS,
+    FaultSpec,
+    Kind,
+    Target,
+)
 from volary.testbed.launch.cluster import Cluster
 from volary.testbed.launch.monitor import MONITOR_ID
 from volary.testbed.launch.nodes import Node
-
-RECOVERY_TIMEOUT_SECONDS = 60.0
 
 _PARTITION_KINDS = (Kind.PARTITION, Kind.PEER_PARTITION, Kind.PARTIAL_PARTITION, Kind.ONE_WAY_PARTITION)
 _INJECTORS: dict[Kind, InjectFault] = {
@@ -37,6 +43,8 @@ _INJECTORS: dict[Kind, InjectFault] = {
     Kind.DROPPED_CONNECTIONS: network_faults.drop_connections,
     Kind.WIPED_DISK: disk_faults.wipe_disk,
     **dict.fromkeys((Kind.OLD_DISK, Kind.ROLLED_BACK_DISK), disk_faults.restore_disk),
+    Kind.SEQUENTIAL_WIPES: fault_sequences.wipe_sequentially,
+    Kind.UNREACHABLE_PAYLOAD: fault_sequences.isolate_payload,
     Kind.CORRUPTED_BLOB: disk_faults.corrupt_blobs,
     Kind.FULL_DISK: disk_faults.fill_disk,
     **dict.fromkeys((Kind.WRONG_PROPOSAL, Kind.STALLED_PROPOSAL, *RELAY_KINDS), process_faults.run_dishonest_node),
@@ -72,7 +80,12 @@ async def inject_faults(cluster: Cluster) -> None:
             tasks.create_task(injector.start_scheduled_fault(spec))
         random_specs = list(draw_faults(cluster.scenario))
         for role in Role:
-            tasks.create_task(injector.start_random_faults([spec for spec in random_specs if spec.target.role is role]))
+            tasks.create_task(injector.start_random_faults([spec for spec in random_specs if _get_queue(spec) is role]))
+
+
+def _get_queue(spec: FaultSpec) -> Role:
+    """Random faults of one queue start in order, each once enough replicas are unaffected."""
+    return Role.REPLICA if spec.kind in SEQUENCE_KINDS else spec.target.role
 
 
 class _Injector:
@@ -89,7 +102,7 @@ class _Injector:
     async def start_scheduled_fault(self, spec: FaultSpec) -> None:
         """On a slow machine a disk fault waits for earlier ones, since damaging a majority loses the store."""
         await asyncio.sleep(spec.at_seconds)
-        is_limited = spec.kind in STATE_LOSS_KINDS and not spec.members
+        is_limited = spec.kind in SEQUENCE_KINDS or (spec.kind in STATE_LOSS_KINDS and not spec.members)
         self._start_fault(spec, await (self._select_minority(spec) if is_limited else self._select_nodes(spec)))
 
     async def start_random_faults(self, specs: Sequence[FaultSpec]) -> None:
@@ -111,6 +124,8 @@ class _Injector:
     def _is_majority_spared(self, spec: FaultSpec) -> bool:
         """Return whether `spec` leaves a majority of the replicas unaffected, or is the only fault at replicas."""
         replica_ids = self._probes.keys()
+        if spec.kind in SEQUENCE_KINDS:
+            return self._affected_ids.isdisjoint(replica_ids)
         max_affected_count = max(0, len(replica_ids) // 2 - spec.count)
         return spec.target.role is not Role.REPLICA or len(self._affected_ids & replica_ids) <= max_affected_count
 
@@ -142,10 +157,13 @@ class _Injector:
             event = FaultEndEvent(spec.kind, spec.target, number, error=f"no {spec.target} was available")
             self._cluster.history.record_event(event)
         for node in nodes:
-            self._affected_ids.add(node.member_id)
+            self._affected_ids |= self._list_affected_ids(spec, node)
             rng = random.Random(f"{self._cluster.scenario.seed} {spec.at_seconds} {node.member_id}")
             fault = Fault(spec=spec, number=number, node=node, cluster=self._cluster, probes=self._probes, rng=rng)
             self._tasks.create_task(self._run_fault(fault))
+
+    def _list_affected_ids(self, spec: FaultSpec, node: Node) -> set[str]:
+        return {node.member_id, *(self._probes if spec.kind in SEQUENCE_KINDS else ())}
 
     async def _run_fault(self, fault: Fault) -> None:
         evidence = recovery_seconds = error = None
@@ -157,17 +175,17 @@ class _Injector:
             error = str(fault_error)
         event = FaultEndEvent(fault.spec.kind, fault.node.member_id, fault.number, evidence, recovery_seconds, error)
         self._cluster.history.record_event(event)
-        self._affected_ids.remove(fault.node.member_id)
+        self._affected_ids -= self._list_affected_ids(fault.spec, fault.node)
         self._released.notify_all()
 
     async def _wait_for_recovery(self, replica: Node) -> float:
-        """Return the seconds until the replica serves. The timeout runs only while a majority is up."""
+        """Return the seconds until the replica is ready. The timeout runs only while a majority is up."""
         start_time, replicas = time.monotonic(), self._cluster.select_nodes(Role.REPLICA)
         while True:
             try:
                 await asyncio.wait_for(self._probes[replica.member_id].wait_for_recovery(), RECOVERY_TIMEOUT_SECONDS)
             except TimeoutError:
                 if 2 * sum(node.is_up for node in replicas) > len(replicas):
-                    raise FaultError(f"not serving {RECOVERY_TIMEOUT_SECONDS:.0f} s after the fault's end") from None
+                    raise FaultError(f"not ready {RECOVERY_TIMEOUT_SECONDS:.0f} s after the fault's end") from None
             else:
                 return time.monotonic() - start_time

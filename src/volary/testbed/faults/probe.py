@@ -51,11 +51,20 @@ class ReplicaProbe:
         return False
 
     async def wait_for_recovery(self) -> None:
-        """Return once the replica serves a read that needs a quorum."""
+        """Return once the replica serves a read that needs a quorum, and holds all that the store retains."""
+        await self.wait_for_outcome("0" * 64)
         while True:
             with contextlib.suppress(RefusalError, UnavailableError):
-                await self._get_json(f"/v1/updates/{'0' * 64}", Outcome)
-                return
+                replicas = (await self._get_json("/v1/status", Status)).replicas
+                if any(health.member_id == self._member_id and health.state == "ready" for health in replicas):
+                    return
+            await asyncio.sleep(_RETRY_SECONDS)
+
+    async def wait_for_outcome(self, update_id: str) -> Outcome:
+        """Return the replica's first answer."""
+        while True:
+            with contextlib.suppress(RefusalError, UnavailableError):
+                return await self._get_json(f"/v1/updates/{update_id}", Outcome)
             await asyncio.sleep(_RETRY_SECONDS)
 
     async def record_answers(self, get_acknowledged_id: Callable[[], str | None]) -> NoReturn:

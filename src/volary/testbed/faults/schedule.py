@@ -21,6 +21,8 @@ def list_choices(scenario: Scenario) -> list[tuple[Kind, Target, int]]:
     excluded_targets = {Target.AGGREGATOR} if scenario.store.aggregator_count == 0 else set()
     choices = []
     for kind in settings.kinds:
+        if kind is Kind.UNREACHABLE_PAYLOAD and not (settings.has_majority_loss and Target.REPLICA in settings.targets):
+            continue
         for target in TARGETS_BY_KIND[kind]:
             if target in settings.targets and target not in excluded_targets:
                 choices += [(kind, target, 1)] * (_REPLICA_WEIGHT if target is Target.REPLICA else 1)

@@ -44,6 +44,8 @@ class Kind(StrEnum):
     LOST_ACKNOWLEDGEMENT = "lost_acknowledgement"
     DROPPED_CONNECTIONS = "dropped_connections"
     WIPED_DISK = "wiped_disk"
+    SEQUENTIAL_WIPES = "sequential_wipes"
+    UNREACHABLE_PAYLOAD = "unreachable_payload"
     OLD_DISK = "old_disk"
     ROLLED_BACK_DISK = "rolled_back_disk"
     CORRUPTED_BLOB = "corrupted_blob"
@@ -72,6 +74,8 @@ _NODE_NETWORK_KINDS = (Kind.PARTITION, Kind.ONE_WAY_PARTITION, Kind.DROPPED_CONN
 RELAY_KINDS = (Kind.ALTERING_RELAY, Kind.WITHHOLDING_RELAY)
 DISHONEST_TRAINER_KINDS = (Kind.FLOOD, Kind.REPLAY, Kind.FORGERY, Kind.ABANDONED_UPLOADS)
 STATE_LOSS_KINDS = (Kind.WIPED_DISK, Kind.OLD_DISK, Kind.ROLLED_BACK_DISK)
+SEQUENCE_KINDS = (Kind.SEQUENTIAL_WIPES, Kind.UNREACHABLE_PAYLOAD)
+"""These involve every replica, so no other fault affects a replica meanwhile."""
 NAMESPACE_KINDS = (*_REPLICA_NETWORK_KINDS, *_NODE_NETWORK_KINDS, Kind.FULL_DISK)
 """These need the private network and mount namespaces of a scenario with `[links]`."""
 MAJORITY_KINDS = (Kind.KILL, Kind.PAUSE, Kind.PARTITION, Kind.FULL_DISK)
@@ -83,6 +87,8 @@ TARGETS_BY_KIND: dict[Kind, tuple[Target, ...]] = {
     **dict.fromkeys((Kind.CLOCK_SKEW, *_NODE_NETWORK_KINDS), _NODES),
     **dict.fromkeys((*_REPLICA_NETWORK_KINDS, Kind.ROLLED_BACK_DISK), _REPLICAS),
     **dict.fromkeys((Kind.WIPED_DISK, Kind.OLD_DISK, Kind.CORRUPTED_BLOB), (*_REPLICAS, Target.TRAINER)),
+    Kind.SEQUENTIAL_WIPES: (Target.REPLICA,),
+    Kind.UNREACHABLE_PAYLOAD: (Target.TRAINER,),
     Kind.FULL_DISK: (Target.REPLICA, Target.TRAINER),
     **dict.fromkeys((Kind.WRONG_PROPOSAL, Kind.STALLED_PROPOSAL), (Target.AGGREGATOR,)),
     **dict.fromkeys((*RELAY_KINDS, *DISHONEST_TRAINER_KINDS), (Target.TRAINER,)),
@@ -103,6 +109,8 @@ class FaultSpec(Section, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         if self.target not in (targets := TARGETS_BY_KIND[self.kind]):
             raise ValueError(f"`target` is {self.target}, expected one of {', '.join(targets)} for {self.kind}")
+        if self.kind in SEQUENCE_KINDS and max(self.count, len(self.members)) > 1:
+            raise ValueError(f"`count` and `members` must select one node for {self.kind}")
         if self.duration_seconds is None and self.kind in STATE_LOSS_KINDS:
             raise ValueError(f"`duration_seconds` is required for {self.kind}")
 

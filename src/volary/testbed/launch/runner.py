@@ -34,6 +34,7 @@ from volary.testbed.checking.history import (
 from volary.testbed.checking.record import RunRecord
 from volary.testbed.data.workload import Workload, create_workload, save_workload
 from volary.testbed.faults.auditor import AUDITOR_ID, Auditor, open_auditor
+from volary.testbed.faults.exports import export_versions, pin_versions
 from volary.testbed.faults.injection import inject_faults, prepare_faults
 from volary.testbed.launch.cluster import TRAINER_MODULE, Cluster, describe_exit, get_link_rates
 from volary.testbed.launch.monitor import MONITOR_ID, ChainMonitor
@@ -188,6 +189,7 @@ class _Run:
                 await cluster.kill_nodes(Role.TRAINER)
                 await self._resolve_updates(monitor)
                 if auditor is not None:
+                    await export_versions(cluster, monitor.version, _STORE_TIMEOUT_SECONDS)
                     directories = [node.data_directory for node in cluster.select_nodes(Role.TRAINER)]
                     await auditor.finish_audit(monitor.version, directories, _STORE_TIMEOUT_SECONDS)
         await asyncio.gather(cluster.kill_nodes(Role.AGGREGATOR), cluster.kill_nodes(Role.REPLICA))
@@ -221,7 +223,7 @@ class _Run:
         async with _run_in_background(
             inject_faults(cluster),
             monitor.evaluate_versions(),
-            *([auditor.probe_replicas()] if auditor else []),
+            *([auditor.probe_replicas(), pin_versions(cluster)] if auditor else []),
             show_progress(self._console, monitor, scenario.duration_seconds),
         ):
             await asyncio.sleep(scenario.duration_seconds)

@@ -1,0 +1,93 @@
+"""Sequences of faults that involve every replica, and damage no more than a minority of the disks at a time."""
+
+import asyncio
+import os
+from collections.abc import Iterable
+
+import msgspec
+
+from volary.protocol.blobs import BlobKind
+from volary.protocol.roster import Role
+from volary.testbed.checking.history import AckEvent, LineFollower
+from volary.testbed.faults.disk_faults import clear_directory
+from volary.testbed.faults.fault import RECOVERY_TIMEOUT_SECONDS, Fault, FaultError, wait_for_effect
+from volary.testbed.launch.nodes import Node
+
+_ACKNOWLEDGEMENT_POLL_SECONDS = 0.002
+_ENVELOPE_OFFSET = 48
+"""From an update's ID in a payload log to a byte of its envelope."""
+
+
+async def _start_replicas(fault: Fault, nodes: Iterable[Node]) -> None:
+    """Return once every running replica is ready."""
+    for node in nodes:
+        node.start_process()
+    for node in fault.cluster.select_nodes(Role.REPLICA):
+        try:
+            if node.is_up:
+                await asyncio.wait_for(fault.probes[node.member_id].wait_for_recovery(), RECOVERY_TIMEOUT_SECONDS)
+        except TimeoutError:
+            raise FaultError(f"{node.member_id} is not ready after {RECOVERY_TIMEOUT_SECONDS:.0f} s") from None
+
+
+async def _kill_nodes(nodes: Iterable[Node]) -> None:
+    await asyncio.gather(*(node.kill_process() for node in nodes))
+
+
+async def wipe_sequentially(fault: Fault) -> str:
+    replicas = fault.cluster.select_nodes(Role.REPLICA)
+    fault.record_start()
+    file_count = 0
+    for node in fault.rng.sample(replicas, len(replicas)):
+        await node.kill_process()
+        file_count += await asyncio.to_thread(clear_directory, node.data_directory)
+        await _start_replicas(fault, [node])
+    return f"{file_count} files were deleted at {len(replicas)} replicas"
+
+
+async def isolate_payload(fault: Fault) -> str:
+    """Leave the only intact copy of the trainer's next update on a replica that is down, with the trainer down too."""
+    replicas = fault.cluster.select_nodes(Role.REPLICA)
+    holder, *others = fault.rng.sample(replicas, len(replicas))
+    fault.record_start()
+    try:
+        await _kill_nodes(others[: len(others) // 2])
+        update_id = await _wait_for_acknowledgement(fault)
+        await _kill_nodes([fault.node, *replicas])
+        copy_count = sum(_corrupt_payload(node, update_id) for node in others)
+        for node in others:
+            node.start_process()
+        probe = fault.probes[others[0].member_id]
+        await probe.wait_for_outcome(update_id)
+        follower = LineFollower(fault.cluster.paths.history)
+        await wait_for_effect(lambda: b'"merged"' in b"".join(follower.read_lines()), "a merged update")
+        await asyncio.sleep(fault.spec.duration_seconds or 0)
+        outcome = await probe.wait_for_outcome(update_id)
+        await _start_replicas(fault, [holder])
+    finally:
+        for node in (*replicas, fault.node):
+            node.start_process()
+    return f"{copy_count} copies of update {update_id} were corrupted; it was {outcome.state} when its holder returned"
+
+
+async def _wait_for_acknowledgement(fault: Fault) -> str:
+    follower = LineFollower(fault.cluster.paths.history)
+
+    def find_update_id() -> str | None:
+        lines = [line for line in follower.read_lines() if line.startswith(b'{"event":"ack"')]
+        events = [msgspec.json.decode(line, type=AckEvent) for line in lines]
+        return next((event.update_id for event in events if event.trainer == fault.node.member_id), None)
+
+    return await wait_for_effect(find_update_id, "an acknowledgement", _ACKNOWLEDGEMENT_POLL_SECONDS)
+
+
+def _corrupt_payload(node: Node, update_id: str) -> bool:
+    is_found = False
+    for path in (node.data_directory / "blobs" / BlobKind.UPDATE).iterdir():
+        with path.open("r+b") as file:
+            content = file.read()
+            if (offset := content.rfind(bytes.fromhex(update_id))) >= 0:
+                offset += _ENVELOPE_OFFSET
+                os.pwrite(file.fileno(), bytes([content[offset] ^ 1]), offset)
+                is_found = True
+    return is_found
