@@ -21,9 +21,12 @@ from volary.cli.common import (
     report_system_errors,
     run_with_client,
 )
+from volary.cli.successor import create_successor_model
+from volary.client.store_client import StoreClient
 from volary.fraud.model.files import create_initial_model
 from volary.fraud.model.network import DEFAULT_PARAMETER_COUNT
 from volary.identity.certificates import DEFAULT_VALIDITY_DAYS
+from volary.identity.expiry import ExpiryMonitor
 from volary.identity.roster import (
     BUFFER_SIZE_PER_BYZANTINE_TRAINER,
     derive_parameters,
@@ -31,7 +34,7 @@ from volary.identity.roster import (
     revoke_old_certificates,
 )
 from volary.identity.signatures import Signer
-from volary.operations.administration import Enrollment, Grant, change_roster
+from volary.operations.administration import Enrollment, Grant, change_roster, extend_certificate_file
 from volary.operations.creation import ReplicaRequest, create_consortium
 from volary.operations.model_files import InitialModel, load_initial_model
 from volary.operations.node_files import get_request_path, load_client_config, write_signing_request
@@ -46,6 +49,7 @@ RoleOption = Annotated[Role, typer.Option(help="The role of every requested memb
 ValidityOption = Annotated[int, typer.Option(min=1, max=3650, help="Days until the certificates expire.")]
 
 commands = typer.Typer(no_args_is_help=True, help="Create a consortium and manage its members.")
+commands.command("create-successor")(create_successor_model)
 
 
 def register_commands(app: typer.Typer) -> None:
@@ -135,7 +139,23 @@ def renew_certificates(
 ) -> None:
     """Issue new certificates to members. The previous one is accepted until `revoke --old-certificates`."""
     enrollment = _load_enrollment(config, requests, Grant(bank, role, validity_days=validity_days))
+    if ExpiryMonitor(admin_certificate := load_admin_config(config).credentials.certificate).is_expired:
+        extend_certificates(config, [admin_certificate])
     _enroll_applicants(config, timeout, enrollment, enrollment.renew_applicants)
+
+
+@commands.command("extend")
+def extend_certificates(
+    config: AdminConfigArgument,
+    certificates: Annotated[list[Path], typer.Argument(metavar="NAME.crt...", help="Replaced in place.")],
+    validity_days: ValidityOption = DEFAULT_VALIDITY_DAYS,
+) -> None:
+    """Give certificates a new expiry date, also after they expired. Keeps their keys, and needs no running store."""
+    authority_directory = load_admin_config(config).credentials.authority_certificate.parent
+    with report_system_errors():
+        for path in certificates:
+            expiry_time = extend_certificate_file(authority_directory, path, validity_days).not_valid_after_utc
+            typer.echo(f"Extended {path} until {expiry_time:%Y-%m-%d}.")
 
 
 @commands.command("revoke")
@@ -226,20 +246,24 @@ def _load_enrollment(config: Path, requests: list[Path], grant: Grant) -> Enroll
 
 
 def _enroll_applicants(config: Path, timeout: float, enrollment: Enrollment, edit: Callable[[Roster], Roster]) -> None:
-    roster = _apply_edit(config, timeout, edit)
+    roster, chain_id = _apply_edit(config, timeout, edit)
     with report_system_errors():
-        enrollment.write_files(roster)
+        config_paths = enrollment.write_files(roster, chain_id)
     for member_id, applicant in enrollment.applicants.items():
-        paths = f"{applicant.get_path('.crt')}, {applicant.get_path('.toml')}"
+        paths = f"{applicant.get_path('.crt')}, {config_paths[member_id]}"
         typer.echo(f"{member_id} ({roster.members[member_id].role}): {paths}")
 
 
-def _apply_edit(config: Path, timeout: float, edit: Callable[[Roster], Roster]) -> Roster:
+def _apply_edit(config: Path, timeout: float, edit: Callable[[Roster], Roster]) -> tuple[Roster, str]:
+    """Return the new roster and the ID of its chain."""
     admin_config = load_admin_config(config)
-    signer = Signer(admin_config.credentials)
-    roster = run_with_client(admin_config, timeout, lambda client: change_roster(client, signer, edit))
+
+    async def apply_edit(client: StoreClient) -> tuple[Roster, str]:
+        return await change_roster(client, Signer(admin_config.credentials), edit), client.verifier.chain_id or ""
+
+    roster, chain_id = run_with_client(admin_config, timeout, apply_edit)
     _print_summary(roster)
-    return roster
+    return roster, chain_id
 
 
 def _print_summary(roster: Roster) -> None:

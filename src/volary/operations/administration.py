@@ -6,21 +6,29 @@ was interrupted can therefore be repeated, and never replaces a certificate in u
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from datetime import timedelta
 from pathlib import Path
 
+from cryptography import x509
 from msgspec.structs import replace
 
 from volary.client.store_client import StoreClient
 from volary.files import sync_directory, write_file_atomically
-from volary.identity.certificates import DEFAULT_VALIDITY_DAYS, compute_fingerprint, issue_certificate
+from volary.identity.certificates import (
+    DEFAULT_VALIDITY_DAYS,
+    compute_fingerprint,
+    extend_certificate,
+    is_issued_by,
+    issue_certificate,
+)
 from volary.identity.pem import encode_pem, load_authority, load_certificate
 from volary.identity.provisioning import MemberSpec
 from volary.identity.roster import add_members, check_roster, compute_roster_hash, get_member, renew_member
 from volary.identity.signatures import Signer
 from volary.operations.node_files import (
-    GENESIS_DIRECTORY_NAME,
     PUBLIC_FILE_MODE,
     Applicant,
+    get_genesis_name,
     load_applicant,
     write_node_files,
 )
@@ -29,6 +37,7 @@ from volary.protocol.roster import Role, Roster, get_bank
 from volary.retry import Backoff
 
 _PENDING_SUFFIX = ".pending"
+_REUSE_PERIOD = timedelta(days=7)
 
 
 @dataclass(frozen=True)
@@ -59,6 +68,17 @@ async def change_roster(client: StoreClient, signer: Signer, edit: Callable[[Ros
             return roster
 
 
+def extend_certificate_file(authority_directory: Path, path: Path, validity_days: int) -> x509.Certificate:
+    """Replace the certificate at `path` with one that is valid for `validity_days` from now. Needs no store."""
+    authority, certificate = load_authority(authority_directory), load_certificate(path)
+    try:
+        extended = extend_certificate(authority, certificate, validity_days)
+    except InputError as error:
+        raise InputError(f"{path}: {error}") from error
+    write_file_atomically(path, encode_pem(extended), PUBLIC_FILE_MODE)
+    return extended
+
+
 class Enrollment:
     """Turns signing requests into members. `directory` holds the authority's key and the genesis directory."""
 
@@ -79,7 +99,7 @@ class Enrollment:
         members = {}
         for applicant in self._select_unlisted(roster):
             spec = MemberSpec(applicant.member_id, self._grant.role, self._grant.url, self._grant.peer_url)
-            members[spec.member_id] = spec.create_member(self._issue_certificate(applicant, spec))
+            members[spec.member_id] = spec.create_member(self._issue_certificate(applicant, spec, roster))
         return self._save_certificates(add_members(roster, members))
 
     def renew_applicants(self, roster: Roster) -> Roster:
@@ -88,15 +108,17 @@ class Enrollment:
             if member.role is not self._grant.role:
                 raise InputError(f"{applicant.member_id} has role {member.role}, but --role is {self._grant.role}")
             spec = MemberSpec(applicant.member_id, member.role, member.url, member.peer_url)
-            roster = renew_member(roster, spec.member_id, self._issue_certificate(applicant, spec))
+            roster = renew_member(roster, spec.member_id, self._issue_certificate(applicant, spec, roster))
         return self._save_certificates(roster)
 
-    def write_files(self, roster: Roster) -> None:
-        """Call once the store has accepted `roster`."""
+    def write_files(self, roster: Roster, chain_id: str) -> dict[str, Path]:
+        """Call once the store has accepted `roster`. Return each applicant's configuration file."""
+        paths, genesis_directory = {}, self._directory / get_genesis_name(chain_id)
         for applicant in self.applicants.values():
-            write_node_files(applicant, roster, self._authority, self._directory / GENESIS_DIRECTORY_NAME)
+            paths[applicant.member_id] = write_node_files(applicant, roster, self._authority, genesis_directory)
             applicant.get_path(_PENDING_SUFFIX).replace(applicant.get_path(".crt"))
             sync_directory(applicant.path.parent)
+        return paths
 
     def _select_unlisted(self, roster: Roster) -> list[Applicant]:
         def is_listed(applicant: Applicant) -> bool:
@@ -109,12 +131,31 @@ class Enrollment:
 
         return [applicant for applicant in self.applicants.values() if not is_listed(applicant)]
 
-    def _issue_certificate(self, applicant: Applicant, spec: MemberSpec) -> str:
+    def _issue_certificate(self, applicant: Applicant, spec: MemberSpec, roster: Roster) -> str:
         certificate = issue_certificate(
             self._authority, spec.identity, applicant.public_key, spec.hosts, self._grant.validity_days
         )
+        certificate = self._find_reusable_certificate(applicant, certificate, roster) or certificate
         self._unsaved[applicant.get_path(_PENDING_SUFFIX)] = encode_pem(certificate)
         return compute_fingerprint(certificate)
+
+    def _find_reusable_certificate(
+        self, applicant: Applicant, issued: x509.Certificate, roster: Roster
+    ) -> x509.Certificate | None:
+        """Return the equivalent of `issued` that another model's roster was just given, so that both list one file."""
+        path, member = applicant.get_path(".crt"), roster.members.get(applicant.member_id)
+        if not path.exists():
+            return None
+        existing = load_certificate(path)
+        is_equivalent = (
+            (existing.subject, existing.public_key()) == (issued.subject, issued.public_key())
+            and list(existing.extensions) == list(issued.extensions)
+            and is_issued_by(existing, self._authority.certificate)
+        )
+        max_age = min(_REUSE_PERIOD, timedelta(days=self._grant.validity_days) / 10)
+        is_recent = timedelta(0) <= issued.not_valid_after_utc - existing.not_valid_after_utc < max_age
+        is_listed = member is not None and compute_fingerprint(existing) in member.fingerprints
+        return existing if is_equivalent and is_recent and not is_listed else None
 
     def _save_certificates(self, roster: Roster) -> Roster:
         """Save the issued certificates only if `roster`, which lists them, is valid."""

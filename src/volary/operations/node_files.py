@@ -1,4 +1,7 @@
-"""A node's files. They share a directory and a stem: STEM.key, STEM.csr, STEM.crt and STEM.toml."""
+"""A node's files. They share a directory and a stem: STEM.key, STEM.csr, STEM.crt and STEM.toml.
+
+A successor model NAME shares the key and certificate, and adds STEM-NAME.toml.
+"""
 
 import itertools
 import shutil
@@ -101,18 +104,30 @@ def load_applicant(path: Path, authority: Authority) -> Applicant:
         raise InputError(f"{path}: {error}") from error
 
 
-def write_node_files(applicant: Applicant, roster: Roster, authority: Authority, genesis_directory: Path) -> None:
-    """Write what a node needs besides its key and certificate. An existing configuration file is kept."""
+def write_node_files(applicant: Applicant, roster: Roster, authority: Authority, genesis_directory: Path) -> Path:
+    """Write what a node needs besides its key and certificate, and return its configuration file."""
     member, directory = roster.members[applicant.member_id], applicant.path.parent
     write_file_atomically(directory / AUTHORITY_CERTIFICATE_NAME, encode_pem(authority.certificate), PUBLIC_FILE_MODE)
+    return write_node_config(directory, applicant.path.stem, member, roster, genesis_directory)
+
+
+def get_genesis_name(chain_id: str) -> str:
+    return f"{GENESIS_DIRECTORY_NAME}-{chain_id.partition('.')[0]}" if chain_id else GENESIS_DIRECTORY_NAME
+
+
+def write_node_config(directory: Path, stem: str, member: Member, roster: Roster, genesis_directory: Path) -> Path:
+    """Return the node's configuration file for the model in `genesis_directory`. An existing file is kept."""
     if member.role is Role.REPLICA and directory.resolve() != genesis_directory.parent.resolve():
-        shutil.copytree(genesis_directory, directory / GENESIS_DIRECTORY_NAME, dirs_exist_ok=True)
-    if not applicant.get_path(".toml").exists():
-        config = _create_node_config(applicant.path.stem, member, roster)
-        save_config(applicant.get_path(".toml"), config, _DATA_TABLE_COMMENT if member.role is Role.TRAINER else "")
+        shutil.copytree(genesis_directory, directory / genesis_directory.name, dirs_exist_ok=True)
+    suffix = genesis_directory.name.removeprefix(GENESIS_DIRECTORY_NAME)
+    path = directory / f"{stem}{suffix}.toml"
+    if not path.exists():
+        config = _create_node_config(stem, suffix, member, roster)
+        save_config(path, config, _DATA_TABLE_COMMENT if member.role is Role.TRAINER else "")
+    return path
 
 
-def _create_node_config(stem: str, member: Member, roster: Roster) -> Section:
+def _create_node_config(stem: str, suffix: str, member: Member, roster: Roster) -> Section:
     credentials = Credentials(
         authority_certificate=Path(AUTHORITY_CERTIFICATE_NAME),
         certificate=Path(f"{stem}.crt"),
@@ -120,9 +135,9 @@ def _create_node_config(stem: str, member: Member, roster: Roster) -> Section:
     )
     urls = _list_replica_urls(roster)
     if member.role is Role.REPLICA:
-        return _create_store_config(credentials, Path(f"{stem}-data"), member, roster)
+        return _create_store_config(credentials, stem, suffix, member, roster)
     if member.role is Role.TRAINER:
-        return TrainerConfig(credentials=credentials, replica_urls=urls, state_directory=Path(f"{stem}-state"))
+        return TrainerConfig(credentials=credentials, replica_urls=urls, state_directory=Path(f"{stem}{suffix}-state"))
     return ClientConfig(credentials=credentials, replica_urls=urls)
 
 
@@ -146,7 +161,9 @@ def _select_client_port(peer_url: str, roster: Roster) -> int:
     return client_ports[own_peer_port]
 
 
-def _create_store_config(credentials: Credentials, data_directory: Path, member: Member, roster: Roster) -> StoreConfig:
+def _create_store_config(
+    credentials: Credentials, stem: str, suffix: str, member: Member, roster: Roster
+) -> StoreConfig:
     """A replica with a loopback URL listens on loopback only."""
     host, port = parse_url(str(member.url))
     listen_host = "127.0.0.1" if host in ("127.0.0.1", "localhost") else "0.0.0.0"
@@ -158,8 +175,8 @@ def _create_store_config(credentials: Credentials, data_directory: Path, member:
         )
     return StoreConfig(
         credentials=credentials,
-        data_directory=data_directory,
-        genesis_directory=Path(GENESIS_DIRECTORY_NAME),
+        data_directory=Path(f"{stem}{suffix}-data"),
+        genesis_directory=Path(GENESIS_DIRECTORY_NAME + suffix),
         listen_host=listen_host,
         listen_port=port,
         etcd=etcd,

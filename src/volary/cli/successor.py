@@ -1,0 +1,66 @@
+"""`volary consortium create-successor`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from volary.cli.common import (
+    DEFAULT_TIMEOUT_SECONDS,
+    AdminConfigArgument,
+    TimeoutOption,
+    load_admin_config,
+    report_system_errors,
+    run_with_client,
+)
+from volary.configuration import load_config
+from volary.fraud.input.schema import FeatureSchema
+from volary.fraud.model.files import load_model
+from volary.fraud.model.network import encode_specification
+from volary.fraud.model.warm_start import change_schema
+from volary.operations.model_files import InitialModel, load_initial_model
+from volary.operations.successor import SuccessorPlan, create_successor, transfer_tensors
+from volary.protocol.errors import InputError
+from volary.protocol.roster import Role
+
+
+def create_successor_model(
+    config: AdminConfigArgument,
+    name: Annotated[str, typer.Argument(help="A short name, which becomes part of the new files' names.")],
+    export: Annotated[Path, typer.Argument(help="The file from `volary export` to start from.")],
+    schema: Annotated[Path | None, typer.Option(help="The reference model's new feature schema (TOML).")] = None,
+    model: Annotated[
+        Path | None, typer.Option(help="Your own new model. It takes each exported tensor of equal name and shape.")
+    ] = None,
+    port_offset: Annotated[int, typer.Option(help="Added to the replicas' ports, so that both models can run.")] = 100,
+    output_directory: Annotated[Path | None, typer.Option(help="For the banks' files. Default: ./NAME")] = None,
+    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+) -> None:
+    """Start a new model with the current members and certificates, from the weights of an export."""
+    admin = load_admin_config(config)
+    initial_model = _load_warm_start(export, schema, model)
+    roster, _ = run_with_client(admin, timeout, lambda client: client.get_roster())
+    plan = SuccessorPlan(name, port_offset, output_directory or Path(name))
+    with report_system_errors():
+        paths = create_successor(plan, admin.credentials, roster, initial_model)
+    typer.echo(f"Created model {name}. Each bank copies {plan.output_directory}/BANK/* to the directory of its keys.")
+    for member_id in roster.select_members(Role.ADMIN):
+        typer.echo(f"{member_id} (admin): {paths[member_id]}")
+    for member_id, member in roster.select_members(Role.REPLICA).items():
+        file_name = paths[member_id].name
+        typer.echo(f"{member_id} ({member.url}): volary store init {file_name} && volary store run {file_name}")
+
+
+def _load_warm_start(export: Path, schema: Path | None, model: Path | None) -> InitialModel:
+    if schema is not None and model is not None:
+        raise InputError("--schema and --model exclude each other")
+    if schema is not None:
+        successor = change_schema(load_model(export)[0], load_config(schema, FeatureSchema))
+        return InitialModel(successor.tensors, encode_specification(successor.specification))
+    exported = load_initial_model(export)
+    if model is None:
+        return exported
+    initial_model = load_initial_model(model)
+    if names := transfer_tensors(exported, initial_model):
+        typer.echo(f"New or reshaped tensors keep their values from {model}: {', '.join(map(repr, names))}")
+    return initial_model

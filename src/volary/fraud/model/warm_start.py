@@ -1,0 +1,66 @@
+"""Carries a trained reference model over to another feature schema."""
+
+from collections.abc import Hashable
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from volary.fraud.input.schema import (
+    FEATURES_PER_NUMERIC_COLUMN,
+    FeatureSchema,
+    Scaling,
+    expand_numbers,
+    normalize_column_name,
+)
+from volary.fraud.model.network import FraudModel, ModelSpecification, design_model
+
+
+def change_schema(model: FraudModel, schema: FeatureSchema) -> FraudModel:
+    """Return a model for `schema` whose scores equal those of `model`, with these exceptions.
+
+    An added column has zero weights until it is trained. A removed numeric column counts as missing, and a removed
+    categorical one as a zero embedding. A column whose kind or scaling changed is removed and added.
+    """
+    successor = FraudModel(_adapt_specification(model.specification, schema))
+    (_, old_weight), (bias, weight) = model.layers[0], successor.layers[0]
+    for name, tensor in successor.tensors.items():
+        if name in model.tensors and model.tensors[name].shape == tensor.shape:
+            tensor[...] = model.tensors[name]
+    weight.fill(0)
+    indices = _find_input_indices(successor.specification)
+    absent_inputs = np.zeros(len(old_weight), np.float32)
+    missing_numbers = np.full((1, len(model.specification.schema.numeric_columns)), np.nan, np.float32)
+    absent_inputs[: missing_numbers.size * FEATURES_PER_NUMERIC_COLUMN] = expand_numbers(missing_numbers)[0]
+    for feature, old_indices in _find_input_indices(model.specification).items():
+        if feature in indices:
+            weight[indices[feature]] = old_weight[old_indices]
+        else:
+            bias += absent_inputs[old_indices] @ old_weight[old_indices]
+    return successor
+
+
+def _adapt_specification(specification: ModelSpecification, schema: FeatureSchema) -> ModelSpecification:
+    """The embedding table keeps its size, because a category's row depends on it."""
+    if bool(schema.categorical_columns) == bool(specification.schema.categorical_columns):
+        return replace(specification, schema=schema)
+    designed = design_model(schema, specification.parameter_count)
+    row_count, width = designed.embedding_row_count, designed.embedding_width
+    return replace(specification, schema=schema, embedding_row_count=row_count, embedding_width=width)
+
+
+def _find_input_indices(specification: ModelSpecification) -> dict[Hashable, NDArray[np.int_]]:
+    """Return the first layer's rows for each feature. Equal keys mean equal inputs."""
+    schema, indices = specification.schema, np.arange(specification.input_width)
+    numeric_count, categorical_count = len(schema.numeric_columns), len(schema.categorical_columns)
+    numeric, categorical = np.split(indices, [numeric_count * FEATURES_PER_NUMERIC_COLUMN])
+    keys: list[Hashable] = [
+        (normalize_column_name(name), schema.scaling.get(name, Scaling()), name in schema.timestamp_columns)
+        for name in schema.numeric_columns
+    ]
+    keys += map(normalize_column_name, schema.categorical_columns)
+    rows = [
+        *numeric.reshape(FEATURES_PER_NUMERIC_COLUMN, numeric_count).T,
+        *categorical.reshape(categorical_count, specification.embedding_width),
+    ]
+    return dict(zip(keys, rows, strict=True))
