@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 from prometheus_client.parser import text_string_to_metric_families
 
-from benchmarks.store_load.setup import OBSERVER_ID, get_trainer_id
+from benchmarks.store_load.setup import AUDITOR_ID, OBSERVER_ID, get_trainer_id
 from volary.client.store_client import StoreClient
 from volary.client.transport import Request, Transport
 from volary.concurrency import map_concurrently
@@ -67,7 +67,7 @@ async def collect_record(run, history_paths):
     history += [events.StopEvent(time=stop_time)]
     unresolved = {event.update_id for event in history if isinstance(event, events.AckEvent)}
     unresolved -= {event.update_id for event in history if isinstance(event, events.OutcomeEvent)}
-    async with StoreClient(run.get_client_config(OBSERVER_ID)) as client:
+    async with StoreClient(run.get_client_config(AUDITOR_ID)) as client:
         for outcome in await map_concurrently(client.get_outcome, unresolved):
             history.append(events.OutcomeEvent(OBSERVER_ID, outcome.update_id, outcome.state, outcome.version))
         newest = max(getattr(event, "version", None) or 0 for event in history)

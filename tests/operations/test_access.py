@@ -12,7 +12,7 @@ from volary.identity.pem import load_authority
 from volary.identity.provisioning import MemberSpec, provision_consortium, provision_member
 from volary.identity.tls import create_client_context
 from volary.protocol.roster import Role
-from volary.store import server
+from volary.store import endpoints
 
 NAME = "0" * 64
 ALL_ROLES = set(Role)
@@ -28,6 +28,9 @@ ALLOWED_ROLES = {
     ("GET", f"/v1/blobs/chunk/{NAME}"): ALL_ROLES,
     ("GET", f"/v1/blobs/update/{NAME}"): {Role.REPLICA, Role.AGGREGATOR},
     ("GET", "/v1/snapshots/0"): ALL_ROLES,
+    ("GET", "/v1/versions/0/updates"): ALL_ROLES,
+    ("GET", "/v1/verifications"): ALL_ROLES,
+    ("PUT", "/v1/verifications"): {Role.REPLICA, Role.AGGREGATOR},
     ("GET", "/v1/roster"): ALL_ROLES,
     ("PUT", "/v1/roster"): {Role.ADMIN},
     ("PUT", "/v1/pins/0"): {Role.ADMIN},
@@ -71,8 +74,10 @@ async def collect_denials(store, context):
 
 
 async def test_table_covers_every_route(tmp_path, monkeypatch):
-    applications, add_routes = [], server.add_dashboard_routes
-    monkeypatch.setattr(server, "add_dashboard_routes", lambda *args: (applications.append(args[0]), add_routes(*args)))
+    applications, add_routes = [], endpoints.add_dashboard_routes
+    monkeypatch.setattr(
+        endpoints, "add_dashboard_routes", lambda *args: (applications.append(args[0]), add_routes(*args))
+    )
     async with Cluster(tmp_path):
         routes = [route for route in applications[0].router.routes() if route.method != "HEAD"]
     for route in routes:

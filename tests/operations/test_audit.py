@@ -1,6 +1,5 @@
 """The audit passes an honest store, and finds each violation in a chain whose newest version was altered."""
 
-import asyncio
 import contextlib
 import json
 
@@ -18,6 +17,7 @@ from volary.protocol.encoding import compute_hash, decode_object, encode_object
 from volary.protocol.errors import InputError, Reason, RefusalError
 from volary.protocol.messages import Acknowledgement
 from volary.protocol.roster import Parameters
+from volary.protocol.update import compute_update_id
 from volary.store.config import RetentionConfig
 from volary.trainer.state import ACKNOWLEDGEMENTS_FILE_NAME, StateDirectory
 
@@ -120,7 +120,7 @@ def test_broken_link_is_found(store, client, field):
 
 def test_update_in_two_versions_is_found(store, client):
     header, _ = store.create_update(store.trainer_ids[0])
-    client.alter_update(update_id=compute_hash(encode_object(header)))
+    client.alter_update(update_id=compute_update_id(header))
     assert find_codes(store, client) == {"duplicate_outcome"}
 
 
@@ -159,11 +159,8 @@ def test_acknowledged_update_without_an_outcome_is_found(store, client, tmp_path
 
 @pytest.mark.parametrize("cluster", [{"retention": RetentionConfig(update_versions=2)}], indirect=True)
 def test_recomputation_covers_what_is_retained_and_readable(cluster, run_volary):
-    def is_oldest_version_deleted():
-        return 1 not in json.loads(run_volary("audit aggregator.toml --json"))["recomputed_versions"]
-
     cluster.call(cluster.commit_versions(6))
-    cluster.call(wait_until(lambda: asyncio.to_thread(is_oldest_version_deleted)))
+    cluster.call(wait_until(lambda: len(cluster.replicas[0].blobs.directory.payloads.list_locations()) <= 6))
     assert json.loads(run_volary("audit aggregator.toml --json"))["recomputed_versions"][:2] == [6, 5]
     with pytest.raises(RefusalError) as raised:
         run_volary("audit aggregator.toml --recompute 1")

@@ -11,8 +11,9 @@ import aiohttp
 import msgspec
 import pytest
 
-from tests.support.cluster import OBSERVER_ID, Cluster
+from tests.support.cluster import Cluster
 from volary.operations.viewer import serve_viewer
+from volary.protocol.attribution import AttributionScope
 from volary.protocol.chain import Manifest, MergedUpdate, RejectedUpdate, Seal, VersionRecord
 from volary.protocol.errors import UnavailableError
 from volary.protocol.messages import ReplicaHealth, Status
@@ -76,7 +77,7 @@ def read_rows(page, table_id):
 async def test_page_shows_a_running_store(tmp_path):
     async with Cluster(tmp_path) as cluster:
         await cluster.commit_versions(3)
-        async with serve_viewer(await cluster.connect(OBSERVER_ID), 0) as url, aiohttp.ClientSession() as session:
+        async with serve_viewer(await cluster.connect(cluster.admin_id), 0) as url, aiohttp.ClientSession() as session:
             page = await render_page(url, tmp_path)
             async with session.get(url) as response:
                 assert "default-src 'none'" in response.headers["Content-Security-Policy"]
@@ -90,13 +91,16 @@ async def test_page_shows_a_running_store(tmp_path):
 async def test_figures_are_exact_and_text_stays_text(tmp_path):
     async def get_dashboard():
         replicas = (ReplicaHealth(MARKUP, "", "unreachable"),)
-        status = Status(MARKUP, None, None, 0, None, 3, replicas, (), {}, "quorum", MARKUP)
-        return msgspec.json.encode(DashboardDocument(status, summarize_versions(VERSIONS)))
+        status = Status(
+            MARKUP, None, None, 0, None, 3, replicas, (), {}, "quorum", MARKUP, mismatched_versions={MARKUP: ((2, 4),)}
+        )
+        return msgspec.json.encode(DashboardDocument(status, summarize_versions(VERSIONS, AttributionScope())))
 
     async with serve_viewer(SimpleNamespace(get_dashboard=get_dashboard), 0) as url:
         page = await render_page(url, tmp_path)
     escaped = MARKUP.replace("<", "&lt;").replace(">", "&gt;")
-    assert "<img" not in page and page.count(escaped) == 4
+    assert "<img" not in page and page.count(escaped) == 5
+    assert read_text(page, "alarms").endswith("2 to 4.")
     assert (read_text(page, "commit-rate"), read_text(page, "merge-rate")) == ("15.0", "0.5")
     assert re.findall(r'title="(staleness.*?)"', page) == ["staleness 0: 3", "staleness 1: 1"]
     assert read_rows(page, "rejections") == [[escaped, "1", "100.0%"]]
@@ -113,5 +117,5 @@ async def test_page_reports_an_unreachable_store(tmp_path):
 
 @pytest.mark.parametrize("count", [0, 1, 2])
 def test_rates_need_two_sealed_versions(count):
-    summary = summarize_versions(VERSIONS[:count])
+    summary = summarize_versions(VERSIONS[:count], AttributionScope())
     assert (summary.commits_per_minute, summary.merged_updates_per_second) == (None, None)

@@ -121,7 +121,7 @@ def test_pending_update_of_a_revoked_trainer_is_rejected(cluster, run_volary):
     assert run_volary(f"outcome observer.toml {update_id}").startswith("pending")
     run_volary("consortium revoke admin.toml west/one")
     cluster.call(cluster.commit_versions())
-    outcome = json.loads(run_volary(f"outcome observer.toml {update_id} --json"))
+    outcome = json.loads(run_volary(f"outcome admin.toml {update_id} --json"))
     assert (outcome["state"], outcome["reason"], outcome["version"]) == ("rejected", "revoked", 1)
 
 

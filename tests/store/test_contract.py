@@ -8,9 +8,10 @@ import pytest
 import pytest_asyncio
 
 from tests.support.cluster import AGGREGATOR_ID, OBSERVER_ID, Cluster, wait_until
-from volary.aggregator.remote import propose_next_version
+from volary.aggregator.remote import RemoteAggregator
 from volary.codec.layout import Layout
 from volary.codec.sparse import encode_update
+from volary.identity.signatures import Signer
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest, VersionRecord
 from volary.protocol.encoding import compute_hash, decode_object
@@ -57,9 +58,9 @@ async def test_update_is_merged_once_and_retries_are_idempotent(cluster):
 
     manifests = await clients[0].get_manifests(0, head.head.version)
     assert [decode_object(data, Manifest).parent for data in manifests] == [None, *map(compute_hash, manifests[:-1])]
-    merged_ids = []
+    admin, merged_ids = await cluster.connect(cluster.admin_id), []
     for data in manifests:
-        record = await clients[0].get_blob(BlobKind.CHAIN, decode_object(data, Manifest).record_hash)
+        record = await admin.get_blob(BlobKind.CHAIN, decode_object(data, Manifest).record_hash)
         merged_ids += [update.update_id for update in decode_object(record, VersionRecord).merged]
     assert update_id in merged_ids
     assert len(merged_ids) == len(set(merged_ids)) == 3 * head.head.version
@@ -101,7 +102,8 @@ async def test_wrong_proposal_is_refused_and_recorded(cluster, monkeypatch):
         buffer = await aggregator.request_seal()
         assert [entry.trainer for entry in buffer.entries] == cluster.trainer_ids
         if version == 1:
-            assert await propose_next_version(aggregator, 2) == 1
+            signer = Signer(cluster.consortium.credentials[AGGREGATOR_ID])
+            assert await RemoteAggregator(aggregator, signer, 2).propose_next_version() == 1
     refusal = await get_refusal(aggregator.propose_version(Proposal(buffer.seal, "0" * 64)))
     assert refusal.reason is Reason.PROPOSAL_MISMATCH
     observer = await cluster.connect(OBSERVER_ID, 0)

@@ -21,11 +21,11 @@ from volary.configuration import save_config
 from volary.protocol.errors import Reason
 from volary.protocol.messages import UpdateState
 from volary.protocol.roster import Parameters
-from volary.protocol.update import decode_envelope
+from volary.protocol.update import compute_update_id, decode_envelope
 from volary.store.commit import pacing
 from volary.trainer import accumulator, starvation
 from volary.trainer.events import AcknowledgementEvent, OutcomeEvent, RefusalEvent, SubmitEvent
-from volary.trainer.state import StateDirectory, create_update
+from volary.trainer.state import StateDirectory, Update
 
 TWO_UPDATES = Parameters(buffer_size=2, max_byzantine_count=0, rule="mean")
 
@@ -237,7 +237,7 @@ def test_old_state_does_not_merge_an_update_twice(cluster, tmp_path):
         trainer.synchronize()
     directory = StateDirectory(trainer.config.state_directory, trainer.member_id)
     header, payload = cluster.create_update(trainer.member_id)
-    update = create_update(header.trainer, header.sequence, header.base_version, payload)
+    update = Update(compute_update_id(header), header, payload)
     directory.save_outbox(update)
     directory.close()
     cluster.call(cluster.commit_versions(3))

@@ -3,6 +3,7 @@
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
+import msgspec
 import numpy as np
 
 from volary.aggregation.baselines import CenteredClippingRule, MeanRule, MultiKrumRule, TrimmedMeanRule
@@ -42,6 +43,7 @@ class StepInput:
     """At most one per trainer."""
     payloads: Mapping[str, Buffer]
     """By update ID. Stale, revoked and unavailable updates need none."""
+    record_salt: str | msgspec.UnsetType = msgspec.UNSET
 
 
 @dataclass(frozen=True)
@@ -65,7 +67,8 @@ def run_step(inputs: StepInput, thread_count: int = 1, rule: Rule | None = None)
     candidates, batch = _read_payloads(inputs, [entry for entry in entries if entry not in reasons], thread_count)
     output = _apply_rule(inputs, rule or _get_rule(inputs.seal), candidates, batch)
     reasons |= {candidates[index]: reason for index, reason in output.rejection_reasons.items()}
-    record = encode_object(_create_record(entries, candidates, reasons, output))
+    outcomes = _create_record(entries, candidates, reasons, output)
+    record = encode_object(msgspec.structs.replace(outcomes, salt=inputs.record_salt))
     manifest = Manifest(
         version=inputs.seal.version,
         parent=inputs.parent_hash,

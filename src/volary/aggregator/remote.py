@@ -1,43 +1,110 @@
-"""The remote aggregator: seals, computes and proposes through the HTTP API. It keeps no state between steps."""
+"""The remote aggregator: proposes the next version, and recomputes every committed one that it did not propose.
+
+It keeps no state of its own. Its report in the store tells it where to resume.
+"""
 
 import functools
 import logging
-from collections.abc import Sequence
+import time
+from collections.abc import AsyncIterator
 from typing import NoReturn
 
+from volary.aggregator.recomputation import find_mismatch, read_remote_blobs
+from volary.aggregator.reports import authenticate_reports, publish_results
 from volary.aggregator.worker import compute_version
 from volary.client.store_client import StoreClient
-from volary.concurrency import map_concurrently, run_periodically
-from volary.protocol.blobs import BlobKind
+from volary.concurrency import run_periodically
+from volary.identity.signatures import Signer
 from volary.protocol.encoding import compute_hash
-from volary.protocol.errors import Reason, RefusalError
+from volary.protocol.errors import IntegrityError, Reason, RefusalError
 from volary.protocol.messages import Proposal
+from volary.protocol.verification import describe_alarm
+from volary.protocol.version_ranges import VersionRanges, collect_ranges, subtract_ranges
 
 SEAL_RETRY_INTERVAL = 1.0
+REPORT_INTERVAL = 1.0
+REMINDER_INTERVAL = 60.0
+"""Between two log lines for an alarm, and between two attempts at a version that could not be recomputed."""
 
 logger = logging.getLogger(__name__)
 
 
-async def read_remote_blobs(client: StoreClient, kind: BlobKind, names: Sequence[str]) -> list[bytes]:
-    return await map_concurrently(functools.partial(client.get_blob, kind), names, concurrency=8)
+class RemoteAggregator:
+    def __init__(self, client: StoreClient, signer: Signer, thread_count: int) -> None:
+        self._client = client
+        self._signer = signer
+        self._thread_count = thread_count
+        self._proposed_hash: str | None = None
+        self._unpublished_results: dict[int, bool] = {}
+        self._skipped_versions: set[int] = set()
+        self._next_reminder_time = 0.0
 
+    async def run_forever(self) -> NoReturn:
+        await run_periodically(self._verify_and_propose, SEAL_RETRY_INTERVAL)
 
-async def propose_next_version(client: StoreClient, thread_count: int) -> int:
-    """Run one step and return its version. Raise RefusalError if the buffer is not full or the store disagrees."""
-    buffer = await client.request_seal()
-    result = await compute_version(buffer, functools.partial(read_remote_blobs, client), thread_count)
-    proposal = Proposal(buffer.seal, compute_hash(result.manifest))
-    await client.propose_version(proposal)
-    logger.info("proposal accepted", extra={"version": buffer.seal.version, "hash": proposal.manifest_hash})
-    return buffer.seal.version
-
-
-async def run_aggregator(client: StoreClient, thread_count: int) -> NoReturn:
-    async def propose_if_full() -> None:
+    async def _verify_and_propose(self) -> None:
+        await self.verify_committed_versions()
         try:
-            await propose_next_version(client, thread_count)
+            await self.propose_next_version()
+        except IntegrityError as error:
+            logger.error("the sealed buffer is invalid: %s", error)
         except RefusalError as error:
-            if error.reason is not Reason.BUFFER_NOT_FULL:
+            # The next pass decides whether a refused proposal means a wrong version or an amended seal.
+            if error.reason not in (Reason.BUFFER_NOT_FULL, Reason.PROPOSAL_MISMATCH):
                 raise
 
-    await run_periodically(propose_if_full, SEAL_RETRY_INTERVAL)
+    async def propose_next_version(self) -> int:
+        """Run one step and return its version. Raise RefusalError if the buffer is not full or the store disagrees."""
+        buffer = await self._client.request_seal()
+        result = await compute_version(buffer, functools.partial(read_remote_blobs, self._client), self._thread_count)
+        self._proposed_hash = compute_hash(result.manifest)
+        await self._client.propose_version(Proposal(buffer.seal, self._proposed_hash))
+        logger.info("proposal accepted", extra={"version": buffer.seal.version, "hash": self._proposed_hash})
+        return buffer.seal.version
+
+    async def verify_committed_versions(self) -> None:
+        """Recompute and report each retained version that this member's report lacks."""
+        report_time = time.monotonic()
+        async for version, manifest in self._iterate_unchecked_versions():
+            await self._verify_version(version, manifest)
+            if time.monotonic() - report_time >= REPORT_INTERVAL:
+                await self._publish_results()
+                report_time = time.monotonic()
+        await self._publish_results()
+
+    async def _iterate_unchecked_versions(self) -> AsyncIterator[tuple[int, bytes]]:
+        head = (await self._client.poll_head()).head
+        response = await self._client.get_verification_reports()
+        report = authenticate_reports(self._client.verifier, response).get(self._signer.identity.member_id)
+        matched, mismatched = (report.matched, report.mismatched) if report else ((), ())
+        self._remind_if_due(mismatched)
+        checked = matched + mismatched + collect_ranges([*self._unpublished_results, *self._skipped_versions])
+        for first, last in subtract_ranges([(response.first_retained_version, head.version)], checked):
+            for item in enumerate(await self._client.get_manifests(first, last), first):
+                yield item
+
+    def _remind_if_due(self, mismatched: VersionRanges) -> None:
+        if time.monotonic() >= self._next_reminder_time:
+            self._next_reminder_time = time.monotonic() + REMINDER_INTERVAL
+            self._skipped_versions.clear()
+            if mismatched:
+                logger.critical("alarm: %s", describe_alarm(self._signer.identity.member_id, mismatched))
+
+    async def _verify_version(self, version: int, manifest: bytes) -> None:
+        try:
+            is_proposed = compute_hash(manifest) == self._proposed_hash
+            mismatch = None if is_proposed else await find_mismatch(self._client, manifest, self._thread_count)
+        except (RefusalError, IntegrityError) as error:
+            logger.warning("version %d cannot be verified: %s", version, error, extra={"version": version})
+            self._skipped_versions.add(version)
+            return
+        self._unpublished_results[version] = mismatch is None
+        if mismatch is None:
+            logger.info("version verified", extra={"version": version})
+        else:
+            logger.critical("alarm: version %d is wrong: %s", version, mismatch, extra={"version": version})
+
+    async def _publish_results(self) -> None:
+        if self._unpublished_results:
+            await publish_results(self._client, self._signer, self._unpublished_results)
+            self._unpublished_results.clear()

@@ -9,14 +9,18 @@ from volary.codec.layout import Layout
 from volary.protocol.admission import list_required_updates
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Genesis, Manifest, VersionRecord
-from volary.protocol.encoding import Buffer, decode_object
-from volary.protocol.errors import UnavailableError
+from volary.protocol.encoding import Buffer, compute_hash, decode_object, encode_object
+from volary.protocol.errors import IntegrityError, UnavailableError
 from volary.protocol.messages import SealedBuffer
 from volary.protocol.roster import decode_roster
-from volary.protocol.update import decode_envelope
+from volary.protocol.update import UpdateHeader, decode_envelope
 
 BlobReader: TypeAlias = Callable[[BlobKind, Sequence[str]], Awaitable[Sequence[Buffer]]]
 """Returns the verified bytes of each named blob, in order."""
+
+
+class FalseEntryError(IntegrityError):
+    """A buffer entry names another trainer or base version than the update's own header."""
 
 
 async def compute_version(buffer: SealedBuffer, read_blobs: BlobReader, thread_count: int = 1) -> StepResult:
@@ -28,14 +32,29 @@ async def compute_version(buffer: SealedBuffer, read_blobs: BlobReader, thread_c
     genesis_data, record_data = await read_blobs(BlobKind.CHAIN, [parent.genesis_hash, parent.record_hash])
     update_ids = list_required_updates(buffer, roster)
     envelopes = await read_blobs(BlobKind.UPDATE, update_ids)
+    updates = dict(zip(update_ids, map(decode_envelope, envelopes), strict=True))
+    headers = {name: header for name, (header, _) in updates.items()}
+    _check_entries(buffer, headers)
+    parent_record = decode_object(record_data, VersionRecord)
     inputs = StepInput(
         layout=Layout(decode_object(genesis_data, Genesis).tensor_shapes),
         parent_hash=buffer.parent_hash,
         parent=parent,
-        parent_record=decode_object(record_data, VersionRecord),
+        parent_record=parent_record,
         seal=seal,
         roster=roster,
         entries=buffer.entries,
-        payloads={name: decode_envelope(envelope)[1] for name, envelope in zip(update_ids, envelopes, strict=True)},
+        payloads={name: payload for name, (_, payload) in updates.items()},
+        record_salt=compute_hash(encode_object([parent_record.salt or "", headers])),
     )
     return await asyncio.to_thread(run_step, inputs, thread_count)
+
+
+def _check_entries(buffer: SealedBuffer, headers: dict[str, UpdateHeader]) -> None:
+    for entry in buffer.entries:
+        header = headers.get(entry.update_id)
+        if header is not None and (header.trainer, header.base_version) != (entry.trainer, entry.base_version):
+            raise FalseEntryError(
+                f"update {entry.update_id} is listed for {entry.trainer} with base_version {entry.base_version}, "
+                f"but {header.trainer} sent it with base_version {header.base_version}"
+            )

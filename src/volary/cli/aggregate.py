@@ -5,11 +5,12 @@ from typing import Annotated
 
 import typer
 
-from volary.aggregator.remote import propose_next_version, run_aggregator
+from volary.aggregator.remote import RemoteAggregator
 from volary.cli.service import run_until_signal
 from volary.client.store_client import StoreClient
 from volary.configuration import ClientConfig
 from volary.identity.node_config import load_node_config
+from volary.identity.signatures import Signer
 from volary.protocol.roster import Role
 
 
@@ -24,14 +25,17 @@ def run_aggregate(
     ] = False,
     thread_count: Annotated[int, typer.Option(min=1, help="Threads of the step.")] = 1,
 ) -> None:
-    """Compute versions on this node and propose them. Replicas commit only what they recompute."""
+    """Propose versions, recompute every committed one, and raise an alarm in the store if one differs."""
     config = load_node_config(config_path, ClientConfig, Role.AGGREGATOR)
 
     async def run_steps() -> None:
         async with StoreClient(config) as client:
-            if once:
-                typer.echo(f"Version {await propose_next_version(client, thread_count)} is committed.")
-            else:
-                await run_aggregator(client, thread_count)
+            aggregator = RemoteAggregator(client, Signer(config.credentials), thread_count)
+            if not once:
+                await aggregator.run_forever()
+            try:
+                typer.echo(f"Version {await aggregator.propose_next_version()} is committed.")
+            finally:
+                await aggregator.verify_committed_versions()
 
     run_until_signal(run_steps)

@@ -17,8 +17,11 @@ from volary.cli.common import (
 from volary.identity.signatures import Signer
 from volary.operations.audit import AuditReport, AuditScope, audit_store
 from volary.operations.node_files import load_client_config, read_state_directory
+from volary.protocol.attribution import OPERATOR_ROLES
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Role
+from volary.protocol.verification import VERIFIER_ROLES
+from volary.protocol.version_ranges import format_ranges, merge_ranges
 
 
 def register_commands(app: typer.Typer) -> None:
@@ -35,13 +38,18 @@ def run_audit(
         list[Path] | None,
         typer.Option(help="Check this trainer's acknowledgements; repeatable. Default: CONFIG's, for a trainer."),
     ] = None,
+    require_verified_from: Annotated[
+        int | None,
+        typer.Option(min=1, metavar="VERSION", help="Fail if nobody has verified this version or a later one."),
+    ] = None,
     json: JsonOption = False,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
     """Verify the chain from version 0, recompute versions, and check acknowledgements. Exits with 1 on a finding."""
     client_config = load_client_config(config)
-    role = Signer(client_config.credentials).identity.role
-    can_read_updates = role in (Role.REPLICA, Role.AGGREGATOR)
+    signer = Signer(client_config.credentials)
+    role = signer.identity.role
+    can_read_updates = role in VERIFIER_ROLES
     if recompute and not can_read_updates:
         raise InputError(f"--recompute reads updates, which needs role replica or aggregator; {config} has role {role}")
     if not state_directory and role is Role.TRAINER:
@@ -49,6 +57,9 @@ def run_audit(
     scope = AuditScope(
         recomputed_versions=recompute or (None if can_read_updates else ()),
         state_directories=state_directory or (),
+        can_read_records=role in OPERATOR_ROLES,
+        signer=signer,
+        required_from_version=require_verified_from,
     )
     with Console(stderr=True).status("Auditing") as spinner:
 
@@ -69,8 +80,22 @@ def _print_report(report: AuditReport, can_read_updates: bool) -> None:
     typer.echo(f"Outcomes          {report.merged_count} merged, {report.rejected_count} rejected")
     remark = "" if can_read_updates else " (recomputation needs role replica or aggregator)"
     typer.echo(f"Recomputed        {len(report.recomputed_versions)} versions{remark}")
+    for member_id, versions in report.verified_by.items():
+        typer.echo(f"Verified          {format_ranges(versions)}, as signed by {member_id}")
+    for item in report.unverified_ranges:
+        typer.echo(f"Not verified      {format_ranges(((item.first, item.last),))}: {item.reason}")
+    if not report.are_records_checked:
+        typer.echo("Not checked       the outcomes against the records' hashes: this role cannot read records")
     typer.echo(f"Acknowledgements  {report.acknowledgement_count} checked, {report.pending_count} pending")
+    for warning in report.warnings:
+        typer.echo(f"Warning           {warning}")
     for finding in report.findings:
         location = "" if finding.version is None else f" in version {finding.version}"
         typer.echo(f"{finding.code}{location}: {finding.message}")
-    typer.echo(f"Audit failed: {len(report.findings)} findings." if report.findings else "Audit passed.")
+    unverified = merge_ranges((item.first, item.last) for item in report.unverified_ranges)
+    details = {
+        "passed": "",
+        "incomplete": f": no finding, but nobody has verified {format_ranges(unverified)}",
+        "failed": f": {len(report.findings)} findings",
+    }
+    typer.echo(f"Audit {report.verdict}{details[report.verdict]}.")

@@ -142,6 +142,9 @@ def _print_status(status: Status) -> None:
 
 
 def _describe_outcome(outcome: Outcome) -> str:
+    if outcome.trainer is None and outcome.state is not UpdateState.UNKNOWN:
+        location = "" if outcome.version is None else f" in version {outcome.version}"
+        return f"{outcome.state}{location}, from another bank"
     match outcome.state:
         case UpdateState.MERGED:
             return f"merged into version {outcome.version} with weight {outcome.weight:.3g}, from {outcome.trainer}"

@@ -101,7 +101,7 @@ class StoreClient:
         attempt_numbers, held_size = itertools.count(int(is_retry)), 0
 
         async def upload(url: str, stall_timeout: float, offset: int) -> bytes:
-            query = SubmitQuery(header.sequence, header.base_version, header.payload_hash, size, offset)
+            query = SubmitQuery(header.sequence, header.base_version, header.payload_hash, size, offset, header.nonce)
             request = Request("PUT", f"/v1/updates/{update_id}?{_encode_query(query)}", memoryview(payload)[offset:])
             return await self._transport.send_request(url, request, stall_timeout)
 

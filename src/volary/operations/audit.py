@@ -1,25 +1,31 @@
-"""Downloads the chain and checks it: links, rosters, promises 1 to 3, recomputation and acknowledgements."""
+"""Downloads the chain and checks it: links, rosters, promises 1 to 3, recomputation and acknowledgements.
+
+Invariant: the verdict is `passed` only if every version was compared with a recomputation, here or by a member.
+"""
 
 import contextlib
-import os
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import Literal
 
 import msgspec
 
-from volary.aggregation.step import RULE_VERSION
-from volary.aggregator.remote import read_remote_blobs
-from volary.aggregator.worker import compute_version
+from volary.aggregator.recomputation import read_remote_blobs
 from volary.client.store_client import StoreClient
+from volary.concurrency import map_concurrently
 from volary.identity.roster import compute_roster_hash, validate_roster_change
-from volary.operations.chain_checker import ChainChecker, Finding, FindingCode, list_entries
+from volary.identity.signatures import Signer
+from volary.operations.chain_checker import ChainChecker, Finding, FindingCode
+from volary.operations.durability import find_durability_problems
+from volary.operations.version_coverage import UnverifiedRange, VersionCoverage
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest, VersionRecord
-from volary.protocol.encoding import compute_hash, decode_object
-from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError
-from volary.protocol.messages import Acknowledgement, SealedBuffer, UpdateState
+from volary.protocol.encoding import decode_object
+from volary.protocol.errors import InputError, RefusalError
+from volary.protocol.messages import Acknowledgement, UpdateState
 from volary.protocol.roster import Role, Roster, Signed, decode_roster
+from volary.protocol.version_ranges import VersionRanges, format_ranges
 from volary.trainer.state import ACKNOWLEDGEMENTS_FILE_NAME
 
 _PAGE_SIZE = 256
@@ -28,8 +34,14 @@ _PAGE_SIZE = 256
 @dataclass(frozen=True)
 class AuditScope:
     recomputed_versions: Sequence[int] | None = ()
-    """None: from the head downward, as far as payloads are retained."""
+    """None: every version whose payloads are retained."""
     state_directories: Sequence[Path] = ()
+    can_read_records: bool = True
+    """False for a trainer or observer, which gets only the update IDs and its own bank's outcomes."""
+    signer: Signer | None = None
+    """If set, the results of recomputation are added to this member's report in the store."""
+    required_from_version: int | None = None
+    """If set, an unverified version from this one on is a finding."""
 
 
 @dataclass
@@ -44,6 +56,12 @@ class AuditReport:
     pending_count: int = 0
     """Acknowledged updates whose outcome comes after `head_version`."""
     findings: list[Finding] = field(default_factory=list)
+    warnings: list[str] = field(default_factory=list)
+    are_records_checked: bool = True
+    verified_by: dict[str, VersionRanges] = field(default_factory=dict)
+    """By member: the versions that its signed report confirms."""
+    unverified_ranges: list[UnverifiedRange] = field(default_factory=list)
+    verdict: Literal["passed", "incomplete", "failed"] = "incomplete"
 
 
 async def audit_store(
@@ -52,8 +70,8 @@ async def audit_store(
     """Audit up to the current head. Bytes that do not match their hash raise IntegrityError."""
     saved = [signed for directory in scope.state_directories for signed in read_acknowledgements(directory)]
     head = (await client.poll_head()).head
-    report = AuditReport(head.version, head.hash)
-    await _recompute_versions(client, scope.recomputed_versions, report, report_progress)
+    report = AuditReport(head.version, head.hash, are_records_checked=scope.can_read_records)
+    await _check_coverage(client, scope, report, report_progress)
     rosters = await _check_rosters(client, report)
     with contextlib.closing(ChainChecker()) as checker:
         for first in range(0, head.version + 1, _PAGE_SIZE):
@@ -66,7 +84,32 @@ async def audit_store(
         for signed in saved:
             acknowledgement, _ = client.verifier.verify(signed, Acknowledgement, Role.REPLICA)
             await _check_acknowledgement(client, checker, acknowledgement, report)
+    for problem in await find_durability_problems(client):
+        if problem.is_failure:
+            report.findings.append(Finding(FindingCode(problem.code), problem.version, problem.message))
+        else:
+            report.warnings.append(problem.message)
+    report.verdict = "failed" if report.findings else "incomplete" if report.unverified_ranges else "passed"
     return report
+
+
+async def _check_coverage(
+    client: StoreClient, scope: AuditScope, report: AuditReport, report_progress: Callable[[int, int], None]
+) -> None:
+    first_retained_version = (await client.get_verification_reports()).first_retained_version
+    coverage = VersionCoverage(client, report.head_version, first_retained_version)
+    await coverage.recompute_versions(scope.recomputed_versions, report_progress)
+    if scope.signer is not None:
+        await coverage.publish_results(scope.signer)
+    await coverage.load_reports()
+    report.findings += coverage.findings
+    report.recomputed_versions = list(coverage.results)
+    report.verified_by = {member_id: item.matched for member_id, item in coverage.reports.items() if item.matched}
+    report.unverified_ranges = coverage.list_unverified_ranges()
+    for item in report.unverified_ranges:
+        if scope.required_from_version is not None and item.last >= scope.required_from_version:
+            versions = ((max(item.first, scope.required_from_version), item.last),)
+            report.findings.append(Finding(FindingCode.NOT_VERIFIED, None, f"{format_ranges(versions)}: {item.reason}"))
 
 
 def read_acknowledgements(state_directory: Path) -> list[Signed]:
@@ -106,58 +149,19 @@ async def _check_rosters(client: StoreClient, report: AuditReport) -> dict[str, 
 async def _check_page(
     client: StoreClient, checker: ChainChecker, page: list[bytes], rosters: dict[str, Roster], report: AuditReport
 ) -> None:
+    if not report.are_records_checked:
+        versions = [decode_object(encoded, Manifest).version for encoded in page]
+        for encoded, updates in zip(page, await map_concurrently(client.get_version_updates, versions, 8), strict=True):
+            report.findings += checker.check_redacted_version(encoded, updates, rosters)
+            report.merged_count += len(updates.merged_ids)
+            report.rejected_count += len(updates.rejected_ids)
+        return
     record_hashes = [decode_object(encoded, Manifest).record_hash for encoded in page]
     for encoded, data in zip(page, await read_remote_blobs(client, BlobKind.CHAIN, record_hashes), strict=True):
         record = decode_object(data, VersionRecord)
         report.findings += checker.check_version(encoded, record, rosters)
         report.merged_count += len(record.merged)
         report.rejected_count += len(record.rejected)
-
-
-async def _recompute_versions(
-    client: StoreClient,
-    versions: Sequence[int] | None,
-    report: AuditReport,
-    report_progress: Callable[[int, int], None],
-) -> None:
-    if versions and max(versions) > report.head_version:
-        raise InputError(f"version {max(versions)} is above the head, version {report.head_version}")
-    candidates = range(report.head_version, 0, -1) if versions is None else versions
-    for index, version in enumerate(candidates):
-        report_progress(index, len(candidates))
-        (encoded,) = await client.get_manifests(version, version)
-        try:
-            recomputed = await recompute_manifest(client, decode_object(encoded, Manifest))
-        except RefusalError as error:
-            if versions is not None or error.reason is not Reason.NOT_RETAINED:
-                raise
-            return
-        report.recomputed_versions.append(version)
-        if recomputed != encoded:
-            message = f"recomputation gives hash {compute_hash(recomputed)}, the chain has {compute_hash(encoded)}"
-            report.findings.append(Finding(FindingCode.WRONG_VERSION, version, message))
-
-
-async def recompute_manifest(client: StoreClient, manifest: Manifest) -> bytes:
-    """Raise RefusalError `not_retained` if the payloads are deleted, or this release lacks the rule's version."""
-    seal, version = manifest.seal, manifest.version
-    if seal is None or manifest.parent is None:
-        raise IntegrityError(f"version {version} has no seal or no parent")
-    if seal.rule_version != RULE_VERSION:
-        message = f"version {version} needs rule version {seal.rule_version}, this release has {RULE_VERSION}"
-        raise RefusalError(Reason.NOT_RETAINED, message)
-
-    async def read_blobs(kind: BlobKind, names: Sequence[str]) -> list[bytes]:
-        try:
-            return await read_remote_blobs(client, kind, names)
-        except RefusalError as error:
-            if kind is BlobKind.UPDATE and error.reason is Reason.NOT_FOUND:
-                raise RefusalError(Reason.NOT_RETAINED, f"the payloads of version {version} are deleted") from error
-            raise
-
-    record = decode_object(await client.get_blob(BlobKind.CHAIN, manifest.record_hash), VersionRecord)
-    buffer = SealedBuffer(manifest.parent, seal, tuple(list_entries(record)))
-    return (await compute_version(buffer, read_blobs, os.cpu_count() or 1)).manifest
 
 
 async def _check_acknowledgement(

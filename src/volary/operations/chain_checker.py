@@ -2,11 +2,13 @@
 
 import sqlite3
 from collections import Counter
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from enum import StrEnum
 
+from volary.aggregator.recomputation import list_entries
 from volary.protocol.admission import get_rejection_reason
+from volary.protocol.attribution import VersionUpdates
 from volary.protocol.chain import Manifest, Seal, VersionRecord
 from volary.protocol.encoding import compute_hash, decode_object
 from volary.protocol.messages import Acknowledgement
@@ -26,6 +28,10 @@ class FindingCode(StrEnum):
     INVALID_OUTCOME = "invalid_outcome"
     BUFFER_TOO_SMALL = "buffer_too_small"
     WRONG_VERSION = "wrong_version"
+    REPORTED_MISMATCH = "reported_mismatch"
+    NOT_VERIFIED = "not_verified"
+    UNRECOVERABLE = "unrecoverable"
+    UNDER_REPLICATED = "under_replicated"
     UPDATE_LOST = "update_lost"
 
 
@@ -34,11 +40,6 @@ class Finding:
     code: FindingCode
     version: int | None
     message: str
-
-
-def list_entries(record: VersionRecord) -> list[BufferEntry]:
-    merged = [BufferEntry(update.update_id, update.trainer, update.base_version) for update in record.merged]
-    return merged + [BufferEntry(update.update_id, update.trainer, update.base_version) for update in record.rejected]
 
 
 class ChainChecker:
@@ -56,18 +57,33 @@ class ChainChecker:
     def close(self) -> None:
         self._database.close()
 
-    def check_version(self, encoded: bytes, record: VersionRecord, rosters: Mapping[str, Roster]) -> list[Finding]:
-        """`record` has the hash that the manifest `encoded` names. `rosters` holds its seal's roster, if authorized."""
+    def check_version(
+        self, encoded: bytes, record: VersionRecord, rosters: Mapping[str, Roster], hidden_ids: Sequence[str] = ()
+    ) -> list[Finding]:
+        """`record` has the hash that the manifest `encoded` names. `rosters` holds its seal's roster, if authorized.
+
+        `hidden_ids` are the version's updates that were removed from `record`.
+        """
         manifest = decode_object(encoded, Manifest)
-        problems = [*self._check_link(manifest, record), *self._index_outcomes(manifest.version, record)]
+        entries = list_entries(record) + [BufferEntry(update_id, "", 0) for update_id in hidden_ids]
+        problems = [*self._check_link(manifest, record), *self._index_outcomes(manifest.version, entries)]
         if (seal := manifest.seal) is not None:
             if (roster := rosters.get(seal.roster_hash)) is None:
                 problems.append((FindingCode.ROSTER_INVALID, f"roster {seal.roster_hash} is not in the roster chain"))
             else:
-                problems += [*self._check_seal(seal, roster), *_check_record(seal, roster, record)]
+                problems += [*self._check_seal(seal, roster), *_check_record(seal, roster, record, len(hidden_ids))]
                 self._roster_number = roster.number
         self._parent, self.head_hash = manifest, compute_hash(encoded)
         return [Finding(code, manifest.version, message) for code, message in problems]
+
+    def check_redacted_version(
+        self, encoded: bytes, updates: VersionUpdates, rosters: Mapping[str, Roster]
+    ) -> list[Finding]:
+        """Like `check_version`. Another bank's update is checked only for a second outcome."""
+        record = VersionRecord(updates.merged, updates.rejected)
+        visible_ids = Counter(entry.update_id for entry in list_entries(record))
+        hidden_ids = Counter(updates.merged_ids + updates.rejected_ids) - visible_ids
+        return self.check_version(encoded, record, rosters, list(hidden_ids.elements()))
 
     def has_outcome(self, acknowledgement: Acknowledgement) -> bool:
         """Return whether a checked version lists the update with the acknowledged trainer and base version."""
@@ -97,15 +113,17 @@ class ChainChecker:
             if sealed != authorized:
                 yield FindingCode.SEAL_INVALID, f"{name} is {sealed}, but roster {roster.number} sets {authorized}"
 
-    def _index_outcomes(self, version: int, record: VersionRecord) -> Iterator[tuple[FindingCode, str]]:
-        for entry in list_entries(record):
+    def _index_outcomes(self, version: int, entries: list[BufferEntry]) -> Iterator[tuple[FindingCode, str]]:
+        for entry in entries:
             row = (entry.update_id, entry.trainer, entry.base_version, version)
             if not self._database.execute("INSERT OR IGNORE INTO outcomes VALUES (?, ?, ?, ?)", row).rowcount:
                 (first,) = self._database.execute("SELECT version FROM outcomes WHERE id = ?", row[:1]).fetchone()
                 yield FindingCode.DUPLICATE_OUTCOME, f"update {entry.update_id} has an outcome in version {first} too"
 
 
-def _check_record(seal: Seal, roster: Roster, record: VersionRecord) -> Iterator[tuple[FindingCode, str]]:
+def _check_record(
+    seal: Seal, roster: Roster, record: VersionRecord, hidden_count: int
+) -> Iterator[tuple[FindingCode, str]]:
     entries = list_entries(record)
     for trainer, count in Counter(entry.trainer for entry in entries).items():
         if count > 1:
@@ -123,6 +141,6 @@ def _check_record(seal: Seal, roster: Roster, record: VersionRecord) -> Iterator
         is_false_reason = rejected.reason in _ADMISSION_REASONS and rejected.reason != reasons[rejected.update_id]
         if not rejected.reason or is_false_reason:
             yield FindingCode.INVALID_OUTCOME, f"update {rejected.update_id} has false reason {rejected.reason!r}"
-    admissible_count = sum(reason is None for reason in reasons.values())
+    admissible_count = hidden_count + sum(reason is None for reason in reasons.values())
     if record.merged and admissible_count < seal.buffer_size:
         yield FindingCode.BUFFER_TOO_SMALL, f"the buffer has {admissible_count} updates, K is {seal.buffer_size}"

@@ -15,7 +15,7 @@ from volary.store.dashboard.routes import add_page_routes
 async def serve_viewer(client: StoreClient, port: int) -> AsyncIterator[str]:
     """Yield the page's URL. Its random path keeps out other users of the machine and pages of other sites."""
 
-    async def get_document() -> bytes:
+    async def get_document(_: web.Request) -> bytes:
         try:
             return await client.get_dashboard()
         except VolaryError as error:

@@ -80,6 +80,8 @@ class VersionRecord(msgspec.Struct, frozen=True):
     merged: tuple[MergedUpdate, ...] = ()
     rejected: tuple[RejectedUpdate, ...] = ()
     rule_state: bytes = b""
+    salt: str | msgspec.UnsetType = msgspec.UNSET
+    """Keeps a member that knows the update IDs from testing guesses of their trainers against the record's hash."""
 
 
 class Manifest(msgspec.Struct, frozen=True):

@@ -11,7 +11,7 @@ from volary.protocol.encoding import Count, Hash, PositiveCount
 from volary.protocol.errors import Reason
 from volary.protocol.evaluation import EvaluationStatus
 from volary.protocol.roster import Parameters, Signed
-from volary.protocol.update import BufferEntry
+from volary.protocol.update import BufferEntry, Nonce
 from volary.protocol.version_ranges import VersionRanges
 
 MAX_POLL_SECONDS = 60.0
@@ -34,6 +34,7 @@ class SubmitQuery(msgspec.Struct, frozen=True):
     payload_hash: Hash
     payload_size: Count
     offset: Count = 0
+    nonce: Nonce = ""
 
 
 class UploadProgress(msgspec.Struct, frozen=True):

@@ -1,8 +1,12 @@
 """Update identity, and the envelope in which replicas store an update under its ID."""
 
+from typing import Annotated, TypeAlias
+
 import msgspec
 
 from volary.protocol.encoding import Buffer, Count, Hash, PositiveCount, compute_hash, decode_object, encode_object
+
+Nonce: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\A([0-9a-f]{32})?\Z")]
 
 _LENGTH_SIZE = 2
 
@@ -14,6 +18,8 @@ class UpdateHeader(msgspec.Struct, frozen=True, array_like=True):
     """1 for a trainer's first acknowledged update, then consecutive."""
     base_version: Count
     payload_hash: Hash
+    nonce: Nonce = ""
+    """Random. Without it, whoever can guess the payload can find the trainer from the update's ID."""
 
 
 class BufferEntry(msgspec.Struct, frozen=True, array_like=True):
@@ -24,12 +30,17 @@ class BufferEntry(msgspec.Struct, frozen=True, array_like=True):
     base_version: int
 
 
+def _encode_header(header: UpdateHeader) -> bytes:
+    """An empty `nonce` is omitted."""
+    return encode_object(header if header.nonce else msgspec.structs.astuple(header)[:-1])
+
+
 def compute_update_id(header: UpdateHeader) -> str:
-    return compute_hash(encode_object(header))
+    return compute_hash(_encode_header(header))
 
 
 def encode_envelope(header: UpdateHeader, payload: Buffer) -> bytes:
-    encoded_header = encode_object(header)
+    encoded_header = _encode_header(header)
     return b"".join((len(encoded_header).to_bytes(_LENGTH_SIZE, "little"), encoded_header, payload))
 
 

@@ -34,10 +34,6 @@ def subtract_ranges(ranges: Iterable[tuple[int, int]], removed: Iterable[tuple[i
     return merge_ranges(parts)
 
 
-def list_versions(ranges: VersionRanges) -> list[int]:
-    return [version for first, last in ranges for version in range(first, last + 1)]
-
-
 def count_versions(ranges: VersionRanges) -> int:
     return sum(last + 1 - first for first, last in ranges)
 

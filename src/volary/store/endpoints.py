@@ -16,6 +16,7 @@ from volary.store.api.objects import ObjectApi
 from volary.store.api.peers import PeerApi
 from volary.store.api.routes import RouteGroup
 from volary.store.api.updates import UpdateApi
+from volary.store.api.verifications import VerificationApi
 from volary.store.dashboard import add_dashboard_routes
 from volary.store.metrics import Metrics
 from volary.store.replica import Replica
@@ -27,7 +28,7 @@ def create_application(replica: Replica) -> web.Application:
     app = web.Application(middlewares=[access.handle_request])
     for group in _create_route_groups(replica, metrics):
         app.add_routes(map(access.guard_route, group.list_routes()))
-    add_dashboard_routes(app, replica)
+    add_dashboard_routes(app, replica, access.get_identity)
     return app
 
 
@@ -66,6 +67,7 @@ def _create_route_groups(replica: Replica, metrics: Metrics) -> list[RouteGroup]
         ),
         AdministrationApi(roster_changes=replica.roster_changes, archive=replica.archive, witnesses=replica.witnesses),
         AggregatorApi(ledger=replica.ledger, committer=replica.committer),
+        VerificationApi(verifications=replica.verifications),
         MonitoringApi(get_status=replica.get_status, registry=metrics.registry),
         PeerApi(
             blobs=replica.blobs,
@@ -101,6 +103,11 @@ def _create_metrics(replica: Replica) -> Metrics:
         "buffer_size": ("Updates that a version needs.", lambda: replica.membership.roster.parameters.buffer_size),
         "reachable_peers": ("Other replicas that answer.", lambda: len(replica.peers.list_reachable_peers())),
         "free_disk_bytes": ("Free space under data_directory.", lambda: replica.free_disk_bytes),
+        "mismatch_alarms": ("Members that report a wrong version.", lambda: len(replica.verifications.get_alarms())),
+        "unverified_versions": (
+            "Versions that no member has confirmed by recomputation.",
+            lambda: count_versions(replica.verifications.get_unverified_versions()),
+        ),
         "refused_proposals": ("Wrong proposals since start.", replica.committer.refused_proposals.total),
     }
     for name, (description, get_value) in gauges.items():

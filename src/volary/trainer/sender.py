@@ -91,10 +91,13 @@ class UpdateSender:
         shared = self._shared
         if error.reason is Reason.SEQUENCE_MISMATCH and error.expected not in (None, update.header.sequence - 1):
             shared.last_sequence = error.expected or 0
-            header = update.header
-            renumbered = create_update(header.trainer, shared.last_sequence + 1, header.base_version, update.payload)
-            await asyncio.to_thread(shared.directory.save_outbox, renumbered)
-            shared.outbox, shared.is_outbox_acknowledged = renumbered, False
+            await self._replace_header(update, shared.last_sequence + 1, has_nonce=bool(update.header.nonce))
+        elif error.reason is Reason.ID_MISMATCH and update.header.nonce:
+            # During a rolling upgrade, a replica of 0.5.0 or earlier computes the ID without the nonce.
+            if (await self._fetch_outcome(update)).state is UpdateState.UNKNOWN:
+                await self._replace_header(update, update.header.sequence, has_nonce=False)
+            elif (outcome := await self._wait_for_outcome(update, head_version=-1)) is not None:
+                await self._finish_update(update, outcome)
         elif error.reason in (Reason.UPDATE_PENDING, Reason.SEQUENCE_MISMATCH):
             await shared.wait_until(lambda: shared.head.head.version > head_version)
         elif error.reason in _BASE_REASONS:
@@ -105,6 +108,12 @@ class UpdateSender:
                 raise error
         else:
             raise error
+
+    async def _replace_header(self, update: Update, sequence: int, has_nonce: bool) -> None:
+        shared, header = self._shared, update.header
+        replacement = create_update(header.trainer, sequence, header.base_version, update.payload, has_nonce)
+        await asyncio.to_thread(shared.directory.save_outbox, replacement)
+        shared.outbox, shared.is_outbox_acknowledged = replacement, False
 
     async def _wait_for_outcome(self, update: Update, head_version: int) -> Outcome | None:
         """Return the final outcome, or None if the store needs the same bytes again.

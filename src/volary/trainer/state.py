@@ -3,6 +3,7 @@
 import fcntl
 import logging
 import os
+import secrets
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -42,8 +43,9 @@ class Update:
     payload: bytes
 
 
-def create_update(trainer: str, sequence: int, base_version: int, payload: bytes) -> Update:
-    header = UpdateHeader(trainer, sequence, base_version, compute_hash(payload))
+def create_update(trainer: str, sequence: int, base_version: int, payload: bytes, has_nonce: bool = True) -> Update:
+    nonce = secrets.token_hex(16) if has_nonce else ""
+    header = UpdateHeader(trainer, sequence, base_version, compute_hash(payload), nonce)
     return Update(compute_update_id(header), header, payload)
 
 

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from aiohttp import web
 
 from volary.identity.certificates import Identity
+from volary.protocol.attribution import get_attribution_scope
 from volary.protocol.messages import (
     HeadQuery,
     HeadResponse,
@@ -45,6 +46,7 @@ class HeadApi:
         query = parse_fields(request.query, HeadQuery)
         publication = await self.publisher.wait_for_head(query)
         view = self.ledger.view
+        outcome = self.outcomes.get_cached_outcome(query.update_id) if query.update_id else None
         response = HeadResponse(
             head=publication.signed_head,
             manifest=publication.manifest,
@@ -55,7 +57,7 @@ class HeadApi:
             snapshot_version=self.snapshots.get_newest_version(publication.head.version),
             oldest_version=self.archive.get_plan().oldest_version,
             last_sequence=view.get_last_sequence(caller.member_id),
-            outcome=self.outcomes.get_cached_outcome(query.update_id) if query.update_id else None,
+            outcome=outcome and get_attribution_scope(caller.member_id, caller.role).redact_outcome(outcome),
         )
         return create_json_response(response)
 

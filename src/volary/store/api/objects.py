@@ -8,13 +8,16 @@ from aiohttp import web
 
 from volary.codec.snapshot import compress_chunk
 from volary.identity.certificates import Identity
+from volary.protocol.attribution import OPERATOR_ROLES, get_attribution_scope, is_public_chain_blob
 from volary.protocol.blobs import BlobKind
+from volary.protocol.chain import Manifest, VersionRecord
 from volary.protocol.encoding import Count, decode_object
 from volary.protocol.errors import Reason, RefusalError
 from volary.protocol.messages import (
     MAX_MANIFESTS_PER_REQUEST,
 )
-from volary.protocol.roster import Role, Signed
+from volary.protocol.roster import Signed
+from volary.protocol.verification import VERIFIER_ROLES
 from volary.store.api.downloads import DownloadPacer
 from volary.store.api.messages import (
     BlobPath,
@@ -32,8 +35,6 @@ from volary.store.submit.uploads import RateLimiter
 
 MANIFESTS_PER_SECOND = 16 * MAX_MANIFESTS_PER_REQUEST
 """Per member. A page is read on the event loop, which one member could otherwise occupy."""
-
-_UPDATE_READERS = (Role.REPLICA, Role.AGGREGATOR)
 
 
 class _BlobQuery(msgspec.Struct):
@@ -59,6 +60,7 @@ class ObjectApi:
         return [
             Route("GET", "/v1/manifests", self._get_manifests, ANY_ROLE),
             Route("GET", "/v1/blobs/{kind}/{name}", self._get_blob, ANY_ROLE),
+            Route("GET", "/v1/versions/{version}/updates", self._get_version_updates, ANY_ROLE),
             Route("GET", "/v1/snapshots/{version}", self._get_snapshot, ANY_ROLE),
             Route("GET", "/v1/roster", self._get_roster, ANY_ROLE),
         ]
@@ -79,16 +81,29 @@ class ObjectApi:
         if query.is_compressed and path.kind is not BlobKind.CHUNK:
             raise RefusalError(Reason.BAD_REQUEST, f"is_compressed requires kind {BlobKind.CHUNK}, not {path.kind}")
         if path.kind is BlobKind.UPDATE:
-            check_role(request, caller, _UPDATE_READERS)
+            check_role(request, caller, VERIFIER_ROLES)
         try:
             data = await self.blobs.read_blob(path.kind, path.name)
         except BlobMissingError as error:
             raise RefusalError(Reason.NOT_FOUND, str(error)) from error
+        if path.kind is BlobKind.CHAIN and caller.role not in OPERATOR_ROLES and not is_public_chain_blob(data):
+            raise RefusalError(Reason.ROLE_FORBIDDEN, f"role {caller.role} may not read a version's record")
         if query.is_compressed:
             data = await asyncio.to_thread(compress_chunk, data)
         response = await self.downloads.send_blob(request, data)
         self.metrics.sent_bytes.labels(path.kind).inc(response.content_length or 0)
         return response
+
+    async def _get_version_updates(self, request: web.Request, caller: Identity) -> web.Response:
+        version = parse_fields(request.match_info, VersionPath).version
+        if version > self.ledger.view.head.version:
+            await self.ledger.refresh()
+        await self.chain.catch_up()
+        if not (manifests := self.chain.get_manifests(version, version)):
+            raise RefusalError(Reason.NOT_FOUND, f"version {version} is above the head")
+        data = await self.blobs.read_blob(BlobKind.CHAIN, decode_object(manifests[0], Manifest).record_hash)
+        scope = get_attribution_scope(caller.member_id, caller.role)
+        return create_json_response(scope.redact_record(decode_object(data, VersionRecord)))
 
     async def _get_snapshot(self, request: web.Request, caller: Identity) -> web.Response:
         version = parse_fields(request.match_info, VersionPath).version

@@ -9,6 +9,7 @@ from aiohttp import web
 
 from volary.identity.certificates import Identity
 from volary.identity.signatures import Signer
+from volary.protocol.attribution import get_attribution_scope
 from volary.protocol.encoding import Hash
 from volary.protocol.messages import (
     SubmitQuery,
@@ -72,7 +73,7 @@ class UpdateApi:
             self.metrics.received_bytes.inc(len(payload))
             return payload
 
-        header = UpdateHeader(trainer, query.sequence, query.base_version, query.payload_hash)
+        header = UpdateHeader(trainer, query.sequence, query.base_version, query.payload_hash, query.nonce)
         acknowledgement = await self.submissions.submit_update(update_id, header, query, receive_payload)
         if receive_time is not None:
             self.metrics.acknowledgement_seconds.observe(time.monotonic() - receive_time)
@@ -80,7 +81,8 @@ class UpdateApi:
 
     async def _get_outcome(self, request: web.Request, caller: Identity) -> web.Response:
         update_id = parse_fields(request.match_info, _UpdatePath).update_id
-        return create_json_response(await self.outcomes.find_outcome(update_id))
+        outcome = await self.outcomes.find_outcome(update_id)
+        return create_json_response(get_attribution_scope(caller.member_id, caller.role).redact_outcome(outcome))
 
     async def _get_upload_progress(self, request: web.Request, caller: Identity) -> web.Response:
         update_id = parse_fields(request.match_info, _UpdatePath).update_id

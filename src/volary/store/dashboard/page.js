@@ -51,7 +51,16 @@ function renderColumns(id, columns, digitCount) {
   );
 }
 
+function renderAlarms(rangesByMember) {
+  const formatRange = ([first, last]) => (first === last ? `${first}` : `${first} to ${last}`);
+  const alarms = Object.entries(rangesByMember).map(
+    ([member, ranges]) => `${member} reports that these versions are wrong: ${ranges.map(formatRange).join(", ")}.`,
+  );
+  Object.assign(document.getElementById("alarms"), { textContent: alarms.join(" "), hidden: !alarms.length });
+}
+
 function renderStatus(status) {
+  renderAlarms(status.mismatched_versions);
   const explanation = document.getElementById("explanation");
   const isOverdue = status.seconds_since_commit > MAX_COMMIT_GAP_SECONDS;
   explanation.hidden = false;

@@ -8,8 +8,10 @@ from typing import Protocol
 import msgspec
 from aiohttp import web
 
+from volary.identity.certificates import Identity
+from volary.protocol.attribution import AttributionScope, get_attribution_scope
 from volary.protocol.chain import Manifest, VersionRecord
-from volary.protocol.messages import Status
+from volary.protocol.messages import Head, Status
 from volary.store.dashboard.summary import ChainSummary, summarize_versions
 
 SUMMARY_VERSION_COUNT = 64
@@ -47,24 +49,29 @@ class DashboardDocument(msgspec.Struct, frozen=True):
     chain: ChainSummary
 
 
-def add_dashboard_routes(app: web.Application, replica: ReplicaView) -> None:
-    """Serve the page of `replica`. The summary is computed once per head, however many browsers poll."""
-    summaries: dict[object, ChainSummary] = {}
+def add_dashboard_routes(
+    app: web.Application, replica: ReplicaView, get_identity: Callable[[web.Request], Identity]
+) -> None:
+    """Serve the page of `replica`. The summary is computed once per head and scope, however many browsers poll."""
+    summaries: dict[AttributionScope, tuple[Head | None, ChainSummary]] = {}
     lock = asyncio.Lock()
 
-    async def get_document() -> bytes:
+    async def get_document(request: web.Request) -> bytes:
+        caller = get_identity(request)
+        scope = get_attribution_scope(caller.member_id, caller.role)
         status = await replica.get_status()
         async with lock:
-            if status.head not in summaries:
+            if scope not in summaries or summaries[scope][0] != status.head:
                 versions = replica.chain.get_recent_versions(SUMMARY_VERSION_COUNT)
-                summaries.clear()
-                summaries[status.head] = await asyncio.to_thread(summarize_versions, versions)
-            return msgspec.json.encode(DashboardDocument(status, summaries[status.head]))
+                summaries[scope] = status.head, await asyncio.to_thread(summarize_versions, versions, scope)
+            return msgspec.json.encode(DashboardDocument(status, summaries[scope][1]))
 
     add_page_routes(app, get_document)
 
 
-def add_page_routes(app: web.Application, get_document: Callable[[], Awaitable[bytes]], prefix: str = "") -> None:
+def add_page_routes(
+    app: web.Application, get_document: Callable[[web.Request], Awaitable[bytes]], prefix: str = ""
+) -> None:
     """Serve the page's assets, and the result of `get_document` as its data, under `prefix`."""
 
     async def handle_asset(request: web.Request) -> web.Response:
@@ -72,8 +79,8 @@ def add_page_routes(app: web.Application, get_document: Callable[[], Awaitable[b
         text = resources.files("volary.store.dashboard").joinpath(name).read_text("utf-8")
         return web.Response(text=text, content_type=content_type, headers=_HEADERS)
 
-    async def handle_document(_: web.Request) -> web.Response:
-        return web.Response(body=await get_document(), content_type="application/json", headers=_HEADERS)
+    async def handle_document(request: web.Request) -> web.Response:
+        return web.Response(body=await get_document(request), content_type="application/json", headers=_HEADERS)
 
     for path in _ASSETS:
         app.router.add_get(prefix + path, handle_asset)

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 
 import msgspec
 
+from volary.protocol.attribution import AttributionScope
 from volary.protocol.chain import Manifest, VersionRecord
 from volary.protocol.roster import get_bank
 
@@ -34,7 +35,8 @@ class ChainSummary(msgspec.Struct, frozen=True):
     banks: dict[str, BankSummary]
 
 
-def summarize_versions(versions: Sequence[tuple[Manifest, VersionRecord]]) -> ChainSummary:
+def summarize_versions(versions: Sequence[tuple[Manifest, VersionRecord]], scope: AttributionScope) -> ChainSummary:
+    """Staleness, rejections and banks cover only `scope`: two summaries differ by exactly one version's updates."""
     summaries = []
     staleness_counts: Counter[int] = Counter()
     rejection_counts: Counter[str] = Counter()
@@ -43,12 +45,13 @@ def summarize_versions(versions: Sequence[tuple[Manifest, VersionRecord]]) -> Ch
         if manifest.seal is None:
             continue
         summaries.append(VersionSummary(manifest.version, manifest.seal.time, len(record.merged), len(record.rejected)))
-        for merged in record.merged:
+        visible = scope.redact_record(record)
+        for merged in visible.merged:
             staleness_counts[manifest.version - 1 - merged.base_version] += 1
             bank = banks[get_bank(merged.trainer)]
             bank.merged_count += 1
             bank.weight_sum += merged.weight
-        for rejected in record.rejected:
+        for rejected in visible.rejected:
             rejection_counts[rejected.reason] += 1
             banks[get_bank(rejected.trainer)].rejected_count += 1
     duration = summaries[-1].time - summaries[0].time if summaries else 0.0

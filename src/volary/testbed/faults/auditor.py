@@ -8,10 +8,11 @@ from typing import NoReturn
 
 import msgspec
 
+from volary.aggregator.recomputation import recompute_manifest
 from volary.client.store_client import POLL_SECONDS, StoreClient
 from volary.concurrency import Notifier
 from volary.configuration import ClientConfig
-from volary.operations.audit import AuditScope, audit_store, recompute_manifest
+from volary.operations.audit import AuditScope, audit_store
 from volary.protocol.chain import Manifest
 from volary.protocol.encoding import compute_hash, decode_object
 from volary.protocol.errors import RefusalError, VolaryError

@@ -1,0 +1,60 @@
+"""Recomputes a committed version from the objects that the store serves."""
+
+import functools
+from collections.abc import Sequence
+
+from volary.aggregation.step import RULE_VERSION
+from volary.aggregator.worker import FalseEntryError, compute_version
+from volary.client.store_client import StoreClient
+from volary.concurrency import map_concurrently
+from volary.protocol.blobs import BlobKind
+from volary.protocol.chain import Manifest, VersionRecord
+from volary.protocol.encoding import compute_hash, decode_object
+from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError
+from volary.protocol.messages import SealedBuffer
+from volary.protocol.update import BufferEntry
+
+
+async def read_remote_blobs(client: StoreClient, kind: BlobKind, names: Sequence[str]) -> list[bytes]:
+    return await map_concurrently(functools.partial(client.get_blob, kind), names, concurrency=8)
+
+
+def list_entries(record: VersionRecord) -> list[BufferEntry]:
+    merged = [BufferEntry(update.update_id, update.trainer, update.base_version) for update in record.merged]
+    return merged + [BufferEntry(update.update_id, update.trainer, update.base_version) for update in record.rejected]
+
+
+async def find_mismatch(client: StoreClient, encoded_manifest: bytes, thread_count: int) -> str | None:
+    """Return how the version differs from its recomputation, or None. Raises RefusalError like `recompute_manifest`."""
+    manifest = decode_object(encoded_manifest, Manifest)
+    if manifest.seal is None:
+        return "it has no seal"
+    try:
+        recomputed = await recompute_manifest(client, manifest, thread_count)
+    except (FalseEntryError, InputError) as error:
+        return str(error)
+    if recomputed == encoded_manifest:
+        return None
+    return f"recomputation gives hash {compute_hash(recomputed)}, the chain has {compute_hash(encoded_manifest)}"
+
+
+async def recompute_manifest(client: StoreClient, manifest: Manifest, thread_count: int = 4) -> bytes:
+    """Raise RefusalError `not_retained` if a payload is deleted, or this release lacks the rule's version."""
+    seal = manifest.seal
+    if seal is None or manifest.parent is None:
+        raise IntegrityError(f"version {manifest.version} has no seal or no parent")
+    if seal.rule_version != RULE_VERSION:
+        message = f"the seal names rule version {seal.rule_version}, and this release has {RULE_VERSION}"
+        raise RefusalError(Reason.NOT_RETAINED, message)
+
+    async def read_blobs(kind: BlobKind, names: Sequence[str]) -> list[bytes]:
+        try:
+            return await read_remote_blobs(client, kind, names)
+        except RefusalError as error:
+            if kind is BlobKind.UPDATE and error.reason is Reason.NOT_FOUND:
+                raise RefusalError(Reason.NOT_RETAINED, "the store no longer has every payload") from error
+            raise
+
+    record = decode_object(await client.get_blob(BlobKind.CHAIN, manifest.record_hash), VersionRecord)
+    buffer = SealedBuffer(manifest.parent, seal, tuple(list_entries(record)))
+    return (await compute_version(buffer, read_blobs, thread_count)).manifest
