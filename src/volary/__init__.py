@@ -4,6 +4,7 @@ import importlib
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
+    from volary.fraud.scoring.scorer import Scorer
     from volary.protocol.errors import InputError, IntegrityError, RefusalError, UnavailableError, VolaryError
     from volary.trainer.config import TrainerConfig
     from volary.trainer.trainer import Trainer
@@ -12,13 +13,14 @@ __all__ = [
     "InputError",
     "IntegrityError",
     "RefusalError",
+    "Scorer",
     "Trainer",
     "TrainerConfig",
     "UnavailableError",
     "VolaryError",
 ]
 
-_MODULE_NAMES = {"Trainer": "trainer.trainer", "TrainerConfig": "trainer.config"}
+_MODULE_NAMES = {"Scorer": "fraud.scoring.scorer", "Trainer": "trainer.trainer", "TrainerConfig": "trainer.config"}
 
 
 def __getattr__(name: str) -> object:

@@ -1,21 +1,26 @@
+import bz2
 import datetime
 import decimal
 import gzip
+import lzma
+import os
+import struct
 import traceback
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.dataset
 import pyarrow.parquet
 import pytest
 
-from volary.fraud.input import table_files
+from volary.fraud.input import csv_syntax, table_files
 from volary.fraud.input.dataset import encode_columns
-from volary.fraud.input.schema import MISSING_CATEGORY_KEY, FeatureSchema, compute_text_keys, is_identifier
-from volary.fraud.input.table_files import CsvOptions
+from volary.fraud.input.options import ReadOptions
+from volary.fraud.input.schema import MISSING_CATEGORY_KEY, FeatureSchema, compute_text_keys
 from volary.fraud.input.tabular import infer_schema, read_dataset
 from volary.protocol.errors import InputError
 
-SCHEMA = FeatureSchema(numeric_columns=("amount",), categorical_columns=("mcc", "merchant"))
+SCHEMA = FeatureSchema(numeric_columns=("amount",), categorical_columns=("mcc", "merchant"), boolean_letters=True)
 HEADER = "amount,mcc,merchant,is_fraud\n"
 CLEAN = HEADER + "1234.5,742,café x,1\n,5411,na,0\n-0.25,,,0\n"
 EXPECTED = encode_columns(
@@ -43,6 +48,7 @@ CSV_VARIANTS = {
     "formatted_numbers": CLEAN.replace("1234.5", '"$1,234.50"').replace("-0.25", "(0.25)").replace("\n,", "\n#N/A,"),
     "formatted_categories": CLEAN.replace("742", "0742").replace("5411", "5411.0").replace("é x", "E\u0301\u00a0X "),
     "boolean_labels": CLEAN.replace(",1\n", ",TRUE\n").replace(",0\n", ",FALSE\n"),
+    "postgresql_labels": CLEAN.replace(",1\n", ",t\n").replace(",0\n", ",f\n"),
     "other_order_and_columns": ",is_fraud,merchant,mcc,amount,\n0,1,café x,742,1234.5,\n1,0,na,5411,NaN,\n2,0,,,-.25,",
 }
 
@@ -81,15 +87,19 @@ def test_parquet_types_give_the_clean_result(tmp_path, changes):
     assert_expected(read_dataset(write_parquet(tmp_path, TYPED_COLUMNS | changes), SCHEMA))
 
 
-def test_compressed_csv_is_read(tmp_path):
-    (tmp_path / "data.csv.gz").write_bytes(gzip.compress(CLEAN.encode()))
-    assert_expected(read_dataset(tmp_path / "data.csv.gz", SCHEMA))
+@pytest.mark.parametrize(("name", "module"), [("a.csv.gz", gzip), ("A.CSV.GZ", gzip), ("a.bz2", bz2), ("a.xz", lzma)])
+def test_compressed_csv_is_read_unless_truncated(tmp_path, name, module):
+    (tmp_path / name).write_bytes(module.compress(CLEAN.encode()))
+    assert_expected(read_dataset(tmp_path / name, SCHEMA))
+    (tmp_path / name).write_bytes(module.compress(CLEAN.encode())[:-12])
+    with pytest.raises(InputError, match="truncated"):
+        read_dataset(tmp_path / name, SCHEMA)
 
 
 @pytest.mark.parametrize("encoding", ["cp1252", "utf-16"])
 def test_other_encoding_needs_the_option(tmp_path, encoding):
     path = write_csv(tmp_path, CLEAN, encoding)
-    assert_expected(read_dataset(path, SCHEMA, CsvOptions(encoding=encoding)))
+    assert_expected(read_dataset(path, SCHEMA, ReadOptions(encoding=encoding)))
     with pytest.raises(InputError, match="`encoding`"):
         read_dataset(path, SCHEMA)
 
@@ -97,7 +107,7 @@ def test_other_encoding_needs_the_option(tmp_path, encoding):
 def test_ambiguous_decimal_mark_needs_the_option(tmp_path):
     path = write_csv(tmp_path, HEADER.replace(",", ";") + "7;1;a;0\n1.234;1;a;0\n")
     for mark, expected in ((".", 1.234), (",", 1234)):
-        dataset = read_dataset(path, SCHEMA, CsvOptions(decimal_mark=mark))
+        dataset = read_dataset(path, SCHEMA, ReadOptions(decimal_mark=mark))
         assert np.sinh(dataset.numeric[1, 0]) == pytest.approx(expected, rel=1e-5)
     with pytest.raises(InputError, match=r"'amount', row 3.*`decimal_mark`"):
         read_dataset(path, SCHEMA)
@@ -117,7 +127,7 @@ def test_ambiguous_decimal_mark_needs_the_option(tmp_path):
     ],
 )
 def test_error_names_column_and_row_but_no_value(tmp_path, monkeypatch, row, expected):
-    monkeypatch.setattr(table_files, "_BLOCK_SIZE", 512)
+    monkeypatch.setattr(csv_syntax, "_BLOCK_LENGTH", 512)
     path = write_csv(tmp_path, "Title\n" + HEADER + " \n" + "1.5,1,a,0\n\n" * 150 + row + "\n \n1.5,1,a,0\n")
     with pytest.raises(InputError, match=expected) as caught:
         read_dataset(path, SCHEMA)
@@ -145,7 +155,9 @@ def test_invalid_parquet_names_the_cause(tmp_path, monkeypatch, changes, expecte
         (None, "No such file"),
         (b"", "header"),
         (b"PK\x03\x04", "workbook"),
-        (b"PAR1 truncated", "Parquet"),
+        (b"PAR1 truncated", "Parquet file is truncated"),
+        (b"ARROW1\0\0\xff", "Feather"),
+        pytest.param(gzip.compress(b"a"), "is compressed", id="gzip"),
         (b"amount,mcc,is_fraud\n1,1,1\n", r"\['merchant'\] are missing"),
     ],
 )
@@ -156,13 +168,53 @@ def test_unreadable_file_names_the_cause(tmp_path, content, expected):
         read_dataset(tmp_path / "data", SCHEMA)
 
 
+def test_pipe_is_refused_as_such(tmp_path):
+    os.mkfifo(tmp_path / "pipe")
+    with pytest.raises(InputError, match="not a regular file"):
+        read_dataset(tmp_path / "pipe", SCHEMA)
+
+
+def test_page_that_fails_its_checksum_is_refused(tmp_path):
+    path = tmp_path / "data.parquet"
+    pyarrow.parquet.write_table(pa.table(TYPED_COLUMNS), path, write_page_checksum=True, compression="none")
+    assert_expected(read_dataset(path, SCHEMA))
+    path.write_bytes(path.read_bytes().replace(struct.pack("<d", 1234.5), struct.pack("<d", 1.0)))
+    with pytest.raises(InputError, match="checksum"):
+        read_dataset(path, SCHEMA)
+
+
+def test_spark_directory_and_globs_give_each_record_once(tmp_path):
+    directory = tmp_path / "[daily].parquet"
+    (directory / "_temporary").mkdir(parents=True)
+    for index in range(3):
+        write_parquet(directory, pa.table(TYPED_COLUMNS).slice(index, 1), f"part-{index}.snappy.parquet")
+    for name in ("_temporary/part-0.parquet", "_metadata", ".part-0.parquet.crc", "part-3.parquet.tmp"):
+        write_parquet(directory, TYPED_COLUMNS, name)
+    (directory / "part-4.csv").touch()
+    (directory / "self").symlink_to(directory)
+    for path in (tmp_path, directory, directory / "*", directory / "**/*.parquet", tmp_path / "*/part-?.snappy.*"):
+        assert_expected(read_dataset(path, SCHEMA))
+    with pytest.raises(InputError, match="no data file"):
+        read_dataset(directory / "*.tsv", SCHEMA)
+    (directory / "_delta_log").mkdir()
+    for path in (tmp_path, directory / "*.parquet"):
+        with pytest.raises(InputError, match="Delta Lake"):
+            read_dataset(path, SCHEMA)
+
+
+@pytest.mark.parametrize("file_format", ["parquet", "csv"])
+def test_hive_directories_supply_their_columns(tmp_path, file_format):
+    options = {"partitioning": ["mcc", "merchant"], "partitioning_flavor": "hive"}
+    pyarrow.dataset.write_dataset(pa.table(TYPED_COLUMNS), tmp_path, format=file_format, **options)
+    assert_expected(read_dataset(tmp_path, SCHEMA).select_rows(np.array([1, 0, 2])))
+
+
 def test_schema_is_inferred_from_types_without_identifiers(tmp_path):
     extra_columns = {"CardNumber": [1, 2, 3], "account_id": ["a", "b", "c"], "__index_level_0__": [0, 1, 2]}
     first = write_parquet(tmp_path, TYPED_COLUMNS | extra_columns | {"amount": [1, 2, 3]}, "first.parquet")
     second = write_parquet(tmp_path, dict(reversed(TYPED_COLUMNS.items())), "second.parquet")
     assert infer_schema([first, second]) == infer_schema([second, first]) == SCHEMA
     assert infer_schema([write_csv(tmp_path, CSV_VARIANTS["semicolons_and_decimal_commas"])]) == SCHEMA
-    assert not any(map(is_identifier, ["card_type", "account_age", "company", "merchant_id", "time_span"]))
 
 
 def test_timestamp_is_the_hour_of_the_day_in_both_formats(tmp_path):
@@ -170,35 +222,6 @@ def test_timestamp_is_the_hour_of_the_day_in_both_formats(tmp_path):
     for path in (parquet_path, write_csv(tmp_path, "time,is_fraud\n2024-03-01T22:30:00Z,0\n,1\n")):
         hours = np.sinh(read_dataset(path, infer_schema([path])).numeric[:, 0])
         np.testing.assert_allclose(hours, [22.5, np.nan], rtol=1e-5)
-
-
-@pytest.mark.parametrize(
-    ("text", "expected_hour"),
-    [
-        ("3/1/2024 9:30", 9.5),
-        ("3/1/24 10:30 PM", 22.5),
-        ("3/1/24 12:30:00 AM", 0.5),
-        ("3/1/24 12:30\u202fPM", 12.5),
-        ("31.03.2024, 22:30", 22.5),
-        ("01-Mar-24 22:30", 22.5),
-        ("2024/03/01 22:30:59.123", 22.5),
-        ("2024-03-01 22:30:00 UTC", 22.5),
-        ("2024-03-02 00:30:00+02:00", 22.5),
-        ("2024-03-01T21:00:00-0330", 0.5),
-        ("2024-03-01 23:30:00+01", 22.5),
-    ],
-)
-def test_timestamp_in_a_spreadsheet_format_or_with_an_offset_gives_its_hour(tmp_path, text, expected_hour):
-    path = write_csv(tmp_path, f"time;is_fraud\n{text};0\n;1\n")
-    hours = np.sinh(read_dataset(path, infer_schema([path])).numeric[:, 0])
-    np.testing.assert_allclose(hours, [expected_hour, np.nan], rtol=1e-5)
-
-
-@pytest.mark.parametrize("text", ["3/1/2024", "30:15.2", "3/1/24 13:30 PM", "2024-03-01 24:00", "2024-03-01 10:00 CET"])
-def test_timestamp_without_a_definite_hour_is_refused(tmp_path, text):
-    schema = FeatureSchema(numeric_columns=("time",), timestamp_columns=("time",))
-    with pytest.raises(InputError, match="column 'time', row 3: expected a timestamp"):
-        read_dataset(write_csv(tmp_path, f"time;is_fraud\n3/1/24 9:30;0\n{text};1\n"), schema)
 
 
 def test_inferred_schema_omits_a_column_that_some_files_lack(tmp_path, caplog):

@@ -18,7 +18,7 @@ COMMAND_MODULES = {
     **dict.fromkeys(("status", "outcome", "dashboard"), "inspection"),
     "audit": "audit",
     **dict.fromkeys(("export", "pin", "unpin"), "versions"),
-    **dict.fromkeys(("evaluate", "score"), "scoring"),
+    **dict.fromkeys(("evaluate", "score", "calibrate", "export-onnx"), "scoring"),
     "etcd": "etcd",
 }
 """Command name to the module in `volary.cli` whose `register_commands(app)` adds it."""

@@ -1,6 +1,9 @@
-"""`volary evaluate` and `volary score`: use an exported model on a local file, without the store."""
+"""`volary evaluate`, `score`, `calibrate` and `export-onnx`: use an exported model without the store."""
 
 import sys
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from itertools import count
 from pathlib import Path
 from typing import Annotated, TextIO
 
@@ -9,41 +12,68 @@ import numpy as np
 import typer
 from numpy.typing import NDArray
 
+from volary.configuration import load_config
+from volary.files import write_file_atomically
 from volary.fraud.evaluation.metrics import DEFAULT_FALSE_POSITIVE_RATE, rank_scores
-from volary.fraud.input.table_files import CsvOptions
+from volary.fraud.input.dataset import Dataset
+from volary.fraud.input.discovery import list_files
+from volary.fraud.input.holdout import load_split
+from volary.fraud.input.options import ReadOptions
 from volary.fraud.input.tabular import stream_dataset
-from volary.fraud.model.files import load_model
+from volary.fraud.model.files import save_model_with_metadata
 from volary.fraud.model.network import Floats
+from volary.fraud.scoring.calibration import CALIBRATION_KEY, Calibration, fit_calibration
+from volary.fraud.scoring.scorer import Scorer
 from volary.protocol.errors import InputError
 
 ModelArgument = Annotated[Path, typer.Argument(metavar="MODEL", help="Safetensors file written by `volary export`.")]
-DataArgument = Annotated[Path, typer.Argument(metavar="DATA", help="Parquet or CSV file.")]
+DataArgument = Annotated[Path, typer.Argument(metavar="DATA", help="Parquet or CSV file, directory or quoted glob.")]
+OutputArgument = Annotated[Path, typer.Argument(metavar="OUTPUT")]
 EncodingOption = Annotated[str, typer.Option(help="Text encoding of a CSV file.")]
 DecimalMarkOption = Annotated[str | None, typer.Option(help="'.' or ','. Needed only where numbers are ambiguous.")]
+QuoteOption = Annotated[str, typer.Option(help="Encloses CSV fields. Empty if no field is quoted.")]
+EscapeOption = Annotated[str, typer.Option(help="A backslash if it escapes quotes and delimiters, as in Spark.")]
+MultilineOption = Annotated[
+    bool, typer.Option("--allow-multiline-fields", help="Accept a quoted field whose lines look like rows.")
+]
+TimestampFormatOption = Annotated[
+    str | None, typer.Option(help="strptime format, unix_s, unix_ms, unix_us or unix_ns, for ambiguous timestamps.")
+]
 
 _OUTPUT_ROW_COUNT = 65_536
 
 
-def compute_file_scores(
-    model_path: Path, data_path: Path, encoding: str, decimal_mark: str | None, *, has_labels: bool
-) -> tuple[Floats, NDArray[np.bool_]]:
-    """Return the scores and labels of every record: 5 bytes each."""
+def parse_read_options(context: typer.Context) -> ReadOptions:
+    """Collect the command's parameters that are named like the fields of ReadOptions."""
     try:
-        options = msgspec.convert({"encoding": encoding, "decimal_mark": decimal_mark}, CsvOptions)
-    except msgspec.ValidationError:
-        raise InputError(f"--decimal-mark is {decimal_mark!r}, expected '.' or ','") from None
-    model, _ = load_model(model_path)
+        return msgspec.convert({name: context.params[name] for name in ReadOptions.__struct_fields__}, ReadOptions)
+    except msgspec.ValidationError as error:
+        raise InputError(f"{error}; see --help") from None
+
+
+def score_batches(scorer: Scorer, batches: Iterable[Dataset]) -> tuple[Floats, NDArray[np.bool_]]:
+    """Return the scores and labels of every record: 5 bytes each."""
     scores, labels = bytearray(), bytearray()
-    for batch in stream_dataset(data_path, model.specification.schema, options, has_labels=has_labels):
-        batch_scores = model.compute_scores(batch)
-        if not np.isfinite(batch_scores).all():
-            raise InputError(f"{model_path}: the weights give scores that are not finite")
-        scores += batch_scores.tobytes()
+    for batch in batches:
+        scores += scorer.score_dataset(batch).tobytes()
         labels += batch.labels.tobytes()
     return np.frombuffer(scores, np.float32), np.frombuffer(labels, np.bool_)
 
 
-def evaluate_file(
+@contextmanager
+def guard_output(output_path: Path, model_path: Path, data_path: Path | None = None) -> Iterator[None]:
+    """Refuse to overwrite an input, and report a failed write as InputError."""
+    input_paths = [model_path, *(file.path for file in (list_files(data_path) if data_path else ()))]
+    try:
+        if output_path.exists() and any(map(output_path.samefile, input_paths)):
+            raise InputError(f"the output {output_path} would overwrite an input file")
+        yield
+    except OSError as error:
+        raise InputError(f"cannot write {output_path}: {error.strerror}") from error
+
+
+def evaluate_files(
+    context: typer.Context,
     model_path: ModelArgument,
     data_path: DataArgument,
     false_positive_rate: Annotated[
@@ -52,9 +82,14 @@ def evaluate_file(
     as_json: Annotated[bool, typer.Option("--json", help="Print one JSON object.")] = False,
     encoding: EncodingOption = "utf-8",
     decimal_mark: DecimalMarkOption = None,
+    quote_character: QuoteOption = '"',
+    escape_character: EscapeOption = "",
+    allow_multiline_fields: MultilineOption = False,
+    timestamp_format: TimestampFormatOption = None,
 ) -> None:
-    """Report AUPRC and recall at a fixed false-positive rate on a labelled file."""
-    ranking = rank_scores(*compute_file_scores(model_path, data_path, encoding, decimal_mark, has_labels=True))
+    """Report AUPRC and recall at a fixed false-positive rate on labelled records."""
+    options, scorer = parse_read_options(context), Scorer(model_path)
+    ranking = rank_scores(*score_batches(scorer, stream_dataset(data_path, scorer.schema, options)))
     report = {
         "record_count": len(ranking.fraud_scores) + len(ranking.legitimate_scores),
         "fraud_count": len(ranking.fraud_scores),
@@ -67,34 +102,70 @@ def evaluate_file(
     print(msgspec.json.encode(report).decode() if as_json else "\n".join(f"{k:<21}{v}" for k, v in report.items()))
 
 
-def write_scores(file: TextIO, scores: Floats) -> None:
-    file.write("record,score\n")
+def write_scores(file: TextIO, scores: Floats, calibration: Calibration | None) -> None:
+    file.write("record,score,probability\n" if calibration else "record,score\n")
+    row_format = "{},{:.6f},{:.8f}\n" if calibration else "{},{:.6f}\n"
     for start in range(0, len(scores), _OUTPUT_ROW_COUNT):
-        numbered_scores = enumerate(scores[start : start + _OUTPUT_ROW_COUNT].tolist(), start + 1)
-        file.write("".join(f"{number},{score:.6f}\n" for number, score in numbered_scores))
+        part = scores[start : start + _OUTPUT_ROW_COUNT]
+        probabilities = [calibration.compute_probabilities(part).tolist()] if calibration else []
+        file.write("".join(map(row_format.format, count(start + 1), part.tolist(), *probabilities)))
 
 
-def score_file(
+def score_files(
+    context: typer.Context,
     model_path: ModelArgument,
     data_path: DataArgument,
     output_path: Annotated[Path | None, typer.Option("--output", help="Default: standard output.")] = None,
     encoding: EncodingOption = "utf-8",
     decimal_mark: DecimalMarkOption = None,
+    quote_character: QuoteOption = '"',
+    escape_character: EscapeOption = "",
+    allow_multiline_fields: MultilineOption = False,
+    timestamp_format: TimestampFormatOption = None,
 ) -> None:
-    """Write CSV with each record's number and score; above 0 predicts fraud. No label is needed."""
-    scores, _ = compute_file_scores(model_path, data_path, encoding, decimal_mark, has_labels=False)
+    """Write CSV with each record's number, score and, for a calibrated model, probability. No label is needed."""
+    options, scorer = parse_read_options(context), Scorer(model_path)
+    scores, _ = score_batches(scorer, stream_dataset(data_path, scorer.schema, options, has_labels=False))
     if output_path is None:
-        write_scores(sys.stdout, scores)
+        write_scores(sys.stdout, scores, scorer.calibration)
         return
-    try:
-        if output_path.exists() and any(map(output_path.samefile, (model_path, data_path))):
-            raise InputError(f"--output {output_path} would overwrite an input file")
-        with output_path.open("w", encoding="utf-8") as file:
-            write_scores(file, scores)
-    except OSError as error:
-        raise InputError(f"--output {output_path}: {error.strerror}") from error
+    with guard_output(output_path, model_path, data_path), output_path.open("w", encoding="utf-8") as file:
+        write_scores(file, scores, scorer.calibration)
+
+
+def calibrate_model(
+    model_path: ModelArgument,
+    config_path: Annotated[Path, typer.Argument(metavar="CONFIG", help="TOML file of a trainer.")],
+    output_path: OutputArgument,
+) -> None:
+    """Copy a model and add probabilities of fraud, fitted on the records that a trainer holds out."""
+    from volary.fraud.training.node import TrainConfig  # The other commands start faster without the store client.
+
+    config, scorer = load_config(config_path, TrainConfig), Scorer(model_path)
+    if (split := load_split(config.state_directory)) is None:
+        raise InputError(f"state_directory {config.state_directory} has no holdout split; start `volary train` first")
+    batches = stream_dataset(config.data.path, scorer.schema, config.data)
+    scores, labels = score_batches(scorer, (batch.select_rows(split.is_held_out(batch)) for batch in batches))
+    metadata = scorer.metadata | {CALIBRATION_KEY: msgspec.json.encode(fit_calibration(scores, labels)).decode()}
+    with guard_output(output_path, model_path, config.data.path), guard_output(output_path, config_path):
+        save_model_with_metadata(output_path, scorer.model, metadata)
+    print(f"Wrote {output_path}, calibrated on {len(labels)} held-out records with {labels.sum()} frauds.")
+
+
+def export_onnx_file(model_path: ModelArgument, output_path: OutputArgument) -> None:
+    """Convert a model to ONNX, after checking with onnxruntime that it gives the same scores."""
+    from volary.fraud.scoring.onnx_export import CHECKED_RECORD_COUNT, export_onnx  # Slow to import.
+
+    content, difference = export_onnx(Scorer(model_path))
+    with guard_output(output_path, model_path):
+        write_file_atomically(output_path, content)
+    print(
+        f"Wrote {output_path}. On {CHECKED_RECORD_COUNT} generated records, scores differ by at most {difference:.1e}."
+    )
 
 
 def register_commands(app: typer.Typer) -> None:
-    app.command("evaluate")(evaluate_file)
-    app.command("score")(score_file)
+    app.command("evaluate")(evaluate_files)
+    app.command("score")(score_files)
+    app.command("calibrate")(calibrate_model)
+    app.command("export-onnx")(export_onnx_file)

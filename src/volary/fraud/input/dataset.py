@@ -7,7 +7,7 @@ from typing import Any, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
-from volary.fraud.input.schema import FeatureSchema, Scaling, compress_numbers, hash_categories
+from volary.fraud.input.schema import FeatureSchema, compress_numbers, hash_categories
 
 RowSelection: TypeAlias = slice | NDArray[np.integer] | NDArray[np.bool_]
 
@@ -60,11 +60,8 @@ def concatenate_datasets(datasets: Sequence[Dataset]) -> Dataset:
 def encode_columns(schema: FeatureSchema, columns: Mapping[str, NDArray[Any]]) -> Dataset:
     """Encode floats (numeric columns), integer keys (categorical columns) and, if present, the labels."""
     dataset = allocate_dataset(schema, len(columns[schema.feature_columns[0]]))
-    for index, name in enumerate(schema.numeric_columns):
-        scaling = schema.scaling.get(name, Scaling())
-        with np.errstate(over="ignore"):
-            values = (columns[name].astype(np.float64) - scaling.offset) / scaling.unit
-        dataset.numeric[:, index] = compress_numbers(np.clip(values, -1e300, 1e300))
+    for index, (name, offset, unit) in enumerate(zip(schema.numeric_columns, *schema.list_scalings(), strict=True)):
+        dataset.numeric[:, index] = compress_numbers(np.asarray(columns[name], np.float64), offset, unit)
     for index, name in enumerate(schema.categorical_columns):
         dataset.categorical[:, index] = hash_categories(name, columns[name])
     dataset.labels[:] = columns.get(schema.label_column, False)

@@ -14,9 +14,9 @@ import numpy as np
 from volary.fraud.input.dataset import Dataset
 from volary.fraud.input.discovery import FileRevision, list_files
 from volary.fraud.input.holdout import DEFAULT_HOLDOUT_FRACTION, HoldoutSplit, update_split
+from volary.fraud.input.options import ReadOptions
 from volary.fraud.input.sampling import DEFAULT_SAMPLE_BYTE_COUNT, Sample, draw_sample
 from volary.fraud.input.schema import FeatureSchema
-from volary.fraud.input.table_files import CsvOptions
 from volary.fraud.input.tabular import stream_dataset
 from volary.fraud.training.optimizer import LocalOptimizer
 from volary.protocol.errors import InputError
@@ -29,7 +29,7 @@ _MAX_UNSTABLE_POLL_COUNT = 5
 """Files are read once they are equal in two consecutive polls, or after this many polls if they keep changing."""
 
 
-class DataConfig(CsvOptions, frozen=True, kw_only=True):
+class DataConfig(ReadOptions, frozen=True, kw_only=True):
     path: Path
     holdout_fraction: Annotated[float, msgspec.Meta(ge=0, le=0.5)] = DEFAULT_HOLDOUT_FRACTION
     sample_byte_count: Annotated[int, msgspec.Meta(ge=1024, le=1 << 36)] = DEFAULT_SAMPLE_BYTE_COUNT

@@ -1,25 +1,20 @@
 """The consortium-wide feature schema. Every transform is a fixed function of one value: no statistic is shared."""
 
-import re
 from collections import Counter
 from collections.abc import Iterable
 
 import numpy as np
 from blake3 import blake3
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from volary.configuration import Section
 
 DEFAULT_LABEL_COLUMN = "is_fraud"
 FEATURES_PER_NUMERIC_COLUMN = 3
+MAX_SCALED_VALUE = 1e300
 MISSING_CATEGORY_KEY = np.uint64(2**63)
 MIXING_ROUNDS = ((30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB), (31, 1))
 """(shift, factor) of each round of the SplitMix64 finalizer."""
-
-_IDENTIFIER_PATTERN = re.compile(
-    r"(.*_)?(pan|iban|ssn|(card|cc|account|acct|cardholder|customer)_?(id|no|nr|num|number|hash|token|name))"
-    r"|(credit_?)?card|account|acct|cardholder|customer"
-)
 
 
 class Scaling(Section, frozen=True, kw_only=True):
@@ -44,6 +39,9 @@ class FeatureSchema(Section, frozen=True, kw_only=True):
     scaling: dict[str, Scaling] = {}  # noqa: RUF012 (msgspec copies an empty default)
     allow_identifiers: bool = False
     """Off because an update shows which embedding rows it changed, and so which cards or accounts a bank has seen."""
+    boolean_letters: bool | None = None
+    """The categories t and f are true and false. A new model stores True unless it is False. Models up to release 0.5.0
+    store None, and have learned t and f as categories of their own."""
 
     def __post_init__(self) -> None:
         if not self.feature_columns:
@@ -51,10 +49,6 @@ class FeatureSchema(Section, frozen=True, kw_only=True):
         counts = Counter(map(normalize_column_name, (*self.feature_columns, self.label_column)))
         if duplicates := [name for name, count in counts.items() if count > 1]:
             raise ValueError(f"columns {duplicates} are listed more than once")
-        if not self.allow_identifiers and (identifiers := list(filter(is_identifier, self.feature_columns))):
-            raise ValueError(
-                f"columns {identifiers} identify a card or account; remove them or set `allow_identifiers`"
-            )
         if unknown := sorted({*self.scaling, *self.timestamp_columns} - set(self.numeric_columns)):
             raise ValueError(f"`scaling` or `timestamp_columns` names {unknown}, which are not in `numeric_columns`")
 
@@ -62,21 +56,22 @@ class FeatureSchema(Section, frozen=True, kw_only=True):
     def feature_columns(self) -> tuple[str, ...]:
         return self.numeric_columns + self.categorical_columns
 
+    def list_scalings(self) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+        """Return the offsets and the units of the numeric columns."""
+        scalings = [self.scaling.get(name, Scaling()) for name in self.numeric_columns]
+        return np.array([scaling.offset for scaling in scalings]), np.array([scaling.unit for scaling in scalings])
+
 
 def normalize_column_name(name: str) -> str:
     """Column names match regardless of case and surrounding whitespace."""
     return name.strip().casefold()
 
 
-def is_identifier(column: str) -> bool:
-    """Return whether the name `column` denotes a card, an account or its holder."""
-    words = re.sub(r"(?<=[a-z])(?=[A-Z])|[\s.-]+", "_", column.strip())
-    return bool(_IDENTIFIER_PATTERN.fullmatch(words.lower()))
-
-
-def compress_numbers(values: NDArray[np.floating]) -> NDArray[np.float32]:
-    """Return asinh(`values`): linear near zero, logarithmic beyond. NaN stays NaN and means missing."""
-    compressed: NDArray[np.float32] = np.arcsinh(values).astype(np.float32, copy=False)
+def compress_numbers(values: NDArray[np.float64], offset: ArrayLike, unit: ArrayLike) -> NDArray[np.float32]:
+    """Return asinh of the scaled `values`: linear near zero, logarithmic beyond. NaN stays NaN and means missing."""
+    with np.errstate(over="ignore"):
+        scaled = np.divide(np.subtract(values, offset), unit)
+    compressed: NDArray[np.float32] = np.arcsinh(scaled.clip(-MAX_SCALED_VALUE, MAX_SCALED_VALUE)).astype(np.float32)
     return compressed
 
 
@@ -96,9 +91,13 @@ def expand_numbers(compressed: NDArray[np.float32]) -> NDArray[np.float32]:
     return features
 
 
+def compute_text_key(text: str) -> int:
+    """Return a 64-bit key that is equal on every machine and release."""
+    return int.from_bytes(blake3(text.encode()).digest(8), "little")
+
+
 def compute_text_keys(texts: Iterable[str]) -> NDArray[np.uint64]:
-    """Return a 64-bit key per text, equal on every machine and release."""
-    return np.frombuffer(b"".join(blake3(text.encode()).digest(8) for text in texts), "<u8")
+    return np.fromiter(map(compute_text_key, texts), np.uint64)
 
 
 def mix_bits(state: NDArray[np.uint64]) -> NDArray[np.uint64]:

@@ -3,170 +3,158 @@
 pyarrow's error messages quote the file's content, so they are never passed on or chained.
 """
 
-import codecs
 import csv
-import io
+import lzma
+import os
+import stat
 from collections.abc import Collection, Iterator, Sequence
 from contextlib import contextmanager
-from dataclasses import dataclass
-from functools import reduce
-from itertools import islice
 from pathlib import Path
-from typing import Any, Literal
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
-import pyarrow.csv
 import pyarrow.parquet
-from numpy.typing import NDArray
 
-from volary.configuration import Section
+from volary.fraud.input.columns import RawBatch
+from volary.fraud.input.csv_files import CsvFile
+from volary.fraud.input.discovery import parse_partitions
+from volary.fraud.input.options import ReadOptions
 from volary.fraud.input.schema import normalize_column_name
 from volary.protocol.errors import InputError
 
 _PARQUET_MAGIC = b"PAR1"
-_WORKBOOK_MAGICS = (b"PK\x03\x04", b"\xd0\xcf\x11\xe0")
-_DELIMITERS = ",;\t|"
-_MAX_HEADER_ROW = 50
-_HEADER_CHARACTER_COUNT = 100_000
+_UNSUPPORTED_FORMATS = {
+    b"PK\x03\x04": "a workbook or a ZIP archive",
+    b"\xd0\xcf\x11\xe0": "a workbook",
+    b"7z\xbc\xaf": "a 7-Zip archive",
+    b"ARROW1\0": "an Arrow or Feather file",
+    b"\xff\xff\xff\xff": "an Arrow stream",
+    b"Obj\x01": "an Avro file",
+    b"SQLite format 3\0": "an SQLite database",
+    b"\x89HDF": "an HDF5 file",
+}
+_UNSUPPORTED_SUFFIXES = (
+    ".orc",
+    ".json",
+    ".jsonl",
+    ".ndjson",
+    ".xml",
+    ".pkl",
+    ".sas7bdat",
+    ".snappy",
+    ".deflate",
+    ".tar",
+)
+_COMPRESSION_MAGICS = {b"\x1f\x8b": ".gz", b"BZh9": ".bz2", b"\xfd7zXZ": ".xz", b"\x28\xb5\x2f\xfd": ".zst"}
 _BATCH_ROW_COUNT = 65_536
-_BLOCK_SIZE = 4 << 20
+_BUFFER_SIZE = 256 << 10
 
 
-class CsvOptions(Section, frozen=True, kw_only=True):
-    encoding: str = "utf-8"
-    decimal_mark: Literal[".", ","] | None = None
-    """None takes the mark that the numbers show, and refuses a file in which they are ambiguous."""
+class ParquetFile:
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._metadata = pyarrow.parquet.read_metadata(path)
+        self.column_names: list[str] = self._metadata.schema.to_arrow_schema().names
 
-    def __post_init__(self) -> None:
+    def read_batches(self, indices: dict[str, int]) -> Iterator[RawBatch]:
+        names = {column: self.column_names[index] for column, index in indices.items()}
+        row_count = 0
+        with pyarrow.parquet.ParquetFile(
+            self._path,
+            metadata=self._metadata,
+            buffer_size=_BUFFER_SIZE,
+            pre_buffer=False,
+            page_checksum_verification=True,
+            coerce_int96_timestamp_unit="ms",  # Nanoseconds overflow outside the years 1677 to 2262.
+        ) as file:
+            for batch in file.iter_batches(_BATCH_ROW_COUNT, columns=list(names.values()), use_threads=False):
+                columns = {column: self._decode_column(name, batch[name]) for column, name in names.items()}
+                yield RawBatch(columns, row_count + 1 + np.arange(len(batch)))
+                row_count += len(batch)
+        if row_count != self._metadata.num_rows:
+            raise InputError(
+                f"{self._path}: the file is damaged: {row_count} of {self._metadata.num_rows} rows were read"
+            )
+
+    def _decode_column(self, name: str, values: pa.Array) -> pa.Array:
         try:
-            io.TextIOWrapper(io.BytesIO(), self.encoding)
-        except LookupError:
-            raise InputError(f"encoding is {self.encoding!r}, which is not a known text encoding") from None
-
-
-@dataclass(frozen=True)
-class RawBatch:
-    columns: dict[str, pa.Array]
-    row_numbers: NDArray[np.int64]
-    """From 1. In a CSV file, the numbers that a spreadsheet shows: they count the header and empty rows."""
+            values.validate(full=True)
+        except pa.ArrowException:
+            raise InputError(f"{self._path}: column {name!r} has a value that is no valid {values.type}") from None
+        return values.dictionary_decode() if pa.types.is_dictionary(values.type) else values
 
 
 class TableFile:
-    """A CSV file's header is the first row that holds the most of `expected_columns`; its values are all text."""
+    """The columns of the file, and those of its Hive partition directories that the file lacks."""
 
-    def __init__(self, path: Path, expected_columns: Collection[str], options: CsvOptions) -> None:
-        self.path = path
-        self.options = options
-        self.delimiter: str | None = None
-        """None for a Parquet file."""
-        self._header_row = 0
-        self._invalid_row_message: str | None = None
-        self._skipped_rows: list[int] = []
-        """For each skipped row, the number that the next row would have if skipped rows were not counted."""
+    def __init__(self, path: Path, expected_columns: Collection[str], options: ReadOptions) -> None:
+        self._path = path
+        self._options = options
+        self._partitions = {normalize_column_name(name): value for name, value in parse_partitions(path).items()}
+        self._is_parquet = False
         with self._translate_errors():
-            with path.open("rb") as file:
-                magic = file.read(len(_PARQUET_MAGIC))
-            if magic in _WORKBOOK_MAGICS:
-                raise InputError(f"{path}: this is a workbook or an archive; save the table as CSV or Parquet")
-            is_parquet = magic == _PARQUET_MAGIC or path.suffix == ".parquet"
-            self.column_names: list[str] = (
-                pyarrow.parquet.read_schema(path).names if is_parquet else self._find_header(expected_columns)
-            )
+            self._is_parquet = _detect_parquet(path)
+            self._file = ParquetFile(path) if self._is_parquet else CsvFile(path, expected_columns, options)
+        self.column_names = self._file.column_names
+        self.delimiter = self._file.delimiter if isinstance(self._file, CsvFile) else None
 
     @contextmanager
     def _translate_errors(self) -> Iterator[None]:
         try:
             yield
-        except (OSError, pa.ArrowException, csv.Error, UnicodeError) as error:
-            if isinstance(error, UnicodeError) or "invalid UTF8" in str(error):
-                cause = f"the text is not {self.options.encoding}; set `encoding`, for example to cp1252 or utf-16"
-            elif isinstance(error, OSError) and error.errno:
-                cause = str(error.strerror)
-            else:
-                cause = self._invalid_row_message or "not a complete Parquet or CSV file"
-            raise InputError(f"{self.path}: {cause}") from None
+        except (OSError, EOFError, lzma.LZMAError, pa.ArrowException, csv.Error, UnicodeError) as error:
+            raise InputError(f"{self._path}: {self._describe_error(error)}") from None
 
-    def _find_header(self, expected_columns: Collection[str]) -> list[str]:
-        with io.TextIOWrapper(pa.input_stream(self.path), self.options.encoding, newline="") as file:
-            text = file.read(_HEADER_CHARACTER_COUNT).removeprefix(codecs.BOM_UTF8.decode())
-        expected_names = set(map(normalize_column_name, expected_columns))
-        header: list[str] = []
-        best_count = 0
-        for delimiter in _DELIMITERS:
-            rows = csv.reader(io.StringIO(text, newline=""), delimiter=delimiter)
-            for number, row in enumerate(islice(rows, _MAX_HEADER_ROW), 1):
-                if (count := len(expected_names.intersection(map(normalize_column_name, row)))) > best_count:
-                    best_count, header, self.delimiter, self._header_row = count, row, delimiter, number
-        if not header:
-            raise InputError(
-                f"{self.path}: none of the first {_MAX_HEADER_ROW} rows, read as {self.options.encoding},"
-                f" is a header with the columns {list(expected_columns)}"
-            )
-        return header
-
-    def _locate_columns(self, columns: Sequence[str]) -> dict[str, int]:
-        names = list(map(normalize_column_name, self.column_names))
-        counts = {column: names.count(normalize_column_name(column)) for column in columns}
-        if missing := [column for column, count in counts.items() if count == 0]:
-            raise InputError(f"{self.path}: columns {missing} are missing")
-        if repeated := [column for column, count in counts.items() if count > 1]:
-            raise InputError(f"{self.path}: columns {repeated} occur more than once")
-        return {column: names.index(normalize_column_name(column)) for column in columns}
+    def _describe_error(self, error: Exception) -> str:
+        if isinstance(error, OSError) and error.errno:
+            return os.strerror(error.errno)
+        if self._is_parquet:
+            if "checksum" in str(error):
+                return "the file is damaged: a Parquet page does not match its checksum"
+            if "crypt" in str(error):
+                return "the Parquet file is encrypted; decrypt it first"
+            return "the Parquet file is truncated or damaged"
+        if isinstance(error, UnicodeError):
+            return f"the text is not {self._options.encoding}; set `encoding`, for example to cp1252 or utf-16"
+        if isinstance(error, OSError | EOFError | lzma.LZMAError):
+            return f"the file is truncated, damaged or not compressed as its suffix {self._path.suffix} states"
+        return "the file is not valid CSV"
 
     def read_batches(self, columns: Sequence[str]) -> Iterator[RawBatch]:
         """Yield non-empty batches of `columns` in file order. Memory use does not depend on the file's size."""
-        indices = self._locate_columns(columns)
+        names = list(map(normalize_column_name, self.column_names))
+        keys = {column: normalize_column_name(column) for column in columns}
+        if missing := [column for column, key in keys.items() if key not in names and key not in self._partitions]:
+            raise InputError(f"{self._path}: columns {missing} are missing")
+        if repeated := [column for column, key in keys.items() if names.count(key) > 1]:
+            raise InputError(f"{self._path}: columns {repeated} occur more than once")
+        indices = {column: names.index(key) for column, key in keys.items() if key in names}
         with self._translate_errors():
-            batches = self._read_csv(indices) if self.delimiter else self._read_parquet(indices)
-            yield from (batch for batch in batches if len(batch.row_numbers))
+            for batch in self._file.read_batches(indices):
+                if row_count := len(batch.row_numbers):
+                    for column in keys.keys() - indices.keys():
+                        value = pa.scalar(self._partitions[keys[column]], pa.string())
+                        batch.columns[column] = pa.repeat(value, row_count)
+                    yield batch
 
-    def _read_parquet(self, indices: dict[str, int]) -> Iterator[RawBatch]:
-        names = {column: self.column_names[index] for column, index in indices.items()}
-        first_row = 1
-        with pyarrow.parquet.ParquetFile(self.path, buffer_size=_BLOCK_SIZE // 16, pre_buffer=False) as file:
-            for batch in file.iter_batches(_BATCH_ROW_COUNT, columns=list(names.values()), use_threads=False):
-                yield RawBatch(
-                    {column: batch[name] for column, name in names.items()}, first_row + np.arange(len(batch))
-                )
-                first_row += len(batch)
 
-    def _read_csv(self, indices: dict[str, int]) -> Iterator[RawBatch]:
-        names = [str(index) for index in range(len(self.column_names))]
-        self._skipped_rows.clear()
-        reader = pyarrow.csv.open_csv(
-            self.path,
-            pyarrow.csv.ReadOptions(
-                column_names=names,
-                skip_rows_after_names=self._header_row,
-                encoding=self.options.encoding,
-                block_size=_BLOCK_SIZE,
-                use_threads=False,
-            ),
-            pyarrow.csv.ParseOptions(
-                delimiter=self.delimiter,
-                newlines_in_values=True,
-                ignore_empty_lines=False,
-                invalid_row_handler=self._record_invalid_row,
-            ),
-            pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(names, pa.string())),
-        )
-        first_row = self._header_row + 1
-        with reader:
-            for batch in reader:
-                is_record = reduce(pc.or_, (pc.not_equal(column, "") for column in batch.columns))
-                rows = np.flatnonzero(is_record.to_numpy(zero_copy_only=False))
-                records = batch if len(rows) == len(batch) else batch.take(rows)
-                row_numbers = first_row + rows + np.searchsorted(self._skipped_rows, first_row + rows, "right")
-                yield RawBatch({column: records[index] for column, index in indices.items()}, row_numbers)
-                first_row += len(batch)
-
-    def _record_invalid_row(self, row: Any) -> str:
-        if not row.text.strip(f" \t{self.delimiter}"):
-            self._skipped_rows.append(row.number - len(self._skipped_rows))
-            return "skip"
-        self._invalid_row_message = (
-            f"row {row.number} has {row.actual_columns} fields, the header has {row.expected_columns}"
-        )
-        return "error"
+def _detect_parquet(path: Path) -> bool:
+    """Return False for what may be CSV, and raise InputError for other formats."""
+    if not stat.S_ISREG(path.stat().st_mode):
+        raise InputError(f"{path}: this is not a regular file; write the content of a pipe to a file first")
+    with path.open("rb") as file:
+        start, suffix = file.read(16), path.suffix.lower()
+    if start.startswith(_PARQUET_MAGIC):
+        return True
+    formats = [name for magic, name in _UNSUPPORTED_FORMATS.items() if start.startswith(magic)]
+    formats += [f"a {name} file" for name in path.suffixes[-2:] if name.lower() in _UNSUPPORTED_SUFFIXES]
+    if formats and suffix != ".parquet":
+        raise InputError(f"{path}: this is {formats[0]}; save the table as CSV or Parquet")
+    for magic, expected_suffix in _COMPRESSION_MAGICS.items():
+        if start.startswith(magic) and (".parquet" in path.suffixes or not suffix.startswith(expected_suffix)):
+            raise InputError(
+                f"{path}: the file is compressed; decompress it or, if it is CSV, name it *{expected_suffix}"
+            )
+    if suffix == ".parquet" and start and not start.startswith(b"PAR"):
+        raise InputError(f"{path}: the name ends in .parquet, but the content is not Parquet")
+    return suffix == ".parquet"

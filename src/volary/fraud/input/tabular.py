@@ -11,11 +11,16 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from volary.fraud.input import columns
+from volary.fraud.input.categories import convert_categories, convert_labels
+from volary.fraud.input.columns import CellError, RawBatch, is_text, match_pattern
 from volary.fraud.input.dataset import Dataset, allocate_dataset, concatenate_datasets, encode_columns
 from volary.fraud.input.discovery import list_files
-from volary.fraud.input.schema import DEFAULT_LABEL_COLUMN, FeatureSchema, is_identifier, normalize_column_name
-from volary.fraud.input.table_files import CsvOptions, RawBatch, TableFile
+from volary.fraud.input.numbers import convert_numbers, find_decimal_mark
+from volary.fraud.input.options import ReadOptions
+from volary.fraud.input.schema import DEFAULT_LABEL_COLUMN, FeatureSchema, normalize_column_name
+from volary.fraud.input.schema_review import is_identifier, prepare_new_schema
+from volary.fraud.input.table_files import TableFile
+from volary.fraud.input.timestamps import convert_timestamps
 from volary.protocol.errors import InputError
 
 logger = logging.getLogger(__name__)
@@ -27,7 +32,6 @@ _DATA_FRAME_INDEX_PATTERN = re.compile(r"|__index_level_\d+__|unnamed: \d+")
 
 
 def classify_type(data_type: pa.DataType) -> ColumnKind:
-    data_type = columns.get_value_type(data_type)
     if pa.types.is_null(data_type):
         return "empty"
     if pa.types.is_integer(data_type) or pa.types.is_boolean(data_type):
@@ -36,25 +40,25 @@ def classify_type(data_type: pa.DataType) -> ColumnKind:
         return "number"
     if pa.types.is_timestamp(data_type):
         return "timestamp"
-    return "text" if columns.is_text(data_type) else "unsupported"
+    return "text" if is_text(data_type) else "unsupported"
 
 
 def classify_text(values: pa.Array) -> ColumnKind:
     """Return the kind that a typed file would give a CSV column."""
     try:
-        numbers = columns.convert_numbers(values, columns.find_decimal_mark([values]) or ".")
-    except columns.CellError:
+        numbers = convert_numbers(values, find_decimal_mark([values]) or ".")
+    except CellError:
         try:
-            columns.convert_timestamps(values)
-        except columns.CellError:
+            convert_timestamps(values)
+        except CellError:
             return "text"
         return "timestamp"
     if np.isnan(numbers).all():
         return "empty"
-    return "number" if columns.match_pattern(values, "[.,]").any() else "integer"
+    return "number" if match_pattern(values, "[.,]").any() else "integer"
 
 
-def classify_columns(path: Path, label_column: str, options: CsvOptions) -> dict[str, ColumnKind]:
+def classify_columns(path: Path, label_column: str, options: ReadOptions) -> dict[str, ColumnKind]:
     file = TableFile(path, [label_column], options)
     names = [name for name in file.column_names if not _DATA_FRAME_INDEX_PATTERN.fullmatch(normalize_column_name(name))]
     names = [name.strip() for name in names if normalize_column_name(name) != normalize_column_name(label_column)]
@@ -67,7 +71,7 @@ def classify_columns(path: Path, label_column: str, options: CsvOptions) -> dict
 
 
 def infer_schema(
-    paths: Sequence[Path], label_column: str = DEFAULT_LABEL_COLUMN, options: CsvOptions | None = None
+    paths: Sequence[Path], label_column: str = DEFAULT_LABEL_COLUMN, options: ReadOptions | None = None
 ) -> FeatureSchema:
     """Derive a schema from column names and types: text, integers and booleans are categorical.
 
@@ -77,7 +81,7 @@ def infer_schema(
     kinds: dict[str, ColumnKind] = {}
     file_counts: Counter[str] = Counter()
     for path in paths:
-        for name, kind in classify_columns(path, label_column, options or CsvOptions()).items():
+        for name, kind in classify_columns(path, label_column, options or ReadOptions()).items():
             key = normalize_column_name(name)
             file_counts[key] += 1
             kinds[key] = (
@@ -94,59 +98,53 @@ def infer_schema(
     if ignored := select_columns("unsupported", "empty"):
         logger.warning("columns %s are not features: identifiers, empty or of an unsupported type", list(ignored))
     try:
-        return FeatureSchema(
+        schema = FeatureSchema(
             numeric_columns=select_columns("number", "timestamp"),
             categorical_columns=select_columns("integer", "text"),
             timestamp_columns=select_columns("timestamp"),
             label_column=label_column,
         )
+        return prepare_new_schema(schema)
     except ValueError as error:
         raise InputError(f"the files have no usable feature column: {error}") from error
 
 
-def convert_column(schema: FeatureSchema, name: str, values: pa.Array, decimal_mark: str | None) -> NDArray[Any]:
-    if name == schema.label_column:
-        return columns.convert_labels(values)
-    if name in schema.categorical_columns:
-        return columns.convert_categories(values)
-    if name in schema.timestamp_columns:
-        return columns.convert_timestamps(values)
-    return columns.convert_numbers(values, decimal_mark)
-
-
-def encode_batch(path: Path, schema: FeatureSchema, batch: RawBatch, decimal_mark: str | None, is_csv: bool) -> Dataset:
-    converted = {}
-    for name, values in batch.columns.items():
-        try:
-            if is_csv and name in schema.categorical_columns:
-                columns.reject_grouped_categories(values)
-            converted[name] = convert_column(schema, name, values, decimal_mark)
-        except columns.CellError as error:
-            raise InputError(
-                f"{path}: column {name!r}, row {batch.row_numbers[error.index]}: {error.problem}"
-            ) from None
-    return encode_columns(schema, converted)
-
-
 def stream_dataset(
-    path: Path, schema: FeatureSchema, options: CsvOptions | None = None, *, has_labels: bool = True
+    path: Path, schema: FeatureSchema, options: ReadOptions | None = None, *, has_labels: bool = True
 ) -> Iterator[Dataset]:
     """Yield every record of a file, directory or glob in order. Without `has_labels` the label column is not read."""
     names = [*schema.feature_columns, schema.label_column] if has_labels else schema.feature_columns
     for file in list_files(path):
-        yield from _stream_file(file.path, schema, names, options or CsvOptions())
+        yield from _stream_file(file.path, schema, names, options or ReadOptions())
 
 
-def _stream_file(path: Path, schema: FeatureSchema, names: Sequence[str], options: CsvOptions) -> Iterator[Dataset]:
+def _stream_file(path: Path, schema: FeatureSchema, names: Sequence[str], options: ReadOptions) -> Iterator[Dataset]:
     file = TableFile(path, names, options)
     decimal_mark: str | None = options.decimal_mark
+
+    def convert_column(name: str, batch: RawBatch) -> NDArray[Any]:
+        values = batch.columns[name]
+        try:
+            if name == schema.label_column:
+                return convert_labels(values)
+            if name in schema.categorical_columns:
+                return convert_categories(values, bool(schema.boolean_letters), is_csv=file.delimiter is not None)
+            if name in schema.timestamp_columns:
+                return convert_timestamps(values, options.timestamp_format)
+            return convert_numbers(values, decimal_mark)
+        except CellError as error:
+            raise InputError(
+                f"{path}: column {name!r}, row {batch.row_numbers[error.index]}: {error.problem}"
+            ) from None
+
+    number_columns = [name for name in schema.numeric_columns if name not in schema.timestamp_columns]
     for batch in file.read_batches(names):
-        decimal_mark = decimal_mark or columns.find_decimal_mark(batch.columns[name] for name in schema.numeric_columns)
+        decimal_mark = decimal_mark or find_decimal_mark(batch.columns[name] for name in number_columns)
         if decimal_mark is None and file.delimiter in (",", None):
             decimal_mark = "."
-        yield encode_batch(path, schema, batch, decimal_mark, is_csv=file.delimiter is not None)
+        yield encode_columns(schema, {name: convert_column(name, batch) for name in names})
 
 
-def read_dataset(path: Path, schema: FeatureSchema, options: CsvOptions | None = None) -> Dataset:
+def read_dataset(path: Path, schema: FeatureSchema, options: ReadOptions | None = None) -> Dataset:
     """Return every record of `path`. `draw_sample` bounds the memory instead."""
     return concatenate_datasets([allocate_dataset(schema, 0), *stream_dataset(path, schema, options)])

@@ -8,6 +8,7 @@ import safetensors.numpy
 from volary.configuration import load_config
 from volary.files import write_file_atomically
 from volary.fraud.input.schema import FeatureSchema
+from volary.fraud.input.schema_review import prepare_new_schema
 from volary.fraud.model.network import (
     DEFAULT_PARAMETER_COUNT,
     Floats,
@@ -21,22 +22,42 @@ from volary.protocol.errors import InputError
 APPLICATION_KEY = "application"
 VERSION_KEY = "version"
 
+_MAX_SEED = 2**53
+"""A specification with a larger seed cannot be decoded."""
+
 
 def create_initial_model(
     schema_path: Path, seed: int = 0, parameter_count: int = DEFAULT_PARAMETER_COUNT
 ) -> tuple[dict[str, Floats], bytes]:
     """Return the tensors of version 0 and `Genesis.application` for the TOML schema at `schema_path`."""
-    specification = design_model(load_config(schema_path, FeatureSchema), parameter_count, seed)
+    if seed > _MAX_SEED:
+        raise InputError(f"seed is {seed}, expected at most {_MAX_SEED}")
+    schema = load_config(schema_path, FeatureSchema)
+    try:
+        schema = prepare_new_schema(schema)
+    except ValueError as error:
+        raise InputError(f"{schema_path}: {error}") from error
+    specification = design_model(schema, parameter_count, seed)
     return FraudModel(specification).tensors, encode_specification(specification)
 
 
 def save_model(path: Path, model: FraudModel, version: int) -> None:
     metadata = {APPLICATION_KEY: encode_specification(model.specification).decode(), VERSION_KEY: str(version)}
+    save_model_with_metadata(path, model, metadata)
+
+
+def save_model_with_metadata(path: Path, model: FraudModel, metadata: dict[str, str]) -> None:
     write_file_atomically(path, safetensors.numpy.save(model.tensors, metadata))
 
 
 def load_model(path: Path) -> tuple[FraudModel, int | None]:
     """Return the model and, if the file records it, its version number."""
+    model, metadata = load_model_with_metadata(path)
+    version = metadata.get(VERSION_KEY, "")
+    return model, int(version) if version.isdecimal() else None
+
+
+def load_model_with_metadata(path: Path) -> tuple[FraudModel, dict[str, str]]:
     try:
         with safetensors.safe_open(path, "numpy") as file:
             metadata = file.metadata() or {}
@@ -53,5 +74,4 @@ def load_model(path: Path) -> tuple[FraudModel, int | None]:
         raise InputError(f"{path}: expected a safetensors file written by `volary export`: {error}") from error
     except (OSError, TypeError, InputError) as error:
         raise InputError(f"{path}: {error}") from error
-    version = metadata.get(VERSION_KEY, "")
-    return model, int(version) if version.isdecimal() else None
+    return model, metadata

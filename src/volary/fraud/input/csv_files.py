@@ -1,0 +1,137 @@
+"""CSV files as batches of text columns."""
+
+import csv
+import io
+import lzma
+from collections.abc import Collection, Iterator
+from itertools import islice
+from pathlib import Path
+from typing import Any, TextIO
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.csv
+from numpy.typing import NDArray
+
+from volary.fraud.input.columns import RawBatch
+from volary.fraud.input.csv_syntax import QUOTING_ADVICE, CsvSyntax, RowSyntaxError
+from volary.fraud.input.options import ReadOptions
+from volary.fraud.input.schema import normalize_column_name
+from volary.protocol.errors import InputError
+
+_CODECS = {".gz": "gzip", ".gzip": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
+_DELIMITERS = ",;\t|"
+_MAX_HEADER_ROW = 50
+_HEADER_CHARACTER_COUNT = 100_000
+
+
+class CsvFile:
+    """The header is the first row that holds the most of `expected_columns`."""
+
+    def __init__(self, path: Path, expected_columns: Collection[str], options: ReadOptions) -> None:
+        self.delimiter = ""
+        self.column_names: list[str] = []
+        self._path = path
+        self._options = options
+        self._header_row = 0
+        self._header_end = 0
+        """In characters."""
+        self._find_header(expected_columns)
+
+    def _open_text(self) -> TextIO:
+        suffix = self._path.suffix.lower()
+        stream = lzma.open(self._path) if suffix == ".xz" else pa.input_stream(self._path, _CODECS.get(suffix))  # noqa: SIM115
+        return io.TextIOWrapper(stream, self._options.encoding, newline="")
+
+    def _find_header(self, expected_columns: Collection[str]) -> None:
+        with self._open_text() as file:
+            text = file.read(_HEADER_CHARACTER_COUNT)
+        lines = io.StringIO(text, newline="")
+        expected_names = set(map(normalize_column_name, expected_columns))
+        quote, escape = self._options.quote_character or None, self._options.escape_character or None
+        best_count = 0
+        for delimiter in _DELIMITERS:
+            lines.seek(text.startswith("\ufeff"))
+            rows = csv.reader(lines, delimiter=delimiter, quotechar=quote, escapechar=escape, skipinitialspace=True)
+            for number, row in enumerate(islice(rows, _MAX_HEADER_ROW), 1):
+                if (count := len(expected_names.intersection(map(normalize_column_name, row)))) > best_count:
+                    best_count, self.column_names, self.delimiter = count, row, delimiter
+                    self._header_row, self._header_end = number, lines.tell()
+                if best_count == len(expected_names):
+                    return
+        if not best_count:
+            raise InputError(
+                f"{self._path}: none of the first {_MAX_HEADER_ROW} rows, read with `encoding` {self._options.encoding}"
+                f" and `quote_character` {quote}, is a header with the columns {list(expected_columns)}"
+            )
+
+    def read_batches(self, indices: dict[str, int]) -> Iterator[RawBatch]:
+        syntax = CsvSyntax(self.delimiter, self._options)
+        first_row = self._header_row + 1
+        with self._open_text() as file:
+            file.read(self._header_end)
+            try:
+                for block in syntax.read_blocks(file):
+                    table, skipped_indices = self._parse_block(block, first_row)
+                    row_count = len(table) + len(skipped_indices)
+                    row_numbers = first_row + np.delete(np.arange(row_count), skipped_indices)
+                    is_checked = syntax.has_quote(block) and not self._options.allow_multiline_fields
+                    if is_checked and (index := syntax.find_enclosed_rows(table)) is not None:
+                        raise InputError(
+                            f"{self._path}: row {row_numbers[index]}: a quoted field seems to enclose other rows;"
+                            f" set `allow_multiline_fields` if it is one value. Otherwise {QUOTING_ADVICE}"
+                        )
+                    if not (is_record := _find_records(table)).all():
+                        table, row_numbers = table.filter(is_record), row_numbers[is_record]
+                    columns = {column: table[index].combine_chunks() for column, index in indices.items()}
+                    yield RawBatch(columns, row_numbers)
+                    first_row += row_count
+            except RowSyntaxError as error:
+                raise InputError(f"{self._path}: row {first_row}: {error}") from None
+
+    def _parse_block(self, block: bytes, first_row: int) -> tuple[pa.Table, list[int]]:
+        """Return the rows of `block`, and the indices of the blank rows that were left out."""
+        names = [str(index) for index in range(len(self.column_names))]
+        skipped_indices: list[int] = []
+        problems: list[str] = []
+
+        def handle_invalid_row(row: Any) -> str:
+            if not row.text.strip(f" \t{self.delimiter}"):
+                skipped_indices.append(row.number - 1)
+                return "skip"
+            number = first_row + row.number - 1
+            problems.append(f"row {number} has {row.actual_columns} fields, the header has {len(names)}")
+            if "\\" in row.text and not self._options.escape_character:
+                problems.append("set `escape_character` if its backslash escapes the next character")
+            return "error"
+
+        try:
+            table = pyarrow.csv.read_csv(
+                pa.BufferReader(block),
+                pyarrow.csv.ReadOptions(column_names=names, block_size=len(block) + 1, use_threads=False),
+                pyarrow.csv.ParseOptions(
+                    delimiter=self.delimiter,
+                    quote_char=self._options.quote_character or False,
+                    escape_char=self._options.escape_character or False,
+                    newlines_in_values=True,
+                    ignore_empty_lines=False,
+                    invalid_row_handler=handle_invalid_row,
+                ),
+                pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(names, pa.string()), check_utf8=False),
+            )
+        except pa.ArrowInvalid:
+            if problems:
+                raise InputError(f"{self._path}: {'; '.join(problems)}") from None
+            raise
+        return table, skipped_indices
+
+
+def _find_records(table: pa.Table) -> NDArray[np.bool_]:
+    """Return which rows have a field that is not empty."""
+    is_record = np.zeros(len(table), np.bool_)
+    for column in table.columns:
+        is_record |= pc.not_equal(column, "").to_numpy()
+        if is_record.all():
+            break
+    return is_record

@@ -1,0 +1,29 @@
+"""What a file does not state about itself."""
+
+import io
+from typing import Literal
+
+from volary.configuration import Section
+from volary.fraud.input.timestamps import check_timestamp_format
+
+
+class ReadOptions(Section, frozen=True, kw_only=True):
+    encoding: str = "utf-8"
+    decimal_mark: Literal[".", ","] | None = None
+    """None takes the mark that the numbers show, and refuses a file in which they are ambiguous."""
+    quote_character: Literal['"', "'", ""] = '"'
+    """Empty: no field is quoted, and a quotation mark is ordinary text."""
+    escape_character: Literal["\\", ""] = ""
+    allow_multiline_fields: bool = False
+    """Accept a quoted field whose lines all have the field count of a row. Off because two unrelated quotation marks
+    would silently merge the rows between them (journal/strict-input.md). Other multiline fields are always read."""
+    timestamp_format: str | None = None
+    """A strptime format or a key of UNIX_FORMATS. None reads the formats in which the time of day is unambiguous."""
+
+    def __post_init__(self) -> None:
+        try:
+            io.TextIOWrapper(io.BytesIO(), self.encoding)
+        except LookupError:
+            raise ValueError(f"`encoding` is {self.encoding!r}, which is not a known text encoding") from None
+        if self.timestamp_format is not None:
+            check_timestamp_format(self.timestamp_format)

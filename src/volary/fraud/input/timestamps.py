@@ -1,0 +1,175 @@
+"""Timestamps as the hour of the day with its minutes, in UTC if the value has a time zone or is a Unix time."""
+
+import contextlib
+import datetime
+import math
+import re
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from volary.fraud.input.columns import CellError, is_text, match_pattern, normalize_text, reject_cells, to_numpy
+from volary.fraud.input.numbers import convert_numbers
+
+UNIX_FORMATS = {"unix_s": 1, "unix_ms": 10**3, "unix_us": 10**6, "unix_ns": 10**9}
+"""Units per second."""
+
+_EXAMPLE = datetime.datetime(2024, 3, 1, 22, 30, tzinfo=datetime.UTC)
+_MINUTES_PER_DAY = 24 * 60
+_UNAMBIGUOUS_UNIX_SECONDS = (1_262_304_000, 2_000_000_000)
+"""2010 to 2033. MMDDhhmmss is below this range, and YYYYMMDDhh and YYMMDDhhmm since 2020 are above it."""
+_MONTH = r"(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\.?"
+_DATE_PATTERN = (
+    r"(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,? )?(?:\d{1,4}[-/.] ?(?:\d\d?|[a-z]{3})[-/.] ?\d{1,4}"
+    rf"|\d\d? ?{_MONTH},? ?\d{{2,4}}|{_MONTH} +\d\d?,? \d{{4}}|\d{{8}})"
+)
+"""Only the time of day is used, so the order of day, month and year does not matter."""
+_TIMESTAMP_PATTERN = (
+    rf"^{_DATE_PATTERN}(?:t|,? +| at )(?P<hour>[01]?\d|2[0-3]):(?P<minute>[0-5]\d)(?::[\d.,:]+)?"
+    r"(?: ?(?P<half_day>[ap])m)? ?(?:z|utc|gmt)?"
+    r"(?:(?P<sign>[+-])(?P<offset_hour>[01]\d):?(?P<offset_minute>[0-5]\d)?)?$"
+)
+_REWRITES = (
+    (r"[- ](\d\d?)\.(\d\d)\.(\d\d(?:[.,]\d+)?(?: ?[ap]m)?(?: ?[+-]\d\d:\d\d| utc)?)$", r" \1:\2:\3"),  # Db2, Oracle
+    (r"^(\d\d[a-z]{3}\d{2,4}):", r"\1 "),  # SAS
+    (r"^(20\d\d[01]\d[0-3]\d)[t ]?(\d\d)(\d\d)(\d\d)(\D|$)", r"\1 \2:\3:\4\5"),  # ISO 8601 basic format
+)
+_INVALID_TIMESTAMP = "expected a timestamp with date and time, such as 2024-03-01 22:30; or set `timestamp_format`"
+
+
+def check_timestamp_format(timestamp_format: str) -> None:
+    """Raise ValueError unless the format determines the hour and the minute."""
+    with contextlib.suppress(ValueError, re.error):
+        if timestamp_format in UNIX_FORMATS or (
+            "%Z" not in timestamp_format  # strptime accepts the names of the local time zone and ignores its offset.
+            and _parse_with_format(_EXAMPLE.strftime(timestamp_format), timestamp_format) == 22.5
+        ):
+            return
+    raise ValueError(
+        f"`timestamp_format` is {timestamp_format!r}; expected one of {list(UNIX_FORMATS)},"
+        " or a strptime format with hour and minute and without %Z"
+    )
+
+
+def _convert_time(value: datetime.datetime | datetime.time) -> float:
+    offset = (value.utcoffset() or datetime.timedelta()) // datetime.timedelta(minutes=1)
+    return (60 * value.hour + value.minute - offset) % _MINUTES_PER_DAY / 60
+
+
+def _parse_with_format(text: str, timestamp_format: str) -> float:
+    if text.isdecimal():  # Stored as a number, 013000 has lost its leading zero, and would be read as 13:00:0.
+        text = text.zfill(len(_EXAMPLE.strftime(timestamp_format.removesuffix("%f"))))
+    if not re.search("%[yYGcx]", timestamp_format):  # The default year has no 29 February.
+        text, timestamp_format = f"2000 {text}", f"%Y {timestamp_format}"
+    return _convert_time(datetime.datetime.strptime(text.upper(), timestamp_format))
+
+
+def _combine_fields(read_number: Callable[[str], Any], match_field: Callable[[str, str], Any]) -> Any:
+    """Return the hours, or NaN if invalid, from the groups of _TIMESTAMP_PATTERN as scalars or as arrays."""
+    hours = read_number("hour")
+    half_day_hours = np.where(hours > 12, np.nan, hours % 12 + 12 * match_field("half_day", "p"))
+    hours = np.where(match_field("half_day", ""), hours, half_day_hours)
+    offsets = (60 * read_number("offset_hour") + read_number("offset_minute")) * (1 - 2 * match_field("sign", "-"))
+    return (60 * hours + read_number("minute") - offsets) % _MINUTES_PER_DAY / 60
+
+
+def _convert_unix_times(numbers: Any, units_per_second: int) -> Any:
+    return numbers // (60 * units_per_second) % _MINUTES_PER_DAY / 60
+
+
+def _convert_unambiguous_unix_times(numbers: Any) -> Any:
+    """Return NaN for a number that is outside _UNAMBIGUOUS_UNIX_SECONDS in every unit."""
+    hours: Any = np.nan
+    first, last = _UNAMBIGUOUS_UNIX_SECONDS
+    for unit in UNIX_FORMATS.values():
+        hours = np.where((numbers >= first * unit) & (numbers < last * unit), _convert_unix_times(numbers, unit), hours)
+    return hours
+
+
+def _parse_standard_texts(texts: pa.Array) -> NDArray[np.float64]:
+    parts = pc.extract_regex(texts, _TIMESTAMP_PATTERN)
+    hours: NDArray[np.float64] = _combine_fields(
+        lambda name: to_numpy(pc.utf8_lpad(pc.struct_field(parts, name), 1, "0").cast(pa.float64())),
+        lambda name, text: to_numpy(pc.equal(pc.struct_field(parts, name), text).fill_null(False)),
+    )
+    return hours
+
+
+def _parse_unix_texts(texts: pa.Array) -> NDArray[np.float64]:
+    numbers = pc.if_else(match_pattern(texts, r"^\d+(\.\d+)?$"), texts, None).cast(pa.float64())
+    return np.asarray(_convert_unambiguous_unix_times(to_numpy(numbers)))
+
+
+def _parse_rewritten_texts(texts: pa.Array) -> NDArray[np.float64]:
+    for pattern, replacement in _REWRITES:
+        texts = pc.replace_substring_regex(texts, pattern, replacement)
+    return _parse_standard_texts(texts)
+
+
+def _parse_texts(values: pa.Array, timestamp_format: str | None) -> NDArray[np.float64]:
+    texts = normalize_text(values)
+    hours, is_pending = np.full(len(texts), np.nan), to_numpy(texts.is_valid())
+    if timestamp_format is not None:
+        for index, text in zip(np.flatnonzero(is_pending).tolist(), texts.drop_null().to_pylist(), strict=True):
+            try:
+                hours[index] = _parse_with_format(text, timestamp_format)
+            except ValueError:
+                raise CellError(index, f"expected a timestamp in `timestamp_format` {timestamp_format!r}") from None
+        return hours
+    for parse_texts in (_parse_standard_texts, _parse_unix_texts, _parse_rewritten_texts):
+        if is_pending.any():
+            hours[is_pending] = parse_texts(texts.filter(is_pending))
+            is_pending = is_pending & np.isnan(hours)
+    reject_cells(is_pending, _INVALID_TIMESTAMP)
+    return hours
+
+
+def _cast_iso_texts(texts: pa.Array) -> pa.Array:
+    """Return `texts` as timestamps if all are ISO 8601 with a time, else unchanged. It is faster than the pattern."""
+    if (pc.min(pc.binary_length(texts)).as_py() or 0) >= len("2024-03-01 22:30"):
+        for time_zone in (None, "UTC"):
+            with contextlib.suppress(pa.ArrowInvalid):
+                texts[:64].cast(pa.timestamp("us", time_zone))  # A failing cast formats an error for each value.
+                return texts.cast(pa.timestamp("us", time_zone))
+    return texts
+
+
+def convert_timestamps(values: pa.Array, timestamp_format: str | None = None) -> NDArray[np.float64]:
+    """Return NaN for a missing value. `timestamp_format` applies to columns of text and of numbers."""
+    if timestamp_format is None and is_text(values.type):
+        values = _cast_iso_texts(values.cast(pa.string()))
+    if pa.types.is_timestamp(values.type) or pa.types.is_time(values.type):
+        values = values.cast(pa.timestamp(values.type.unit)) if pa.types.is_timestamp(values.type) else values
+        return np.asarray((60 * to_numpy(pc.hour(values)) + to_numpy(pc.minute(values))) / 60, np.float64)
+    if values.type in (pa.float16(), pa.float32()) or pa.types.is_duration(values.type):
+        raise CellError(0, f"the column's type {values.type} cannot hold a timestamp")
+    if timestamp_format in UNIX_FORMATS:
+        with np.errstate(invalid="ignore"):
+            return np.asarray(_convert_unix_times(convert_numbers(values, "."), UNIX_FORMATS[timestamp_format]))
+    if values.type == pa.float64():
+        values = pa.array(convert_numbers(values, "."), from_pandas=True).cast(pa.int64(), safe=False)
+    with np.errstate(invalid="ignore"):
+        return _parse_texts(values, timestamp_format)
+
+
+def convert_timestamp(value: object) -> float:
+    """Equal to `convert_timestamps` for one value, without the cost of its kernels for the usual types."""
+    if value is None or value != value:
+        return math.nan
+    if isinstance(value, datetime.datetime | datetime.time):
+        return _convert_time(value)
+    hour = math.nan
+    if isinstance(value, int | float) or (isinstance(value, str) and value.isdecimal()):
+        hour = float(_convert_unambiguous_unix_times(float(value)))
+    elif isinstance(value, str):
+        text = value.strip().lower()
+        for pattern, replacement in _REWRITES:
+            text = re.sub(pattern, replacement, text)
+        if match := re.match(_TIMESTAMP_PATTERN, text, re.ASCII):
+            parts = match.groupdict("")
+            hour = float(_combine_fields(lambda name: int(parts[name] or 0), lambda name, part: parts[name] == part))
+    return float(convert_timestamps(pa.array([value]))[0]) if math.isnan(hour) else hour

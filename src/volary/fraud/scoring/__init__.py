@@ -1,0 +1,1 @@
+"""Scoring with an exported model: single records, calibrated probabilities and ONNX."""

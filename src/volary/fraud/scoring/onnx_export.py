@@ -1,0 +1,35 @@
+"""An ONNX file that onnxruntime has shown to give the scores of the model."""
+
+import numpy as np
+import onnxruntime
+
+from volary.fraud.scoring.onnx_graph import build_onnx_model
+from volary.fraud.scoring.scorer import Scorer, name_inputs
+from volary.protocol.errors import InputError, IntegrityError
+
+CHECKED_RECORD_COUNT = 1000
+
+_MAX_PARAMETER_COUNT = 500_000_000
+"""An ONNX file holds at most 2 GiB."""
+_TOLERANCE = 1e-4
+"""Relative to the largest score."""
+
+
+def export_onnx(scorer: Scorer) -> tuple[bytes, float]:
+    """Return the file's content, and its largest difference from the scores of `scorer` on generated records."""
+    if (parameter_count := scorer.model.flat.size) > _MAX_PARAMETER_COUNT:
+        raise InputError(f"the model has {parameter_count} parameters; an ONNX file holds {_MAX_PARAMETER_COUNT}")
+    rng = np.random.default_rng(0)
+    offsets, units = scorer.schema.list_scalings()
+    numbers = offsets + units * np.sinh(rng.normal(0, 4, (CHECKED_RECORD_COUNT, len(units))))
+    numbers[rng.random(numbers.shape) < 0.1] = np.nan
+    keys = rng.integers(2**64, size=(CHECKED_RECORD_COUNT, len(scorer.schema.categorical_columns)), dtype=np.uint64)
+    expected = scorer.score_arrays(numbers, keys)
+    content: bytes = build_onnx_model(scorer).SerializeToString()
+    options = onnxruntime.SessionOptions()
+    options.intra_op_num_threads = 1
+    session = onnxruntime.InferenceSession(content, options, providers=["CPUExecutionProvider"])
+    difference = float(np.abs(session.run(["score"], name_inputs(numbers, keys))[0] - expected).max())
+    if not difference <= _TOLERANCE * max(1, np.abs(expected).max()):
+        raise IntegrityError(f"the scores of the ONNX graph differ from the model's by up to {difference}")
+    return content, difference

@@ -1,0 +1,129 @@
+"""The reference model as an ONNX graph, from unscaled numbers and category keys to scores and probabilities."""
+
+import math
+from typing import Any
+
+import numpy as np
+from numpy.typing import ArrayLike, DTypeLike
+from onnx import ModelProto, TensorProto, helper, numpy_helper
+
+from volary.fraud.input.dataset import allocate_dataset
+from volary.fraud.input.schema import MAX_SCALED_VALUE, MIXING_ROUNDS, FeatureSchema, compute_column_salts
+from volary.fraud.model.network import FraudModel
+from volary.fraud.scoring.calibration import Calibration
+from volary.fraud.scoring.scorer import CATEGORIES_INPUT, NUMBERS_INPUT, Scorer
+
+_OPERATOR_SET = 18
+_LOGARITHMIC_MAGNITUDE = 1e8
+"""Above it, asinh(x) equals log(2x) in float64."""
+
+
+class _Graph:
+    """Each method returns the name of the value that it adds."""
+
+    def __init__(self) -> None:
+        self.proto = helper.make_graph([], "volary", [], [])
+
+    def add_constant(self, values: ArrayLike, element_type: DTypeLike = np.float32) -> str:
+        name = f"constant{len(self.proto.initializer)}"
+        self.proto.initializer.append(numpy_helper.from_array(np.asarray(values, element_type), name))
+        return name
+
+    def add_node(self, operator: str, *inputs: str, **attributes: Any) -> str:
+        name = f"{operator}{len(self.proto.node)}"
+        self.proto.node.append(helper.make_node(operator, inputs, [name], **attributes))
+        return name
+
+    def add_input(self, name: str, element_type: int, columns: tuple[str, ...]) -> str:
+        shape: list[str | int] = ["record", len(columns)]
+        self.proto.input.append(helper.make_tensor_value_info(name, element_type, shape, ", ".join(columns)))
+        return name
+
+    def add_output(self, name: str, column: str) -> str:
+        self.proto.node.append(helper.make_node("Squeeze", [column, self.add_constant([1], np.int64)], [name]))
+        self.proto.output.append(helper.make_tensor_value_info(name, TensorProto.FLOAT, ["record"]))
+        return name
+
+
+def _add_numeric_features(graph: _Graph, schema: FeatureSchema) -> list[str]:
+    """`compress_numbers` and `expand_numbers`. onnxruntime has no Asinh for float64, so it is built from Log."""
+    node, constant = graph.add_node, graph.add_constant
+    offsets, units, one, bound, maximum = (
+        constant(value, np.float64) for value in (*schema.list_scalings(), 1, _LOGARITHMIC_MAGNITUDE, MAX_SCALED_VALUE)
+    )
+    numbers = graph.add_input(NUMBERS_INPUT, TensorProto.DOUBLE, schema.numeric_columns)
+    is_missing = node("IsNaN", node("Cast", numbers, to=TensorProto.FLOAT))
+    scaled = node("Div", node("Sub", numbers, offsets), units)
+    magnitudes = node("Min", node("Abs", scaled), maximum)
+    bounded = node("Min", magnitudes, bound)
+    argument = node("Add", bounded, node("Sqrt", node("Add", node("Mul", bounded, bounded), one)))
+    argument = node("Mul", argument, node("Max", node("Div", magnitudes, bound), one))
+    compressed = node("Cast", node("Mul", node("Sign", scaled), node("Log", argument)), to=TensorProto.FLOAT)
+    blocks = [
+        node("Clip", node("Mul", compressed, constant(0.25)), constant(-2), constant(2)),
+        node("Sin", compressed),
+        node("Sub", constant(1), node("Cos", compressed)),
+    ]
+    return [node("Where", is_missing, constant(fill), block) for fill, block in zip((0, 0, 1), blocks, strict=True)]
+
+
+def _add_embeddings(graph: _Graph, model: FraudModel) -> list[str]:
+    """`hash_categories`, and the rows of the embedding table with their norms bounded."""
+    node, constant = graph.add_node, graph.add_constant
+    columns = model.specification.schema.categorical_columns
+
+    def apply_wrapping(operator: str, state: str, operand: ArrayLike) -> str:
+        """Older runtimes add and multiply only signed integers, which gives the same bits."""
+        signed_operand = constant(np.asarray(operand, np.uint64).view(np.int64), np.int64)
+        result = node(operator, node("Cast", state, to=TensorProto.INT64), signed_operand)
+        return node("Cast", result, to=TensorProto.UINT64)
+
+    def shift_right(state: str, bit_count: int) -> str:
+        return node("BitShift", state, constant(bit_count, np.uint64), direction="RIGHT")
+
+    keys = graph.add_input(CATEGORIES_INPUT, TensorProto.INT64, columns)
+    state = apply_wrapping("Add", keys, compute_column_salts(columns))
+    for shift, factor in MIXING_ROUNDS:
+        state = apply_wrapping("Mul", node("BitwiseXor", state, shift_right(state, shift)), factor)
+    hashes = node("Cast", shift_right(state, 32), to=TensorProto.INT64)
+    rows = node("Gather", constant(model.embedding), node("Mod", hashes, constant(len(model.embedding), np.int64)))
+    if math.isfinite(model.max_row_norm):
+        norms, max_norm = node("ReduceL2", rows, constant([2], np.int64)), constant(model.max_row_norm)
+        rows = node("Mul", rows, node("Div", max_norm, node("Max", norms, max_norm)))
+    return [node("Flatten", rows)]
+
+
+def _add_scores(graph: _Graph, model: FraudModel) -> str:
+    node, constant = graph.add_node, graph.add_constant
+    schema = model.specification.schema
+    blocks = _add_numeric_features(graph, schema) if schema.numeric_columns else []
+    blocks += _add_embeddings(graph, model) if schema.categorical_columns else []
+    activations = node("Concat", *blocks, axis=1)
+    for bias, weight in model.layers[:-1]:
+        activations = node("Relu", node("Gemm", activations, constant(weight), constant(bias)))
+    bias, weight = model.layers[-1]
+    weight = np.abs(weight) if model.is_output_non_negative else weight
+    inputs = model.encode_inputs(allocate_dataset(schema, 1))
+    offset = model.score_chunks([inputs]) - model.compute_activations(*inputs)[-1][0]
+    return node("Add", node("Gemm", activations, constant(weight), constant(bias)), constant(offset))
+
+
+def _add_probabilities(graph: _Graph, scores: str, calibration: Calibration) -> str:
+    """A sum of ramps, one between each two points. A ramp of height 0 comes first, so that there is at least one."""
+    node, constant = graph.add_node, graph.add_constant
+    points, lowest = np.array([calibration.scores[0] - 1, *calibration.scores]), calibration.probabilities[0]
+    ramps = node("Div", node("Sub", scores, constant(points[:-1])), constant(np.diff(points)))
+    heights = np.diff(calibration.probabilities, prepend=lowest)[:, None]
+    return node("Gemm", node("Clip", ramps, constant(0), constant(1)), constant(heights), constant([lowest]))
+
+
+def build_onnx_model(scorer: Scorer) -> ModelProto:
+    graph = _Graph()
+    scores = _add_scores(graph, scorer.model)
+    graph.add_output("score", scores)
+    if scorer.calibration is not None:
+        graph.add_output("probability", _add_probabilities(graph, scores, scorer.calibration))
+    operator_sets = [helper.make_opsetid("", _OPERATOR_SET)]
+    model = helper.make_model_gen_version(graph.proto, opset_imports=operator_sets, producer_name="volary")
+    helper.set_model_props(model, dict(sorted(scorer.metadata.items())))
+    return model

@@ -1,0 +1,112 @@
+"""`volary.Scorer`: the scores of `volary score`, for records in memory."""
+
+import os
+from collections.abc import Callable, Iterable, Mapping
+from functools import partial
+from pathlib import Path
+from typing import Any, NamedTuple, TypeAlias
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from volary.fraud.input.categories import compute_category_key
+from volary.fraud.input.columns import CellError
+from volary.fraud.input.dataset import Dataset, allocate_dataset
+from volary.fraud.input.numbers import convert_number
+from volary.fraud.input.schema import compress_numbers, compute_column_salts, hash_salted_keys, normalize_column_name
+from volary.fraud.input.timestamps import convert_timestamp
+from volary.fraud.model.files import load_model_with_metadata
+from volary.fraud.model.network import Floats
+from volary.fraud.scoring.calibration import CALIBRATION_KEY, Calibration
+from volary.protocol.errors import InputError
+
+Record: TypeAlias = Mapping[str, Any]
+
+NUMBERS_INPUT = "numbers"
+CATEGORIES_INPUT = "categories"
+
+
+class Prediction(NamedTuple):
+    score: float
+    probability: float | None
+    """None unless the model file was written by `volary calibrate`."""
+
+
+class Scorer:
+    """Scores records with a model file of the reference model. Threads may share one instance."""
+
+    def __init__(self, model_path: str | os.PathLike[str]) -> None:
+        self._path = Path(model_path)
+        self.model, self.metadata = load_model_with_metadata(self._path)
+        self.schema = schema = self.model.specification.schema
+        self.calibration: Calibration | None = None
+        if CALIBRATION_KEY in self.metadata:
+            try:
+                self.calibration = msgspec.json.decode(self.metadata[CALIBRATION_KEY], type=Calibration)
+            except msgspec.DecodeError as error:
+                raise InputError(f"{self._path}: metadata `{CALIBRATION_KEY}`: {error}") from error
+        self._offsets, self._units = schema.list_scalings()
+        self._salts = compute_column_salts(schema.categorical_columns)
+        convert_category = partial(compute_category_key, has_boolean_letters=bool(schema.boolean_letters))
+        self._converters: dict[str, Callable[[Any], float]] = {
+            **dict.fromkeys(schema.numeric_columns, convert_number),
+            **dict.fromkeys(schema.timestamp_columns, convert_timestamp),
+            **dict.fromkeys(schema.categorical_columns, convert_category),
+        }
+
+    def score_record(self, record: Record) -> Prediction:
+        """`record` maps every feature column to its raw value, which is None if it is missing."""
+        return self.score_records([record])[0]
+
+    def score_records(self, records: Iterable[Record]) -> list[Prediction]:
+        scores = self.score_arrays(*self._convert_records(records))
+        if self.calibration is None:
+            return [Prediction(score, None) for score in scores.tolist()]
+        return list(map(Prediction, scores.tolist(), self.calibration.compute_probabilities(scores).tolist()))
+
+    def encode_records(self, records: Iterable[Record]) -> dict[str, NDArray[Any]]:
+        """Return the inputs of the graph that `volary export-onnx` writes."""
+        return name_inputs(*self._convert_records(records))
+
+    def score_arrays(self, numbers: NDArray[np.float64], keys: NDArray[np.uint64]) -> Floats:
+        dataset = allocate_dataset(self.schema, len(numbers))
+        dataset.numeric[:] = compress_numbers(numbers, self._offsets, self._units)
+        dataset.categorical[:] = hash_salted_keys(keys + self._salts)
+        return self.score_dataset(dataset)
+
+    def score_dataset(self, dataset: Dataset) -> Floats:
+        scores = self.model.compute_scores(dataset)
+        if not np.isfinite(scores).all():
+            raise InputError(f"{self._path}: the weights give scores that are not finite")
+        return scores
+
+    def _convert_records(self, records: Iterable[Record]) -> tuple[NDArray[np.float64], NDArray[np.uint64]]:
+        rows = [self._convert_record(record, index) for index, record in enumerate(records)]
+        numeric_count = len(self._units)
+        numbers = np.array([row[:numeric_count] for row in rows], np.float64).reshape(len(rows), numeric_count)
+        return numbers, np.array([row[numeric_count:] for row in rows], np.uint64).reshape(len(rows), len(self._salts))
+
+    def _convert_record(self, record: Record, index: int) -> list[float]:
+        values = {normalize_column_name(name): value for name, value in record.items()}
+        if len(values) < len(record):
+            raise InputError(f"record {index}: two column names differ only in case or surrounding spaces")
+        row = []
+        for name, convert in self._converters.items():
+            if (key := normalize_column_name(name)) not in values:
+                raise InputError(f"record {index}: column {name!r} is absent; pass None for a missing value")
+            try:
+                row.append(convert(values[key]))
+            except CellError as error:
+                raise InputError(f"record {index}: column {name!r}: {error.problem}") from None
+            except (ValueError, TypeError, ArithmeticError):  # Their messages may quote the value.
+                raise InputError(
+                    f"record {index}: column {name!r}: invalid {type(values[key]).__name__} value"
+                ) from None
+        return row
+
+
+def name_inputs(numbers: NDArray[np.float64], keys: NDArray[np.uint64]) -> dict[str, NDArray[Any]]:
+    """Keys become signed, since Java has no unsigned tensors. An input without columns is left out."""
+    inputs: dict[str, NDArray[Any]] = {NUMBERS_INPUT: numbers, CATEGORIES_INPUT: keys.view(np.int64)}
+    return {name: values for name, values in inputs.items() if values.shape[1]}

@@ -1,0 +1,161 @@
+"""Every Parquet type gives the result of its plain text, and a single value gives the result of its column."""
+
+import datetime
+import uuid
+from decimal import Decimal
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet
+import pytest
+
+from volary.fraud.input.categories import compute_category_key, convert_categories
+from volary.fraud.input.options import ReadOptions
+from volary.fraud.input.schema import FeatureSchema
+from volary.fraud.input.tabular import read_dataset
+from volary.fraud.input.timestamps import convert_timestamp, convert_timestamps
+from volary.protocol.errors import InputError
+
+CATEGORY = FeatureSchema(categorical_columns=("value",), boolean_letters=True)
+NUMBER = FeatureSchema(numeric_columns=("value",))
+TIMESTAMP = FeatureSchema(numeric_columns=("value",), timestamp_columns=("value",))
+UUID = uuid.UUID(int=2**127 + 5)
+EVENING = "2024-03-01 22:30"
+
+
+def read_column(directory, schema, values, options=None, **writer_options):
+    path = directory / "data.parquet"
+    pyarrow.parquet.write_table(pa.table({"value": values, "is_fraud": [0] * len(values)}), path, **writer_options)
+    dataset = read_dataset(path, schema, options)
+    return dataset.categorical if schema is CATEGORY else dataset.numeric
+
+
+@pytest.mark.parametrize(
+    ("schema", "values", "texts"),
+    [
+        (CATEGORY, pa.array([0, -10, Decimal("1.5"), None], pa.decimal128(38, 10)), ["0", "-10", "1.5", ""]),
+        (CATEGORY, pa.array([0, 10**25, Decimal("1e-7")], pa.decimal256(70, 30)), ["0E-10", str(10**25), "0.0000001"]),
+        (CATEGORY, [1e15, 0.5, -0.0, np.nan, None], [str(10**15), "0.5", "0", "", "NULL"]),
+        (CATEGORY, np.array([0.1, 2**24], np.float32), ["0.1", str(2**24)]),
+        (CATEGORY, np.array([0.1, 742], np.float16), ["0.1", "742"]),
+        (CATEGORY, pa.array([2**64 - 1, None], pa.uint64()), [str(2**64 - 1), r"\N"]),
+        (CATEGORY, pa.array([-128], pa.int8()), ["-128"]),
+        (CATEGORY, [True, False, True, None], ["t", "f", "TRUE", ""]),
+        (CATEGORY, pa.array([b"DE\0", "é ".encode()], pa.binary(3)), ["de", "É"]),
+        (CATEGORY, pa.array([UUID.bytes, None], pa.uuid()), [str(UUID).upper(), ""]),
+        (CATEGORY, [datetime.date(2024, 3, 1)], ["2024-03-01"]),
+        (CATEGORY, pa.array(["a", None], pa.large_string()), ["A", ""]),
+        (CATEGORY, pa.nulls(2), ["", ""]),
+        (NUMBER, pa.array([0, 10**27, Decimal("-1e-10")], pa.decimal128(38, 10)), ["0E-10", "1e27", "-1e-10"]),
+        (NUMBER, pa.array([2**64 - 1, None], pa.uint64()), [str(2**64 - 1), ""]),
+        (NUMBER, [True, False, None], ["t", "FALSE", "NA"]),
+        (NUMBER, np.array([65504, np.nan], np.float16), ["65504", ""]),
+        (NUMBER, pa.nulls(1), [""]),
+        (TIMESTAMP, [datetime.datetime(year, 1, 1, 22, 30, 59) for year in (1, 1969, 9999)], [EVENING] * 3),
+        (TIMESTAMP, pa.array([1709332200_000], pa.timestamp("ms", "Asia/Tokyo")), [EVENING]),
+        (TIMESTAMP, [datetime.time(22, 30), None], [EVENING, ""]),
+        (TIMESTAMP, [1709332200, 1709332259_999, 1709332200 * 10**9, None], [EVENING] * 3 + [""]),
+        (TIMESTAMP, [1709332259.9, 1709332200e3, np.nan], [EVENING, EVENING, ""]),
+    ],
+)
+def test_typed_column_equals_its_text(tmp_path, schema, values, texts):
+    np.testing.assert_array_equal(read_column(tmp_path, schema, values), read_column(tmp_path, schema, texts))
+
+
+def test_int96_timestamp_does_not_overflow(tmp_path):
+    values = [datetime.datetime(9999, 12, 31, 22, 30)]
+    actual = read_column(tmp_path, TIMESTAMP, values, use_deprecated_int96_timestamps=True)
+    assert actual == read_column(tmp_path, TIMESTAMP, [EVENING])
+
+
+@pytest.mark.parametrize(
+    ("schema", "values", "expected"),
+    [
+        (CATEGORY, [1.0, 1e20], "row 2: .*float too large"),
+        (CATEGORY, [1.0, np.inf], "row 2: .*float too large"),
+        (CATEGORY, np.array([1, 2**24 + 2], np.float32), "row 2: .*float too large"),
+        (CATEGORY, ["1", "4E+15"], "row 2: .*scientific notation"),
+        (CATEGORY, [b"a", b"\xff"], "row 2: .*not UTF-8"),
+        (CATEGORY, pa.array([b"\xff"]).view(pa.string()), "no valid string"),
+        (CATEGORY, [datetime.timedelta(1)], "type"),
+        (CATEGORY, pa.array([1], pa.timestamp("ns")), "type"),
+        (CATEGORY, [[1]], "type list"),
+        (NUMBER, [datetime.date(2024, 3, 1)], "type date"),
+        (TIMESTAMP, [b"\xff"], "type binary"),
+        (TIMESTAMP, np.array([1709332200], np.float32), "type float"),
+        (TIMESTAMP, [datetime.date(2024, 3, 1)], "date and time"),
+    ],
+)
+def test_value_without_an_exact_conversion_is_refused(tmp_path, schema, values, expected):
+    with pytest.raises(InputError, match=expected):
+        read_column(tmp_path, schema, values)
+
+
+def test_letters_keep_their_keys_in_a_schema_without_boolean_letters():
+    keys = convert_categories(pa.array(["F", "f", "0"]), has_boolean_letters=False, is_csv=True).tolist()
+    assert keys[0] == keys[1] != keys[2] == compute_category_key("F", has_boolean_letters=True)
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_hour"),
+    [
+        ("3/1/2024 9:30", 9.5),
+        ("3/1/24 10:30 PM", 22.5),
+        ("3/1/24 12:30:00 AM", 0.5),
+        ("3/1/24 12:30\u202fPM", 12.5),
+        ("31.03.2024, 22:30", 22.5),
+        ("01-Mar-24 22:30", 22.5),
+        ("2024/03/01 22:30:59.123", 22.5),
+        ("2024-03-01 22:30:00 UTC", 22.5),
+        ("2024-03-02 00:30:00+02:00", 22.5),
+        ("2024-03-01T21:00:00-0330", 0.5),
+        ("2024-03-01 23:30:00+01", 22.5),
+        ("2024-03-01 23:30:00.1234567 +01:00", 22.5),
+        ("01 Mar 2024 22:30:00", 22.5),
+        ("Fri, 01 Mar 2024 22:30:00 GMT", 22.5),
+        ("March 1, 2024 10:30 PM", 22.5),
+        ("Mar  1 2024 10:30:00:000PM", 22.5),
+        ("01-MAR-24 10.30.00.000000 PM", 22.5),
+        ("01-MAR-24 11.30.00.000000 PM +01:00", 22.5),
+        ("2024-03-01-22.30.00.000000", 22.5),
+        ("01MAR2024:22:30:00", 22.5),
+        ("20240301T233000+0100", 22.5),
+        ("20240301223000", 22.5),
+        ("1709332200", 22.5),
+        ("1709332200000000", 22.5),
+    ],
+)
+def test_unambiguous_timestamp_gives_its_hour(text, expected_hour):
+    assert convert_timestamp(text) == convert_timestamps(pa.array([text]))[0] == expected_hour
+    np.testing.assert_array_equal(convert_timestamps(pa.array(["", text, EVENING])), [np.nan, expected_hour, 22.5])
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        *("3/1/2024", "20240301", "2024-03-01-05:00", "30:15.2", "3/1/24 13:30 PM", "2024-03-01 24:00"),
+        *("2024-03-01 10:00 CET", "45352.9375", "1231223000", "2403012230", "2024030122", "22"),
+    ],
+)
+def test_timestamp_without_a_definite_hour_is_refused(tmp_path, text):
+    with pytest.raises(InputError, match=r"row 2: expected a timestamp.*`timestamp_format`"):
+        read_column(tmp_path, TIMESTAMP, [EVENING, text])
+
+
+@pytest.mark.parametrize(
+    ("value", "timestamp_format"),
+    [("0229223000", "%m%d%H%M%S"), (2403012230, "%y%m%d%H%M"), ("23h30 +0100", "%Hh%M %z"), (81_000, "unix_s")],
+)
+def test_stated_format_reads_an_ambiguous_timestamp(tmp_path, value, timestamp_format):
+    actual = read_column(tmp_path, TIMESTAMP, [value, None], ReadOptions(timestamp_format=timestamp_format))
+    np.testing.assert_array_equal(actual, read_column(tmp_path, TIMESTAMP, [EVENING, ""]))
+
+
+def test_stated_format_restores_the_leading_zeros_of_a_number():
+    assert convert_timestamps(pa.array([13000, 3000]), "%H%M%S").tolist() == [1.5, 0.5]
+
+
+@pytest.mark.parametrize("timestamp_format", ["", "%Y-%m-%d", "%I:%M", "yyyy-MM-dd HH:mm", "%H:%M %Z", "%H%H%M"])
+def test_format_without_a_definite_hour_is_refused(timestamp_format):
+    with pytest.raises(ValueError, match="timestamp_format"):
+        ReadOptions(timestamp_format=timestamp_format)
