@@ -1,9 +1,15 @@
+import contextlib
+import subprocess
+import sys
+from pathlib import Path
+
 import pytest
 from typer.testing import CliRunner
 
 from tests.support.cluster import run_cluster
 from volary.cli.main import create_app
 from volary.configuration import save_config
+from volary.testbed.network import Network
 
 
 @pytest.fixture
@@ -27,3 +33,35 @@ def cluster(tmp_path, request):
         for member_id in (running.admin_id, "operator/aggregator", "operator/observer"):
             save_config(tmp_path / f"{member_id.partition('/')[2]}.toml", running.get_client_config(member_id))
         yield running
+
+
+@pytest.fixture
+def network():
+    with Network(()) as loopback:
+        yield loopback
+
+
+@pytest.fixture
+def create_consortium(run_volary, network):
+    """Return a function that creates `consortium/`, with the reference model, and returns its replica's port."""
+
+    def run_command():
+        Path("schema.toml").write_text('numeric_columns = ["amount"]')
+        options = f"--parameter-count 2000 --embedded-url https://127.0.0.1:{(port := network.reserve_port())}"
+        run_volary(f"consortium create consortium --schema schema.toml {options}")
+        return port
+
+    return run_command
+
+
+@pytest.fixture
+def start_store(run_volary):
+    """Return a function that starts a replica process, which runs until the test ends."""
+
+    def start_process(config_path):
+        run_volary(f"store init {config_path}")
+        process = stack.enter_context(subprocess.Popen([sys.executable, "-m", "volary", "store", "run", config_path]))
+        stack.callback(process.terminate)
+
+    with contextlib.ExitStack() as stack:
+        yield start_process

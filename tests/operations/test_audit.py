@@ -136,10 +136,13 @@ def test_roster_that_no_admin_signed_is_found(store, client):
     assert find_codes(store, client) == {"roster_invalid"}
 
 
-@pytest.mark.parametrize("part", ["delta", "weight"])
+@pytest.mark.parametrize("part", ["delta", "weight", "trainer"])
 def test_wrong_version_is_found_only_by_recomputation(store, client, part):
     if part == "delta":
         client.manifest = replace(client.manifest, delta_hash=OTHER_HASH)
+    elif part == "trainer":
+        *others, last = client.record.merged
+        client.record = replace(client.record, merged=(*others, replace(last, trainer=store.trainer_ids[3])))
     else:
         client.alter_update(weight=0.123)
     assert find_codes(store, client) == set()

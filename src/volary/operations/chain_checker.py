@@ -86,9 +86,12 @@ class ChainChecker:
         return self.check_version(encoded, record, rosters, list(hidden_ids.elements()))
 
     def has_outcome(self, acknowledgement: Acknowledgement) -> bool:
-        """Return whether a checked version lists the update with the acknowledged trainer and base version."""
+        """Return whether a checked version lists the update with the acknowledged trainer and base version.
+
+        For a hidden update, only the ID is compared.
+        """
         key = (acknowledgement.update_id, acknowledgement.trainer, acknowledgement.base_version)
-        query = "SELECT 1 FROM outcomes WHERE id = ? AND trainer = ? AND base = ?"
+        query = "SELECT 1 FROM outcomes WHERE id = ? AND (trainer = '' OR trainer = ? AND base = ?)"
         return self._database.execute(query, key).fetchone() is not None
 
     def _check_link(self, manifest: Manifest, record: VersionRecord) -> Iterator[tuple[FindingCode, str]]:
