@@ -11,13 +11,13 @@ from tests.support.cluster import AGGREGATOR_ID, wait_until
 from tests.support.trainers import revoke_member
 from volary.aggregation.step import RULE_VERSION
 from volary.aggregator.remote import RemoteAggregator
-from volary.aggregator.reports import publish_results
+from volary.aggregator.reports import VersionResult, publish_results
 from volary.concurrency import cancel_tasks
 from volary.configuration import save_config
 from volary.identity.signatures import Signer
 from volary.protocol.chain import Manifest
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
-from volary.protocol.errors import Reason, RefusalError
+from volary.protocol.errors import IntegrityError, Reason, RefusalError
 from volary.protocol.verification import VerificationReport
 from volary.store.commit.step_process import StepProcess
 from volary.store.config import RetentionConfig
@@ -90,13 +90,13 @@ def test_audit_names_the_versions_that_nobody_verified(cluster, run_volary, monk
 
 def test_false_alarm_names_its_source_stops_nothing_and_ends_with_revocation(cluster, run_volary, tmp_path):
     save_config(tmp_path / "replica.toml", cluster.get_client_config(cluster.replica_ids[0]))
-    cluster.call(cluster.commit_versions())
-    cluster.call(publish_results(*connect_aggregator(cluster), {1: False}))
+    head = cluster.call(cluster.commit_versions()).head
+    cluster.call(publish_results(*connect_aggregator(cluster), {1: VersionResult(head.hash, is_equal=False)}))
     assert cluster.call(cluster.commit_versions()).head.version == 2
     assert f"check or revoke {AGGREGATOR_ID}" in run_volary("audit replica.toml", exit_code=1)
     cluster.call(revoke_member(cluster, AGGREGATOR_ID))
     assert json.loads(run_volary("status observer.toml --json"))["mismatched_versions"] == {}
-    assert run_volary("audit observer.toml").endswith("Audit passed.\n")
+    assert run_volary("audit admin.toml").endswith("Audit passed.\n")
 
 
 def test_invalid_report_is_refused(cluster):
@@ -115,4 +115,6 @@ def test_invalid_report_is_refused(cluster):
         with pytest.raises(RefusalError) as raised:
             cluster.call(client.put_verification_report(signed))
         assert raised.value.reason is expected_reason
+    with pytest.raises(IntegrityError, match="not in its chain"):
+        cluster.call(publish_results(client, signer, {1: VersionResult("0" * 64, is_equal=True)}))
     assert cluster.call(client.get_verification_reports()).reports == {}

@@ -10,7 +10,7 @@ from collections.abc import AsyncIterator
 from typing import NoReturn
 
 from volary.aggregator.recomputation import find_mismatch, read_remote_blobs
-from volary.aggregator.reports import authenticate_reports, publish_results
+from volary.aggregator.reports import VersionResult, authenticate_reports, publish_results
 from volary.aggregator.worker import compute_version
 from volary.client.store_client import StoreClient
 from volary.concurrency import run_periodically
@@ -35,7 +35,7 @@ class RemoteAggregator:
         self._signer = signer
         self._thread_count = thread_count
         self._proposed_hash: str | None = None
-        self._unpublished_results: dict[int, bool] = {}
+        self._unpublished_results: dict[int, VersionResult] = {}
         self._skipped_versions: set[int] = set()
         self._next_reminder_time = 0.0
 
@@ -98,7 +98,7 @@ class RemoteAggregator:
             logger.warning("version %d cannot be verified: %s", version, error, extra={"version": version})
             self._skipped_versions.add(version)
             return
-        self._unpublished_results[version] = mismatch is None
+        self._unpublished_results[version] = VersionResult(compute_hash(manifest), mismatch is None)
         if mismatch is None:
             logger.info("version verified", extra={"version": version})
         else:

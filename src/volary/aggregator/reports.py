@@ -1,14 +1,25 @@
 """Reads the members' verification reports, and adds results to this member's own."""
 
 from collections.abc import Mapping
+from dataclasses import dataclass
 
 from volary.client.store_client import StoreClient
 from volary.identity.certificates import read_identity
 from volary.identity.signatures import Signer, Verifier
+from volary.protocol.chain import Manifest
+from volary.protocol.encoding import compute_hash, decode_object
 from volary.protocol.errors import IntegrityError, Reason, RefusalError
+from volary.protocol.messages import MAX_MANIFESTS_PER_REQUEST
 from volary.protocol.verification import MAX_RANGE_COUNT, VERIFIER_ROLES, VerificationReport, VerificationReports
 from volary.protocol.version_ranges import collect_ranges, subtract_ranges
 from volary.retry import Backoff
+
+
+@dataclass(frozen=True)
+class VersionResult:
+    manifest_hash: str
+    is_equal: bool
+    """Whether the version equals its recomputation."""
 
 
 def authenticate_reports(verifier: Verifier, response: VerificationReports) -> dict[str, VerificationReport]:
@@ -22,15 +33,18 @@ def authenticate_reports(verifier: Verifier, response: VerificationReports) -> d
     return reports
 
 
-async def publish_results(client: StoreClient, signer: Signer, results: Mapping[int, bool]) -> None:
-    """Save whether each version equals its recomputation. A result replaces this member's earlier one."""
-    matched = collect_ranges(version for version, is_equal in results.items() if is_equal)
-    mismatched = collect_ranges(version for version, is_equal in results.items() if not is_equal)
+async def publish_results(client: StoreClient, signer: Signer, results: Mapping[int, VersionResult]) -> None:
+    """`results` is by version. A result replaces this member's earlier one."""
+    matched = collect_ranges(version for version, result in results.items() if result.is_equal)
+    mismatched = collect_ranges(version for version, result in results.items() if not result.is_equal)
     backoff = Backoff(client.timeout)
     while True:
         reports = authenticate_reports(client.verifier, await client.get_verification_reports())
         previous = reports.get(signer.identity.member_id) or VerificationReport(0, 0, "", (), ())
         head = (await client.poll_head(previous.head_version)).head
+        hashes = [(version, result.manifest_hash) for version, result in results.items()]
+        hashes += [(previous.head_version, previous.head_hash)] if previous.number else []
+        await _check_one_chain(client, [*hashes, (head.version, head.hash)])
         report = VerificationReport(
             number=previous.number + 1,
             head_version=head.version,
@@ -45,3 +59,16 @@ async def publish_results(client: StoreClient, signer: Signer, results: Mapping[
             if error.reason is not Reason.REPORT_CONFLICT or backoff.is_expired:
                 raise
             await backoff.wait()
+
+
+async def _check_one_chain(client: StoreClient, hashes: list[tuple[int, str]]) -> None:
+    """Otherwise a replica could show this member correct versions, and have it sign for the head of wrong ones."""
+    remaining, last_version, parent_hash = set(hashes), max(hashes)[0], None
+    for first in range(min(hashes)[0], last_version + 1, MAX_MANIFESTS_PER_REQUEST):
+        page = await client.get_manifests(first, min(last_version, first + MAX_MANIFESTS_PER_REQUEST - 1))
+        if parent_hash not in (None, decode_object(page[0], Manifest).parent):
+            break
+        remaining -= set(enumerate(map(compute_hash, page), first))
+        parent_hash = compute_hash(page[-1])
+    for version, manifest_hash in sorted(remaining):
+        raise IntegrityError(f"the store served version {version} with hash {manifest_hash}, which is not in its chain")

@@ -94,7 +94,7 @@ def _print_report(report: AuditReport, can_read_updates: bool) -> None:
         typer.echo(f"{finding.code}{location}: {finding.message}")
     unverified = merge_ranges((item.first, item.last) for item in report.unverified_ranges)
     details = {
-        "passed": "",
+        "passed": "" if report.are_records_checked else " the checks that this role can run",
         "incomplete": f": no finding, but nobody has verified {format_ranges(unverified)}",
         "failed": f": {len(report.findings)} findings",
     }

@@ -7,12 +7,12 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 
 from volary.aggregator.recomputation import find_mismatch
-from volary.aggregator.reports import authenticate_reports, publish_results
+from volary.aggregator.reports import VersionResult, authenticate_reports, publish_results
 from volary.client.store_client import StoreClient
 from volary.identity.signatures import Signer
 from volary.operations.chain_checker import Finding, FindingCode
 from volary.protocol.encoding import compute_hash
-from volary.protocol.errors import InputError, Reason, RefusalError, UnavailableError
+from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError, UnavailableError
 from volary.protocol.verification import VerificationReport, describe_alarm, find_unverified_versions
 from volary.protocol.version_ranges import VersionRanges, collect_ranges, subtract_ranges
 
@@ -33,8 +33,7 @@ class VersionCoverage:
         self._first_retained_version = first_retained_version
         self._skipped_versions: defaultdict[str, list[int]] = defaultdict(list)
         """By reason."""
-        self.results: dict[int, bool] = {}
-        """By version: whether it equals its recomputation."""
+        self.results: dict[int, VersionResult] = {}
         self.reports: dict[str, VerificationReport] = {}
         self.findings: list[Finding] = []
 
@@ -55,15 +54,17 @@ class VersionCoverage:
                     raise RefusalError(error.reason, f"version {version}: {error.message}") from error
                 self._skipped_versions[error.message].append(version)
                 continue
-            self.results[version] = mismatch is None
+            self.results[version] = VersionResult(compute_hash(manifest), mismatch is None)
             if mismatch is not None:
                 self.findings.append(Finding(FindingCode.WRONG_VERSION, version, mismatch))
 
     async def publish_results(self, signer: Signer) -> None:
-        """A failure must not hide the findings, so it is only logged."""
+        """An outage must not hide the findings, so it is only logged."""
         try:
             if self.results:
                 await publish_results(self._client, signer, self.results)
+        except IntegrityError as error:
+            self.findings.append(Finding(FindingCode.CHAIN_BROKEN, None, str(error)))
         except (RefusalError, UnavailableError) as error:
             logger.warning("the store did not save the results of this audit: %s", error)
 
@@ -81,7 +82,8 @@ class VersionCoverage:
 
     def _create_alarm_finding(self, member_id: str, versions: VersionRanges) -> Finding:
         message = describe_alarm(member_id, versions)
-        if not subtract_ranges(versions, collect_ranges(filter(self.results.get, self.results))):
+        confirmed = collect_ranges(version for version, result in self.results.items() if result.is_equal)
+        if not subtract_ranges(versions, confirmed):
             message += f"; this audit's recomputation agrees with the store, so check or revoke {member_id}"
         return Finding(FindingCode.REPORTED_MISMATCH, versions[0][0], message)
 
