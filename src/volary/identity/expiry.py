@@ -24,6 +24,13 @@ class ExpiryMonitor:
     def is_expired(self) -> bool:
         return datetime.now(UTC) >= self._expiry_time
 
+    async def log_expiry(self) -> None:
+        """Like `check_expiry`, for a replica, whose open connections outlast its certificate."""
+        try:
+            self.check_expiry()
+        except InputError as error:
+            logger.error("%s", error)
+
     def check_expiry(self) -> None:
         """Raise InputError once the certificate has expired. Warn once a day during its last 30 days."""
         if self.is_expired:

@@ -12,6 +12,7 @@ from collections.abc import Awaitable, Callable
 from typing import NoReturn
 
 from volary.concurrency import RETRYABLE_ERRORS, cancel_tasks, run_periodically
+from volary.identity.expiry import ExpiryMonitor
 from volary.identity.genesis import read_genesis_directory, read_initial_roster
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest, VersionRecord
@@ -28,6 +29,7 @@ RETENTION_INTERVAL = 3.0
 SCRUB_INTERVAL = 600.0
 INVENTORY_INTERVAL = 1.0
 PACK_INTERVAL = 30.0
+EXPIRY_INTERVAL = 60.0
 _STARTUP_CHAIN_CHECK_SECONDS = 1.0
 """The check of a longer chain continues while the replica serves, so that a restart does not delay commits."""
 
@@ -49,6 +51,7 @@ class ReplicaTasks:
             run_periodically(replica.peers.send_heartbeats, HEARTBEAT_INTERVAL),
             run_periodically(self._discover_roster, 1.0),
             run_periodically(trim_heap, TRIM_INTERVAL),
+            run_periodically(ExpiryMonitor(replica.config.credentials.certificate).log_expiry, EXPIRY_INTERVAL),
             run_periodically(self._when_ready(replica.publisher.publish_head), POLL_INTERVAL, replica.ledger.changed),
             run_periodically(self._when_ready(replica.scheduler.advance_chain), POLL_INTERVAL, replica.ledger.changed),
             run_periodically(self._when_ready(replica.repair.repair_pending_payloads), REPAIR_INTERVAL),
