@@ -15,8 +15,9 @@ from volary.fraud.evaluation.metrics import evaluate_model
 from volary.fraud.input.dataset import concatenate_datasets
 from volary.fraud.input.tabular import infer_schema, read_dataset
 from volary.fraud.model.network import DEFAULT_PARAMETER_COUNT, FraudModel, design_model
-from volary.fraud.training.baselines import compute_baselines
 from volary.fraud.training.optimizer import DEFAULT_STEP_COUNT, LocalOptimizer
+from volary.testbed.models import ModelSettings
+from volary.testbed.models.baselines import compute_baselines
 from volary.testbed.synthetic import create_generator
 
 BUFFER_SIZE = 8
@@ -52,7 +53,9 @@ def measure_model(data_directory, parameter_count, version_count, seed):
 
     start_time = time.process_time()
     pooled_banks = {bank: concatenate_datasets(datasets) for bank, datasets in banks.items()}
-    baselines = compute_baselines(specification, pooled_banks, test, seed)
+    baselines = compute_baselines(
+        ModelSettings(schema=schema, parameter_count=parameter_count, seed=seed), pooled_banks, test
+    )
     print_metrics("central", baselines.central)
     print_metrics("best single bank", baselines.best_single_bank)
     print(f"baselines: {time.process_time() - start_time:.0f} core-seconds")

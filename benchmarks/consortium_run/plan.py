@@ -8,7 +8,6 @@ import shutil
 import msgspec
 
 from volary.configuration import ClientConfig, load_config, save_config
-from volary.fraud.model.network import FraudModel
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Role, get_bank
 from volary.testbed.attacks import load_attack
@@ -17,6 +16,7 @@ from volary.testbed.data.workload import create_workload, save_workload
 from volary.testbed.launch.cluster import Cluster, list_replica_ids
 from volary.testbed.launch.monitor import MONITOR_ID
 from volary.testbed.launch.process_server import ProcessSpec
+from volary.testbed.models import create_model
 from volary.testbed.network import Network, Site
 from volary.testbed.reporting.output import RunPaths
 from volary.testbed.scenario.spec import Scenario
@@ -66,7 +66,7 @@ class Run:
         """Write what is too large to copy: version 0 for a replica, and the records of this machine's trainers."""
         role = self.plan.get_role(machine_index)
         if role is Role.REPLICA:
-            FraudModel(self.workload.specification).flat.tofile(get_genesis_model_path(self.paths))
+            create_model(self.workload.model_settings).read_values().tofile(get_genesis_model_path(self.paths))
         elif role is Role.TRAINER:
             banks = {get_bank(spec.name) for spec in self.plan.machines[machine_index]}
             self.save_datasets(banks, get_machine_paths(self.paths, machine_index))

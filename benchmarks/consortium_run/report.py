@@ -9,7 +9,6 @@ import numpy as np
 
 from benchmarks.consortium_run.machine import MachineResult
 from benchmarks.consortium_run.plan import get_machine_paths
-from volary.fraud.training.baselines import Baselines
 from volary.protocol.roster import Role, get_bank
 from volary.testbed.checking.history import (
     AppliedEvent,
@@ -21,6 +20,7 @@ from volary.testbed.checking.history import (
     read_history,
 )
 from volary.testbed.checking.record import RunRecord
+from volary.testbed.models.baselines import Baselines
 from volary.testbed.reporting.display import write_plot
 from volary.testbed.reporting.report import Measurements, create_report
 

@@ -11,11 +11,10 @@ import numpy as np
 from benchmarks.peers.selection import compute_work_seconds
 from benchmarks.peers.trial import AppflTrial, FlowerTrial
 from volary.configuration import Section, load_config
-from volary.fraud.model.network import FraudModel, decode_specification
-from volary.fraud.training.optimizer import LocalOptimizer
-from volary.testbed.data.workload import map_dataset
+from volary.testbed.data.workload import load_model_settings, map_dataset
 from volary.testbed.launch.attacker_process import AttackingTrainer
 from volary.testbed.launch.plan import TrainerPlan
+from volary.testbed.models.reference import ReferenceModel
 from volary.testbed.reporting.output import RunPaths
 
 
@@ -32,7 +31,7 @@ class NodePlan(Section, frozen=True, kw_only=True):
         return RunPaths(self.output_directory)
 
     def create_initial_model(self):
-        return FraudModel(decode_specification(self.paths.specification.read_bytes()))
+        return ReferenceModel(load_model_settings(self.paths)).network
 
 
 def load_plan(path):
@@ -44,18 +43,19 @@ class LocalWork:
 
     def __init__(self, plan):
         trainer, trial = plan.trainer, plan.trial
-        self.model = plan.create_initial_model()
         self._is_no_op = trial.is_no_op
         self._work_seconds = compute_work_seconds(trial, trainer.work_period_seconds)
         self.step_count = max(1, round(trainer.step_count * self._work_seconds / trainer.work_period_seconds))
         dataset = map_dataset(plan.paths.get_dataset_directory(trainer.member_id))
+        settings = load_model_settings(plan.paths)
         config = msgspec.structs.replace(
-            trainer.optimizer, learning_rate=trial.learning_rate or trainer.optimizer.learning_rate
+            settings.optimizer, learning_rate=trial.learning_rate or settings.optimizer.learning_rate
         )
-        self._optimizer = LocalOptimizer(
-            self.model, dataset, np.random.default_rng([trainer.seed, trainer.index]), config
-        )
-        self._attacker = trainer.attack and AttackingTrainer(trainer, trainer.attack, self._optimizer)
+        model = ReferenceModel(msgspec.structs.replace(settings, optimizer=config))
+        self.model = model.network
+        honest = model.create_optimizer(dataset, np.random.default_rng([trainer.seed, trainer.index]))
+        self._attacker = trainer.attack and AttackingTrainer(trainer, trainer.attack, model, honest, dataset)
+        self._optimizer = self._attacker.optimizer if self._attacker else honest
 
     def train_model(self, base):
         """Return the trained model, valid until the next call, after the work time has passed."""
@@ -64,7 +64,7 @@ class LocalWork:
         deadline = time.monotonic() + self._work_seconds
         flat = self.model.flat
         flat[:] = base
-        (self._attacker or self._optimizer).run_steps(self.step_count)
+        self._optimizer.run_steps(self.step_count)
         if self._attacker:
             np.add(base, self._attacker.craft_update(flat - base, base), out=flat)
         time.sleep(max(0.0, deadline - time.monotonic()))

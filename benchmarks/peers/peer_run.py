@@ -18,8 +18,6 @@ from benchmarks.peers.selection import select_trainers
 from benchmarks.peers.trial import Result, RunRequest
 from volary.configuration import save_config
 from volary.fraud.evaluation.metrics import evaluate_model
-from volary.fraud.model.network import FraudModel
-from volary.fraud.training.baselines import Baselines
 from volary.protocol.roster import get_bank
 from volary.testbed.data.workload import create_workload, save_workload
 from volary.testbed.launch.baseline_process import write_baselines
@@ -27,6 +25,8 @@ from volary.testbed.launch.cluster import TRAINER_NICENESS, describe_exit, plan_
 from volary.testbed.launch.monitor import EVALUATION_CPU_SHARE
 from volary.testbed.launch.process_server import ProcessSpec
 from volary.testbed.launch.processes import LaunchError, open_process_pool
+from volary.testbed.models.baselines import Baselines
+from volary.testbed.models.reference import ReferenceModel
 from volary.testbed.network import Network, ShapedNetwork, enter_private_network
 from volary.testbed.reporting.output import RunPaths, claim_output_directory
 from volary.testbed.reporting.report import TARGET_SHARE, CurvePoint
@@ -51,10 +51,12 @@ def load_target_auprc(request, paths):
 def evaluate_versions(reader, workload, start_time):
     """Return the curve once the server has exited. Evaluation gets the same CPU share as in the test bed."""
     core_share, curve = min(1.0, EVALUATION_CPU_SHARE * len(os.sched_getaffinity(0))), []
+    model = ReferenceModel(workload.model_settings)
     while version := reader.read_next_version():
         header, flat = version
         start_cpu_seconds = time.thread_time()
-        metrics = evaluate_model(FraudModel(workload.specification, flat), workload.test_data)
+        model.write_values(flat)
+        metrics = evaluate_model(model.network, workload.test_data)
         curve.append(CurvePoint(header.time - start_time, header.version, metrics.auprc, metrics.balanced_accuracy))
         time.sleep((time.thread_time() - start_cpu_seconds) * (1 / core_share - 1))
     return curve
@@ -75,7 +77,7 @@ class PeerRun:
         self._address = network.sites[get_bank(_SERVER_ID)].address, network.reserve_port()
         topology = workload.topology
         plans = {name: plan_trainer(request.scenario, workload, paths, name) for name in topology.trainer_ids}
-        selected_ids = select_trainers(request.trial, plans, topology, workload.specification.parameter_count)
+        selected_ids = select_trainers(request.trial, plans, topology, workload.parameter_count)
         if not selected_ids:
             raise LaunchError(f"max_cycle_seconds={request.trial.max_cycle_seconds} selects no trainer")
         self.trainer_plans = [plans[trainer_id] for trainer_id in selected_ids]

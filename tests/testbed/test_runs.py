@@ -1,3 +1,4 @@
+import inspect
 import os
 import signal
 import subprocess
@@ -8,7 +9,9 @@ import psutil
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+import safetensors.numpy
 
+from tests.support import models
 from tests.support.testbed import create_command, create_environment, read_lines, read_report, run_testbed
 from volary.fraud.evaluation.metrics import evaluate_model
 from volary.fraud.input.tabular import read_dataset
@@ -42,6 +45,16 @@ def send_nan(own_update, colluder_updates, model, rng):
 
 def raise_error(own_update, colluder_updates, model, rng):
     raise RuntimeError("error in the attack")
+"""
+USER_LOOP = """
+class LoopModel(LinearModel):
+    def run_loop(self, trainer, optimizer, pace):
+        open("loop-started", "w").close()
+        trainer.synchronize()
+        for step in pace.iterate_steps(trainer):
+            optimizer.run_steps(1)
+            if step % pace.step_count == 0:
+                trainer.submit()
 """
 
 
@@ -93,6 +106,17 @@ def test_data_directory_with_user_attack(tmp_path):
     assert evaluate_model(model, test_data).auprc == pytest.approx(report["auprc"], abs=1e-4)
 
 
+def test_user_model_trains_with_its_own_loop_under_attack(tmp_path):
+    (tmp_path / "user_model.py").write_text(inspect.getsource(models) + USER_LOOP)
+    options = ["--model", "user_model:LoopModel", "--attack", "label_flip"]
+    result = run_testbed(tmp_path, f"duration_seconds = 5\n{SMALL_CONSORTIUM}{EMBEDDED_STORE}", *options)
+    report = read_report(tmp_path, result)
+    assert report["model"] == "user_model:LoopModel" and (tmp_path / "loop-started").exists()
+    assert min(report["auprc"], report["central_auprc"]) > 2 * report["curve"][0]["auprc"]
+    assert report["attacker_update_share"] > 0
+    assert safetensors.numpy.load_file(tmp_path / "output/model.safetensors")["weights"].any()
+
+
 def test_error_in_user_attack_fails_the_run(tmp_path):
     (tmp_path / "user_attack.py").write_text(USER_ATTACK)
     scenario = f"duration_seconds = 1000\n{SMALL_CONSORTIUM}{EMBEDDED_STORE}"
@@ -103,7 +127,11 @@ def test_error_in_user_attack_fails_the_run(tmp_path):
 
 @pytest.mark.parametrize(
     ("options", "expected_text"),
-    [(["--attack", "other"], "sign_flip"), (["--data-directory", "missing"], "<bank>/<trainer>.parquet")],
+    [
+        (["--attack", "other"], "sign_flip"),
+        (["--model", "builtins:repr"], "returned a str"),
+        (["--data-directory", "missing"], "<bank>/<trainer>.parquet"),
+    ],
 )
 def test_bad_option_is_refused_before_any_output(tmp_path, options, expected_text):
     result = run_testbed(tmp_path, f"duration_seconds = 1\n{EMBEDDED_STORE}", *options)

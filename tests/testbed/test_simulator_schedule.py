@@ -120,6 +120,18 @@ def test_starving_buffer_takes_partial_work():
     assert np.median(count_local_steps(steps)) < STEP_COUNT
 
 
+def test_loop_that_ignores_requests_for_work_keeps_its_step_rate(monkeypatch):
+    def run_loop(model, trainer, optimizer, pace):
+        trainer.synchronize()
+        for step in pace.iterate_steps(trainer):
+            assert step <= 1 + pace.get_time() * pace.step_count / pace.work_period_seconds
+            optimizer.run_steps(1)
+
+    monkeypatch.setattr(StepCounter, "run_loop", run_loop)
+    assert record_steps()[1] == []
+    assert all(model.value for model in StepCounter.instances[1:])
+
+
 @pytest.mark.parametrize("is_synchronizing", [False, True])
 def test_only_a_synchronizing_loop_moves_its_work_onto_later_versions(is_synchronizing):
     step_counts = count_local_steps(record_steps(is_synchronizing=is_synchronizing)[1])

@@ -4,9 +4,9 @@ import pyarrow.parquet
 import pytest
 
 from volary.fraud.input.tabular import read_dataset
-from volary.fraud.model.network import design_model
-from volary.fraud.training.baselines import compute_baselines, pool_datasets
 from volary.protocol.errors import InputError
+from volary.testbed.models import ModelSettings
+from volary.testbed.models.baselines import compute_baselines, pool_datasets
 from volary.testbed.synthetic import GENERATORS, create_generator
 
 
@@ -68,7 +68,9 @@ def test_unknown_generator_is_refused():
 def test_pooled_training_clearly_beats_the_best_single_bank(name):
     generator = create_generator(name, seed=0, bank_count=8, mean_record_count=30_000)
     banks = {f"bank{bank}": generator.generate_trainer_data(bank, 0) for bank in range(8)}
-    baselines = compute_baselines(design_model(generator.schema, 50_000), banks, generator.generate_test_data(20_000))
+    baselines = compute_baselines(
+        ModelSettings(schema=generator.schema, parameter_count=50_000), banks, generator.generate_test_data(20_000)
+    )
     assert 0.8 * baselines.central.auprc > baselines.best_single_bank.auprc + 0.1 > 0.25
 
 

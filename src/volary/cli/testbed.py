@@ -44,12 +44,17 @@ def run_testbed(
     attack: Annotated[
         str | None, typer.Option(metavar="none|NAME|module:function", help="Replaces the scenario's attack.")
     ] = None,
+    model: Annotated[
+        str | None, typer.Option(metavar="reference|mlp|residual|module:factory", help="Replaces the scenario's model.")
+    ] = None,
     keep_state: Annotated[bool, typer.Option("--keep-state", help="Keep the nodes' keys and data in state/.")] = False,
 ) -> None:
     """Run a scenario with every node as its own process. Exits with code 1 if a promise was broken."""
     scenario = _load_scenario(scenario_path, seed)
     if attack is not None:
         scenario = replace(scenario, attack=replace(scenario.attack, name=attack))
+    if model is not None:
+        scenario = replace(scenario, model=replace(scenario.model, name=model))
     _append_search_directory("PATH", _TOOLS_DIRECTORY)
     if scenario.store.backend == "etcd" and shutil.which("etcd") is None:
         raise InputError(
@@ -58,7 +63,7 @@ def run_testbed(
         )
     if scenario.links is not None:
         enter_private_network()
-    if ":" in scenario.attack.name:
+    if ":" in scenario.attack.name + scenario.model.name:
         sys.path.append(os.getcwd())
         _append_search_directory("PYTHONPATH", Path.cwd())
     output_directory = output_directory or _name_output_directory(scenario_path)

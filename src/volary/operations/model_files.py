@@ -6,7 +6,6 @@ from typing import Any
 
 import numpy as np
 import safetensors
-import safetensors.numpy
 from numpy.typing import NDArray
 
 from volary.codec.layout import FloatArray, Layout
@@ -15,6 +14,7 @@ from volary.fraud.model.files import APPLICATION_KEY, VERSION_KEY
 from volary.protocol.chain import Genesis, Manifest
 from volary.protocol.encoding import compute_hash, encode_object
 from volary.protocol.errors import InputError
+from volary.tensor_files import encode_tensors
 
 EXPORT_FORMAT_VERSION = 1
 
@@ -60,7 +60,7 @@ def write_version(path: Path, manifest: Manifest, genesis: Genesis, model: Float
         "hash": compute_hash(encode_object(manifest)),
         APPLICATION_KEY: application,
     }
-    write_file_atomically(path, safetensors.numpy.save(Layout(genesis.tensor_shapes).split(model), metadata))
+    write_file_atomically(path, encode_tensors(Layout(genesis.tensor_shapes).split(model), metadata))
 
 
 def _decode_tensor(name: str, entry: dict[str, Any]) -> FloatArray:

@@ -3,15 +3,18 @@
 import dataclasses
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from volary.fraud.input.dataset import Dataset, concatenate_datasets
-from volary.fraud.model.network import ModelSpecification, design_model, encode_specification
+from volary.fraud.input.schema import FeatureSchema
 from volary.protocol.errors import InputError
 from volary.protocol.roster import get_bank
 from volary.testbed.data.trainer_files import find_trainer_files
+from volary.testbed.models import ModelSettings, create_model
 from volary.testbed.reporting.output import RunPaths
 from volary.testbed.scenario.spec import Scenario
 from volary.testbed.scenario.topology import Topology, create_topology
@@ -23,13 +26,17 @@ TEST_FILE_NAME = "test.parquet"
 @dataclass(frozen=True)
 class Workload:
     topology: Topology
-    specification: ModelSpecification
+    model_settings: ModelSettings
     test_data: Dataset
     load_trainer_data: Callable[[str], Dataset]
     rare_patterns: tuple[int, ...] = ()
     """Fraud patterns that only slow banks hold."""
     target_pattern: int | None = None
     """The pattern that a backdoor attack hides. Files carry no patterns."""
+
+    @cached_property
+    def parameter_count(self) -> int:
+        return create_model(self.model_settings).layout.size
 
 
 def create_workload(scenario: Scenario, data_directory: Path | None = None) -> Workload:
@@ -39,6 +46,16 @@ def create_workload(scenario: Scenario, data_directory: Path | None = None) -> W
         source = "`data.test_record_count`" if data_directory is None else data_directory / TEST_FILE_NAME
         raise InputError(f"{source}: {labels.sum()} of {len(labels)} test rows are fraud, expected both classes")
     return workload
+
+
+def _create_model_settings(scenario: Scenario, schema: FeatureSchema) -> ModelSettings:
+    return ModelSettings(
+        name=scenario.model.name,
+        schema=schema,
+        parameter_count=scenario.model.parameter_count,
+        seed=scenario.seed,
+        optimizer=scenario.work.optimizer,
+    )
 
 
 def _generate_workload(scenario: Scenario) -> Workload:
@@ -58,7 +75,7 @@ def _generate_workload(scenario: Scenario) -> Workload:
 
     return Workload(
         topology=topology,
-        specification=design_model(generator.schema, scenario.model.parameter_count, scenario.seed),
+        model_settings=_create_model_settings(scenario, generator.schema),
         test_data=generator.generate_test_data(scenario.data.test_record_count),
         load_trainer_data=generate_trainer_data,
         rare_patterns=generator.rare_patterns,
@@ -84,7 +101,7 @@ def _read_workload(scenario: Scenario, directory: Path) -> Workload:
 
     return Workload(
         topology=create_topology(scenario, list(paths)),
-        specification=design_model(schema, scenario.model.parameter_count, scenario.seed),
+        model_settings=_create_model_settings(scenario, schema),
         test_data=read_dataset(directory / TEST_FILE_NAME, schema),
         load_trainer_data=read_trainer_data,
     )
@@ -92,7 +109,7 @@ def _read_workload(scenario: Scenario, directory: Path) -> Workload:
 
 def save_workload(workload: Workload, paths: RunPaths) -> None:
     """Write what the trainers and the baselines read."""
-    paths.specification.write_bytes(encode_specification(workload.specification))
+    paths.model_settings.write_bytes(msgspec.json.encode(workload.model_settings))
     _save_dataset(paths.test_data, workload.test_data)
     frauds = []
     for trainer_id in workload.topology.trainer_ids:
@@ -100,6 +117,10 @@ def save_workload(workload: Workload, paths: RunPaths) -> None:
         _save_dataset(paths.get_dataset_directory(trainer_id), dataset)
         frauds.append(dataset.select_rows(dataset.labels))
     _save_dataset(paths.frauds, concatenate_datasets(frauds))
+
+
+def load_model_settings(paths: RunPaths) -> ModelSettings:
+    return msgspec.json.decode(paths.model_settings.read_bytes(), type=ModelSettings)
 
 
 def _save_dataset(directory: Path, dataset: Dataset) -> None:

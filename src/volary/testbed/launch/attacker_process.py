@@ -7,12 +7,12 @@ import numpy as np
 
 from volary.codec.layout import FloatArray
 from volary.codec.sparse import encode_update, encode_with_feedback
-from volary.fraud.input.dataset import NO_PATTERN
-from volary.fraud.training.loop import Controller
-from volary.fraud.training.optimizer import LocalOptimizer
+from volary.fraud.input.dataset import NO_PATTERN, Dataset
 from volary.testbed.attacks import Attacker, Coalition, load_attack
+from volary.testbed.attacks.training import AttackingOptimizer
 from volary.testbed.data.workload import map_dataset
 from volary.testbed.launch.plan import AttackPlan, TrainerPlan
+from volary.testbed.models import Model, Optimizer
 from volary.testbed.reporting.output import RunPaths
 from volary.trainer.accumulator import UpdateDraft
 
@@ -34,38 +34,19 @@ class CoalitionFiles:
 
 
 class AttackingTrainer:
-    """Takes the place of the optimizer, the controller and the encoder of an honest trainer."""
+    """Provides the optimizer and the encoder that replace those of an honest trainer."""
 
     def __init__(
-        self,
-        plan: TrainerPlan,
-        attack_plan: AttackPlan,
-        optimizer: LocalOptimizer,
-        controller: Controller | None = None,
+        self, plan: TrainerPlan, attack_plan: AttackPlan, model: Model, honest: Optimizer, dataset: Dataset
     ) -> None:
-        paths = RunPaths(plan.output_directory)
-        tensor_shapes = optimizer.model.specification.tensor_shapes
-        attack = load_attack(attack_plan.name)
-        self._attacker = Attacker(attack, tensor_shapes, attack_plan.index, attack_plan.count, plan.seed)
-        self._optimizer, self._controller = optimizer, controller
+        paths, attack = RunPaths(plan.output_directory), load_attack(attack_plan.name)
+        self._attacker = Attacker(attack, model.layout.tensor_shapes, attack_plan.index, attack_plan.count, plan.seed)
         self._coalition_files = CoalitionFiles(paths.coalitions, attack_plan)
         self._start_time = paths.start_marker.stat().st_mtime
         self._duration_seconds = plan.duration_seconds
         target_pattern = NO_PATTERN if attack_plan.target_pattern is None else attack_plan.target_pattern
-        self._attack_optimizer = self._attacker.create_optimizer(optimizer, map_dataset(paths.frauds), target_pattern)
-
-    def start_update(self) -> None:
-        """An active attacker runs plain steps, with no drift correction or pattern emphasis."""
-        if self._controller is not None and not self._attacker.is_active(self._get_progress()):
-            self._controller.start_update()
-
-    def finish_update(self) -> None:
-        if self._controller is not None:
-            self._controller.finish_update()
-
-    def run_steps(self, step_count: int) -> None:
-        is_active = self._attacker.is_active(self._get_progress())
-        (self._attack_optimizer if is_active else self._optimizer).run_steps(step_count)
+        poisoned = self._attacker.poison_optimizer(model, honest, dataset, map_dataset(paths.frauds), target_pattern)
+        self.optimizer = AttackingOptimizer(honest, poisoned, lambda: self._attacker.is_active(self._get_progress()))
 
     def encode_draft(self, draft: UpdateDraft) -> tuple[bytes, int]:
         """The codec has no NaN or infinity, so they are sent as zero and as its largest magnitude."""

@@ -9,7 +9,6 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from volary.configuration import ClientConfig, Section, save_config
-from volary.fraud.model.network import FraudModel, encode_specification
 from volary.identity.provisioning import DEFAULT_ADMIN_ID, Consortium, MemberSpec, provision_consortium
 from volary.identity.roster import parse_url
 from volary.protocol.roster import Role, get_bank
@@ -22,6 +21,7 @@ from volary.testbed.launch.nodes import Node
 from volary.testbed.launch.plan import AttackPlan, TrainerPlan
 from volary.testbed.launch.process_server import ExitEvent, ProcessSpec
 from volary.testbed.launch.processes import COMMAND_ENTRY_POINT, LaunchError, ProcessPool
+from volary.testbed.models import create_model
 from volary.testbed.network import LOOPBACK, Network, Site
 from volary.testbed.reporting.output import RunPaths
 from volary.testbed.scenario.spec import Scenario
@@ -69,7 +69,6 @@ def plan_trainer(scenario: Scenario, workload: Workload, paths: RunPaths, member
         index=topology.trainer_ids.index(member_id),
         work_period_seconds=work_period,
         step_count=scenario.work.step_count,
-        optimizer=scenario.work.optimizer,
         duration_seconds=scenario.duration_seconds,
         attack=attack_plan,
     )
@@ -97,7 +96,7 @@ class Cluster:
     replica_urls: dict[str, str] = field(init=False)
 
     def __post_init__(self) -> None:
-        topology, specification = self.workload.topology, self.workload.specification
+        topology, model = self.workload.topology, create_model(self.workload.model_settings)
         replica_ids, aggregator_ids = list_replica_ids(self.scenario), list_aggregator_ids(self.scenario)
         self.replica_urls = {member_id: self._reserve_url(self.get_site(member_id)) for member_id in replica_ids}
         replicas = [self._specify_replica(member_id) for member_id in replica_ids]
@@ -108,7 +107,7 @@ class Cluster:
             MemberSpec(MONITOR_ID, Role.AGGREGATOR),
             *([MemberSpec(AUDITOR_ID, Role.AGGREGATOR)] if self.scenario.is_audited else []),
         ]
-        tensors, application = FraudModel(specification).tensors, encode_specification(specification)
+        tensors, application = model.layout.split(model.read_values()), model.application
         directory = self.paths.state / "consortium"
         self.consortium = provision_consortium(directory, members, tensors, topology.parameters, application)
         save_config(self.paths.admin_config, self.create_client_config(DEFAULT_ADMIN_ID))

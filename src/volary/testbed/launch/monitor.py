@@ -3,22 +3,26 @@
 import asyncio
 import contextlib
 import os
+import threading
 import time
 from collections.abc import Iterable
+from pathlib import Path
 
 import msgspec
 
 from volary.client.store_client import POLL_SECONDS, StoreClient
-from volary.codec.layout import Layout
+from volary.codec.layout import FloatArray
 from volary.codec.snapshot import describe_snapshot
 from volary.codec.sparse import apply_delta
-from volary.fraud.evaluation.metrics import Metrics, evaluate_model
+from volary.files import write_file_atomically
+from volary.fraud.evaluation.metrics import Metrics, compute_metrics
 from volary.fraud.input.dataset import Dataset
-from volary.fraud.model.network import FraudModel, ModelSpecification
+from volary.fraud.model.files import APPLICATION_KEY, VERSION_KEY
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest, VersionRecord
 from volary.protocol.encoding import compute_hash, decode_object
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
+from volary.tensor_files import encode_tensors
 from volary.testbed.checking.history import (
     ChainEntry,
     HistoryWriter,
@@ -27,6 +31,7 @@ from volary.testbed.checking.history import (
     compute_model_hash,
     create_chain_entry,
 )
+from volary.testbed.models import ModelSettings, create_model
 
 MONITOR_ID = "testbed/monitor"
 
@@ -41,18 +46,20 @@ class Evaluation(msgspec.Struct, frozen=True):
 
 
 class ChainMonitor:
-    """`model` is always the model of the last entry of `chain`."""
+    """`values` is always the model of the last entry of `chain`."""
 
     def __init__(
-        self, client: StoreClient, history: HistoryWriter, specification: ModelSpecification, test_data: Dataset
+        self, client: StoreClient, history: HistoryWriter, settings: ModelSettings, test_data: Dataset
     ) -> None:
-        self.model = FraudModel(specification)
+        self._model = create_model(settings)
+        self._evaluation_lock = threading.Lock()
+        self.values = self._model.read_values()
         self.chain: list[ChainEntry] = []
         self.evaluations: list[Evaluation] = []
         self._client = client
         self._history = history
         self._test_data = test_data
-        self._layout = Layout(specification.tensor_shapes)
+        self._layout = self._model.layout
         self._chain_changed = asyncio.Condition()
 
     @property
@@ -85,9 +92,12 @@ class ChainMonitor:
     async def evaluate_newest_version(self) -> None:
         version = self.version
         if not self.evaluations or self.evaluations[-1].version < version:
-            model = FraudModel(self.model.specification, self.model.flat.copy())
-            metrics = await asyncio.to_thread(evaluate_model, model, self._test_data)
+            metrics = await asyncio.to_thread(self._evaluate_values, self.values.copy())
             self.evaluations.append(Evaluation(version, metrics))
+
+    def save_model(self, path: Path) -> None:
+        metadata = {APPLICATION_KEY: self._model.application.decode(), VERSION_KEY: str(self.version)}
+        write_file_atomically(path, encode_tensors(self._layout.split(self.values), metadata))
 
     async def resolve_updates(self, update_ids: Iterable[str], min_version: int, timeout: float) -> None:
         """Record the outcome of each update that is in no version yet, and follow the chain as far as they reach.
@@ -100,6 +110,12 @@ class ChainMonitor:
                 for update_id in sorted(set(update_ids) - resolved_ids):
                     min_version = max(min_version, await self._record_outcome(update_id) or 0)
                 await self.wait_for_version(min_version)
+
+    def _evaluate_values(self, values: FloatArray) -> Metrics:
+        """The lock is needed because the thread of a cancelled evaluation keeps running."""
+        with self._evaluation_lock:
+            self._model.write_values(values)
+            return compute_metrics(self._model.compute_scores(self._test_data), self._test_data)
 
     async def _record_outcome(self, update_id: str) -> int | None:
         while True:
@@ -122,8 +138,8 @@ class ChainMonitor:
         delta = manifest.delta_hash and await self._client.get_blob(BlobKind.DELTA, manifest.delta_hash)
         async with self._chain_changed:
             if delta:
-                apply_delta(self._layout, self.model.flat, delta)
+                apply_delta(self._layout, self.values, delta)
             version_hash = compute_hash(encoded_manifest)
-            model_hash = compute_model_hash(describe_snapshot(manifest.version, self.model.flat))
+            model_hash = compute_model_hash(describe_snapshot(manifest.version, self.values))
             self.chain.append(create_chain_entry(manifest, version_hash, record, read_time, model_hash))
             self._chain_changed.notify_all()

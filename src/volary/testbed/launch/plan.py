@@ -3,7 +3,6 @@
 from pathlib import Path
 
 from volary.configuration import Section
-from volary.fraud.training.optimizer import OptimizerConfig
 
 
 class AttackPlan(Section, frozen=True, kw_only=True):
@@ -22,6 +21,5 @@ class TrainerPlan(Section, frozen=True, kw_only=True):
     index: int
     work_period_seconds: float
     step_count: int
-    optimizer: OptimizerConfig
     duration_seconds: float
     attack: AttackPlan | None = None

@@ -14,8 +14,6 @@ from rich.console import Console
 from threadpoolctl import threadpool_limits
 
 from volary.client.store_client import StoreClient
-from volary.fraud.model.files import save_model
-from volary.fraud.training.baselines import Baselines
 from volary.limits import raise_descriptor_limit
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Role
@@ -41,6 +39,9 @@ from volary.testbed.launch.monitor import MONITOR_ID, ChainMonitor
 from volary.testbed.launch.nodes import Node
 from volary.testbed.launch.process_server import ExitEvent, ProcessSpec
 from volary.testbed.launch.processes import LaunchError, open_process_pool
+from volary.testbed.models import REFERENCE_MODEL
+from volary.testbed.models.baselines import Baselines
+from volary.testbed.models.registry import get_module_name
 from volary.testbed.network import Network, ShapedNetwork
 from volary.testbed.reporting.display import show_progress, write_plot
 from volary.testbed.reporting.output import RunPaths, claim_output_directory
@@ -68,7 +69,10 @@ def run_scenario(scenario: Scenario, options: RunOptions, console: Console) -> R
     workload = create_workload(scenario, options.data_directory)
     if attack.needs_target_rows and workload.target_pattern is None:
         raise InputError(f"attack {attack.name} needs synthetic data: files do not say which pattern a fraud has")
+    if attack.needs_reference_model and scenario.model.name != REFERENCE_MODEL:
+        raise InputError(f"attack {attack.name} needs the reference model, and the model is {scenario.model.name!r}")
     _check_memory(workload)
+    description = _describe_run(scenario, workload)
     raise_descriptor_limit()
     paths = RunPaths(options.output_directory)
     link_rates = get_link_rates(scenario, workload.topology)
@@ -78,7 +82,7 @@ def run_scenario(scenario: Scenario, options: RunOptions, console: Console) -> R
         contextlib.closing(HistoryWriter(paths.history)) as history,
         threadpool_limits(1),
     ):
-        console.print(_describe_run(scenario, workload), soft_wrap=True)
+        console.print(description, soft_wrap=True)
         save_workload(workload, paths)
         try:
             measurements = asyncio.run(_Run(scenario, workload, paths, console).measure(network, history))
@@ -92,7 +96,7 @@ def run_scenario(scenario: Scenario, options: RunOptions, console: Console) -> R
 
 
 def _check_memory(workload: Workload) -> None:
-    trainer_count, parameter_count = len(workload.topology.trainer_ids), workload.specification.parameter_count
+    trainer_count, parameter_count = len(workload.topology.trainer_ids), workload.model_settings.parameter_count
     required_bytes = trainer_count * (_TRAINER_BASE_BYTES + _TRAINER_BYTES_PER_PARAMETER * parameter_count)
     if required_bytes > (total_bytes := os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")):
         raise InputError(
@@ -113,7 +117,7 @@ def _describe_run(scenario: Scenario, workload: Workload) -> str:
     return (
         f"Replicas: {scenario.store.replica_count}. Aggregators: {scenario.store.aggregator_count}.\n"
         f"Trainers: {len(topology.trainer_ids)} in {len(topology.trainers_by_bank)} banks, {attackers}.\n"
-        f"Model: {workload.specification.parameter_count:,} parameters. K = {parameters.buffer_size}, "
+        f"Model: {scenario.model.name}, {workload.parameter_count:,} parameters. K = {parameters.buffer_size}, "
         f"f = {parameters.max_byzantine_count}, S = {parameters.max_staleness}."
     )
 
@@ -139,7 +143,8 @@ class _Run:
         self._has_fatal_exit = asyncio.Event()
 
     async def measure(self, network: Network, history: HistoryWriter) -> Measurements:
-        async with open_process_pool([TRAINER_MODULE]) as pool, _run_in_background(self._raise_fatal_exit()):
+        module_names = [TRAINER_MODULE, get_module_name(self._scenario.model.name)]
+        async with open_process_pool(module_names) as pool, _run_in_background(self._raise_fatal_exit()):
             cluster = Cluster(
                 scenario=self._scenario,
                 workload=self._workload,
@@ -156,7 +161,7 @@ class _Run:
                     monitor = await self._run_cluster(cluster)
                 if not baselines.done():
                     self._console.print("Waiting for the baselines to finish training.")
-        save_model(self._paths.model, monitor.model, monitor.version)
+        monitor.save_model(self._paths.model)
         return Measurements(
             record=RunRecord(read_history(self._paths.history), monitor.chain),
             evaluations=monitor.evaluations,
@@ -182,7 +187,7 @@ class _Run:
         await cluster.start_replicas()
         cluster.start_nodes(Role.AGGREGATOR)
         async with StoreClient(cluster.create_client_config(MONITOR_ID)) as client:
-            monitor = ChainMonitor(client, cluster.history, self._workload.specification, self._workload.test_data)
+            monitor = ChainMonitor(client, cluster.history, self._workload.model_settings, self._workload.test_data)
             async with _run_in_background(monitor.follow_chain()), self._open_auditor(cluster) as auditor:
                 await self._wait_for_store(monitor)
                 await self._train_model(cluster, monitor, auditor)

@@ -1,24 +1,25 @@
-"""A trainer of the test bed: the product's SDK and training loop, with every event written to the history."""
+"""A trainer of the test bed: the product's SDK and a model's training loop, with every event written to the history."""
 
+import contextlib
 import functools
-from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
 
 from volary.codec.snapshot import describe_snapshot
 from volary.configuration import load_config
-from volary.fraud.model.network import FraudModel, decode_specification
-from volary.fraud.training.controller import UpdateController
-from volary.fraud.training.loop import Controller, Optimizer, WorkSchedule, run_training
-from volary.fraud.training.optimizer import LocalOptimizer
 from volary.logs import configure_logging
+from volary.protocol.errors import UnavailableError
+from volary.testbed.attacks.training import join_next_buffer
 from volary.testbed.checking import history
-from volary.testbed.data.workload import map_dataset
+from volary.testbed.data.workload import load_model_settings, map_dataset
 from volary.testbed.launch.attacker_process import AttackingTrainer
 from volary.testbed.launch.plan import TrainerPlan
+from volary.testbed.models import Model, Optimizer, Pace, create_model
+from volary.testbed.models.reference import ReferenceModel
 from volary.testbed.reporting.output import RunPaths
 from volary.trainer import events
+from volary.trainer.accumulator import Encoder
 from volary.trainer.trainer import Trainer
 
 
@@ -27,42 +28,48 @@ def run_trainer(config_path: str, plan_path: str) -> None:
     configure_logging()
     plan = load_config(Path(plan_path), TrainerPlan)
     paths = RunPaths(plan.output_directory)
-    model = FraudModel(decode_specification(paths.specification.read_bytes()))
-    dataset = map_dataset(paths.get_dataset_directory(plan.member_id))
-    rng = np.random.default_rng([plan.seed, plan.index])
-    optimizer = LocalOptimizer(model, dataset, rng, plan.optimizer)
-    controller = UpdateController(optimizer, rng)
-    attacker = None if plan.attack is None else AttackingTrainer(plan, plan.attack, optimizer, controller)
-    writer = history.HistoryWriter(paths.history)
-    observer = functools.partial(record_trainer_event, writer, plan.member_id)
-    encoder = None if attacker is None else attacker.encode_draft
-    with Trainer(Path(config_path), model.tensors, observer=observer, encoder=encoder) as trainer:
-        if attacker is not None and plan.attack is not None and plan.attack.is_in_every_buffer:
-            join_every_buffer(trainer, attacker, attacker, plan.step_count)
-        schedule = WorkSchedule(step_count=plan.step_count, work_period_seconds=plan.work_period_seconds)
-        recorder = ModelRecorder(writer, plan.member_id, model)
-        run_training(trainer, attacker or optimizer, schedule, recorder, controller=attacker or controller)
+    model, dataset = create_model(load_model_settings(paths)), map_dataset(paths.get_dataset_directory(plan.member_id))
+    optimizer, encoder = model.create_optimizer(dataset, np.random.default_rng([plan.seed, plan.index])), None
+    if plan.attack is not None:
+        attacker = AttackingTrainer(plan, plan.attack, model, optimizer, dataset)
+        optimizer, encoder = attacker.optimizer, attacker.encode_draft
+    with RecordingTrainer(Path(config_path), plan, model, history.HistoryWriter(paths.history), encoder) as trainer:
+        trainer.train_model(optimizer)
 
 
-@dataclass(frozen=True)
-class ModelRecorder:
-    writer: history.HistoryWriter
-    trainer_id: str
-    model: FraudModel
+class RecordingTrainer(Trainer):
+    def __init__(
+        self, config_path: Path, plan: TrainerPlan, model: Model, writer: history.HistoryWriter, encoder: Encoder | None
+    ) -> None:
+        observer = functools.partial(record_trainer_event, writer, plan.member_id)
+        super().__init__(config_path, model.parameters, observer, encoder)
+        self._plan, self._trained_model, self._writer = plan, model, writer
 
-    def check_version(self, version: int) -> None:
-        model_hash = history.compute_model_hash(describe_snapshot(version, self.model.flat))
-        self.writer.record_event(history.ModelEvent(self.trainer_id, version, model_hash))
+    def train_model(self, optimizer: Optimizer) -> None:
+        """Never returns: a loop that an outage of the store has ended starts again."""
+        plan = self._plan
+        while True:
+            with contextlib.suppress(UnavailableError):
+                if plan.attack is not None and plan.attack.is_in_every_buffer:
+                    join_next_buffer(self, optimizer, plan.step_count)
+                else:
+                    self._trained_model.run_loop(self, optimizer, Pace(plan.step_count, plan.work_period_seconds))
 
+    def submit(self) -> str | None:
+        if (update_id := super().submit()) is not None:
+            self._record_model_hash()
+        return update_id
 
-def join_every_buffer(trainer: Trainer, optimizer: Optimizer, controller: Controller, step_count: int) -> None:
-    while True:
-        trainer.synchronize()
-        controller.start_update()
-        optimizer.run_steps(step_count)
-        controller.finish_update()
-        trainer.submit()
-        trainer.flush()
+    def _record_model_hash(self) -> None:
+        """Other models than the reference may round what they load, so the SDK's copy is hashed for them."""
+        with self._model.lock:
+            if isinstance(self._trained_model, ReferenceModel):
+                version, values = self.version, self._trained_model.network.flat
+            else:
+                version, values = self._model.position.version if self._model.position else None, self._model.values
+            if version is not None:
+                model_hash = history.compute_model_hash(describe_snapshot(version, values))
+                self._writer.record_event(history.ModelEvent(self.member_id, version, model_hash))
 
 
 def record_trainer_event(writer: history.HistoryWriter, trainer_id: str, event: events.Event) -> None:

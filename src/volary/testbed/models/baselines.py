@@ -3,30 +3,57 @@
 Both keep the checkpoint that scores best on the test set. That favours the baselines, never the federation.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
+import msgspec
 import numpy as np
 
-from volary.fraud.evaluation.metrics import compute_auprc
-from volary.fraud.input.dataset import Dataset
-from volary.fraud.training.baselines import pool_datasets
+from volary.fraud.evaluation.metrics import Metrics, compute_auprc, compute_metrics
+from volary.fraud.input.dataset import Dataset, concatenate_datasets
 from volary.testbed.models.interface import Model, ModelSettings
 from volary.testbed.models.registry import create_model
 
 _MAX_CLASS_ROW_COUNT = 5_000_000
-_MAX_VALIDATION_CLASS_ROW_COUNT = 100_000
+_VALIDATION_ROWS_PER_FRAUD = 50
+_VALIDATION_CLASS_ROW_COUNT_RANGE = (10_000, 100_000)
 _PHASE_COUNT = 4
 _RATE_DECAY = 0.3
 _MAX_PHASE_CHECKPOINT_COUNT = 60
 _PLATEAU_CHECKPOINT_COUNT = 5
 _MIN_IMPROVEMENT = 0.001
+_SCREENED_BANK_COUNT = 16
+_SCREENING_STEP_COUNT = 150
+_FINALIST_COUNT = 3
+
+
+class Baselines(msgspec.Struct, frozen=True):
+    central: Metrics
+    best_single_bank: Metrics
+    best_bank: str
+
+
+def pool_datasets(datasets: Sequence[Dataset], max_class_row_count: int, rng: np.random.Generator) -> Dataset:
+    """Concatenate `datasets`, keeping a uniform sample of about `max_class_row_count` rows of any larger class."""
+    class_counts = np.sum([np.bincount(dataset.labels, minlength=2) for dataset in datasets], axis=0)
+    legitimate_rate, fraud_rate = max_class_row_count / np.maximum(class_counts, 1)
+    return concatenate_datasets(
+        [
+            part.select_rows(rng.random(len(part)) < np.where(part.labels, fraud_rate, legitimate_rate))
+            for part in datasets
+        ]
+    )
+
+
+def _sample_validation(dataset: Dataset, rng: np.random.Generator) -> Dataset:
+    row_count = np.clip(_VALIDATION_ROWS_PER_FRAUD * dataset.labels.sum(), *_VALIDATION_CLASS_ROW_COUNT_RANGE)
+    return pool_datasets([dataset], int(row_count), rng)
 
 
 def train_baseline(settings: ModelSettings, datasets: Sequence[Dataset], validation: Dataset) -> Model:
     """Train until AUPRC on `validation` stops rising. Each later phase resumes the best checkpoint at a lower rate."""
     rng = np.random.default_rng(settings.seed)
     dataset = pool_datasets(datasets, _MAX_CLASS_ROW_COUNT, rng)
-    validation = pool_datasets([validation], _MAX_VALIDATION_CLASS_ROW_COUNT, rng)
+    validation = _sample_validation(validation, rng)
     model = create_model(settings)
     optimizer = model.create_central_optimizer(dataset, rng)
     checkpoint_step_count = int(np.clip(dataset.labels.sum() // 16, 20, 1000))
@@ -44,3 +71,28 @@ def train_baseline(settings: ModelSettings, datasets: Sequence[Dataset], validat
         model.write_values(best_values)
         optimizer.scale_learning_rate(_RATE_DECAY)
     return model
+
+
+def select_finalists(settings: ModelSettings, bank_datasets: Mapping[str, Dataset], test: Dataset) -> list[str]:
+    """Rank the banks with the most fraud rows by a short run, and return the best."""
+    rng = np.random.default_rng(settings.seed)
+    validation = _sample_validation(test, rng)
+
+    def screen_bank(bank: str) -> float:
+        model = create_model(settings)
+        model.create_central_optimizer(bank_datasets[bank], rng).run_steps(_SCREENING_STEP_COUNT)
+        return compute_auprc(model.compute_scores(validation), validation.labels)
+
+    banks = [bank for bank, dataset in bank_datasets.items() if len(dataset)]
+    banks.sort(key=lambda bank: int(bank_datasets[bank].labels.sum()), reverse=True)
+    return sorted(banks[:_SCREENED_BANK_COUNT], key=screen_bank, reverse=True)[:_FINALIST_COUNT]
+
+
+def compute_baselines(settings: ModelSettings, bank_datasets: Mapping[str, Dataset], test: Dataset) -> Baselines:
+    def evaluate_banks(*banks: str) -> Metrics:
+        model = train_baseline(settings, [bank_datasets[bank] for bank in banks], test)
+        return compute_metrics(model.compute_scores(test), test)
+
+    finalists = {bank: evaluate_banks(bank) for bank in select_finalists(settings, bank_datasets, test)}
+    best_bank = max(finalists, key=lambda bank: finalists[bank].auprc)
+    return Baselines(evaluate_banks(*bank_datasets), finalists[best_bank], best_bank)

@@ -56,13 +56,19 @@ class Pace:
     step_count: int
     work_period_seconds: float
     get_time: Callable[[], float] = time.monotonic
+    sleep: Callable[[float], None] = time.sleep
 
     def iterate_steps(self, trainer: BaseTrainer) -> Iterator[int]:
-        """Yield 1, 2, ... as each step becomes due, or earlier while `trainer.should_submit()`."""
+        """Yield 1, 2, ... as each step becomes due, or earlier when `trainer.should_submit()` becomes true."""
         start_time, step_seconds = self.get_time(), self.work_period_seconds / self.step_count
+        is_signal_ignored = False
         for step in itertools.count(1):
-            trainer.wait_for_signal(max(0.0, start_time + step * step_seconds - self.get_time()))
+            timeout = max(0.0, start_time + step * step_seconds - self.get_time())
+            if is_signal_ignored:
+                self.sleep(timeout)
+            is_signalled = is_signal_ignored or trainer.wait_for_signal(timeout)
             yield step
+            is_signal_ignored = is_signalled and trainer.should_submit()
 
 
 class Model(ABC):

@@ -4,6 +4,7 @@ import math
 
 import numpy as np
 import torch
+import torch._dynamo  # Every optimizer imports it. Imported before the fork, the trainers share its memory.
 
 from volary.codec.layout import FloatArray
 from volary.fraud.input.dataset import Dataset, RowSelection, select_array_rows

@@ -13,6 +13,10 @@ MODELS = {
 }
 
 
+def get_module_name(name: str) -> str:
+    return MODELS.get(name, name).partition(":")[0]
+
+
 def load_factory(name: str) -> Callable[[ModelSettings], Model]:
     """Resolve a key of MODELS or `module:factory`, or raise InputError."""
     if name not in MODELS and ":" not in name:

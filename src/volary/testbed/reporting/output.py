@@ -23,7 +23,7 @@ class RunPaths:
         self.admin_config = self.state / "admin.toml"
         self.start_marker = self.state / "started"
         self.datasets = self.state / "datasets"
-        self.specification = self.state / "specification.json"
+        self.model_settings = self.state / "model-settings.json"
         self.baselines = self.state / "baselines.json"
         self.test_data = self.state / "test-data"
         self.frauds = self.state / "frauds"

@@ -10,7 +10,6 @@ import msgspec
 import numpy as np
 
 from volary.fraud.evaluation.metrics import Metrics
-from volary.fraud.training.baselines import Baselines
 from volary.protocol.roster import get_bank
 from volary.testbed.checker import Violation, find_commit_gaps, find_violations
 from volary.testbed.checking.history import OUTPUT_FORMAT_VERSION, AppliedEvent, FaultEvent, RefusalEvent
@@ -19,6 +18,7 @@ from volary.testbed.data.workload import Workload
 from volary.testbed.faults.summary import FaultSummary, list_fault_errors, summarize_faults
 from volary.testbed.launch.monitor import Evaluation
 from volary.testbed.launch.nodes import Node
+from volary.testbed.models.baselines import Baselines
 from volary.testbed.network import Traffic
 from volary.testbed.scenario.spec import Scenario
 
@@ -54,6 +54,7 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     bank_count: int
     trainer_count: int
     replica_count: int
+    model: str
     parameter_count: int
     buffer_size: int
     max_byzantine_count: int
@@ -130,7 +131,8 @@ def create_report(scenario: Scenario, workload: Workload, measurements: Measurem
         bank_count=len(topology.trainers_by_bank),
         trainer_count=len(topology.trainer_ids),
         replica_count=scenario.store.replica_count,
-        parameter_count=workload.specification.parameter_count,
+        model=scenario.model.name,
+        parameter_count=workload.parameter_count,
         buffer_size=topology.parameters.buffer_size,
         max_byzantine_count=topology.parameters.max_byzantine_count,
         max_staleness=topology.parameters.max_staleness,

@@ -14,6 +14,7 @@ from volary.protocol.encoding import Count, PositiveCount
 from volary.store.config import RetentionConfig
 from volary.testbed.attacks import Placement
 from volary.testbed.faults.spec import NAMESPACE_KINDS, FaultSpec, RandomFaults
+from volary.testbed.models import REFERENCE_MODEL
 from volary.testbed.synthetic import DEFAULT_MEAN_RECORD_COUNT, GENERATORS
 
 DEMO_SCENARIO_PATH = Path(__file__).with_name("demo.toml")
@@ -89,6 +90,7 @@ class WorkSection(Section, frozen=True, kw_only=True):
 
 
 class ModelSection(Section, frozen=True, kw_only=True):
+    name: str = REFERENCE_MODEL
     parameter_count: Annotated[int, msgspec.Meta(ge=1000, le=MAX_PARAMETER_COUNT)] = DEFAULT_PARAMETER_COUNT
 
 

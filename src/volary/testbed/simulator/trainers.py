@@ -36,6 +36,9 @@ class WorkClock:
         now = self.clock.now
         return now + max(0.0, now - self.change_time) * (self.rate_factor - 1)
 
+    def sleep(self, seconds: float) -> None:
+        self.clock.sleep(self.convert_timeout(seconds))
+
     def convert_timeout(self, timeout: float) -> float:
         """Return the virtual seconds in which this clock advances by `timeout`."""
         unchanged_seconds = min(timeout, max(0.0, self.change_time - self.clock.now))
@@ -127,7 +130,7 @@ class TrainerProcess:
         is_synchronizing = settings.is_synchronizing or not period
         trainer = SimulatedTrainer(self.connection, clock, model.parameters, encoder, is_synchronizing)
         if period:
-            model.run_loop(trainer, optimizer, Pace(settings.local_step_count, period, clock.get_time))
+            model.run_loop(trainer, optimizer, Pace(settings.local_step_count, period, clock.get_time, clock.sleep))
             return
         for index in itertools.count():
             if settings.placement is Placement.BURSTS:

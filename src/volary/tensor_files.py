@@ -1,0 +1,20 @@
+"""Canonical safetensors files."""
+
+from collections.abc import Mapping
+from typing import Any
+
+import msgspec
+import safetensors.numpy
+from numpy.typing import NDArray
+
+_LENGTH_SIZE = 8
+_HEADER_ALIGNMENT = 8
+
+
+def encode_tensors(tensors: Mapping[str, NDArray[Any]], metadata: Mapping[str, str]) -> bytes:
+    """Equal arguments give equal bytes. The header is sorted here because the library's order of metadata is random."""
+    data = memoryview(safetensors.numpy.save(dict(tensors), dict(metadata)))
+    header_end = _LENGTH_SIZE + int.from_bytes(data[:_LENGTH_SIZE], "little")
+    header = msgspec.json.encode(msgspec.json.decode(data[_LENGTH_SIZE:header_end]), order="sorted")
+    header += b" " * (-len(header) % _HEADER_ALIGNMENT)
+    return b"".join([len(header).to_bytes(_LENGTH_SIZE, "little"), header, data[header_end:]])
