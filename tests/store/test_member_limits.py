@@ -1,19 +1,16 @@
 """Extreme and malformed requests of one member leave the store working for the others."""
 
-import asyncio
 import contextlib
-from urllib.parse import urlsplit
 
 import pytest
 from msgspec.structs import replace
 
-from tests.support.cluster import AGGREGATOR_ID, OBSERVER_ID, Cluster, wait_until
+from tests.support.cluster import AGGREGATOR_ID, OBSERVER_ID, Cluster
 from tests.support.trainers import change_roster
 from volary.client.transport import Request, Transport
 from volary.identity.certificates import REPLICA_DNS_NAME
 from volary.identity.tls import create_client_context
 from volary.protocol.errors import Reason, RefusalError
-from volary.store.api.downloads import DownloadPacer
 
 NAME = "0" * 64
 NESTED_JSON = b'{"unknown":' + b"[" * 60_000
@@ -72,33 +69,3 @@ async def test_manifest_reads_are_limited_per_member(cluster, monkeypatch):
     request = Request("GET", "/v1/manifests?first=0&last=1023")
     reasons = [await send_request(cluster, name, request) for name in (OBSERVER_ID, OBSERVER_ID, AGGREGATOR_ID)]
     assert reasons == [None, Reason.RATE_LIMITED, None]
-
-
-async def test_a_connection_above_the_limit_replaces_the_oldest(cluster, monkeypatch):
-    monkeypatch.setattr("volary.store.api.access.MAX_CONNECTIONS_PER_CERTIFICATE", 3)
-    address, writers = urlsplit(cluster.urls[0]), []
-    try:
-        for member_id in (AGGREGATOR_ID, *[OBSERVER_ID] * 5):
-            context = create_client_context(cluster.consortium.credentials[member_id])
-            reader, writer = await asyncio.open_connection(
-                address.hostname, address.port, ssl=context, server_hostname=REPLICA_DNS_NAME
-            )
-            writers.append(writer)
-            writer.write(b"GET /v1/status HTTP/1.1\r\nHost: store\r\n\r\n")
-            assert await reader.readline() == b"HTTP/1.1 200 OK\r\n"
-        await wait_until(writers[2].is_closing, timeout=20)
-        assert [writer.is_closing() for writer in writers] == [False, True, True, False, False, False]
-    finally:
-        for writer in writers:
-            writer.transport.abort()
-
-
-async def test_abandoned_downloads_return_their_share_of_the_rate():
-    pacer = DownloadPacer(bytes_per_second=1000)
-    await pacer._wait_for_turn(100)
-    downloads = [asyncio.create_task(pacer._wait_for_turn(10**6)) for _ in range(10)]
-    await asyncio.sleep(0)
-    for download in downloads:
-        download.cancel()
-    await asyncio.gather(*downloads, return_exceptions=True)
-    assert await asyncio.wait_for(pacer._wait_for_turn(100), 20) is None

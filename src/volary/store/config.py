@@ -43,5 +43,7 @@ class StoreConfig(Section, frozen=True, kw_only=True):
     """Divided equally among `max_trainers_per_bank`, so that one trainer cannot use up its bank's allowance."""
     download_bytes_per_second: PositiveCount = 40_000_000
     """Blobs to all members together: about a third of a 1 Gbps link, which leaves the rest to replication."""
+    upload_bytes_per_second: PositiveCount = 80_000_000
+    """Read from all members together, at most."""
     seed_urls: tuple[str, ...] = ()
     """Current replicas, for a replica with an empty disk whose genesis roster names none that still runs."""

@@ -20,8 +20,10 @@ from volary.store.blobs.directory import Blob
 from volary.store.ledger.membership import Membership
 
 HEARTBEAT_INTERVAL = 0.4
-MAX_QUEUED_BYTES_PER_PEER = 16 * 2**20
+MAX_QUEUED_BYTES_PER_PEER = 32 * 2**20
 MAX_PUSH_BYTES = 2**20
+PUSH_CONCURRENCY = 12
+"""With three replicas left, each pushes 27 payloads a second, which take up to 0.4 s at a round trip of 30 ms."""
 
 _HEARTBEAT_TIMEOUT = aiohttp.ClientTimeout(total=1.5)
 _FETCH_TIMEOUT = aiohttp.ClientTimeout(total=60, sock_connect=2, sock_read=3)
@@ -86,13 +88,16 @@ class Peers:
         return await self._request(self._get_url(peer) + "/v1/peer/supervisor", body, _CALL_TIMEOUT) or b""
 
     def push_blob(self, peer: str, blob: Blob) -> asyncio.Future[bool] | None:
-        """The future tells whether `peer` fsynced `blob`. None: its queue is full, and it will repair later."""
+        """The future tells whether `peer` fsynced `blob`. None: it was not sent, and `peer` will repair later."""
+        reachable_peers = self.list_reachable_peers()
+        if peer not in reachable_peers and len(reachable_peers) + 1 >= self._membership.majority_size:
+            return None
         # Updates have their own queue, so that a backlog of submits cannot delay the commit that drains it.
         key = (peer, blob.kind is BlobKind.UPDATE)
         if key not in self._push_queues:
             self._push_queues[key] = Batcher(
                 lambda blobs: self._send_blobs(peer, blobs),
-                concurrency=4,
+                concurrency=PUSH_CONCURRENCY,
                 max_batch_size=MAX_PUSH_BYTES,
                 get_size=lambda blob: len(blob.data),
             )

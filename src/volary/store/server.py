@@ -3,10 +3,12 @@
 import asyncio
 import contextlib
 import fcntl
+import logging
 from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
 from aiohttp import web
+from aiohttp.http import HttpProcessingError
 
 from volary.concurrency import cancel_tasks
 from volary.files import create_directory
@@ -16,6 +18,8 @@ from volary.identity.tls import create_server_context
 from volary.limits import raise_descriptor_limit
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Role
+from volary.store.api.connections import Connections
+from volary.store.api.metered_socket import MAX_READ_SIZE
 from volary.store.config import StoreConfig
 from volary.store.endpoints import create_application
 from volary.store.replica import SQLITE_FILE_NAME, Replica
@@ -23,6 +27,10 @@ from volary.store.supervisor import initialize_member
 from volary.store.tasks import ReplicaTasks
 
 KEEPALIVE_SECONDS = 300.0
+
+_http_logger = logging.getLogger(f"{__name__}.http")
+# Any client can send malformed requests, and their tracebacks would fill the disk.
+_http_logger.addFilter(lambda record: not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError)))
 
 
 def initialize_store(config: StoreConfig) -> None:
@@ -84,16 +92,16 @@ async def _serve_api(replica: Replica) -> AsyncIterator[None]:
         auto_decompress=False,
         keepalive_timeout=KEEPALIVE_SECONDS,
         shutdown_timeout=0.5,
-        read_bufsize=2**20,
+        read_bufsize=MAX_READ_SIZE,
+        logger=_http_logger,
     )
     await runner.setup()
     try:
         context = create_server_context(config.credentials)
-        try:
-            await web.TCPSite(runner, config.listen_host, config.listen_port, ssl_context=context, backlog=4096).start()
-        except OSError as error:
-            raise InputError(f"cannot listen on {config.listen_host}:{config.listen_port}: {error}") from error
-        yield
+        connections = Connections(context, replica.membership, config.upload_bytes_per_second)
+        assert runner.server is not None
+        async with connections.listen(runner.server, config.listen_host, config.listen_port):
+            yield
     finally:
         await runner.cleanup()
 

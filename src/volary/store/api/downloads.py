@@ -1,54 +1,75 @@
-"""Sends blobs to members at a bounded total rate.
+"""Sends blobs to members at a bounded total rate, which they share equally.
 
 After a commit every bank asks for the delta at once. Unbounded, that burst fills the replica's link and delays the
 replication that acknowledgements wait for (journal/store-throughput.md).
 """
 
-import asyncio
-import time
+from collections import Counter
+from collections.abc import Awaitable, Callable
 
 from aiohttp import web
 
 from volary.protocol.errors import Reason, RefusalError
+from volary.store.api.fair_queue import FairQueue
+
+MAX_DOWNLOAD_COUNT = 256
+GUARANTEED_DOWNLOAD_COUNT = 2
+"""Each download holds its blob in memory. From MAX_DOWNLOAD_COUNT in progress, a member may have only this many."""
 
 _SLICE_SIZE = 64 * 1024
-_BURST_SECONDS = 0.01
 
 
 class DownloadPacer:
-    """Concurrent downloads take turns slice by slice. One that waits for a slow link uses none of the rate."""
+    """Members alternate slice by slice, however many downloads each has. One that waits for its link uses no rate."""
 
     def __init__(self, bytes_per_second: float) -> None:
-        self._bytes_per_second = bytes_per_second
-        self._next_time = 0.0
+        self._queue = FairQueue(bytes_per_second)
+        self._counts: Counter[str] = Counter()
+        self._unsent_sizes: Counter[str] = Counter()
+        self._total_count = 0
 
-    async def _wait_for_turn(self, size: int) -> None:
-        now = time.monotonic()
-        start_time = max(self._next_time, now - _BURST_SECONDS)
-        self._next_time = start_time + size / self._bytes_per_second
-        if start_time > now:
-            try:
-                await asyncio.sleep(start_time - now)
-            except asyncio.CancelledError:
-                # Otherwise abandoned downloads would reserve the rate for any time ahead.
-                self._next_time -= size / self._bytes_per_second
-                raise
-
-    async def send_blob(self, request: web.Request, data: bytes) -> web.StreamResponse:
-        """Send `data`, or the part that the request's Range header names."""
+    async def send_blob(
+        self, request: web.Request, member_id: str, read_data: Callable[[], Awaitable[bytes]]
+    ) -> web.StreamResponse:
+        """Send the result of `read_data`, or the part that the request's Range header names."""
+        if self._total_count >= MAX_DOWNLOAD_COUNT and (count := self._counts[member_id]) >= GUARANTEED_DOWNLOAD_COUNT:
+            raise RefusalError(Reason.RATE_LIMITED, f"the replica is busy and {member_id} has {count} downloads")
+        self._counts[member_id] += 1
+        self._total_count += 1
+        unsent_size = 0
         try:
-            start, stop, _ = request.http_range.indices(len(data))
-        except ValueError as error:
-            raise RefusalError(Reason.BAD_REQUEST, f"invalid Range header: {error}") from error
-        body = memoryview(data)[start:stop]
-        is_whole = len(body) == len(data)
-        headers = {} if is_whole else {"Content-Range": f"bytes {start}-{stop - 1}/{len(data)}"}
-        response = web.StreamResponse(status=200 if is_whole else 206, headers=headers)
-        response.content_length = len(body)
-        await response.prepare(request)
-        for offset in range(0, len(body), _SLICE_SIZE):
-            part = body[offset : offset + _SLICE_SIZE]
-            await self._wait_for_turn(len(part))
-            await response.write(part)
-        await response.write_eof()
-        return response
+            await self._charge_unsent_bytes(member_id)
+            data = await read_data()
+            unsent_size = len(data)
+            response, body = _create_response(request, data)
+            await response.prepare(request)
+            for offset in range(0, len(body), _SLICE_SIZE):
+                part = body[offset : offset + _SLICE_SIZE]
+                await self._queue.acquire_share(member_id, len(part))
+                unsent_size -= len(part)
+                await response.write(part)
+            await response.write_eof()
+            return response
+        finally:
+            self._unsent_sizes[member_id] += unsent_size
+            self._counts[member_id] -= 1
+            self._total_count -= 1
+
+    async def _charge_unsent_bytes(self, member_id: str) -> None:
+        """Reading and compressing cost as much for a short range or an abandoned download as for a whole one."""
+        while self._unsent_sizes[member_id] >= _SLICE_SIZE:
+            await self._queue.acquire_share(member_id, _SLICE_SIZE)
+            self._unsent_sizes[member_id] -= _SLICE_SIZE
+
+
+def _create_response(request: web.Request, data: bytes) -> tuple[web.StreamResponse, memoryview]:
+    try:
+        start, stop, _ = request.http_range.indices(len(data))
+    except ValueError as error:
+        raise RefusalError(Reason.BAD_REQUEST, f"invalid Range header: {error}") from error
+    body = memoryview(data)[start:stop]
+    is_whole = len(body) == len(data)
+    headers = {} if is_whole else {"Content-Range": f"bytes {start}-{stop - 1}/{len(data)}"}
+    response = web.StreamResponse(status=200 if is_whole else 206, headers=headers)
+    response.content_length = len(body)
+    return response, body

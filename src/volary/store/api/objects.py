@@ -1,6 +1,7 @@
 """The endpoints that return stored objects: manifests, blobs, snapshots and the roster."""
 
 import asyncio
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
 import msgspec
@@ -8,7 +9,7 @@ from aiohttp import web
 
 from volary.codec.snapshot import compress_chunk
 from volary.identity.certificates import Identity
-from volary.protocol.attribution import OPERATOR_ROLES, get_attribution_scope, is_public_chain_blob
+from volary.protocol.attribution import get_attribution_scope
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest, VersionRecord
 from volary.protocol.encoding import Count, decode_object
@@ -55,6 +56,8 @@ class ObjectApi:
     downloads: DownloadPacer
     metrics: Metrics
     _manifest_limiter: RateLimiter = field(default_factory=lambda: RateLimiter("manifests"), init=False)
+    _compressor: ThreadPoolExecutor = field(default_factory=lambda: ThreadPoolExecutor(2), init=False)
+    """Not the default executor, in which commits wait for their fsync."""
 
     def list_routes(self) -> list[Route]:
         return [
@@ -82,15 +85,17 @@ class ObjectApi:
             raise RefusalError(Reason.BAD_REQUEST, f"is_compressed requires kind {BlobKind.CHUNK}, not {path.kind}")
         if path.kind is BlobKind.UPDATE:
             check_role(request, caller, VERIFIER_ROLES)
-        try:
-            data = await self.blobs.read_blob(path.kind, path.name)
-        except BlobMissingError as error:
-            raise RefusalError(Reason.NOT_FOUND, str(error)) from error
-        if path.kind is BlobKind.CHAIN and caller.role not in OPERATOR_ROLES and not is_public_chain_blob(data):
-            raise RefusalError(Reason.ROLE_FORBIDDEN, f"role {caller.role} may not read a version's record")
-        if query.is_compressed:
-            data = await asyncio.to_thread(compress_chunk, data)
-        response = await self.downloads.send_blob(request, data)
+
+        async def read_data() -> bytes:
+            try:
+                data = await self.blobs.read_blob(path.kind, path.name)
+            except BlobMissingError as error:
+                raise RefusalError(Reason.NOT_FOUND, str(error)) from error
+            if not query.is_compressed:
+                return data
+            return await asyncio.get_running_loop().run_in_executor(self._compressor, compress_chunk, data)
+
+        response = await self.downloads.send_blob(request, caller.member_id, read_data)
         self.metrics.sent_bytes.labels(path.kind).inc(response.content_length or 0)
         return response
 

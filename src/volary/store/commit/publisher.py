@@ -90,7 +90,8 @@ class Publisher:
         deadline = asyncio.get_running_loop().time() + query.timeout
         if query.after > self._get_publication().head.version:
             await self._ledger.refresh()
-            await self.publish_head()
+            # In a task of its own, since a request may wait behind others while it holds the lock.
+            await asyncio.create_task(self.publish_head())
         while True:
             publication = self._get_publication()
             is_news = publication.head.version > query.after or query.is_starving == (not self._pacing.is_starving)

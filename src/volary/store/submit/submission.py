@@ -20,12 +20,10 @@ from volary.store.blobs.directory import Blob
 from volary.store.blobs.replication import ReplicatedBlobs
 from volary.store.chain.outcomes import Outcomes
 from volary.store.ledger.transactions import Ledger
+from volary.store.submit.save_limiter import SaveLimiter
 
 INLINE_VALIDATION_BYTES = 128 * 1024
 """Smaller payloads are validated faster than they can be handed to a thread."""
-MAX_SAVING_BYTES = 12 * 2**20
-"""Replicated at one time; further payloads queue here. Without the bound, overload makes every write time out."""
-MAX_SAVING_COUNT = 512
 RESPONSE_SECONDS = 1.0
 """A busy replica answers within this time, or the client would take it for dead and upload again elsewhere."""
 
@@ -41,7 +39,7 @@ class Submissions:
         self._blobs = blobs
         self._saves: dict[str, tuple[str, asyncio.Task[None]]] = {}
         """By trainer: the ID of the update that is being saved, and its task."""
-        self._slots = asyncio.Semaphore(max(2, min(MAX_SAVING_COUNT, MAX_SAVING_BYTES // self._max_payload_size)))
+        self._limiter = SaveLimiter(self._max_payload_size)
         self._saved_count = 0
 
     async def close(self) -> None:
@@ -62,6 +60,8 @@ class Submissions:
             raise RefusalError(Reason.PAYLOAD_TOO_LARGE, message)
         self._ledger.view.check_writable()
         task = self._find_save(update_id, header.trainer)
+        if task is None:
+            self._limiter.check_capacity()
         if task is None and await self._needs_payload(update_id, header, is_retry=query.offset > 0):
             payload = await receive_payload()
             task = self._find_save(update_id, header.trainer) or self._start_save(update_id, header, payload)
@@ -110,7 +110,7 @@ class Submissions:
             )
 
     async def _save_update(self, update_id: str, header: UpdateHeader, payload: bytes) -> None:
-        async with self._slots:
+        async with self._limiter.reserve_slot():
             if not await self._needs_payload(update_id, header, is_retry=False):
                 return
             roster_hash = await self._store_payload(update_id, header, payload)

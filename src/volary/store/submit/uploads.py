@@ -19,8 +19,7 @@ class BodyReader(Protocol):
 @dataclass
 class _Upload:
     update_id: str
-    chunks: list[bytes] = field(default_factory=list)
-    size: int = 0
+    data: bytearray = field(default_factory=bytearray)
     progress_time: float = field(default_factory=time.monotonic)
     reader: BodyReader | None = None
 
@@ -31,7 +30,7 @@ class Uploads:
 
     def get_offset(self, trainer: str, update_id: str) -> int:
         upload = self._uploads.get(trainer)
-        return upload.size if upload and upload.update_id == update_id else 0
+        return len(upload.data) if upload and upload.update_id == update_id else 0
 
     async def receive_payload(self, trainer: str, update_id: str, offset: int, size: int, body: BodyReader) -> bytes:
         """Append `body` at `offset`. A newer request of the same trainer takes over, since this one may be dead."""
@@ -40,19 +39,18 @@ class Uploads:
         while chunk := await self._read_chunk(body):
             if self._uploads.get(trainer) is not upload or upload.reader is not body:
                 break
-            if upload.size + len(chunk) > size:
+            if len(upload.data) + len(chunk) > size:
                 del self._uploads[trainer]
                 raise RefusalError(Reason.PAYLOAD_TOO_LARGE, f"the body exceeds payload_size, {size}")
-            upload.chunks.append(chunk)
-            upload.size += len(chunk)
+            upload.data += chunk
             upload.progress_time = time.monotonic()
         if self._uploads.get(trainer) is not upload or upload.reader is not body:
             raise RefusalError(Reason.UPLOAD_INTERRUPTED, "a newer request of this trainer replaced the upload")
-        if upload.size < size:
-            message = f"the body ended at byte {upload.size} of payload_size {size}"
-            raise RefusalError(Reason.OFFSET_MISMATCH, message, upload.size)
+        if len(upload.data) < size:
+            message = f"the body ended at byte {len(upload.data)} of payload_size {size}"
+            raise RefusalError(Reason.OFFSET_MISMATCH, message, len(upload.data))
         del self._uploads[trainer]
-        return b"".join(upload.chunks)
+        return bytes(upload.data)
 
     def _start_upload(self, trainer: str, update_id: str, offset: int) -> _Upload:
         held_size = self.get_offset(trainer, update_id)
@@ -61,8 +59,7 @@ class Uploads:
         elif offset > held_size:
             raise RefusalError(Reason.OFFSET_MISMATCH, f"offset is {offset}, this replica holds {held_size}", held_size)
         elif offset < held_size:
-            received = b"".join(self._uploads[trainer].chunks)
-            self._uploads[trainer] = _Upload(update_id, [received[:offset]], offset)
+            self._uploads[trainer] = _Upload(update_id, self._uploads[trainer].data[:offset])
         return self._uploads[trainer]
 
     async def _read_chunk(self, body: BodyReader) -> bytes:

@@ -1,0 +1,231 @@
+"""Bounds the descriptors, memory, CPU time and inbound bandwidth that clients' connections use.
+
+Invariant: a connection belongs to one account, which is its source address until a request proves membership, and
+then its member. It is read in that account's share, and at most MAX_UNADMITTED_BYTES beyond the admitted requests.
+"""
+
+import asyncio
+import contextlib
+import ipaddress
+import math
+import socket
+import ssl
+import time
+from collections.abc import AsyncIterator, Callable
+
+from volary.concurrency import cancel_tasks
+from volary.identity.certificates import Identity
+from volary.protocol.errors import InputError
+from volary.protocol.roster import Role
+from volary.store.api.fair_queue import FairQueue, measure_step_seconds
+from volary.store.api.metered_socket import MAX_READ_SIZE, MIN_READ_SIZE, MeteredSocket
+from volary.store.ledger.membership import Membership
+
+MAX_CONNECTIONS_PER_MEMBER = 32
+"""A further one replaces the least recently used. Replicas are exempt."""
+MAX_ANONYMOUS_CONNECTIONS = 1024
+"""A further one replaces one of the address that has the most."""
+MAX_UNADMITTED_BYTES = 16 * 1024
+"""Bounds a request's headers, and the requests that are pipelined behind it."""
+AUTHENTICATION_TIMEOUT = 10.0
+UNADMITTED_TIMEOUT = 2.0
+
+_ANONYMOUS_CPU_SHARE = 0.1
+_MEMBER_HANDSHAKE_CPU_SHARE = 0.5
+_HANDSHAKE_BURST_SECONDS = 1.0
+_NORMAL_HANDSHAKE_SECONDS = 1.0
+_MAX_UNSENT_BYTES = 128 * 1024
+_LISTEN_BACKLOG = 4096
+_TCP_ESTABLISHED = b"\x01"
+"""`tcpi_state`, the first field of Linux's `struct tcp_info`."""
+
+
+def _get_address_account(host: str) -> str:
+    """One IPv6 host can use any address of its /64 network."""
+    return str(ipaddress.ip_network((host, 64), strict=False)) if ":" in host else host
+
+
+class Connections:
+    """The open connections of one replica, by account."""
+
+    def __init__(self, context: ssl.SSLContext, membership: Membership, upload_bytes_per_second: float) -> None:
+        self.context = context
+        self.upload_bytes_per_second = upload_bytes_per_second
+        self.member_queue = FairQueue(1.0)
+        self.anonymous_queue = FairQueue(_ANONYMOUS_CPU_SHARE, _HANDSHAKE_BURST_SECONDS)
+        self.handshakes: set[asyncio.Task[None]] = set()
+        self._by_address: dict[str, list[Connection]] = {}
+        self._by_member: dict[str, list[Connection]] = {}
+        self._anonymous_count = 0
+        membership.listeners.append(lambda: self._close_revoked_connections(membership))
+
+    @contextlib.asynccontextmanager
+    async def listen(self, create_handler: Callable[[], asyncio.Protocol], host: str, port: int) -> AsyncIterator[None]:
+        """`create_handler` returns the HTTP protocol of one connection. All are closed when the block ends."""
+        try:
+            server = await asyncio.get_running_loop().create_server(
+                lambda: Connection(self, create_handler).socket, host, port, backlog=_LISTEN_BACKLOG
+            )
+        except OSError as error:
+            raise InputError(f"cannot listen on {host}:{port}: {error}") from error
+        try:
+            yield
+        finally:
+            server.close()
+            for connection in self._list_connections():
+                connection.abort()
+            await cancel_tasks(self.handshakes)
+
+    def _close_revoked_connections(self, membership: Membership) -> None:
+        for connection in self._list_connections():
+            caller = connection.caller
+            if caller and not membership.has_certificate(caller.member_id, caller.role, connection.fingerprint):
+                connection.abort()
+
+    def _list_connections(self) -> list["Connection"]:
+        return [connection for group in (*self._by_address.values(), *self._by_member.values()) for connection in group]
+
+    def add_connection(self, connection: "Connection") -> None:
+        if connection.caller is None:
+            self._by_address.setdefault(connection.account, []).append(connection)
+            self._anonymous_count += 1
+            if self._anonymous_count > MAX_ANONYMOUS_CONNECTIONS:
+                group = max(self._by_address.values(), key=len)
+                # If the oldest were always closed, no handshake would finish in a burst of connections.
+                is_overdue = time.monotonic() - group[0].activity_time > _NORMAL_HANDSHAKE_SECONDS
+                group[0 if is_overdue else -1].abort()
+        else:
+            group = self._by_member.setdefault(connection.account, [])
+            group.append(connection)
+            if len(group) > MAX_CONNECTIONS_PER_MEMBER and connection.caller.role is not Role.REPLICA:
+                min(group, key=lambda other: other.activity_time).abort()
+
+    def remove_connection(self, connection: "Connection") -> None:
+        groups = self._by_address if connection.caller is None else self._by_member
+        if connection in (group := groups.get(connection.account, [])):
+            group.remove(connection)
+            self._anonymous_count -= connection.caller is None
+            if not group:
+                del groups[connection.account]
+
+
+class Connection(asyncio.Protocol):
+    """The protocol between the TLS layer and aiohttp. `request.transport.get_protocol()` returns it."""
+
+    def __init__(self, connections: Connections, create_handler: Callable[[], asyncio.Protocol]) -> None:
+        self.socket = MeteredSocket(self._handle_open, self._enqueue_read, self._handle_close)
+        self.account = ""
+        self.caller: Identity | None = None
+        self.fingerprint = ""
+        self.activity_time = time.monotonic()
+        self._connections = connections
+        self._create_handler = create_handler
+        self._handler: asyncio.Protocol | None = None
+        self.queue = connections.anonymous_queue
+        self._charged_seconds = 0.0
+        self._readable_size: float = MAX_UNADMITTED_BYTES
+        self._early_data = b""
+        self._deadline: asyncio.TimerHandle | None = None
+
+    def admit_member(self, caller: Identity, fingerprint: str) -> None:
+        refund_share = 1 - _ANONYMOUS_CPU_SHARE / _MEMBER_HANDSHAKE_CPU_SHARE
+        self.queue.charge_account(self.account, -refund_share * self._charged_seconds)
+        self._connections.remove_connection(self)
+        self.account, self.caller, self.fingerprint = caller.member_id, caller, fingerprint
+        self.queue = self._connections.member_queue
+        if not self.socket.transport.is_closing():
+            self._connections.add_connection(self)
+        if caller.role is Role.REPLICA:
+            self._readable_size = math.inf
+            self.socket.stop_metering()
+
+    def admit_request(self, header_size: int, body_size: int) -> None:
+        """Allow the bytes of one request of a member, some of which were already read."""
+        if self._readable_size <= 0:
+            self._enqueue_read()
+        if self._readable_size < math.inf:
+            self._readable_size = min(self._readable_size + header_size, MAX_UNADMITTED_BYTES) + body_size
+        self.socket.read_size = max(MIN_READ_SIZE, min(body_size, MAX_READ_SIZE))
+        if self._readable_size > 0:
+            self._set_deadline(None)
+
+    def abort(self) -> None:
+        self._connections.remove_connection(self)
+        self.socket.transport.abort()
+
+    def _set_deadline(self, timeout: float | None) -> None:
+        if self._deadline is not None:
+            self._deadline.cancel()
+        self._deadline = None if timeout is None else asyncio.get_running_loop().call_later(timeout, self.abort)
+
+    def _handle_open(self) -> None:
+        transport = self.socket.transport
+        if (peer_address := transport.get_extra_info("peername")) is None:
+            transport.abort()
+            return
+        transport.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _MAX_UNSENT_BYTES)
+        self.account = _get_address_account(peer_address[0])
+        self._set_deadline(AUTHENTICATION_TIMEOUT)
+        self._connections.add_connection(self)
+
+    def _handle_close(self) -> None:
+        self._set_deadline(None)
+        self._connections.remove_connection(self)
+
+    def _enqueue_read(self) -> None:
+        """A handshake that has begun precedes those that have not."""
+        self.queue.enqueue_step(self.account, self._process_read, self.caller is None and self.socket.has_tls)
+
+    def _process_read(self) -> None:
+        if self.socket.transport.is_closing() or self._readable_size <= 0:
+            return
+        self.activity_time, start_time = time.monotonic(), time.thread_time()
+        if self.caller is None and self._is_abandoned():
+            self.abort()
+        elif self.socket.has_tls:
+            link_seconds = self.socket.process_read() / self._connections.upload_bytes_per_second
+            cost = max(link_seconds, measure_step_seconds(start_time))
+            self._charged_seconds += cost
+            self.queue.charge_account(self.account, cost)
+        else:
+            handshake = asyncio.create_task(self._run_handshake())
+            self._connections.handshakes.add(handshake)
+            handshake.add_done_callback(self._connections.handshakes.discard)
+
+    def _is_abandoned(self) -> bool:
+        """Return whether the client closed the connection while its bytes were queued."""
+        raw_socket: socket.socket = self.socket.transport.get_extra_info("socket")
+        return raw_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) != _TCP_ESTABLISHED
+
+    async def _run_handshake(self) -> None:
+        if self.socket.transport.is_closing():
+            return
+        with contextlib.suppress(OSError):
+            transport = await self.socket.start_tls(self, self._connections.context)
+            if transport is not None and not self.socket.transport.is_closing():
+                self._handler = self._create_handler()
+                self._handler.connection_made(transport)
+                self._handler.data_received(self._early_data)
+                self._early_data = b""
+
+    def data_received(self, data: bytes) -> None:
+        if 0 < self._readable_size <= len(data):
+            self._set_deadline(UNADMITTED_TIMEOUT)
+        self._readable_size -= len(data)
+        if self._handler is None:
+            self._early_data += data
+        else:
+            self._handler.data_received(data)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        handler, self._handler = self._handler, None
+        if handler is not None:
+            handler.connection_lost(exc)
+
+    def pause_writing(self) -> None:
+        if self._handler is not None:
+            self._handler.pause_writing()
+
+    def resume_writing(self) -> None:
+        if self._handler is not None:
+            self._handler.resume_writing()

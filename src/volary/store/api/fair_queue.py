@@ -1,0 +1,141 @@
+"""Start-time fair queuing of one resource, such as CPU time or bandwidth, among accounts.
+
+Invariant: a queue starts one step per iteration of the event loop. Commits, replication and etcd calls pass through
+no queue, so each of their steps waits for at most one step of each queue (journal/overload.md).
+"""
+
+import asyncio
+import contextlib
+import heapq
+import itertools
+import time
+import types
+from collections import deque
+from collections.abc import Awaitable, Callable, Generator
+from dataclasses import dataclass, field
+from typing import Any, TypeVar
+
+T = TypeVar("T")
+
+_IDLE_LEAD_SECONDS = 0.005
+"""An account that was idle precedes the backlogged ones until it has used this many seconds of the rate."""
+_MAX_ACCOUNT_COUNT = 2**16
+_STEP_OVERHEAD_SECONDS = 50e-6
+"""What the event loop and aiohttp spend on a step, outside its measurement."""
+_MAX_STEP_SECONDS = 0.02
+"""A longer step contains a garbage collection, which its account did not cause."""
+
+
+@dataclass(slots=True)
+class _Account:
+    usage: float = 0.0
+    steps: deque[Callable[[], None]] = field(default_factory=deque)
+
+
+def measure_step_seconds(start_thread_time: float) -> float:
+    """Return the CPU cost of a step that began when `time.thread_time()` was `start_thread_time`."""
+    return min(time.thread_time() - start_thread_time, _MAX_STEP_SECONDS) + _STEP_OVERHEAD_SECONDS
+
+
+class FairQueue:
+    """Serves the account with the least usage first, and all accounts together at `cost_per_second` at most."""
+
+    def __init__(self, cost_per_second: float, burst_seconds: float = 0.02) -> None:
+        self._cost_per_second = cost_per_second
+        self._burst_seconds = burst_seconds
+        self._accounts: dict[str, _Account] = {}
+        self._backlog: list[tuple[float, int, _Account]] = []
+        """A heap of the accounts that have steps. An entry's usage is out of date if the account was charged since."""
+        self._entry_numbers = itertools.count()
+        self._served_usage = 0.0
+        self._next_time = 0.0
+        self._dispatch_handle: asyncio.Handle | None = None
+
+    def enqueue_step(self, key: str, step: Callable[[], None], is_urgent: bool = False) -> None:
+        """`step` calls `charge_account` itself. With `is_urgent` it precedes the other steps of its account."""
+        account = self._get_account(key)
+        if not account.steps:
+            account.usage = max(account.usage, self._served_usage - _IDLE_LEAD_SECONDS)
+            self._add_to_backlog(account)
+        (account.steps.appendleft if is_urgent else account.steps.append)(step)
+        if self._dispatch_handle is None:
+            self._dispatch_handle = asyncio.get_running_loop().call_soon(self._dispatch_step)
+
+    def charge_account(self, key: str, cost: float) -> None:
+        """A negative `cost` is a refund."""
+        seconds = cost / self._cost_per_second
+        self._get_account(key).usage += seconds
+        self._next_time = max(self._next_time, time.monotonic() - self._burst_seconds) + seconds
+
+    def acquire_share(self, key: str, cost: float = 0.0) -> asyncio.Future[None]:
+        """The result is done once `key` may use `cost`. If it is cancelled before, nothing is charged."""
+        future: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+
+        def grant_share() -> None:
+            if not future.done():
+                self.charge_account(key, cost)
+                future.set_result(None)
+
+        self.enqueue_step(key, grant_share)
+        return future
+
+    @types.coroutine
+    def run_metered(self, key: str, awaitable: Awaitable[T]) -> Generator[Any, None, T]:
+        """Await `awaitable`, making each of its resumptions a step that is charged its CPU seconds.
+
+        It must hold no lock that a background task needs, since it may wait behind the other steps of `key`.
+        """
+        error: BaseException | None = None
+        with contextlib.closing(awaitable.__await__()) as coroutine:
+            while True:
+                try:
+                    if error is None:
+                        yield from self.acquire_share(key)
+                except asyncio.CancelledError as cancellation:
+                    error = cancellation
+                start_time = time.thread_time()
+                try:
+                    awaited = coroutine.send(None) if error is None else coroutine.throw(error)
+                except StopIteration as stop:
+                    result: T = stop.value
+                    return result
+                finally:
+                    error = None
+                    self.charge_account(key, measure_step_seconds(start_time))
+                try:
+                    yield awaited
+                except (Exception, asyncio.CancelledError) as thrown:
+                    error = thrown
+
+    def _get_account(self, key: str) -> _Account:
+        if key not in self._accounts:
+            if len(self._accounts) >= _MAX_ACCOUNT_COUNT + len(self._backlog):
+                self._accounts = {name: account for name, account in self._accounts.items() if account.steps}
+            self._accounts[key] = _Account()
+        return self._accounts[key]
+
+    def _add_to_backlog(self, account: _Account) -> None:
+        heapq.heappush(self._backlog, (account.usage, next(self._entry_numbers), account))
+
+    def _dispatch_step(self) -> None:
+        loop = asyncio.get_running_loop()
+        if (delay := self._next_time - time.monotonic()) > 0:
+            # uvloop rounds a delay to milliseconds, and would poll for a shorter one.
+            self._dispatch_handle = loop.call_later(delay + 0.001, self._dispatch_step)
+            return
+        try:
+            self._pop_step()()
+        finally:
+            self._dispatch_handle = loop.call_soon(self._dispatch_step) if self._backlog else None
+
+    def _pop_step(self) -> Callable[[], None]:
+        while True:
+            usage, _, account = heapq.heappop(self._backlog)
+            if usage >= account.usage:
+                break
+            self._add_to_backlog(account)
+        self._served_usage = max(self._served_usage, usage)
+        step = account.steps.popleft()
+        if account.steps:
+            self._add_to_backlog(account)
+        return step

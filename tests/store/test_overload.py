@@ -1,0 +1,101 @@
+"""The queues that divide a replica's resources, without a network."""
+
+import asyncio
+import contextlib
+import functools
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from volary.concurrency import cancel_tasks
+from volary.protocol.errors import Reason, RefusalError
+from volary.store.api.fair_queue import FairQueue
+from volary.store.submit import save_limiter
+
+
+@settings(max_examples=30, derandomize=True, deadline=None)
+@given(st.lists(st.integers(1, 10), min_size=2, max_size=5))
+def test_backlogged_accounts_differ_by_at_most_one_step(costs):
+    async def run_steps():
+        queue, usages = FairQueue(1e9), [0] * len(costs)
+
+        def run_step(index):
+            queue.charge_account(str(index), costs[index])
+            usages[index] += costs[index]
+
+        for index in range(len(costs)):
+            for _ in range(50 * (index + 1)):
+                queue.enqueue_step(str(index), functools.partial(run_step, index))
+        for step_count in range(1, 50):
+            previous_usage = sum(usages)
+            await asyncio.sleep(0)
+            assert sum(usages) - previous_usage in costs, f"iteration {step_count} did not run exactly one step"
+            assert max(usages) - min(usages) <= max(costs)
+
+    asyncio.run(run_steps())
+
+
+async def test_cancelled_waiters_use_none_of_the_rate():
+    queue = FairQueue(1000)
+    for _ in range(10):
+        queue.acquire_share("abandoning", 10**6).cancel()
+    for _ in range(2):
+        assert await asyncio.wait_for(queue.acquire_share("honest", 1), 20) is None
+
+
+@pytest.mark.parametrize("iteration_count", range(1, 9))
+async def test_metered_handler_is_cancelled_at_any_step(iteration_count):
+    events = []
+
+    async def handle_request():
+        events.append("start")
+        try:
+            while True:
+                await asyncio.sleep(0)
+        finally:
+            await asyncio.sleep(0.001)
+            events.append("cleanup")
+
+    async def run_request():
+        await FairQueue(1).run_metered("member", handle_request())
+
+    task = asyncio.create_task(run_request())
+    for _ in range(iteration_count):
+        await asyncio.sleep(0)
+    await cancel_tasks([task])
+    assert task.cancelled()
+    assert events in ([], ["start", "cleanup"])
+
+
+async def test_metered_handler_keeps_its_timeouts_and_result():
+    async def handle_request():
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(0.001):
+                await asyncio.Future()
+        return "response"
+
+    assert await FairQueue(1).run_metered("member", handle_request()) == "response"
+
+
+async def test_slow_saves_lower_the_limit_and_shed_uploads_until_the_queue_drains(monkeypatch):
+    monkeypatch.setattr(save_limiter, "TARGET_SECONDS", 0.01)
+    limiter, is_released = save_limiter.SaveLimiter(2**20), asyncio.Event()
+    initial_limit, started = limiter.limit, []
+
+    async def save_update():
+        async with limiter.reserve_slot():
+            started.append(None)
+            await is_released.wait()
+
+    tasks = [asyncio.create_task(save_update()) for _ in range(int(initial_limit) + 2)]
+    await asyncio.sleep(0)
+    await asyncio.sleep(0.02)
+    assert len(started) == initial_limit
+    with pytest.raises(RefusalError, match=Reason.RATE_LIMITED):
+        limiter.check_capacity()
+    await cancel_tasks([tasks.pop(-2)])
+    is_released.set()
+    await asyncio.gather(*tasks)
+    limiter.check_capacity()
+    assert limiter.limit < initial_limit
