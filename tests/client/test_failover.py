@@ -1,8 +1,12 @@
 """Which errors end a call, without a network."""
 
+import asyncio
+
 import pytest
 
+from volary.client import failover, hedging
 from volary.client.failover import ReplicaSet
+from volary.client.transport import StallError
 from volary.protocol.errors import IntegrityError, Reason, RefusalError
 
 URLS = [f"https://127.0.0.1:{port}" for port in (1, 2, 3)]
@@ -18,3 +22,53 @@ async def test_one_faulty_and_one_busy_replica_do_not_end_a_call(error):
         return "served"
 
     assert await ReplicaSet(URLS).call_any(attempt, timeout=30) == "served"
+
+
+@pytest.fixture
+def short_trials(monkeypatch):
+    monkeypatch.setattr(failover, "MIN_HEDGE_DELAY_SECONDS", 0.02)
+    monkeypatch.setattr(hedging, "TRIAL_SECONDS", 0.05)
+
+
+async def transfer_bytes(url, size_per_step):
+    for _ in range(2**21 // size_per_step):
+        hedging.current_meter.get().finished_size += size_per_step
+        await asyncio.sleep(0.005)
+    return url
+
+
+@pytest.mark.parametrize("fault", ["trickles", "stays busy"])
+async def test_client_leaves_slow_replicas_and_does_not_return(short_trials, fault):
+    replicas, attempted_urls = ReplicaSet(URLS), []
+    fast_url = replicas.rank_endpoints()[-1].url
+
+    async def attempt(url, stall_timeout):
+        attempted_urls.append(url)
+        if url != fast_url and fault == "stays busy":
+            raise RefusalError(Reason.RATE_LIMITED, "queued")
+        return await transfer_bytes(url, 2**16 if url == fast_url else 1)
+
+    assert await replicas.call_any(attempt, timeout=30) == fast_url
+    assert replicas.rank_endpoints()[-1].url == attempted_urls[0]
+
+
+async def test_client_with_a_slow_link_of_its_own_keeps_its_transfer(short_trials):
+    replicas = ReplicaSet(URLS)
+    first_url = replicas.rank_endpoints()[0].url
+    assert await replicas.call_any(lambda url, _: transfer_bytes(url, 2**16), timeout=30) == first_url
+
+
+async def test_stall_lengthens_later_timeouts_and_urgent_calls_avoid_the_replica():
+    replicas, timeouts = ReplicaSet(URLS), []
+    dead = replicas.rank_endpoints()[0]
+    dead.initial_penalty_seconds = 0
+
+    async def attempt(url, stall_timeout):
+        timeouts.append(stall_timeout)
+        if url == dead.url:
+            raise StallError("no progress")
+
+    for is_urgent, expected_attempt_count in [(True, 2), (True, 3), (False, 5)]:
+        await replicas.call_any(attempt, timeout=30, is_urgent=is_urgent)
+        assert len(timeouts) == expected_attempt_count
+    assert timeouts[2] > timeouts[0]

@@ -10,7 +10,7 @@ from aiohttp import web
 from tests.support.cluster import Cluster
 from tests.support.proxy import Proxy
 from tests.support.trainers import SINGLE_UPDATE
-from volary.client import failover
+from volary.client import failover, hedging
 from volary.client.store_client import ForkError, StoreClient
 from volary.codec.snapshot import compress_chunk
 from volary.configuration import ClientConfig
@@ -117,6 +117,24 @@ async def test_slow_transfers_outlast_the_stall_timeout_and_resume(tmp_path, sho
         sent_size = proxy.byte_counts["up"]
         assert (await client.submit_update(header, payload, is_retry=True)).sequence == 1
         assert proxy.byte_counts["up"] - sent_size < 8192
+
+
+@pytest.mark.parametrize("direction", ["up", "down"])
+async def test_transfer_moves_from_a_slow_replica_to_a_fast_one(tmp_path, monkeypatch, direction):
+    monkeypatch.setattr(failover, "STALL_TIMEOUT_SECONDS", 60)
+    monkeypatch.setattr(failover, "MIN_HEDGE_DELAY_SECONDS", 0.5)
+    monkeypatch.setattr(hedging, "TRIAL_SECONDS", 0.3)
+    async with Cluster(tmp_path, tensors=LARGE_TENSORS) as cluster:
+        slow, fast = await start_proxies(cluster, 2)
+        client = await connect_in_order(cluster, [slow.url, fast.url])
+        name = (await client.get_snapshot(0)).chunk_hashes[0]
+        header, payload = cluster.create_update(cluster.trainer_ids[0])
+        slow.bytes_per_second, fast.bytes_per_second = 20_000, 1_000_000
+        if direction == "up":
+            assert (await client.submit_update(header, payload)).sequence == 1
+        else:
+            assert compute_hash(await client.get_blob(BlobKind.CHUNK, name)) == name
+        assert slow.byte_counts[direction] < len(payload) < fast.byte_counts[direction]
 
 
 async def test_peer_without_replica_role_receives_no_request(cluster):

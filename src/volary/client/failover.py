@@ -1,21 +1,42 @@
 """Choice of a replica, and repetition of a request until some replica answers it."""
 
+import math
 import time
-from collections.abc import Awaitable, Callable, Collection, Iterable
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable
 from dataclasses import dataclass, field
-from typing import TypeVar
+from typing import Any, TypeVar
 
+from volary.client.hedging import run_hedged
 from volary.client.transport import STALL_TIMEOUT_SECONDS, StallError
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError, VolaryError
 from volary.retry import SYSTEM_RANDOM, Backoff, add_jitter, is_transient
 
 T = TypeVar("T")
 
+MIN_HEDGE_DELAY_SECONDS = 3.0
+
+_MAX_HEDGE_DELAY_SECONDS = 15.0
+_TIMEOUT_HALF_LIFE_SECONDS = 15.0
+_DURATION_HALF_LIFE_SECONDS = 120.0
+_INITIAL_BUSY_DELAY_SECONDS = 0.2
 _MAX_PENALTY_SECONDS = 600.0
 _STALL_TIMEOUT_GROWTH = 1.5
 _MAX_STALL_TIMEOUT_SECONDS = 20.0
 _REPLICA_SPECIFIC_REASONS = frozenset({Reason.NOT_FOUND, Reason.NOT_RETAINED, Reason.NOT_A_MEMBER})
 """A replica that lags may give these while another serves the request."""
+
+
+@dataclass(slots=True)
+class _DecayingMaximum:
+    half_life_seconds: float
+    _value: float = 0.0
+    _time: float = 0.0
+
+    def get_value(self) -> float:
+        return self._value * math.pow(0.5, (time.monotonic() - self._time) / self.half_life_seconds)
+
+    def add_sample(self, value: float) -> None:
+        self._value, self._time = max(value, self.get_value()), time.monotonic()
 
 
 @dataclass(slots=True)
@@ -26,6 +47,8 @@ class Endpoint:
     penalty_seconds: float = 0.0
     penalty_end: float = 0.0
     has_stalled: bool = False
+    slowness_end: float = 0.0
+    """Until then it counts as slow. No success ends that, since small requests succeed at a slow replica."""
 
     def record_failure(self, has_stalled: bool = False) -> None:
         self.has_stalled = has_stalled
@@ -34,10 +57,10 @@ class Endpoint:
             self.penalty_seconds = min(2 * self.penalty_seconds or self.initial_penalty_seconds, _MAX_PENALTY_SECONDS)
         self.penalty_end = now + add_jitter(self.penalty_seconds)
 
-    def get_sort_key(self, now: float) -> tuple[bool, bool, float]:
+    def get_sort_key(self, now: float, is_urgent: bool) -> tuple[bool, bool, float, float]:
         """Among failed replicas, one that answered with an error costs less to try than one that stalled."""
-        is_penalized = now < self.penalty_end
-        return is_penalized, is_penalized and self.has_stalled, self.rank
+        is_penalized = self.penalty_end > (0.0 if is_urgent else now)
+        return is_penalized, is_penalized and self.has_stalled, max(now, self.slowness_end), self.rank
 
     def record_success(self) -> None:
         self.penalty_seconds = self.penalty_end = 0.0
@@ -47,11 +70,14 @@ class ReplicaSet:
     """Prefers replicas in a fixed random order, which spreads clients and keeps each on its open connections.
 
     A replica that failed goes last until its penalty ends, so that clients return to it after a restart.
+    Timeouts carry over from one call to the next, so that a client backs off from an overloaded store.
     """
 
     def __init__(self, urls: Iterable[str]) -> None:
         self.failure_count = 0
         self._endpoints: dict[str, Endpoint] = {}
+        self._stall_timeout = _DecayingMaximum(_TIMEOUT_HALF_LIFE_SECONDS)
+        self._call_duration = _DecayingMaximum(_DURATION_HALF_LIFE_SECONDS)
         self.replace_urls(urls)
 
     @property
@@ -63,41 +89,58 @@ class ReplicaSet:
         for url, endpoint in self._endpoints.items():
             endpoint.rank = endpoint.rank % 1 + (url in fallback_urls)
 
-    def rank_endpoints(self) -> list[Endpoint]:
+    def rank_endpoints(self, is_urgent: bool = False) -> list[Endpoint]:
         now = time.monotonic()
-        return sorted(self._endpoints.values(), key=lambda endpoint: endpoint.get_sort_key(now))
+        return sorted(self._endpoints.values(), key=lambda endpoint: endpoint.get_sort_key(now, is_urgent))
 
     async def call_any(
         self,
         attempt: Callable[[str, float], Awaitable[T]],
         timeout: float,
         get_progress: Callable[[], int] = int,
+        is_urgent: bool = False,
     ) -> T:
         """Return the first result of `attempt(url, stall_timeout)`.
 
         Raises a final refusal at once, a replica-specific error after every replica was tried, and UnavailableError
         once every replica was tried and `get_progress()` has not risen for `timeout` seconds.
+        With `is_urgent`, a failed replica goes last until another call has found that it works again.
         """
-        backoff, progress, stall_timeout = Backoff(timeout), get_progress(), STALL_TIMEOUT_SECONDS
-        while True:
-            errors: dict[str, VolaryError] = {}
-            endpoints = self.rank_endpoints()
-            for endpoint in endpoints:
+        backoff, progress = Backoff(timeout), get_progress()
+
+        async def call_endpoint(endpoint: Endpoint) -> T:
+            busy_backoff = Backoff(timeout, _INITIAL_BUSY_DELAY_SECONDS, self._get_stall_timeout())
+            while True:
+                stall_timeout = self._get_stall_timeout()
                 try:
-                    result = await attempt(endpoint.url, stall_timeout)
-                except (UnavailableError, RefusalError, IntegrityError) as error:
-                    errors[endpoint.url] = error
-                    if isinstance(error, RefusalError) and error.reason is Reason.RATE_LIMITED:
-                        break
-                    if is_transient(error):
+                    return await attempt(endpoint.url, stall_timeout)
+                except (UnavailableError, RefusalError) as error:
+                    if isinstance(error, StallError):
+                        self._stall_timeout.add_sample(stall_timeout * _STALL_TIMEOUT_GROWTH)
+                    if is_transient(error) and not _is_busy(error):
                         endpoint.record_failure(isinstance(error, StallError))
                         self.failure_count += 1
-                    elif isinstance(error, RefusalError) and error.reason not in _REPLICA_SPECIFIC_REASONS:
+                    if not _is_busy(error) or backoff.is_expired:
                         raise
-                    if isinstance(error, StallError):
-                        stall_timeout = min(stall_timeout * _STALL_TIMEOUT_GROWTH, _MAX_STALL_TIMEOUT_SECONDS)
+                await busy_backoff.wait()
+
+        while True:
+            errors: dict[str, VolaryError] = {}
+            endpoints = self.rank_endpoints(is_urgent)
+            for index, endpoint in enumerate(endpoints):
+                try:
+                    result = await self._call_hedged(
+                        call_endpoint, endpoint, endpoints[index + 1 :] + endpoints[:index]
+                    )
+                except (UnavailableError, RefusalError, IntegrityError) as error:
+                    errors[endpoint.url] = error
+                    if _is_busy(error):
+                        break
+                    if isinstance(error, RefusalError) and not (
+                        is_transient(error) or error.reason in _REPLICA_SPECIFIC_REASONS
+                    ):
+                        raise
                 else:
-                    endpoint.record_success()
                     self._penalize_invalid_peers(errors)
                     return result
             if get_progress() > progress:
@@ -106,10 +149,31 @@ class ReplicaSet:
             _raise_final_error(errors, len(endpoints), backoff.is_expired)
             await backoff.wait()
 
+    def _get_stall_timeout(self) -> float:
+        return max(STALL_TIMEOUT_SECONDS, min(self._stall_timeout.get_value(), _MAX_STALL_TIMEOUT_SECONDS))
+
+    async def _call_hedged(
+        self, call: Callable[[Endpoint], Coroutine[Any, Any, T]], endpoint: Endpoint, alternatives: list[Endpoint]
+    ) -> T:
+        """Only a call that takes twice as long as the recent ones is hedged, so slow links and overload cause few."""
+        delay = max(MIN_HEDGE_DELAY_SECONDS, 2 * self._call_duration.get_value())
+        finished = await run_hedged(call, endpoint, alternatives, delay)
+        if finished.target is not endpoint:
+            endpoint.slowness_end = time.monotonic() + add_jitter(_MAX_PENALTY_SECONDS)
+        result = finished.task.result()
+        if not finished.meter.is_held:
+            self._call_duration.add_sample(min(time.monotonic() - finished.start_time, _MAX_HEDGE_DELAY_SECONDS / 2))
+        finished.target.record_success()
+        return result
+
     def _penalize_invalid_peers(self, errors: dict[str, VolaryError]) -> None:
         for url, error in errors.items():
             if isinstance(error, IntegrityError) and url in self._endpoints:
                 self._endpoints[url].record_failure()
+
+
+def _is_busy(error: VolaryError) -> bool:
+    return isinstance(error, RefusalError) and error.reason is Reason.RATE_LIMITED
 
 
 def _raise_final_error(errors: dict[str, VolaryError], replica_count: int, is_expired: bool) -> None:

@@ -119,7 +119,7 @@ class StoreClient:
                     held_size = max(held_size, offset)
             raise UnavailableError(f"upload offset of update {update_id} keeps changing")
 
-        return await self.replicas.call_any(attempt, self.timeout, lambda: held_size)
+        return await self.replicas.call_any(attempt, self.timeout, lambda: held_size, is_urgent=True)
 
     async def get_outcome(self, update_id: str) -> Outcome:
         return await self._call_json(Request("GET", f"/v1/updates/{quote(update_id, safe='')}"), Outcome)

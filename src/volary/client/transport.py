@@ -17,6 +17,7 @@ from aiohttp.connector import Connection
 from aiohttp.http import HttpProcessingError
 from yarl import URL
 
+from volary.client.hedging import TransferMeter, current_meter
 from volary.protocol.encoding import Buffer
 from volary.protocol.errors import IntegrityError, RefusalError, UnavailableError
 from volary.protocol.messages import Refusal
@@ -47,7 +48,10 @@ class Request:
     wait_seconds: float = 0.0
     """How long the server may hold the request before the stall timeout starts."""
     received: bytearray | None = None
-    """The part of the response body that earlier attempts received. The request resumes after it and extends it."""
+    """The part of the response body that earlier attempts received. The request resumes after it and extends it.
+
+    Concurrent attempts may share it, since each writes the same bytes at the same offsets.
+    """
     max_size: int = MAX_RESPONSE_SIZE
 
 
@@ -65,16 +69,21 @@ class _Watchdog:
         self._timeout = timeout
         self._wait_seconds = request.wait_seconds
         self._interval = stall_timeout / _SAMPLES_PER_TIMEOUT
-        self._progress: tuple[int, bytes] | None = None
+        self._progress: tuple[int, int] | None = None
         self._idle_sample_count = 0
+        self._initial_byte_count = self._byte_count = 0
         self._loop = asyncio.get_running_loop()
         self._timer = self._loop.call_later(self._interval, self._sample_progress)
 
     def attach_transport(self, transport: asyncio.Transport | None) -> None:
         self.transport = transport
+        self._initial_byte_count = self._read_byte_count()
         if self._wait_seconds:
             self._timer.cancel()
             self._timer = self._loop.call_later(self._wait_seconds, self._sample_progress)
+
+    def get_transferred_size(self) -> int:
+        return max(self.received_size, self._read_byte_count() - self._initial_byte_count)
 
     def cancel_timer(self) -> None:
         self._timer.cancel()
@@ -91,15 +100,15 @@ class _Watchdog:
             return None
         return self.transport.get_extra_info("socket")
 
-    def _read_byte_counts(self) -> bytes:
+    def _read_byte_count(self) -> int:
         if hasattr(socket, "TCP_INFO") and (connection := self._get_socket()) is not None:
             with contextlib.suppress(OSError):
                 info: bytes = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_BYTE_COUNTS.stop)
-                return info[_TCP_INFO_BYTE_COUNTS]
-        return b""
+                self._byte_count = sum(memoryview(info[_TCP_INFO_BYTE_COUNTS]).cast("Q"))
+        return self._byte_count
 
     def _sample_progress(self) -> None:
-        progress = (self.received_size, self._read_byte_counts())
+        progress = (self.received_size, self._read_byte_count())
         self._idle_sample_count = self._idle_sample_count + 1 if progress == self._progress else 0
         self._progress = progress
         if self._idle_sample_count < _SAMPLES_PER_TIMEOUT:
@@ -171,9 +180,12 @@ class Transport:
             async with asyncio.timeout(None) as timeout:
                 watchdog = _Watchdog(timeout, request, stall_timeout)
                 token = _current_watchdog.set(watchdog)
+                meter = current_meter.get(TransferMeter())
+                meter.get_current_size, meter.is_held = watchdog.get_transferred_size, request.wait_seconds > 0
                 try:
                     return await self._exchange(url, request, watchdog)
                 finally:
+                    meter.finished_size, meter.get_current_size = meter.get_size(), int
                     watchdog.cancel_timer()
                     _current_watchdog.reset(token)
         except TimeoutError as error:
@@ -186,22 +198,24 @@ class Transport:
             raise UnavailableError(f"{type(error).__name__}: {error}") from error
 
     async def _exchange(self, url: str, request: Request, watchdog: _Watchdog) -> bytes:
+        offset = len(request.received or b"")
         async with self._session.request(
             request.method,
             URL(url + request.path, encoded=True),
             data=_BufferPayload(request.body) if request.body else None,
-            headers={"Range": f"bytes={len(request.received)}-"} if request.received else None,
+            headers={"Range": f"bytes={offset}-"} if offset else None,
             allow_redirects=False,
             server_hostname=self._server_name,
         ) as response:
             is_success = 200 <= response.status < 300
             body = request.received if is_success and request.received is not None else bytearray()
             if response.status != 206:
-                body.clear()
+                offset = 0
             max_size = request.max_size if is_success else _WRITE_SIZE
             try:
                 while data := await response.content.readany():
-                    body += data
+                    body[offset : offset + len(data)] = data
+                    offset += len(data)
                     watchdog.received_size += len(data)
                     if len(body) > max_size:
                         body.clear()
@@ -212,7 +226,7 @@ class Transport:
                 raise
         if not is_success:
             raise _decode_refusal(response.status, body)
-        return bytes(body)
+        return bytes(memoryview(body)[:offset])
 
 
 def _decode_refusal(status: int, body: Buffer) -> RefusalError | UnavailableError:

@@ -1,0 +1,80 @@
+"""Tells a slow replica from a slow link of the client's own, by briefly running the same call at another replica.
+
+On a shared bottleneck both transfers get similar rates, so the first one continues (journal/overload.md).
+"""
+
+import asyncio
+import contextvars
+import itertools
+import time
+from collections.abc import Callable, Coroutine, Sequence
+from typing import Any, Generic, TypeVar
+
+from volary.concurrency import cancel_tasks
+
+Target = TypeVar("Target")
+T = TypeVar("T")
+
+TRIAL_SECONDS = 1.5
+_MIN_SPEEDUP = 4
+_MIN_TRIAL_BYTES = 32 * 1024
+"""More than a handshake, so a small call changes replicas only by finishing."""
+
+
+class TransferMeter:
+    """The progress of the requests of one task, which the transport reports."""
+
+    def __init__(self) -> None:
+        self.finished_size = 0
+        self.get_current_size: Callable[[], int] = int
+        self.is_held = False
+        """The server may hold the current request, so its duration says nothing about the server."""
+
+    def get_size(self) -> int:
+        return self.finished_size + self.get_current_size()
+
+
+current_meter: contextvars.ContextVar[TransferMeter] = contextvars.ContextVar("current_meter")
+
+
+class Attempt(Generic[Target, T]):
+    def __init__(self, call: Callable[[Target], Coroutine[Any, Any, T]], target: Target) -> None:
+        self.target = target
+        self.meter = TransferMeter()
+        self.start_time = time.monotonic()
+        context = contextvars.copy_context()
+        context.run(current_meter.set, self.meter)
+        self.task = asyncio.create_task(call(target), context=context)
+
+
+async def run_hedged(
+    call: Callable[[Target], Coroutine[Any, Any, T]], target: Target, alternatives: Sequence[Target], delay: float
+) -> Attempt[Target, T]:
+    """Return the finished attempt. While `call(target)` runs, try one of `alternatives` after each doubling `delay`."""
+    attempts = [Attempt(call, target)]
+    try:
+        for alternative in itertools.cycle(alternatives):
+            await asyncio.wait([attempts[0].task], timeout=delay)
+            if attempts[0].task.done():
+                return attempts[0]
+            if not attempts[0].meter.is_held and alternative is not attempts[0].target:
+                attempts.append(Attempt(call, alternative))
+                if await _run_trial(*attempts):
+                    attempts.reverse()
+                await cancel_tasks([attempts.pop().task])
+            delay *= 2
+        await asyncio.wait([attempts[0].task])
+        return attempts[0]
+    except asyncio.CancelledError:
+        await cancel_tasks(attempt.task for attempt in attempts)
+        raise
+
+
+async def _run_trial(first: Attempt[Target, T], second: Attempt[Target, T]) -> bool:
+    """Return whether `second` replaces `first`."""
+    initial_size = first.meter.get_size()
+    await asyncio.wait([first.task, second.task], timeout=TRIAL_SECONDS, return_when=asyncio.FIRST_COMPLETED)
+    if second.task.done():
+        return second.task.exception() is None
+    required_size = max(_MIN_TRIAL_BYTES, _MIN_SPEEDUP * (first.meter.get_size() - initial_size))
+    return not first.task.done() and second.meter.get_size() > required_size
