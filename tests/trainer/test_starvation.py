@@ -1,5 +1,4 @@
 import asyncio
-import math
 from types import SimpleNamespace
 
 import pytest
@@ -8,8 +7,8 @@ from volary.concurrency import cancel_tasks
 from volary.trainer import starvation
 
 
-@pytest.mark.parametrize(("upload_seconds", "is_delayed"), [(0.0, True), (2.0, True), (4.2, False), (math.inf, False)])
-async def test_only_a_slow_or_unmeasured_uplink_skips_the_delay(monkeypatch, upload_seconds, is_delayed):
+@pytest.mark.parametrize(("upload_seconds", "is_delayed"), [(0.0, True), (2.0, True), (4.2, False)])
+async def test_only_a_slow_uplink_skips_the_delay(monkeypatch, upload_seconds, is_delayed):
     is_waiting = asyncio.Event()
 
     async def wait_until(predicate):

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import math
 import time
 
 from volary.client.relay import Relay
@@ -17,7 +16,8 @@ from volary.trainer.state import Update, create_update
 LARGE_UPDATE_SIZE = 2**18
 """Smaller updates cross the slowest link within a second."""
 
-_FAST_UPLOAD_SECONDS = 0.5
+_FAST_UPLOAD_SECONDS = 1.5
+"""Round trips alone can take half of this, and waiting for the upload lease would only add to them."""
 _BASE_REASONS = frozenset({Reason.TOO_STALE, Reason.FUTURE_BASE})
 _PAYLOAD_REASONS = frozenset(
     {Reason.PAYLOAD_MALFORMED, Reason.PAYLOAD_TOO_LARGE, Reason.PAYLOAD_NOT_FINITE, Reason.LAYOUT_MISMATCH}
@@ -34,7 +34,6 @@ class UpdateSender:
         self._has_custom_encoder = has_custom_encoder
         self._recovered_update = shared.outbox
         self._has_large_updates = get_max_payload_size(layout) >= LARGE_UPDATE_SIZE
-        shared.upload_seconds = math.inf if self._has_large_updates else 0.0
 
     async def run(self) -> None:
         while True:

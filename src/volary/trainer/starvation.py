@@ -11,14 +11,15 @@ from volary.protocol.roster import Role
 from volary.retry import SYSTEM_RANDOM
 from volary.trainer.shared import SharedState
 
-MAX_DELAY_SECONDS = 8.0
+MAX_DELAY_SECONDS = 16.0
 SLOW_UPLOAD_SECONDS = 3.0
-"""Six shorter uploads after the longest delay end about when six uploads of 1 MB at 2 Mbit/s do without one.
+"""Six shorter uploads after the longest delay end within 45 s of the last commit.
 
 A lower value would also match the uploads of a burst at the store, whose trainers would then cause the next burst.
 """
-_FILL_SECONDS = 3.0
-"""The buffer fills within this time if every trainer of the roster is up."""
+_MIN_FILL_SECONDS = 3.0
+_MAX_UPDATES_PER_SECOND = 70
+"""The buffer fills no faster if every trainer of the roster is up. At 1 Gbit/s replicas accept about 100 of 1 MB."""
 
 
 def compute_max_delay(trainer_count: int, pending_count: int, buffer_size: int, upload_seconds: float) -> float:
@@ -26,7 +27,9 @@ def compute_max_delay(trainer_count: int, pending_count: int, buffer_size: int, 
     if upload_seconds >= SLOW_UPLOAD_SECONDS:
         return 0.0
     spare_count = max(0, trainer_count - buffer_size)
-    return min(MAX_DELAY_SECONDS, _FILL_SECONDS * spare_count / max(1, buffer_size - pending_count))
+    fill_delay = _MIN_FILL_SECONDS * spare_count / max(1, buffer_size - pending_count)
+    rate_delay = (trainer_count - pending_count) / _MAX_UPDATES_PER_SECOND if spare_count else 0.0
+    return min(MAX_DELAY_SECONDS, max(fill_delay, rate_delay))
 
 
 async def follow_starvation(shared: SharedState) -> None:
