@@ -27,12 +27,13 @@ from benchmarks.store_load.local import FIRST_PORT, run_locally
 from benchmarks.store_load.report import create_report
 from benchmarks.store_load.setup import Run, prepare_run
 from volary.limits import raise_descriptor_limit
+from volary.testbed.launch.linux import join_network_namespace
 from volary.testbed.network import enter_private_network
 
 CONNECT_SECONDS = 3
 
 
-def run_generator(options, shard, barrier):
+def run_generator(options, shard, barrier, namespace_path):
     def wait_for_start():
         barrier.wait()
         return options.start_time or time.time() + CONNECT_SECONDS
@@ -41,20 +42,23 @@ def run_generator(options, shard, barrier):
     indices = range(run.identity_count * shard // shard_count, run.identity_count * (shard + 1) // shard_count)
     history_path = (options.history_directory or options.directory) / f"history{shard}.jsonl"
     try:
-        uvloop.run(
-            generate_load(run, indices, options.rate / shard_count, options.duration, history_path, wait_for_start)
-        )
+        if namespace_path is not None:
+            join_network_namespace(namespace_path)
+        uvloop.run(generate_load(run, indices, options, history_path, wait_for_start))
     except BaseException:
         barrier.abort()
         raise
 
 
-def run_generators(options, observe_run=lambda start_time: None):
+def run_generators(options, observe_run=lambda start_time: None, namespace_path=None):
     context = multiprocessing.get_context("fork")
     barrier = context.Barrier(options.process_count + 1)
     first_shard = options.machine_index * options.process_count
     shards = range(first_shard, first_shard + options.process_count)
-    processes = [context.Process(target=run_generator, args=(options, shard, barrier), daemon=True) for shard in shards]
+    processes = [
+        context.Process(target=run_generator, args=(options, shard, barrier, namespace_path), daemon=True)
+        for shard in shards
+    ]
     for process in processes:
         process.start()
     barrier.wait()
@@ -73,10 +77,15 @@ def parse_arguments():
     parser.add_argument("--identity-count", type=int, default=1200)
     parser.add_argument("--rate", type=float, default=40, help="offered updates per second, over all machines")
     parser.add_argument("--duration", type=float, default=60)
+    parser.add_argument("--burst", type=float, nargs=3, default=(0, 0, 0), metavar=("RATE", "START", "END"))
+    parser.add_argument("--reconnect-at", type=float, help="seconds after the load starts: drop every connection")
     parser.add_argument("--process-count", type=int, default=8, help="generator processes on this machine")
     parser.add_argument("--replica-count", type=int, default=5, help="run")
     parser.add_argument("--replica-mbps", type=float, default=1000, help="run")
-    parser.add_argument("--kill-count", type=int, default=0, help="run: replicas to kill")
+    parser.add_argument("--replica-cores", type=int, nargs="+", help="run: the replicas share these cores")
+    parser.add_argument("--round-trip-ms", type=float, nargs=2, metavar=("BANKS", "REPLICAS"), help="run")
+    parser.add_argument("--congestion-control", help="run: default that of the system")
+    parser.add_argument("--kill-count", type=int, default=0, help="run: replicas that die without a reset")
     parser.add_argument("--kill-at", type=float, default=0, help="run: seconds after the load starts")
     parser.add_argument("--hosts", nargs="+", help="prepare: one per replica")
     parser.add_argument("--data-root", type=Path, help="prepare: where replicas keep their data")

@@ -32,9 +32,13 @@ class Identity:
         self._sequence, self._update_id, self._version = 0, None, -1
 
     async def connect(self):
-        """Open two connections, as a running trainer has: one for the long poll and one for transfers."""
-        head, _ = await asyncio.gather(self._client.poll_head(), self._client.poll_head())
+        head = await self._client.poll_head()
         self._sequence, self._version = head.response.last_sequence, head.head.version
+
+    async def drop_connections(self):
+        transport = self._client._transport
+        await self._client.__aenter__()
+        await transport.aclose()
 
     async def submit_update(self):
         header = UpdateHeader(self.trainer, self._sequence + 1, self._version, self._payload_hash)
@@ -83,8 +87,8 @@ class Identity:
             await self._client.get_blob(BlobKind.DELTA, manifest.delta_hash)
 
 
-async def generate_load(run, indices, rate, duration, history_path, wait_for_start):
-    """Poisson arrivals at `rate`, each from the idle identity whose turn is next; periods are Pareto-distributed."""
+async def generate_load(run, indices, options, history_path, wait_for_start):
+    """Poisson arrivals, each from the idle identity whose turn is next; periods are Pareto-distributed."""
     idle, has_idle = [], asyncio.Event()
 
     def add_idle(identity):
@@ -94,7 +98,9 @@ async def generate_load(run, indices, rate, duration, history_path, wait_for_sta
     async def submit_updates(group):
         due_time = time.time()
         while True:
-            due_time = max(due_time, time.time() - 1) + random.expovariate(rate)
+            burst_rate, burst_start, burst_end = options.burst
+            rate = burst_rate if burst_start <= time.time() - start_time < burst_end else options.rate
+            due_time = max(due_time, time.time() - 1) + random.expovariate(rate * len(indices) / run.identity_count)
             await asyncio.sleep(due_time - time.time())
             while not idle:
                 has_idle.clear()
@@ -118,5 +124,8 @@ async def generate_load(run, indices, rate, duration, history_path, wait_for_sta
             loops = [group.create_task(identity.follow_head()) for identity in identities]
             await asyncio.sleep(start_time - time.time())
             loops.append(group.create_task(submit_updates(group)))
-            await asyncio.sleep(start_time + duration - time.time())
+            if options.reconnect_at is not None:
+                await asyncio.sleep(start_time + options.reconnect_at - time.time())
+                await asyncio.gather(*(identity.drop_connections() for identity in identities))
+            await asyncio.sleep(start_time + options.duration - time.time())
             await cancel_tasks(loops)

@@ -8,19 +8,23 @@ import subprocess
 import sys
 import threading
 import time
+from ipaddress import IPv4Address
 
 import psutil
 
+from benchmarks.store_load.delay import delay_site
 from benchmarks.store_load.setup import Run, prepare_run
-from volary.testbed.network import ShapedNetwork
+from volary.testbed.network import ShapedNetwork, run_batch
 
 FIRST_PORT = 7000
 
 
 @contextlib.contextmanager
-def start_replica(site, directory, index):
+def start_replica(site, directory, index, cores):
     command, config = [sys.executable, "-m", "volary", "store"], directory / f"replica{index}.toml"
     subprocess.run([*command, "init", config], check=True, stdout=subprocess.DEVNULL)
+    if cores:
+        command = ["taskset", "--cpu-list", ",".join(map(str, cores)), *command]
     with (directory / f"replica{index}.log").open("wb") as log:
         process = psutil.Popen(site.wrap_command([*command, "run", str(config)]), stderr=log, process_group=0)
     try:
@@ -33,6 +37,27 @@ def start_replica(site, directory, index):
 def kill_replica(process):
     with contextlib.suppress(ProcessLookupError):
         os.killpg(process.pid, signal.SIGKILL)
+
+
+def remove_machine(site, process):
+    run_batch("ip", [f"rule add priority 1 from {site.address} blackhole"])
+    kill_replica(process)
+
+
+def configure_paths(options, network, stack):
+    """Each site delays what it sends, so a round trip is the sum of two sites' delays."""
+    for index, (name, site) in enumerate(network.sites.items()):
+        if options.round_trip_ms:
+            bank_ms, replica_ms = options.round_trip_ms
+            stack.enter_context(
+                delay_site(site, index, (bank_ms - replica_ms / 2 if name == "banks" else replica_ms / 2) / 1000)
+            )
+        if options.congestion_control:
+            with network.enter_site(name):
+                run_batch(
+                    "ip",
+                    [f"route change default via {IPv4Address(site.address) - 1} congctl {options.congestion_control}"],
+                )
 
 
 def read_usage(replicas, network):
@@ -51,22 +76,26 @@ def read_usage(replicas, network):
 def run_locally(options, run_generators, create_report):
     directory = options.directory
     link_rates = {f"store{index}": options.replica_mbps for index in range(options.replica_count)}
-    with ShapedNetwork(link_rates) as network, contextlib.ExitStack() as stack:
-        sites = list(network.sites.values())
+    with ShapedNetwork(link_rates | {"banks": None}) as network, contextlib.ExitStack() as stack:
+        *sites, bank_site = network.sites.values()
+        configure_paths(options, network, stack)
         hosts = [site.address for site in sites]
         prepare_run(directory, hosts, FIRST_PORT, options.parameter_count, options.identity_count)
-        replicas = [stack.enter_context(start_replica(site, directory, index)) for index, site in enumerate(sites)]
+        replicas = [
+            stack.enter_context(start_replica(site, directory, index, options.replica_cores))
+            for index, site in enumerate(sites)
+        ]
         survivors = dict(list(enumerate(replicas))[options.kill_count :])
         samples = []
 
         def observe_run(start_time):
-            for replica in replicas[: options.kill_count]:
-                threading.Timer(start_time + options.kill_at - time.time(), kill_replica, [replica]).start()
+            for machine in zip(sites, replicas[: options.kill_count], strict=False):
+                threading.Timer(start_time + options.kill_at - time.time(), remove_machine, machine).start()
             for sample_time in (start_time + options.duration / 4, start_time + options.duration):
                 time.sleep(sample_time - time.time())
                 samples.append((time.time(), read_usage(survivors, network)))
 
-        run_generators(options, observe_run)
+        run_generators(options, observe_run, bank_site.namespace_path)
         (first_time, first), (last_time, last) = samples
         usage = {name: round((last[name] - first[name]) / (last_time - first_time), 2) for name in first}
         usage["api_resident_bytes"] = max(replica.memory_info().rss for replica in survivors.values())

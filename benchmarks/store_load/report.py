@@ -24,6 +24,7 @@ from volary.testbed.checking.record import RunRecord
 from volary.testbed.faults.summary import summarize_faults
 
 WARM_UP_VERSION_COUNT = 2
+INTERVAL_SECONDS = 5
 
 
 async def read_chain(client, version):
@@ -84,6 +85,18 @@ def find_histogram_bound(metrics, name, share):
     return next(bound for bound, count in buckets if count >= share * buckets[-1][1])
 
 
+def summarize_intervals(record):
+    """Return figures for each INTERVAL_SECONDS from the first submit, warm-up included."""
+    delays = [[] for _ in range(int((record.stop_time - record.start.time + 0.5) / INTERVAL_SECONDS))]
+    for update_id, acknowledgement in record.acknowledgements.items():
+        if (index := int((acknowledgement.time - record.start.time) / INTERVAL_SECONDS)) < len(delays):
+            delays[index].append(acknowledgement.time - record.submits[update_id].time)
+    return {
+        "acknowledgements_per_second": [round(len(values) / INTERVAL_SECONDS) for values in delays],
+        "acknowledgement_p99_seconds": [compute_percentiles(values)["p99"] if values else None for values in delays],
+    }
+
+
 async def create_report(run, history_paths):
     record, manifests = await collect_record(run, history_paths)
     metrics = await read_metrics(run)
@@ -96,6 +109,7 @@ async def create_report(run, history_paths):
     return {
         "violations": dict(Counter(violation.code for violation in find_violations(record))),
         "faults": msgspec.to_builtins(summarize_faults(record)),
+        "intervals": summarize_intervals(record),
         "parameter_count": run.layout.size,
         "identity_count": run.identity_count,
         "version_count": len(entries),

@@ -61,7 +61,8 @@ def test_promises_hold_under_faults(tmp_path):
 
 
 def test_fault_scenario_and_page_have_every_kind():
-    assert {fault.kind for fault in load_config(ROOT / "scenarios/faults.toml", Scenario).faults} == set(Kind)
+    scenarios = [load_config(ROOT / f"scenarios/{name}.toml", Scenario) for name in ("faults", "overload")]
+    assert {fault.kind for scenario in scenarios for fault in scenario.faults} == set(Kind)
     page = (ROOT / "docs/faults.md").read_text()
     assert [kind for kind in Kind if f"`{kind}`" not in page] == []
 

@@ -172,9 +172,11 @@ def format_rate_limit(interface: str, link_mbps: float) -> str:
     return f"qdisc replace dev {interface} root tbf rate {bit_rate}bit burst {burst} latency {_QUEUE_MILLISECONDS}ms"
 
 
-def run_batch(program: str, commands: Sequence[str]) -> None:
-    """Run `ip` or `tc` commands in the calling thread's namespace."""
-    _run_program([_find_program(program), "-batch", "-"], "".join(f"{command}\n" for command in commands))
+def run_batch(program: str, commands: Sequence[str], *options: str) -> str:
+    """Run `ip` or `tc` commands in the calling thread's namespace, and return their output."""
+    return _run_program(
+        [_find_program(program), *options, "-batch", "-"], "".join(f"{command}\n" for command in commands)
+    )
 
 
 def enter_private_network() -> None:
@@ -204,7 +206,8 @@ def _find_program(name: str) -> str:
     return path
 
 
-def _run_program(command: Sequence[str], input_text: str = "") -> None:
+def _run_program(command: Sequence[str], input_text: str = "") -> str:
     result = subprocess.run(command, input=input_text, capture_output=True, text=True)
     if result.returncode != 0:
         raise LaunchError(f"traffic shaping is unavailable: `{' '.join(command)}` failed: {result.stderr.strip()}")
+    return result.stdout

@@ -14,12 +14,13 @@ from volary.concurrency import Notifier
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Role
 from volary.testbed.checking.history import FaultEndEvent
-from volary.testbed.faults import disk_faults, fault_sequences, network_faults, process_faults
+from volary.testbed.faults import disk_faults, fault_sequences, network_faults, process_faults, resource_faults
 from volary.testbed.faults.fault import EFFECT_TIMEOUT_SECONDS, RECOVERY_TIMEOUT_SECONDS, Fault, FaultError, InjectFault
 from volary.testbed.faults.probe import ReplicaProbe, open_probes
 from volary.testbed.faults.schedule import draw_faults, get_last_start_seconds
 from volary.testbed.faults.spec import (
     DISHONEST_TRAINER_KINDS,
+    MISUSE_KINDS,
     RELAY_KINDS,
     SEQUENCE_KINDS,
     STATE_LOSS_KINDS,
@@ -49,6 +50,9 @@ _INJECTORS: dict[Kind, InjectFault] = {
     Kind.FULL_DISK: disk_faults.fill_disk,
     **dict.fromkeys((Kind.WRONG_PROPOSAL, Kind.STALLED_PROPOSAL, *RELAY_KINDS), process_faults.run_dishonest_node),
     **dict.fromkeys(DISHONEST_TRAINER_KINDS, process_faults.run_dishonest_trainer),
+    **dict.fromkeys(MISUSE_KINDS, resource_faults.run_misusing_trainer),
+    **dict.fromkeys((Kind.SLOW_CONNECTIONS, Kind.SLOW_LINK), resource_faults.slow_network),
+    Kind.CPU_SHORTAGE: resource_faults.throttle_replica,
 }
 
 

@@ -152,7 +152,7 @@ async def run_dishonest_node(fault: Fault) -> str:
     async with _patch_process(fault):
         await wait_for_effect(list_records, "a dishonest action")
         await fault.wait_for_end()
-    return _count_effects(list_records())
+    return count_effects(list_records())
 
 
 async def run_dishonest_trainer(fault: Fault) -> str:
@@ -168,9 +168,9 @@ async def run_dishonest_trainer(fault: Fault) -> str:
         async with fault.replace_process(f"{dishonest_trainer.__name__}:run_dishonest_trainer", *arguments):
             await wait_for_effect(list_records, "a dishonest request")
             await fault.wait_for_end()
-    return _count_effects(list_records())
+    return count_effects(list_records())
 
 
-def _count_effects(records: list[dict[str, str]]) -> str:
+def count_effects(records: list[dict[str, str]]) -> str:
     counts = Counter(record["effect"] for record in records)
     return ", ".join(f"{effect}: {count}" for effect, count in sorted(counts.items()))

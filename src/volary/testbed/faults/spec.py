@@ -58,6 +58,14 @@ class Kind(StrEnum):
     REPLAY = "replay"
     FORGERY = "forgery"
     ABANDONED_UPLOADS = "abandoned_uploads"
+    ANONYMOUS_FLOOD = "anonymous_flood"
+    CHUNKED_BODIES = "chunked_bodies"
+    PIPELINED_BODIES = "pipelined_bodies"
+    HELD_DOWNLOADS = "held_downloads"
+    REQUEST_FLOOD = "request_flood"
+    SLOW_CONNECTIONS = "slow_connections"
+    SLOW_LINK = "slow_link"
+    CPU_SHORTAGE = "cpu_shortage"
 
 
 _REPLICAS = (Target.REPLICA, Target.LEADER)
@@ -68,11 +76,20 @@ _REPLICA_NETWORK_KINDS = (
     Kind.BLOCKED_INBOUND,
     Kind.BLOCKED_OUTBOUND,
     Kind.LOST_ACKNOWLEDGEMENT,
+    Kind.SLOW_CONNECTIONS,
+    Kind.SLOW_LINK,
 )
 _NODE_NETWORK_KINDS = (Kind.PARTITION, Kind.ONE_WAY_PARTITION, Kind.DROPPED_CONNECTIONS)
 
 RELAY_KINDS = (Kind.ALTERING_RELAY, Kind.WITHHOLDING_RELAY)
 DISHONEST_TRAINER_KINDS = (Kind.FLOOD, Kind.REPLAY, Kind.FORGERY, Kind.ABANDONED_UPLOADS)
+MISUSE_KINDS = (
+    Kind.ANONYMOUS_FLOOD,
+    Kind.CHUNKED_BODIES,
+    Kind.PIPELINED_BODIES,
+    Kind.HELD_DOWNLOADS,
+    Kind.REQUEST_FLOOD,
+)
 STATE_LOSS_KINDS = (Kind.WIPED_DISK, Kind.OLD_DISK, Kind.ROLLED_BACK_DISK)
 SEQUENCE_KINDS = (Kind.SEQUENTIAL_WIPES, Kind.UNREACHABLE_PAYLOAD)
 """These involve every replica, so no other fault affects a replica meanwhile."""
@@ -85,13 +102,13 @@ TARGETS_BY_KIND: dict[Kind, tuple[Target, ...]] = {
     **dict.fromkeys((Kind.KILL, Kind.PAUSE), tuple(Target)),
     **dict.fromkeys((Kind.KILL_MID_STEP, Kind.PAUSE_MID_STEP), (*_REPLICAS, Target.AGGREGATOR)),
     **dict.fromkeys((Kind.CLOCK_SKEW, *_NODE_NETWORK_KINDS), _NODES),
-    **dict.fromkeys((*_REPLICA_NETWORK_KINDS, Kind.ROLLED_BACK_DISK), _REPLICAS),
+    **dict.fromkeys((*_REPLICA_NETWORK_KINDS, Kind.ROLLED_BACK_DISK, Kind.CPU_SHORTAGE), _REPLICAS),
     **dict.fromkeys((Kind.WIPED_DISK, Kind.OLD_DISK, Kind.CORRUPTED_BLOB), (*_REPLICAS, Target.TRAINER)),
     Kind.SEQUENTIAL_WIPES: (Target.REPLICA,),
     Kind.UNREACHABLE_PAYLOAD: (Target.TRAINER,),
     Kind.FULL_DISK: (Target.REPLICA, Target.TRAINER),
     **dict.fromkeys((Kind.WRONG_PROPOSAL, Kind.STALLED_PROPOSAL), (Target.AGGREGATOR,)),
-    **dict.fromkeys((*RELAY_KINDS, *DISHONEST_TRAINER_KINDS), (Target.TRAINER,)),
+    **dict.fromkeys((*RELAY_KINDS, *DISHONEST_TRAINER_KINDS, *MISUSE_KINDS), (Target.TRAINER,)),
 }
 
 
