@@ -60,7 +60,7 @@ def create_clients(settings, workload, options):
 
 def find_running_statistics(layout):
     """Return a mask of BatchNorm's statistics, which are averaged without the server's optimizer."""
-    return np.repeat([".running_" in name for name in layout.names], np.diff(layout.offsets))
+    return np.repeat(layout.is_state, np.diff(layout.offsets))
 
 
 def run_fedbuff(settings, workload, model, options):

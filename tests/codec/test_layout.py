@@ -50,3 +50,8 @@ def test_snapshot_changes_only_the_hash_of_a_changed_chunk():
     before = describe_snapshot(0, flat).chunk_hashes
     flat[CHUNK_VALUE_COUNT] = 0
     assert np.equal(before, describe_snapshot(1, flat).chunk_hashes).tolist() == [True, False, True]
+
+
+def test_state_is_recognized_by_name():
+    names = ["norm.running_mean", "running_log_var", "scaler.count:state", "norm.weight", "running_mean.weight"]
+    assert Layout((name, (1,)) for name in names).is_state.tolist() == [True, True, True, False, False]

@@ -97,6 +97,14 @@ def test_burst_puts_all_attackers_into_one_buffer_per_period():
     assert [seal_time // 25 for seal_time in burst_times] == [2, 6, 10, 14]
 
 
+def test_roster_lists_the_record_count_of_each_trainer():
+    settings, steps = record_steps(duration_seconds=30.0)
+    expected = zip(
+        settings.get_trainer_ids(), map(len, workload.create_workload(settings).trainer_datasets), strict=True
+    )
+    assert steps[0].roster.get_record_counts() == dict(expected)
+
+
 def test_schedule_does_not_depend_on_the_attack():
     def list_buffers(**overrides):
         return [(step.seal.time, step.entries) for step in record_steps(attacker_share=0.25, **overrides)[1]]

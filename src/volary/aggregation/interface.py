@@ -27,6 +27,8 @@ class RuleInput:
     roster_trainers: Sequence[str]
     state: bytes
     """`rule_state` of the parent's record."""
+    record_counts: Mapping[str, int]
+    """By trainer of the whole roster. A trainer without a declared count is absent."""
 
     @property
     def byzantine_count(self) -> int:

@@ -111,6 +111,7 @@ def _apply_rule(inputs: StepInput, rule: Rule, entries: Sequence[BufferEntry], b
         seal=inputs.seal,
         roster_trainers=list(inputs.roster.select_members(Role.TRAINER)),
         state=inputs.parent_record.rule_state,
+        record_counts=inputs.roster.get_record_counts(),
     )
     return rule.aggregate_updates(rule_input)
 

@@ -32,12 +32,14 @@ from volary.identity.roster import (
     derive_parameters,
     revoke_members,
     revoke_old_certificates,
+    set_record_counts,
 )
 from volary.identity.signatures import Signer
 from volary.operations.administration import Enrollment, Grant, change_roster, extend_certificate_file
 from volary.operations.creation import ReplicaRequest, create_consortium
 from volary.operations.model_files import InitialModel, load_initial_model
 from volary.operations.node_files import get_request_path, load_client_config, write_signing_request
+from volary.operations.record_counts import read_record_counts
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Role, Roster, get_bank
 
@@ -120,12 +122,16 @@ def add_applicants(
     role: RoleOption = Role.TRAINER,
     url: Annotated[str | None, typer.Option(help="A replica's HTTPS API, https://HOST:PORT.")] = None,
     peer_url: Annotated[str | None, typer.Option(help="A replica's etcd peer port, https://HOST:PORT.")] = None,
+    record_count: Annotated[int | None, typer.Option(min=1, help="Training records of each requested trainer.")] = None,
     validity_days: ValidityOption = DEFAULT_VALIDITY_DAYS,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
     """Add members. Writes NAME.crt, NAME.toml and authority.crt beside each request."""
     enrollment = _load_enrollment(config, requests, Grant(bank, role, url, peer_url, validity_days))
-    _enroll_applicants(config, timeout, enrollment, enrollment.add_applicants)
+    counts = dict.fromkeys(enrollment.applicants if record_count else (), record_count)
+    _enroll_applicants(
+        config, timeout, enrollment, lambda roster: set_record_counts(enrollment.add_applicants(roster), counts)
+    )
 
 
 @commands.command("renew")
@@ -205,6 +211,17 @@ def set_parameters(
     _apply_edit(config, timeout, lambda roster: replace(roster, parameters=replace(roster.parameters, **changes)))
 
 
+@commands.command("set-record-counts")
+def change_record_counts(
+    config: AdminConfigArgument,
+    path: Annotated[Path, typer.Argument(metavar="COUNTS.csv", help="With the columns trainer and record_count.")],
+    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+) -> None:
+    """Declare how many training records the listed trainers have. Every member can read the counts."""
+    counts = read_record_counts(path)
+    _apply_edit(config, timeout, lambda roster: set_record_counts(roster, counts))
+
+
 @commands.command("show")
 def show_roster(
     config: NodeConfigArgument, json: JsonOption = False, timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS
@@ -217,8 +234,11 @@ def show_roster(
     print_table(["Parameter", "Value"], [list(item) for item in msgspec.structs.asdict(roster.parameters).items()])
     typer.echo()
     print_table(
-        ["Member", "Role", "Certificates", "URL"],
-        [[key, member.role, len(member.fingerprints), member.url] for key, member in sorted(roster.members.items())],
+        ["Member", "Role", "Certificates", "Records", "URL"],
+        [
+            [key, member.role, len(member.fingerprints), member.record_count, member.url]
+            for key, member in sorted(roster.members.items())
+        ],
     )
     typer.echo()
     _print_summary(roster)

@@ -18,6 +18,13 @@ BLOCK_SIZE = 32_768
 """Coordinates per block. A block lies within one tensor and is the unit of encoding and of the merge."""
 MAX_BLOCK_COUNT = 65_535
 FINGERPRINT_SIZE = 8
+STATE_SUFFIX = ":state"
+STATISTIC_NAMES = ("running_mean", "running_var", "running_log_var")
+
+
+def is_state_tensor(name: str) -> bool:
+    """Return whether `name` denotes a running statistic or other state that no gradient trains."""
+    return name.endswith(STATE_SUFFIX) or name.rpartition(".")[2] in STATISTIC_NAMES
 
 
 class Layout:
@@ -26,6 +33,7 @@ class Layout:
     def __init__(self, tensor_shapes: Iterable[tuple[str, Sequence[int]]]) -> None:
         self.tensor_shapes = tuple((name, tuple(map(int, shape))) for name, shape in tensor_shapes)
         self.names = tuple(name for name, _ in self.tensor_shapes)
+        self.is_state = np.array([is_state_tensor(name) for name in self.names], np.bool_)
         _check_tensor_shapes(self.tensor_shapes)
         self.offsets = (0, *accumulate(math.prod(shape) for _, shape in self.tensor_shapes))
         self.size = self.offsets[-1]

@@ -34,6 +34,7 @@ class MemberSpec:
     role: Role
     url: str | None = None
     peer_url: str | None = None
+    record_count: int | None = None
 
     @property
     def identity(self) -> Identity:
@@ -44,7 +45,7 @@ class MemberSpec:
         return [parse_url(url)[0] for url in (self.url, self.peer_url) if url is not None]
 
     def create_member(self, fingerprint: str) -> Member:
-        return Member(Role(self.role), (fingerprint,), self.url, self.peer_url)
+        return Member(Role(self.role), (fingerprint,), self.url, self.peer_url, self.record_count)
 
 
 @dataclass(frozen=True)

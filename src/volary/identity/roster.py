@@ -19,6 +19,7 @@ from volary.protocol.roster import Member, Parameters, Role, Roster, Signed, get
 TRAINERS_PER_BYZANTINE_TRAINER = 10
 BUFFER_SIZE_PER_BYZANTINE_TRAINER = 4
 MAX_FINGERPRINT_COUNT = 2
+MAX_RECORD_COUNT = 10**11
 
 
 def compute_roster_hash(signed: Signed) -> str:
@@ -124,6 +125,11 @@ def revoke_old_certificates(roster: Roster, member_ids: Collection[str]) -> Rost
     return replace(roster, members={**roster.members, **trimmed})
 
 
+def set_record_counts(roster: Roster, counts: Mapping[str, int | None]) -> Roster:
+    changed = {key: replace(get_member(roster, key), record_count=count) for key, count in counts.items()}
+    return replace(roster, members={**roster.members, **changed})
+
+
 def revoke_members(roster: Roster, member_ids: Collection[str]) -> Roster:
     """Remove members. K and f stay as they are."""
     revoked = {member_id: get_member(roster, member_id) for member_id in member_ids}
@@ -144,6 +150,10 @@ def _check_member(member_id: str, member: Member) -> None:
         raise InputError(f"replica {member_id} needs a url")
     if member.role is not Role.REPLICA and (member.url, member.peer_url) != (None, None):
         raise InputError(f"{member_id} has role {member.role}; only a replica has a url or peer_url")
+    if member.record_count is not None and member.role is not Role.TRAINER:
+        raise InputError(f"{member_id} has role {member.role}; only a trainer has a record_count")
+    if member.record_count is not None and not 1 <= member.record_count <= MAX_RECORD_COUNT:
+        raise InputError(f"{member_id} has record_count {member.record_count}, expected 1 to {MAX_RECORD_COUNT}")
 
 
 def _check_replicas(replicas: Mapping[str, Member], previous_replicas: Mapping[str, Member] | None) -> None:

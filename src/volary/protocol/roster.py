@@ -34,6 +34,8 @@ class Member(msgspec.Struct, frozen=True, omit_defaults=True):
     """Replicas only: the HTTPS API."""
     peer_url: str | None = None
     """Replicas only: the etcd peer port."""
+    record_count: PositiveCount | None = None
+    """Trainers only: the size of the training data, as an admin declared it."""
 
 
 class Parameters(msgspec.Struct, frozen=True):
@@ -59,6 +61,10 @@ class Roster(msgspec.Struct, frozen=True):
 
     def select_members(self, role: Role) -> dict[str, Member]:
         return {member_id: member for member_id, member in self.members.items() if member.role is role}
+
+    def get_record_counts(self) -> dict[str, int]:
+        """Trainers without a count are absent."""
+        return {key: member.record_count for key, member in self.members.items() if member.record_count is not None}
 
 
 def decode_roster(data: Buffer) -> Roster:

@@ -33,6 +33,11 @@ class Workload:
     """Fraud patterns that only slow banks hold."""
     target_pattern: int | None = None
     """The pattern that a backdoor attack hides. Files carry no patterns."""
+    record_counts: dict[str, int] = dataclasses.field(default_factory=dict)
+    """Of the trainers whose data `save_workload` has read."""
+
+    def count_records(self, trainer_id: str) -> int:
+        return self.record_counts.get(trainer_id) or len(self.load_trainer_data(trainer_id))
 
     @cached_property
     def parameter_count(self) -> int:
@@ -114,6 +119,7 @@ def save_workload(workload: Workload, paths: RunPaths) -> None:
     frauds = []
     for trainer_id in workload.topology.trainer_ids:
         dataset = workload.load_trainer_data(trainer_id)
+        workload.record_counts[trainer_id] = len(dataset)
         _save_dataset(paths.get_dataset_directory(trainer_id), dataset)
         frauds.append(dataset.select_rows(dataset.labels))
     _save_dataset(paths.frauds, concatenate_datasets(frauds))

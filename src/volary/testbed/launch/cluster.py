@@ -103,7 +103,10 @@ class Cluster:
         members = [
             *replicas,
             *(MemberSpec(member_id, Role.AGGREGATOR) for member_id in aggregator_ids),
-            *(MemberSpec(member_id, Role.TRAINER) for member_id in topology.trainer_ids),
+            *(
+                MemberSpec(member_id, Role.TRAINER, record_count=self.workload.count_records(member_id))
+                for member_id in topology.trainer_ids
+            ),
             MemberSpec(MONITOR_ID, Role.AGGREGATOR),
             *([MemberSpec(AUDITOR_ID, Role.AGGREGATOR)] if self.scenario.is_audited else []),
         ]

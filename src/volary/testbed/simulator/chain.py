@@ -30,11 +30,19 @@ class SimulatedChain:
     """Changes `model` in place."""
 
     def __init__(
-        self, settings: SimulationSettings, layout: Layout, model: FloatArray, step_function: StepFunction | None
+        self,
+        settings: SimulationSettings,
+        layout: Layout,
+        model: FloatArray,
+        record_counts: Sequence[int],
+        step_function: StepFunction | None,
     ) -> None:
         self._settings, self._layout, self._model = settings, layout, model
         self._step_function: StepFunction = step_function or pkgutil.resolve_name(settings.step_function)
-        members = dict.fromkeys(settings.get_trainer_ids(), Member(Role.TRAINER, ()))
+        members = {
+            trainer_id: Member(Role.TRAINER, (), record_count=count)
+            for trainer_id, count in zip(settings.get_trainer_ids(), record_counts, strict=True)
+        }
         self.roster = Roster(0, None, settings.derive_parameters(), members)
         self._roster_hash = compute_hash(encode_object(self.roster))
         self._record = VersionRecord()

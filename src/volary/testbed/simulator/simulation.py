@@ -64,7 +64,9 @@ class _Simulation:
         self._model_settings = settings.create_model_settings(workload.schema)
         self._model = create_model(self._model_settings)
         self._head_values = self._model.read_values()
-        self._chain = SimulatedChain(settings, self._model.layout, self._head_values, step_function)
+        self._chain = SimulatedChain(
+            settings, self._model.layout, self._head_values, list(map(len, datasets)), step_function
+        )
         self._attackers = SimulatedAttackers(settings, self._model.layout, self.workload, attackers)
         attacker_banks = [trainer // settings.trainers_per_bank for trainer in attackers]
         self._evaluator = CheckpointEvaluator(self._model, workload, attacker_banks)
