@@ -9,14 +9,14 @@ import pyarrow as pa
 import pyarrow.parquet
 import pytest
 
-from volary.fraud.input.categories import compute_category_key, convert_categories
+from volary.fraud.input.categories import convert_categories
 from volary.fraud.input.options import ReadOptions
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.input.tabular import read_dataset
 from volary.fraud.input.timestamps import convert_timestamp, convert_timestamps
 from volary.protocol.errors import InputError
 
-CATEGORY = FeatureSchema(categorical_columns=("value",), boolean_letters=True)
+CATEGORY = FeatureSchema(categorical_columns=("value",), category_format=2)
 NUMBER = FeatureSchema(numeric_columns=("value",))
 TIMESTAMP = FeatureSchema(numeric_columns=("value",), timestamp_columns=("value",))
 UUID = uuid.UUID(int=2**127 + 5)
@@ -50,6 +50,7 @@ def read_column(directory, schema, values, options=None, **writer_options):
         (NUMBER, pa.array([2**64 - 1, None], pa.uint64()), [str(2**64 - 1), ""]),
         (NUMBER, [True, False, None], ["t", "FALSE", "NA"]),
         (NUMBER, np.array([65504, np.nan], np.float16), ["65504", ""]),
+        (NUMBER, [-12.5, -1234.0], ["12.50-", "$1,234-"]),
         (NUMBER, pa.nulls(1), [""]),
         (TIMESTAMP, [datetime.datetime(year, 1, 1, 22, 30, 59) for year in (1, 1969, 9999)], [EVENING] * 3),
         (TIMESTAMP, pa.array([1709332200_000], pa.timestamp("ms", "Asia/Tokyo")), [EVENING]),
@@ -91,9 +92,14 @@ def test_value_without_an_exact_conversion_is_refused(tmp_path, schema, values, 
         read_column(tmp_path, schema, values)
 
 
-def test_letters_keep_their_keys_in_a_schema_without_boolean_letters():
-    keys = convert_categories(pa.array(["F", "f", "0"]), has_boolean_letters=False, is_csv=True).tolist()
-    assert keys[0] == keys[1] != keys[2] == compute_category_key("F", has_boolean_letters=True)
+@pytest.mark.parametrize(
+    ("settings", "expected_count"),
+    [({}, 6), ({"category_format": 2}, 3), ({"category_format": 2, "boolean_letters": False}, 4)],
+)
+def test_schema_decides_which_categories_are_equal(settings, expected_count):
+    values = pa.array(["F", "f", "0", "Joe's A-B", "Joe\u2019s A\u2013B", "742", "0742\0\0"])
+    keys = convert_categories(values, FeatureSchema(categorical_columns=("value",), **settings), is_csv=True)
+    assert len(set(keys)) == expected_count
 
 
 @pytest.mark.parametrize(
@@ -144,7 +150,13 @@ def test_timestamp_without_a_definite_hour_is_refused(tmp_path, text):
 
 @pytest.mark.parametrize(
     ("value", "timestamp_format"),
-    [("0229223000", "%m%d%H%M%S"), (2403012230, "%y%m%d%H%M"), ("23h30 +0100", "%Hh%M %z"), (81_000, "unix_s")],
+    [
+        ("0229223000", "%m%d%H%M%S"),
+        (2403012230, "%y%m%d%H%M"),
+        ("23h30 +0100", "%Hh%M %z"),
+        (81_000, "unix_s"),
+        ("45352,937499999", "spreadsheet"),
+    ],
 )
 def test_stated_format_reads_an_ambiguous_timestamp(tmp_path, value, timestamp_format):
     actual = read_column(tmp_path, TIMESTAMP, [value, None], ReadOptions(timestamp_format=timestamp_format))

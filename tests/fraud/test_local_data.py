@@ -2,6 +2,7 @@
 
 import os
 import time
+from unittest import mock
 
 import numpy as np
 import pyarrow as pa
@@ -63,6 +64,22 @@ def test_sample_of_a_sorted_stream_is_uniform_and_keeps_every_fraud():
     assert get_indices(other.holdout) == holdout
 
 
+def test_rolling_window_reads_only_new_files_and_stays_uniform(tmp_path, monkeypatch):
+    paths = [write_records(tmp_path / f"{day:02}.parquet", range(1000 * day, 1000 * day + 1000)) for day in range(10)]
+    data = LocalData(DataConfig(path=tmp_path, sample_byte_count=44_000), SCHEMA, np.random.default_rng(0))
+    data.draw_sample()
+    monkeypatch.setattr(local_data, "stream_dataset", reader := mock.Mock(wraps=local_data.stream_dataset))
+    for day in range(10, 20):
+        paths[day - 10].unlink()
+        write_records(tmp_path / f"{day}.parquet", range(1000 * day, 1000 * day + 1000))
+        sample = data.draw_sample()
+        days, counts = np.unique(np.array(list(get_indices(sample.training))) // 1000, return_counts=True)
+        assert days.tolist() == list(range(day - 9, day + 1))
+        assert counts.mean() > 150 and np.abs(counts / counts.mean() - 1).max() < 0.25
+        assert sample.training_record_count + len(sample.holdout) == 10_000
+    assert reader.call_count == 9 + 10  # One new file a day, and one full pass once half of the sample is gone.
+
+
 def test_fingerprints_never_change():
     dataset = encode_columns(SCHEMA, {"amount": np.array([-12.5, np.nan]), "merchant": np.array([7, 8])})
     assert compute_fingerprints(dataset).tolist() == [13820678233711413307, 17542200742946036539]
@@ -120,6 +137,22 @@ def test_training_covers_files_that_exceed_the_sample(tmp_path):
     with resampling_optimizer:
         train_until(resampling_optimizer, lambda: seen.update(get_indices(optimizer.dataset)) or seen >= expected)
     assert seen == expected
+
+
+def test_change_during_a_full_pass_reaches_the_optimizer_without_an_error(tmp_path, monkeypatch, caplog):
+    paths = [write_records(tmp_path / f"{day}.parquet", range(1000 * day, 1000 * day + 1000)) for day in range(2)]
+    samples, stream_dataset = [], local_data.stream_dataset
+    optimizer, resampling_optimizer = start_optimizer(DataConfig(path=tmp_path, sample_byte_count=5000), samples.append)
+
+    def remove_file_and_read(*arguments):
+        paths[1].unlink(missing_ok=True)
+        return stream_dataset(*arguments)
+
+    monkeypatch.setattr(local_data, "stream_dataset", remove_file_and_read)
+    with resampling_optimizer:
+        train_until(resampling_optimizer, lambda: samples)
+    assert max(get_indices(optimizer.dataset)) < 1000
+    assert "unreadable" not in caplog.text
 
 
 def test_running_optimizer_follows_added_replaced_invalid_and_removed_files(tmp_path, caplog):

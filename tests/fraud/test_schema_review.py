@@ -40,14 +40,14 @@ def test_meaningless_schema_does_not_enter_version_0(tmp_path, text, expected):
         create_initial_model(tmp_path / "schema.toml")
 
 
-def test_version_0_has_a_seed_that_decodes_and_reads_boolean_letters(tmp_path):
+def test_version_0_has_a_seed_that_decodes_and_the_newest_category_format(tmp_path):
     (path := tmp_path / "schema.toml").write_text('categorical_columns = ["email"]\nallow_identifiers = true')
-    assert decode_specification(create_initial_model(path, 2**53, 10_000)[1]).schema.boolean_letters
+    assert decode_specification(create_initial_model(path, 2**53, 10_000)[1]).schema.category_format == 2
     with pytest.raises(InputError, match="seed"):
         create_initial_model(path, 2**53 + 1)
 
 
 def test_stored_schema_opens_although_a_new_one_would_be_refused():
     application = encode_specification(design_model(FeatureSchema(categorical_columns=("user_id",))))
-    assert b"boolean_letters" not in application
+    assert b"category_format" not in application
     assert encode_specification(decode_specification(application)) == application

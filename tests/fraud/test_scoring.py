@@ -33,7 +33,7 @@ NUMERIC_FIELDS = {
     "scaling": {"amount": Scaling(offset=3.0, unit=0.01)},
 }
 SCHEMAS = {
-    "mixed": FeatureSchema(**NUMERIC_FIELDS, categorical_columns=("merchant", "Country"), boolean_letters=True),
+    "mixed": FeatureSchema(**NUMERIC_FIELDS, categorical_columns=("merchant", "Country"), category_format=2),
     "numeric": FeatureSchema(**NUMERIC_FIELDS),
     "categorical": FeatureSchema(categorical_columns=("merchant", "Country")),
 }

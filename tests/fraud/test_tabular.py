@@ -20,7 +20,7 @@ from volary.fraud.input.schema import MISSING_CATEGORY_KEY, FeatureSchema, compu
 from volary.fraud.input.tabular import infer_schema, read_dataset
 from volary.protocol.errors import InputError
 
-SCHEMA = FeatureSchema(numeric_columns=("amount",), categorical_columns=("mcc", "merchant"), boolean_letters=True)
+SCHEMA = FeatureSchema(numeric_columns=("amount",), categorical_columns=("mcc", "merchant"), category_format=2)
 HEADER = "amount,mcc,merchant,is_fraud\n"
 CLEAN = HEADER + "1234.5,742,café x,1\n,5411,na,0\n-0.25,,,0\n"
 EXPECTED = encode_columns(
@@ -153,7 +153,8 @@ def test_invalid_parquet_names_the_cause(tmp_path, monkeypatch, changes, expecte
     ("content", "expected"),
     [
         (None, "No such file"),
-        (b"", "header"),
+        (b"", "is empty"),
+        (b"1,2,3", "header"),
         (b"PK\x03\x04", "workbook"),
         (b"PAR1 truncated", "Parquet file is truncated"),
         (b"ARROW1\0\0\xff", "Feather"),

@@ -93,6 +93,10 @@ def create_consortium_directory(
     if replica and embedded_url:
         raise InputError("--replica and --embedded-url exclude each other")
     if model is not None and schema is None:
+        if (parameter_count, seed) != (DEFAULT_PARAMETER_COUNT, 0):
+            raise InputError(
+                "--parameter-count and --seed apply only with --schema; --model fixes the size and weights"
+            )
         initial_model = load_initial_model(model)
     elif schema is not None and model is None:
         initial_model = InitialModel(*create_initial_model(schema, seed, parameter_count))

@@ -13,9 +13,10 @@ import pyarrow as pa
 from numpy.typing import DTypeLike, NDArray
 
 from volary.fraud.input.columns import BOOLEAN_LETTERS, BOOLEAN_WORDS, MISSING_TEXTS, CellError, reject_cells, to_numpy
-from volary.fraud.input.schema import MISSING_CATEGORY_KEY, compute_text_key
+from volary.fraud.input.schema import MISSING_CATEGORY_KEY, FeatureSchema, compute_text_key
 
 _ALIASES = {**dict.fromkeys(MISSING_TEXTS, ""), **BOOLEAN_WORDS}
+_ASCII_PUNCTUATION = str.maketrans("\u2018\u2019\u201c\u201d\u2010\u2013\u2014\u2212", "''\"\"----")
 _LABELS = {**dict.fromkeys(("1", "t", "y", "yes"), True), **dict.fromkeys(("0", "f", "n", "no"), False)}
 _INTEGER_PATTERN = re.compile(r"\+?(-?)0*(\d+)(?:\.0+|,00?)?", re.ASCII)
 _GROUPED_INTEGER_PATTERN = re.compile(r"(-?[1-9]\d{0,2}(?:[,'\u2019 ]\d{3})+)(?:\.0+)?", re.ASCII)
@@ -69,13 +70,16 @@ def normalize_category(value: object) -> str:
     return text
 
 
-def compute_category_key(value: object, has_boolean_letters: bool) -> int:
+def compute_category_key(value: object, schema: FeatureSchema) -> int:
     """Return the 64-bit key of `value`, or raise CellError. An integer is its own key."""
     text = normalize_category(value)
+    if schema.category_format == 2:
+        if not text.isascii() or text.endswith("\0"):
+            text = normalize_category(text.translate(_ASCII_PUNCTUATION).rstrip("\0"))
+        if schema.boolean_letters:
+            text = BOOLEAN_LETTERS.get(text, text)
     if not text:
         return int(MISSING_CATEGORY_KEY)
-    if has_boolean_letters:
-        text = BOOLEAN_LETTERS.get(text, text)
     digits = text.removeprefix("-")
     if digits.isdigit() and digits.isascii() and len(digits) <= _MAX_KEY_DIGIT_COUNT:
         return int(text) % 2**64
@@ -102,7 +106,7 @@ def _map_distinct_values(values: pa.Array, convert: Callable[[Any], int], result
     return np.array(results, result_type).take(indices)
 
 
-def convert_categories(values: pa.Array, has_boolean_letters: bool, is_csv: bool) -> NDArray[np.uint64]:
+def convert_categories(values: pa.Array, schema: FeatureSchema, is_csv: bool) -> NDArray[np.uint64]:
     if pa.types.is_integer(values.type):
         keys = to_numpy(values.fill_null(0)).astype(np.uint64)
         return np.where(to_numpy(values.is_null()), MISSING_CATEGORY_KEY, keys)
@@ -110,7 +114,7 @@ def convert_categories(values: pa.Array, has_boolean_letters: bool, is_csv: bool
     def compute_key(value: Any) -> int:
         if is_csv and value and _AMBIGUOUS_GROUPS_PATTERN.fullmatch(value):
             raise CellError(0, "the category may have a thousands separator; save codes without one, or use Parquet")
-        return compute_category_key(value, has_boolean_letters)
+        return compute_category_key(value, schema)
 
     return _map_distinct_values(values, compute_key, np.uint64)
 

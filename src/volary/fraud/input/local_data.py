@@ -15,7 +15,7 @@ from volary.fraud.input.dataset import Dataset
 from volary.fraud.input.discovery import FileRevision, list_files
 from volary.fraud.input.holdout import DEFAULT_HOLDOUT_FRACTION, HoldoutSplit, update_split
 from volary.fraud.input.options import ReadOptions
-from volary.fraud.input.sampling import DEFAULT_SAMPLE_BYTE_COUNT, Sample, draw_sample
+from volary.fraud.input.sampling import DEFAULT_SAMPLE_BYTE_COUNT, Sample, Sampler
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.input.tabular import stream_dataset
 from volary.fraud.training.optimizer import LocalOptimizer
@@ -49,12 +49,18 @@ class LocalData:
         self._sampled_files: list[FileRevision] = []
         self._split = HoldoutSplit(config.holdout_fraction)
         if state_directory is not None:
-            self._split = update_split(state_directory, config.holdout_fraction, config.path, self._stream_batches())
+            batches = self._stream_batches(config.path)
+            self._split = update_split(state_directory, config.holdout_fraction, config.path, batches)
+        self._sampler = self._create_sampler()
 
-    def _stream_batches(self) -> Iterator[Dataset]:
-        for batch in stream_dataset(self._config.path, self._schema, self._config):
+    def _create_sampler(self) -> Sampler:
+        return Sampler(self._schema, self._rng, self._split, self._config.sample_byte_count)
+
+    def _stream_batches(self, path: Path, on_batch: Callable[[], None] = lambda: None) -> Iterator[Dataset]:
+        for batch in stream_dataset(path, self._schema, self._config):
             if self.stop.is_set():
                 raise CancelledError
+            on_batch()
             yield batch
 
     def _list_files(self) -> list[FileRevision]:
@@ -80,13 +86,38 @@ class LocalData:
         return True
 
     def draw_sample(self) -> Sample:
-        """Read and validate every file."""
-        self._sampled_files = self._list_files()
-        config = self._config
-        sample = draw_sample(self._stream_batches(), self._schema, self._rng, self._split, config.sample_byte_count)
+        """Return a sample of the current files. Only new and changed files are read, unless most records are gone."""
+        self._sampled_files = []  # Equals `_list_files` if the next line raises.
+        self._sampled_files = list_files(self._config.path)
+        self._sampler.retain_sources(self._sampled_files)
+        if self._sampler.is_depleted:
+            self._sampler = self._create_sampler()
+        for file in self._sampled_files:
+            if file not in self._sampler:
+                self._sampler.add_source(file, self._stream_batches(file.path))
+        sample = self._sampler.copy_sample()
         if not len(sample.training):
-            raise InputError(f"{config.path}: there are no records" + " outside the holdout" * bool(sample.holdout))
+            raise InputError(f"{self._config.path}: {'every record is held out' if sample.holdout else 'no records'}")
         return sample
+
+    def resample_files(self) -> None:
+        """Read every file again, so that the next sample holds other records. A change of the files takes priority."""
+        sampler, poll_time = self._create_sampler(), time.monotonic()
+
+        def poll_files() -> None:
+            nonlocal poll_time
+            if time.monotonic() >= poll_time + _POLL_INTERVAL_SECONDS:
+                if self._list_files() != self._sampled_files:
+                    raise InputError(f"{self._config.path} changed while it was read")
+                poll_time = time.monotonic()
+
+        try:
+            for file in self._sampled_files:
+                sampler.add_source(file, self._stream_batches(file.path, poll_files))
+            self._sampler = sampler
+        except InputError:
+            if self._list_files() == self._sampled_files:
+                raise
 
 
 def describe_sample(sample: Sample) -> dict[str, int]:
@@ -142,15 +173,17 @@ class ResamplingOptimizer:
         while True:
             row_count = len(self._optimizer.dataset)
             is_exhausted = row_count < training_record_count and self._drawn_row_count >= row_count
-            is_due = is_exhausted if retry_time is None else time.monotonic() >= retry_time
-            if self._data.detect_change():
-                has_changed = is_due = True
-            if is_due:
-                try:
+            try:
+                if is_exhausted and retry_time is None:
+                    self._data.resample_files()
+                is_due = is_exhausted if retry_time is None else time.monotonic() >= retry_time
+                if self._data.detect_change():
+                    has_changed = is_due = True
+                if is_due:
                     return self._data.draw_sample(), has_changed
-                except InputError as error:
-                    retry_time = time.monotonic() + _RETRY_INTERVAL_SECONDS
-                    logger.error("the data is unreadable; training on the previous sample", extra={"error": str(error)})
+            except InputError as error:
+                retry_time = time.monotonic() + _RETRY_INTERVAL_SECONDS
+                logger.error("the data is unreadable; training on the previous sample", extra={"error": str(error)})
             self._data.wait_for_next_poll()
 
     def run_steps(self, step_count: int) -> None:

@@ -36,7 +36,7 @@ def normalize_number_text(values: pa.Array) -> pa.Array:
     """Also remove a currency symbol, and write a negative number with a leading hyphen."""
     texts = pc.replace_substring(normalize_text(values), "\u2212", "-")
     texts = pc.coalesce(pc.take(list(_BOOLEANS.values()), pc.index_in(texts, pa.array(list(_BOOLEANS)))), texts)
-    texts = pc.replace_substring_regex(texts, r"^\((.*)\)$", r"-\1")
+    texts = pc.replace_substring_regex(texts, r"^\((.*)\)$|^(.+)-$", r"-\1\2")
     return pc.replace_substring_regex(texts, rf"^(-?){_CURRENCY}(.)|(.){_CURRENCY}$", r"\1\2\3")
 
 

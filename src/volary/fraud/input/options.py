@@ -18,7 +18,7 @@ class ReadOptions(Section, frozen=True, kw_only=True):
     """Accept a quoted field whose lines all have the field count of a row. Off because two unrelated quotation marks
     would silently merge the rows between them (journal/strict-input.md). Other multiline fields are always read."""
     timestamp_format: str | None = None
-    """A strptime format or a key of UNIX_FORMATS. None reads the formats in which the time of day is unambiguous."""
+    """See `check_timestamp_format`. None reads the formats in which the time of day is unambiguous."""
 
     def __post_init__(self) -> None:
         try:

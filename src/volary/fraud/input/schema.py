@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterable
+from typing import Literal
 
 import numpy as np
 from blake3 import blake3
@@ -39,9 +40,11 @@ class FeatureSchema(Section, frozen=True, kw_only=True):
     scaling: dict[str, Scaling] = {}  # noqa: RUF012 (msgspec copies an empty default)
     allow_identifiers: bool = False
     """Off because an update shows which embedding rows it changed, and so which cards or accounts a bank has seen."""
-    boolean_letters: bool | None = None
-    """The categories t and f are true and false. A new model stores True unless it is False. Models up to release 0.5.0
-    store None, and have learned t and f as categories of their own."""
+    category_format: Literal[1, 2] | None = None
+    """Format 2 also ignores typographic punctuation and NUL padding, and applies `boolean_letters`. A new model stores
+    2 unless 1 is set. Models up to release 0.5.0 store None, which is 1, so their categories keep their rows."""
+    boolean_letters: bool = True
+    """The categories t and f, which PostgreSQL writes, are true and false."""
 
     def __post_init__(self) -> None:
         if not self.feature_columns:

@@ -144,6 +144,8 @@ def _detect_parquet(path: Path) -> bool:
         raise InputError(f"{path}: this is not a regular file; write the content of a pipe to a file first")
     with path.open("rb") as file:
         start, suffix = file.read(16), path.suffix.lower()
+    if not start:
+        raise InputError(f"{path}: the file is empty")
     if start.startswith(_PARQUET_MAGIC):
         return True
     formats = [name for magic, name in _UNSUPPORTED_FORMATS.items() if start.startswith(magic)]
@@ -155,6 +157,6 @@ def _detect_parquet(path: Path) -> bool:
             raise InputError(
                 f"{path}: the file is compressed; decompress it or, if it is CSV, name it *{expected_suffix}"
             )
-    if suffix == ".parquet" and start and not start.startswith(b"PAR"):
+    if suffix == ".parquet" and not start.startswith(b"PAR"):
         raise InputError(f"{path}: the name ends in .parquet, but the content is not Parquet")
     return suffix == ".parquet"

@@ -128,7 +128,7 @@ def _stream_file(path: Path, schema: FeatureSchema, names: Sequence[str], option
             if name == schema.label_column:
                 return convert_labels(values)
             if name in schema.categorical_columns:
-                return convert_categories(values, bool(schema.boolean_letters), is_csv=file.delimiter is not None)
+                return convert_categories(values, schema, is_csv=file.delimiter is not None)
             if name in schema.timestamp_columns:
                 return convert_timestamps(values, options.timestamp_format)
             return convert_numbers(values, decimal_mark)

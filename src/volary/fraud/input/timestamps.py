@@ -13,8 +13,10 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from volary.fraud.input.columns import CellError, is_text, match_pattern, normalize_text, reject_cells, to_numpy
-from volary.fraud.input.numbers import convert_numbers
+from volary.fraud.input.numbers import convert_numbers, find_decimal_mark
 
+SPREADSHEET_FORMAT = "spreadsheet"
+"""A number of days, whose fraction is the time of day."""
 UNIX_FORMATS = {"unix_s": 1, "unix_ms": 10**3, "unix_us": 10**6, "unix_ns": 10**9}
 """Units per second."""
 
@@ -43,14 +45,15 @@ _INVALID_TIMESTAMP = "expected a timestamp with date and time, such as 2024-03-0
 
 def check_timestamp_format(timestamp_format: str) -> None:
     """Raise ValueError unless the format determines the hour and the minute."""
+    names = [*UNIX_FORMATS, SPREADSHEET_FORMAT]
     with contextlib.suppress(ValueError, re.error):
-        if timestamp_format in UNIX_FORMATS or (
+        if timestamp_format in names or (
             "%Z" not in timestamp_format  # strptime accepts the names of the local time zone and ignores its offset.
             and _parse_with_format(_EXAMPLE.strftime(timestamp_format), timestamp_format) == 22.5
         ):
             return
     raise ValueError(
-        f"`timestamp_format` is {timestamp_format!r}; expected one of {list(UNIX_FORMATS)},"
+        f"`timestamp_format` is {timestamp_format!r}; expected one of {names},"
         " or a strptime format with hour and minute and without %Z"
     )
 
@@ -147,12 +150,14 @@ def convert_timestamps(values: pa.Array, timestamp_format: str | None = None) ->
         return np.asarray((60 * to_numpy(pc.hour(values)) + to_numpy(pc.minute(values))) / 60, np.float64)
     if values.type in (pa.float16(), pa.float32()) or pa.types.is_duration(values.type):
         raise CellError(0, f"the column's type {values.type} cannot hold a timestamp")
-    if timestamp_format in UNIX_FORMATS:
-        with np.errstate(invalid="ignore"):
-            return np.asarray(_convert_unix_times(convert_numbers(values, "."), UNIX_FORMATS[timestamp_format]))
-    if values.type == pa.float64():
-        values = pa.array(convert_numbers(values, "."), from_pandas=True).cast(pa.int64(), safe=False)
     with np.errstate(invalid="ignore"):
+        if timestamp_format in UNIX_FORMATS:
+            return np.asarray(_convert_unix_times(convert_numbers(values, "."), UNIX_FORMATS[timestamp_format]))
+        if timestamp_format == SPREADSHEET_FORMAT:
+            days = convert_numbers(values, find_decimal_mark([values]))
+            return np.asarray(_convert_unix_times(np.rint(days % 1 * 60 * _MINUTES_PER_DAY), 1))
+        if values.type == pa.float64():
+            values = pa.array(convert_numbers(values, "."), from_pandas=True).cast(pa.int64(), safe=False)
         return _parse_texts(values, timestamp_format)
 
 

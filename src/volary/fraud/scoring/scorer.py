@@ -48,7 +48,7 @@ class Scorer:
                 raise InputError(f"{self._path}: metadata `{CALIBRATION_KEY}`: {error}") from error
         self._offsets, self._units = schema.list_scalings()
         self._salts = compute_column_salts(schema.categorical_columns)
-        convert_category = partial(compute_category_key, has_boolean_letters=bool(schema.boolean_letters))
+        convert_category = partial(compute_category_key, schema=schema)
         self._converters: dict[str, Callable[[Any], float]] = {
             **dict.fromkeys(schema.numeric_columns, convert_number),
             **dict.fromkeys(schema.timestamp_columns, convert_timestamp),
