@@ -10,9 +10,10 @@ from volary.protocol.errors import InputError
 from volary.testbed.synthetic import create_generator
 
 SLOW_BANKS = range(225, 300)
+FROZEN_CHECKSUMS = {"payments": (111, 1670256.17, 9606.18), "issuers": (114, 1954272.89, 11097.83)}
 
 
-@pytest.fixture(params=["payments"], scope="module")
+@pytest.fixture(params=["payments", "issuers"], scope="module")
 def name(request):
     return request.param
 
@@ -86,3 +87,9 @@ def test_file_with_nulls_encodes_like_the_generated_records(generator, tmp_path)
     stored, generated = read_dataset(tmp_path / "data.parquet", generator.schema), generator.generate_test_data(2000)
     stored.patterns[:] = generated.patterns
     assert_datasets_equal(stored, generated)
+
+
+def test_records_match_the_frozen_checksums(name, generator):
+    test = generator.generate_test_data(20_000)
+    sums = [np.nansum(numeric, dtype=float) for numeric in (test.numeric, test.numeric[test.labels])]
+    assert (test.labels.sum(), *sums) == pytest.approx(FROZEN_CHECKSUMS[name], abs=0.1)

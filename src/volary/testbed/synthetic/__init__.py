@@ -6,6 +6,7 @@ from volary.protocol.errors import InputError
 from volary.testbed.synthetic.base import DEFAULT_MEAN_RECORD_COUNT, SyntheticGenerator
 from volary.testbed.synthetic.checkouts import CheckoutGenerator
 from volary.testbed.synthetic.clusters import ClusterGenerator
+from volary.testbed.synthetic.issuers import IssuerGenerator
 from volary.testbed.synthetic.journeys import JourneyGenerator
 from volary.testbed.synthetic.payments import PaymentGenerator
 from volary.testbed.synthetic.profiles import ProfileGenerator
@@ -21,6 +22,7 @@ GENERATORS: dict[str, type[SyntheticGenerator]] = {
     "journeys": JourneyGenerator,
     "checkouts": CheckoutGenerator,
     "payments": PaymentGenerator,
+    "issuers": IssuerGenerator,
 }
 
 
