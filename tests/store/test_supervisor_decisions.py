@@ -8,7 +8,6 @@ from volary.store.supervisor.decisions import (
     MAX_FAILURE_COUNT,
     Action,
     ExitCause,
-    classify_log_line,
     count_failures,
     decide_join_step,
     decide_start,
@@ -16,6 +15,7 @@ from volary.store.supervisor.decisions import (
     should_evict_learner,
 )
 from volary.store.supervisor.messages import AddLearner, DirectoryState, EtcdMember, Membership, RemoveMember, Report
+from volary.store.supervisor.output import classify_log_line
 from volary.store.supervisor.settings import SupervisorSettings
 from volary.store.supervisor.wal import LogPosition
 

@@ -21,7 +21,7 @@ from volary.store.config import EtcdConfig
 from volary.store.metadata import gateway
 from volary.store.metadata.interface import Transaction
 from volary.store.supervisor import initialize_member
-from volary.store.supervisor.process import find_binary
+from volary.store.supervisor.binary import find_binary
 from volary.store.supervisor.settings import SupervisorSettings
 
 
@@ -158,6 +158,7 @@ async def test_only_replicas_reach_the_peer_port_and_only_the_owner_the_client_p
     async with EtcdCluster(tmp_path, 1) as cluster:
         (replica,) = await cluster.start()
         credentials = cluster.consortium.credentials
+        peer_url = replica.config.etcd.listen_peer_url
         contexts = {
             "owner": create_client_context(replica.config.credentials),
             "replica": create_client_context(cluster.add_replica().config.credentials),
@@ -165,8 +166,9 @@ async def test_only_replicas_reach_the_peer_port_and_only_the_owner_the_client_p
             "admin": create_client_context(credentials[cluster.consortium.admin_id]),
             "anonymous": ssl.create_default_context(cafile=replica.config.credentials.authority_certificate),
         }
+        await wait_until(lambda: is_admitted(peer_url, contexts["replica"]))
         for url, expected in (
-            (replica.config.etcd.listen_peer_url, {"owner", "replica"}),
+            (peer_url, {"owner", "replica"}),
             (replica.config.etcd.listen_client_url, {"owner"}),
         ):
             assert {name for name, context in contexts.items() if await is_admitted(url, context)} == expected
@@ -200,7 +202,11 @@ async def test_child_dies_when_its_parent_is_killed():
 
 @pytest.mark.parametrize(
     ("version", "is_supported"),
-    [("3.4.22", False), ("3.4.23", True), ("3.5.5", False), ("3.6.14", True), ("3.7.1", False), ("", False)],
+    [
+        *((version, False) for version in ("3.4.45", "3.5.6", "3.5.27", "3.6.8", "3.7.1", "")),
+        ("3.5.28", True),
+        ("3.6.9", True),
+    ],
 )
 def test_version_check(tmp_path, version, is_supported):
     config = EtcdConfig(binary=tmp_path / "etcd")
@@ -211,5 +217,5 @@ def test_version_check(tmp_path, version, is_supported):
     if is_supported:
         assert ".".join(map(str, find_binary(config).version)) == version
     else:
-        with pytest.raises(InputError, match=r"use 3\.4\.23"):
+        with pytest.raises(InputError, match=r"install etcd 3\.5\.28"):
             find_binary(config)

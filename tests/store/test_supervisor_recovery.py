@@ -7,12 +7,13 @@ import pytest
 
 from tests.support.cluster import Cluster, wait_until
 from tests.support.etcd import EtcdCluster
-from volary.protocol.encoding import decode_object
+from volary.protocol.encoding import compute_hash, decode_object
 from volary.protocol.errors import InputError, UnavailableError
 from volary.store.supervisor import initialize_member
-from volary.store.supervisor.administration import inspect_member, trust_member
+from volary.store.supervisor.administration import distrust_member, inspect_member, trust_member
 from volary.store.supervisor.directory import Marker, MemberDirectory
 from volary.store.supervisor.messages import AddLearner, DirectoryState, PromoteLearner, RemoveMember, Request
+from volary.store.supervisor.wal import WriteAheadLog
 
 
 @pytest.fixture
@@ -124,7 +125,8 @@ async def test_rejoin_continues_after_a_crash_at_every_step(cluster):
     first, second, third = await cluster.start()
     await first.put("saved")
     await second.kill()
-    second.wipe()
+    distrust_member(second.config)
+    summary = inspect_member(second.config)[1]
     for operation_type in (RemoveMember, AddLearner, PromoteLearner):
         is_applied = asyncio.Event()
 
@@ -137,6 +139,7 @@ async def test_rejoin_continues_after_a_crash_at_every_step(cluster):
         second.start()
         await wait_until(is_applied.is_set)
         await second.kill()
+    assert WriteAheadLog(second.directory / "retired/wal").read_summary() == summary
     await asyncio.gather(first.kill(), third.kill())
     second.intercept_reply = None
     second.start()
@@ -178,25 +181,40 @@ async def test_wipe_between_init_and_first_start_then_wipe_while_running(cluster
     await assert_all_vote(cluster, {"saved"})
 
 
-async def test_operator_recovers_from_a_lost_majority(cluster):
-    first, second, third = await cluster.start()
-    await first.put("saved")
+def read_files(directory):
+    return {path: compute_hash(path.read_bytes()) for path in directory.rglob("*") if path.is_file()}
+
+
+async def test_operator_recovers_from_a_learner_and_no_log_is_deleted(cluster):
+    first, learner, third = await cluster.start()
     with pytest.raises(InputError, match="in use"):
         trust_member(first.config)
+    await learner.kill()
+    learner.wipe()
+    learner.dropped_operations = (PromoteLearner,)
+    learner.start()
+    await wait_until(lambda: learner.supervisor._member and learner.supervisor._member.status)
+    (revision,) = await first.put("saved")
+    await wait_until(lambda: (status := learner.supervisor._member.status) and status.header.revision >= revision)
     await asyncio.gather(*(replica.kill() for replica in cluster))
-    first.restore_directory(first.copy_directory())
-    shutil.rmtree(second.directory)
+
     shutil.rmtree(third.directory)
-    assert inspect_member(first.config)[0] is DirectoryState.SUSPECT
     with pytest.raises(InputError, match="no readable etcd log"):
-        trust_member(second.config, force_new_cluster=True)
-    trust_member(first.config, force_new_cluster=True)
+        trust_member(third.config, force_new_cluster=True)
+    (first.directory / "member/snap/db").write_bytes(b"\xff" * 65536)
+    files = read_files(first.directory)
+    with pytest.raises(InputError, match="invalid database"):
+        trust_member(first.config, force_new_cluster=True)
+    assert read_files(first.directory) == files
+
+    trust_member(learner.config, force_new_cluster=True)
+    distrust_member(first.config)
+    state, summary = inspect_member(first.config)
+    assert state is DirectoryState.SUSPECT
     for replica in cluster:
         replica.start()
     await assert_all_vote(cluster, {"saved"})
-    await first.kill()
-    first.start()
-    await assert_all_vote(cluster, {"saved"})
+    assert WriteAheadLog(first.directory / "previous/wal").read_summary() == summary
 
 
 async def test_store_commits_again_after_the_recovery_from_a_lost_majority(tmp_path):

@@ -14,6 +14,7 @@ from tests.support.cluster import find_etcd, wait_until
 from volary.concurrency import cancel_tasks
 from volary.identity.pem import load_authority
 from volary.identity.provisioning import MemberSpec, provision_consortium, provision_member
+from volary.protocol.encoding import decode_object
 from volary.protocol.errors import UnavailableError
 from volary.protocol.roster import Parameters, Role
 from volary.retry import retry_operation
@@ -21,6 +22,7 @@ from volary.store.config import EtcdConfig, StoreConfig
 from volary.store.metadata.interface import Transaction
 from volary.store.supervisor import EtcdSupervisor, initialize_member
 from volary.store.supervisor.cluster_api import list_members
+from volary.store.supervisor.messages import Request
 from volary.store.supervisor.settings import SupervisorSettings
 from volary.testbed.network import Network
 
@@ -48,6 +50,8 @@ class SupervisedReplica:
         self.supervisor = None
         self.intercept_reply = None
         """An optional coroutine function, awaited with each request's body after the peer has handled it."""
+        self.dropped_operations = ()
+        """The types of the requests that reach no peer."""
         self._cluster = cluster
         self._task = None
 
@@ -103,7 +107,7 @@ class SupervisedReplica:
 
     async def _call_peer(self, member_id, body):
         peer = self._cluster.replicas[member_id]
-        if not peer.is_up:
+        if not peer.is_up or isinstance(decode_object(body, Request).operation, self.dropped_operations):
             raise UnavailableError(f"{member_id} is down")
         reply = await peer.supervisor.handle_peer_request(body)
         if self.intercept_reply is not None:
@@ -190,6 +194,7 @@ class DelayProxies(contextlib.AsyncExitStack):
         super().__init__()
         self._delay = round_trip_seconds / 2
         self._tasks = []
+        self._drop_count = 0
         self.push_async_callback(lambda: cancel_tasks(self._tasks))
 
     def add_proxy(self, target_port):
@@ -197,6 +202,10 @@ class DelayProxies(contextlib.AsyncExitStack):
         listener.setblocking(False)
         self._tasks.append(asyncio.create_task(self._accept_connections(listener, target_port)))
         return listener.getsockname()[1]
+
+    def drop_connections(self):
+        """The open connections stay open, and forward nothing more."""
+        self._drop_count += 1
 
     async def _accept_connections(self, listener, target_port):
         while True:
@@ -219,10 +228,10 @@ class DelayProxies(contextlib.AsyncExitStack):
                 await cancel_tasks(tasks)
 
     async def _receive_data(self, source, queue):
-        loop = asyncio.get_running_loop()
-        while data := await loop.sock_recv(source, 65536):
+        loop, drop_count = asyncio.get_running_loop(), self._drop_count
+        while (data := await loop.sock_recv(source, 65536)) and drop_count == self._drop_count:
             queue.put_nowait((loop.time() + self._delay, data))
-        await queue.join()
+        await (queue.join() if drop_count == self._drop_count else asyncio.Future())
 
     async def _send_data(self, destination, queue):
         loop = asyncio.get_running_loop()

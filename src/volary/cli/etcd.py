@@ -8,13 +8,14 @@ from volary.cli.store import ConfigArgument
 from volary.identity.node_config import load_node_config
 from volary.protocol.roster import Role
 from volary.store.config import StoreConfig
-from volary.store.supervisor.administration import inspect_member, trust_member
+from volary.store.supervisor.administration import distrust_member, inspect_member, trust_member
 
 
 def register_commands(app: typer.Typer) -> None:
     group = typer.Typer(no_args_is_help=True, help="Recover the etcd member of a stopped replica.")
     group.command("inspect")(inspect_directory)
     group.command("trust")(trust_directory)
+    group.command("distrust")(distrust_directory)
     app.add_typer(group, name="etcd")
 
 
@@ -27,7 +28,7 @@ def inspect_directory(config_path: ConfigArgument) -> None:
 def trust_directory(
     config_path: ConfigArgument,
     force_new_cluster: Annotated[
-        bool, typer.Option("--force-new-cluster", help="Also remove all other members at the next start.")
+        bool, typer.Option("--force-new-cluster", help="Make this the only member, after a test on a copy.")
     ] = False,
     yes: Annotated[bool, typer.Option("--yes", help="Do not ask for confirmation.")] = False,
 ) -> None:
@@ -37,3 +38,10 @@ def trust_directory(
         typer.confirm("If this log is not the newest, acknowledged updates are lost. Continue?", abort=True)
     trust_member(config, force_new_cluster=force_new_cluster)
     typer.echo(f"The etcd directory in {config.data_directory} is trusted.")
+
+
+def distrust_directory(config_path: ConfigArgument) -> None:
+    """Keep this log from voting. The replica rejoins the others once they have a quorum, and keeps the old files."""
+    config = load_node_config(config_path, StoreConfig, Role.REPLICA)
+    distrust_member(config)
+    typer.echo(f"The etcd directory in {config.data_directory} is not trusted.")

@@ -139,6 +139,9 @@ def _print_status(status: Status) -> None:
         for replica in status.replicas
     ]
     print_table(["Replica", "URL", "State", "Head", "Free disk"], rows)
+    for replica in status.replicas:
+        if replica.etcd_error is not None:
+            typer.echo(f"\n{replica.member_id}: {replica.etcd_error}")
 
 
 def _describe_outcome(outcome: Outcome) -> str:

@@ -3,6 +3,7 @@
 A successor model NAME shares the key and certificate, and adds STEM-NAME.toml.
 """
 
+import ipaddress
 import itertools
 import shutil
 from collections.abc import Iterable
@@ -60,9 +61,8 @@ def load_client_config(path: Path) -> ClientConfig:
     node = load_config(path, _NodeConfig)
     if node.data_directory is not None:
         store = load_config(path, StoreConfig)
-        host = {"0.0.0.0": "127.0.0.1", "::": "localhost"}.get(store.listen_host, store.listen_host)
-        url = f"https://[{host}]:{store.listen_port}" if ":" in host else f"https://{host}:{store.listen_port}"
-        return ClientConfig(credentials=store.credentials, replica_urls=(url,))
+        host = {"": "127.0.0.1", "0.0.0.0": "127.0.0.1", "::": "::1"}.get(store.listen_host, store.listen_host)
+        return ClientConfig(credentials=store.credentials, replica_urls=(_format_url(host, store.listen_port),))
     if not node.replica_urls:
         raise InputError(f"{path}: `replica_urls` is missing or empty")
     return ClientConfig(credentials=node.credentials, replica_urls=node.replica_urls)
@@ -161,23 +161,35 @@ def _select_client_port(peer_url: str, roster: Roster) -> int:
     return client_ports[own_peer_port]
 
 
+def _format_url(host: str, port: int) -> str:
+    return f"https://[{host}]:{port}" if ":" in host else f"https://{host}:{port}"
+
+
+def _select_listen_host(host: str) -> str:
+    """Return a loopback `host` itself, else its family's wildcard address. A DNS name needs both families: ""."""
+    try:
+        address = ipaddress.ip_address("127.0.0.1" if host == "localhost" else host)
+    except ValueError:
+        return ""
+    return str(address) if address.is_loopback else "::" if address.version == 6 else "0.0.0.0"
+
+
 def _create_store_config(
     credentials: Credentials, stem: str, suffix: str, member: Member, roster: Roster
 ) -> StoreConfig:
-    """A replica with a loopback URL listens on loopback only."""
     host, port = parse_url(str(member.url))
-    listen_host = "127.0.0.1" if host in ("127.0.0.1", "localhost") else "0.0.0.0"
     etcd = None
     if member.peer_url is not None:
+        peer_host, peer_port = parse_url(member.peer_url)
         etcd = EtcdConfig(
             listen_client_url=f"https://127.0.0.1:{_select_client_port(member.peer_url, roster)}",
-            listen_peer_url=f"https://{listen_host}:{parse_url(member.peer_url)[1]}",
+            listen_peer_url=_format_url(_select_listen_host(peer_host) or "::", peer_port),
         )
     return StoreConfig(
         credentials=credentials,
         data_directory=Path(f"{stem}{suffix}-data"),
         genesis_directory=Path(GENESIS_DIRECTORY_NAME + suffix),
-        listen_host=listen_host,
+        listen_host=_select_listen_host(host),
         listen_port=port,
         etcd=etcd,
         seed_urls=tuple(url for url in _list_replica_urls(roster) if url != member.url and roster.number > 0),

@@ -138,6 +138,8 @@ class ReplicaHealth(msgspec.Struct, frozen=True):
     is_metadata_leader: bool = False
     free_disk_bytes: int | None = None
     inventory: Inventory | None = None
+    etcd_error: str | None = None
+    """Why its etcd member does not vote, including etcd's own last error."""
 
 
 class Status(msgspec.Struct, frozen=True):

@@ -149,6 +149,7 @@ class Replica:
             is_metadata_leader=self.supervisor.is_leader if self.supervisor else True,
             free_disk_bytes=self.free_disk_bytes,
             inventory=self.inventory_checker.inventory,
+            etcd_error=self.supervisor.wait_reason if self.supervisor else None,
         )
 
     def list_replica_health(self) -> list[ReplicaHealth]:

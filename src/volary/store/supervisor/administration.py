@@ -1,10 +1,12 @@
 """Operator actions on the directory of a stopped member."""
 
+import asyncio
 import contextlib
 import fcntl
 import os
 import secrets
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from volary.files import create_directory
@@ -12,6 +14,7 @@ from volary.protocol.errors import InputError, IntegrityError
 from volary.store.config import StoreConfig
 from volary.store.supervisor.directory import Marker, MemberDirectory, get_directory_path
 from volary.store.supervisor.messages import DirectoryState
+from volary.store.supervisor.new_cluster import create_single_member_cluster
 from volary.store.supervisor.wal import WalSummary, WriteAheadLog
 
 
@@ -55,14 +58,26 @@ def inspect_member(config: StoreConfig) -> tuple[DirectoryState, WalSummary]:
 def trust_member(config: StoreConfig, *, force_new_cluster: bool = False) -> None:
     """Override the start gate. If the log is older than what this member acknowledged, writes can be lost.
 
-    With `force_new_cluster` the next start removes all other members; they then rejoin as learners.
+    With `force_new_cluster` this member becomes the only one, even if it was a learner; the others rejoin it.
     """
     directory = MemberDirectory(get_directory_path(config))
     with lock_directory(directory.path):
-        commit_index = _read_log(directory).commit_index
+        _read_log(directory)
         if force_new_cluster:
-            WriteAheadLog(directory.wal_path).commit_all_entries()
-        directory.write_marker(Marker(commit_index=commit_index, force_new_cluster=force_new_cluster))
+            if config.etcd is None:
+                raise InputError("the store configuration has no [etcd] table")
+            # In a thread, because the caller may have an event loop of its own.
+            with ThreadPoolExecutor() as executor:
+                creation = create_single_member_cluster(directory, config.etcd, config.credentials)
+                executor.submit(asyncio.run, creation).result()
+        directory.write_marker(Marker(commit_index=_read_log(directory).commit_index))
+
+
+def distrust_member(config: StoreConfig) -> None:
+    """Keep this log from voting. The member rejoins once the others have a quorum, and no file is deleted before."""
+    directory = MemberDirectory(get_directory_path(config))
+    with lock_directory(directory.path):
+        directory.distrust()
 
 
 def _read_log(directory: MemberDirectory) -> WalSummary:

@@ -23,7 +23,9 @@ class Action(StrEnum):
 
 class ExitCause(StrEnum):
     EXTERNAL = "external"
-    """A signal, a full disk or an occupied port: the directory is intact."""
+    """A signal, a full disk, an occupied port, a wrong option or binary: the directory is intact."""
+    STALLED = "stalled"
+    """No write commits although a majority of the members runs. The directory is intact."""
     LOG_LOST = "log_lost"
     """The leader has an acknowledgement from this member for an entry that its log lacks."""
     REPLACE = "replace"
@@ -31,34 +33,9 @@ class ExitCause(StrEnum):
     UNKNOWN = "unknown"
 
 
-_EXTERNAL_ERRORS = (
-    "no space left on device",
-    "disk quota exceeded",
-    "file too large",
-    "read-only file system",
-    "address already in use",
-    "cannot assign requested address",
-    "permission denied",
-    "too many open files",
-    "out of memory",
-    "cannot allocate memory",
-)
-
-
-def classify_log_line(line: str) -> ExitCause | None:
-    """Return the cause that a line of etcd's output gives for a subsequent exit, if any."""
-    if "tocommit(" in line and "is out of range" in line:
-        return ExitCause.LOG_LOST
-    if "permanently removed from the cluster" in line:
-        return ExitCause.REPLACE
-    if any(text in line for text in _EXTERNAL_ERRORS):
-        return ExitCause.EXTERNAL
-    return None
-
-
 def count_failures(failure_count: int, cause: ExitCause) -> int:
     """Return the number of consecutive failures after an exit with `cause`."""
-    if cause is ExitCause.EXTERNAL:
+    if cause in (ExitCause.EXTERNAL, ExitCause.STALLED):
         return 0
     return failure_count + 1 if cause is ExitCause.UNKNOWN else MAX_FAILURE_COUNT
 
@@ -128,6 +105,17 @@ def _may_cold_start(
     outdated_ids = [key for key, report in trusted.items() if report.position < newest_position]
     outdated_ids.sort(key=lambda key: (trusted[key].is_running, trusted[key].position, key), reverse=True)
     return member_id not in outdated_ids[get_majority(len(replica_ids)) - 1 :]
+
+
+def find_required_version(own_version: tuple[int, ...], reports: Mapping[str, Report]) -> tuple[int, ...] | None:
+    """Return the minor version of the serving members if `own_version` is too old to join them."""
+    oldest_version = min((report.etcd_version[:2] for report in reports.values() if report.is_serving), default=())
+    return oldest_version if own_version[:2] < oldest_version else None
+
+
+def compute_rejoin_delay(unfinished_count: int) -> float:
+    """Return the seconds to wait after `unfinished_count` consecutive rejoins that did not lead to a promotion."""
+    return 0.0 if unfinished_count < 2 else 2.0 ** min(unfinished_count, 6)
 
 
 def decide_join_step(membership: Membership, peer_url: str) -> RemoveMember | AddLearner | EtcdMember:

@@ -3,6 +3,9 @@
 A marker file records the name, inode and ctime of a token file. No file-level copy or restore preserves all three.
 The token is replaced at every checkpoint, so that a restore which skips unchanged files still has to write it.
 Both files are inside `member/`, so that a backup of etcd's files includes them.
+
+Replaced files are not deleted. They stay in `retired/` until their successor votes, and then in `previous/` until the
+next replacement.
 """
 
 import os
@@ -35,8 +38,6 @@ class Marker(msgspec.Struct, frozen=True, kw_only=True):
     nonce: str | None = None
     """Set from `volary store init` until the log exists."""
     founder_nonces: frozenset[str] = frozenset()
-    force_new_cluster: bool = False
-    """Set by an operator, until etcd has started as the only member."""
 
 
 def get_directory_path(config: StoreConfig) -> Path:
@@ -54,6 +55,7 @@ class MemberDirectory:
         self.marker = Marker()
         self.summary = _NO_LOG
         self._member_path = path / "member"
+        self._retired_path = path / "retired"
         self.wal_path = self._member_path / "wal"
         self._marker_path = self._member_path / _MARKER_NAME
         self._log = WriteAheadLog(self.wal_path)
@@ -130,14 +132,55 @@ class MemberDirectory:
                 sync_directory(self._member_path)
 
     def reset(self, nonce: str | None = None) -> None:
-        """Delete etcd's files and trust the log that etcd creates next."""
+        """Move etcd's files aside and trust the log that etcd creates next."""
         with self._lock:
-            self.distrust()
-            if self._member_path.exists():
-                shutil.rmtree(self._member_path)
-                sync_directory(self.path)
+            self._retire_files()
             self.write_marker(Marker(nonce=nonce))
             self.inspect()
+
+    def copy_files(self, path: Path) -> "MemberDirectory":
+        """Return a durable copy of etcd's files at `path`, which is replaced."""
+        with self._lock:
+            shutil.rmtree(path, ignore_errors=True)
+            copy = MemberDirectory(path)
+            shutil.copytree(self._member_path, copy._member_path, ignore=shutil.ignore_patterns("*.tmp", "volary-*"))
+            for file_path in copy._member_path.glob("*/*"):
+                with file_path.open("rb") as file:
+                    os.fsync(file.fileno())
+                sync_directory(file_path.parent)
+            return copy
+
+    def replace_files(self, source: "MemberDirectory") -> None:
+        """Move etcd's files aside and take those of `source`, which stay suspect until `write_marker`."""
+        with self._lock:
+            self._retire_files()
+            source._member_path.rename(self._member_path)
+            sync_directory(self.path)
+
+    def confirm_replacement(self) -> None:
+        """Note that the current files belong to a voter, so that the next replacement may delete the retired ones."""
+        with self._lock:
+            if self._retired_path.exists():
+                self._move_to_previous(self._retired_path)
+
+    def _retire_files(self) -> None:
+        """An unconfirmed `retired/` is never overwritten: the files of an unfinished rejoin go to `previous/`."""
+        self.distrust()
+        for path in (*self._member_path.glob("volary-*"), *self.wal_path.glob("*.tmp")):
+            path.unlink()
+        if not any(self._member_path.glob("*")):
+            return
+        if self._retired_path.exists():
+            self._move_to_previous(self._member_path)
+        else:
+            self._member_path.rename(self._retired_path)
+            sync_directory(self.path)
+
+    def _move_to_previous(self, path: Path) -> None:
+        previous_path = self.path / "previous"
+        shutil.rmtree(previous_path, ignore_errors=True)
+        path.rename(previous_path)
+        sync_directory(self.path)
 
     def _read_marker(self) -> Marker:
         try:

@@ -32,6 +32,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     """A voting member that has committed a barrier since it started and currently has a leader."""
     peer_urls: frozenset[str] = frozenset()
     """Of the replicas in this supervisor's roster."""
+    etcd_version: tuple[int, ...] = ()
+    """Empty from releases before 0.6.0."""
 
 
 class EtcdMember(msgspec.Struct, frozen=True):

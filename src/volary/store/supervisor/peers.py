@@ -24,13 +24,13 @@ class SupervisorPeers:
         settings: SupervisorSettings,
     ) -> None:
         self.member_id = member_id
-        self._get_replicas = get_replicas
+        self.get_replicas = get_replicas
         self._call_peer = call_peer
         self._settings = settings
 
     def get_peer_urls(self) -> dict[str, str]:
         """Return the etcd peer URL of each replica in the local roster, by member ID."""
-        return {key: member.peer_url for key, member in self._get_replicas().items() if member.peer_url is not None}
+        return {key: member.peer_url for key, member in self.get_replicas().items() if member.peer_url is not None}
 
     async def collect_reports(self) -> dict[str, Report]:
         """Return the reports of the other replicas that answer in time, by member ID."""

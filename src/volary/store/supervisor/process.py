@@ -1,41 +1,37 @@
-"""The etcd child process: its command line, output and lifetime."""
+"""etcd's command line, and the output and lifetime of a child process."""
 
 import asyncio
 import contextlib
 import ctypes
+import fcntl
 import logging
 import os
 import re
-import shutil
 import signal
 import subprocess
-from collections.abc import AsyncIterator, Callable, Iterable, Sequence
+import tempfile
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from urllib.parse import urlsplit
 
 from volary.configuration import Credentials
-from volary.identity.certificates import REPLICA_DNS_NAME
-from volary.protocol.errors import InputError
 from volary.store.config import EtcdConfig
-from volary.store.supervisor.decisions import ExitCause, classify_log_line
+from volary.store.supervisor.binary import EtcdBinary
+from volary.store.supervisor.decisions import ExitCause
+from volary.store.supervisor.output import classify_log_line, parse_fatal_message
 from volary.store.supervisor.settings import SupervisorSettings
 
 logger = logging.getLogger(__name__)
 
-_MIN_PATCH_VERSIONS = {(3, 4): 23, (3, 5): 6, (3, 6): 0}
-"""3.5.0 to 3.5.5 can lose or repeat a write after a crash."""
+PEER_SOCKET_NAME = "peer:0"
+"""In etcd's working directory. etcd requires the form HOST:PORT of a Unix socket's name."""
+
 _PR_SET_PDEATHSIG = 1
 _STOP_TIMEOUT = 2.0
 _MAX_THREAD_COUNT = 4
 _MAX_LINE_BYTES = 2**24
 _WARNING_PREFIXES = ('{"level":"warn"', "WARNING: ")
-
-
-@dataclass(frozen=True)
-class EtcdBinary:
-    path: Path
-    version: tuple[int, ...]
 
 
 @dataclass(frozen=True)
@@ -47,46 +43,37 @@ class InitialCluster:
     is_new: bool
 
 
-def find_binary(config: EtcdConfig) -> EtcdBinary:
-    """Raise InputError unless the configured etcd runs and has a supported version."""
-    path = config.binary or shutil.which("etcd")
-    if path is None:
-        raise InputError(
-            "etcd.binary is not set and etcd is not on PATH; install etcd 3.4.23 to 3.6, or run `make install` in a "
-            "clone and add its .tools/bin to PATH"
-        )
-    try:
-        output = subprocess.run([path, "--version"], capture_output=True, text=True, check=True, timeout=60).stdout
-    except (OSError, subprocess.SubprocessError) as error:
-        raise InputError(f"etcd.binary: cannot run {path}: {error}") from error
-    match = re.search(r"^etcd Version: (\d+)\.(\d+)\.(\d+)", output, re.MULTILINE)
-    major, minor, patch = map(int, match.groups()) if match else (0, 0, 0)
-    if patch < _MIN_PATCH_VERSIONS.get((major, minor), patch + 1):
-        raise InputError(f"etcd.binary: {path} reports {output[:24]!r}; use 3.4.23+, 3.5.6+ or 3.6")
-    return EtcdBinary(Path(path), (major, minor, patch))
+@contextlib.contextmanager
+def create_socket_directory() -> Iterator[Path]:
+    """Yield a private working directory. It is outside `data_directory`, since backup tools cannot copy a socket."""
+    with tempfile.TemporaryDirectory(prefix="volary-etcd-") as name:
+        descriptor = os.open(name, os.O_RDONLY)
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_SH)  # systemd-tmpfiles skips a locked directory.
+            yield Path(name)
+        finally:
+            os.close(descriptor)
 
 
 def build_options(
-    binary: EtcdBinary, config: EtcdConfig, credentials: Credentials, settings: SupervisorSettings
+    config: EtcdConfig, credentials: Credentials, settings: SupervisorSettings, data_path: Path
 ) -> dict[str, object]:
     """Return the options that are the same at every start."""
-    experimental_prefix = "experimental-" if binary.version < (3, 6) else ""
+    certificate, private_key = credentials.certificate.absolute(), credentials.private_key.absolute()
     return {
+        "data-dir": data_path.absolute(),
         "listen-client-urls": config.listen_client_url,
         "advertise-client-urls": config.listen_client_url,
-        "cert-file": credentials.certificate,
-        "key-file": credentials.private_key,
+        "cert-file": certificate,
+        "key-file": private_key,
         "client-cert-auth": "true",
         # Admits only this replica. --client-cert-allowed-hostname would also refuse the gateway's own connection.
-        "trusted-ca-file": credentials.certificate,
-        "listen-peer-urls": config.listen_peer_url,
-        "peer-cert-file": credentials.certificate,
-        "peer-key-file": credentials.private_key,
-        "peer-client-cert-auth": "true",
-        "peer-trusted-ca-file": credentials.authority_certificate,
-        "peer-cert-allowed-hostname": REPLICA_DNS_NAME,
-        # The source address of a peer behind NAT is not among its certificate's names.
-        f"{experimental_prefix}peer-skip-client-san-verification": "true",
+        "trusted-ca-file": certificate,
+        # The peer proxy terminates incoming TLS. The certificate options below are for outgoing connections.
+        "listen-peer-urls": f"unix://{PEER_SOCKET_NAME}",
+        "peer-cert-file": certificate,
+        "peer-key-file": private_key,
+        "peer-trusted-ca-file": credentials.authority_certificate.absolute(),
         "heartbeat-interval": round(settings.heartbeat_seconds * 1000),
         "election-timeout": round(settings.election_timeout * 1000),
         "pre-vote": "true",
@@ -117,46 +104,62 @@ def build_command(binary: EtcdBinary, options: dict[str, object]) -> list[str]:
     return [str(binary.path), *(f"--{name}={value}" for name, value in options.items())]
 
 
-class EtcdProcess:
+class ChildProcess:
+    """etcd or its peer proxy."""
+
     def __init__(self, process: asyncio.subprocess.Process) -> None:
         self.pid = process.pid
+        self.error_message: str | None = None
+        """Set when the process has exited: its own explanation, or else its exit status."""
         self._process = process
 
+    def write_line(self, line: str) -> None:
+        assert self._process.stdin is not None
+        if not self._process.stdin.is_closing():
+            self._process.stdin.write(f"{line}\n".encode())
+
     async def wait_for_exit(self) -> ExitCause:
-        """Forward etcd's output to the log until it exits. Its warnings are frequent and get the level DEBUG."""
+        """Forward the output to the log until the exit. etcd's warnings are frequent and get the level DEBUG."""
         assert self._process.stderr is not None
         causes: set[ExitCause | None] = set()
+        fatal_message = None
         async for raw_line in self._process.stderr:
             line = raw_line.decode(errors="replace").rstrip()
-            is_warning = line.startswith(_WARNING_PREFIXES)
+            message = parse_fatal_message(line)
+            fatal_message = fatal_message or message
+            is_warning = message is None and line.startswith(_WARNING_PREFIXES)
             logger.log(logging.DEBUG if is_warning else logging.WARNING, "etcd output", extra={"line": line})
             cause = classify_log_line(line)
             if cause is not ExitCause.EXTERNAL or not is_warning:
                 causes.add(cause)
-        if await self._process.wait() < 0:
+        if (status := await self._process.wait()) < 0:
             causes.add(ExitCause.EXTERNAL)
+        self.error_message = fatal_message or f"exit status {status}"
         by_priority = (ExitCause.LOG_LOST, ExitCause.REPLACE, ExitCause.EXTERNAL)
         return next((cause for cause in by_priority if cause in causes), ExitCause.UNKNOWN)
 
 
 @contextlib.asynccontextmanager
-async def run_process(command: Sequence[str]) -> AsyncIterator[EtcdProcess]:
-    """Run etcd until the block ends. The kernel kills it if the calling thread or its process ends first."""
-    # The environment is not inherited: etcd would apply its ETCD_* and proxy variables.
-    environment = {"GOMAXPROCS": str(min(_MAX_THREAD_COUNT, len(os.sched_getaffinity(0))))}
-    if os.uname().machine == "aarch64":
-        environment["ETCD_UNSUPPORTED_ARCH"] = "arm64"
+async def run_process(
+    command: Sequence[str], working_directory: Path | None = None, inherited_descriptors: Sequence[int] = ()
+) -> AsyncIterator[ChildProcess]:
+    """Run `command` until the block ends. The kernel kills it if the calling thread or its process ends first."""
+    # etcd would apply its ETCD_* and proxy variables.
+    environment = {name: value for name, value in os.environ.items() if not re.search("(?i)^etcd_|_proxy$", name)}
+    environment["GOMAXPROCS"] = str(min(_MAX_THREAD_COUNT, len(os.sched_getaffinity(0))))
     process = await asyncio.create_subprocess_exec(
         *command,
-        stdin=subprocess.DEVNULL,
+        stdin=subprocess.PIPE,
         stdout=subprocess.DEVNULL,
         stderr=subprocess.PIPE,
+        cwd=working_directory,
+        pass_fds=inherited_descriptors,
         env=environment,
         limit=_MAX_LINE_BYTES,
         preexec_fn=_create_parent_death_hook(),
     )
     try:
-        yield EtcdProcess(process)
+        yield ChildProcess(process)
     finally:
         await _stop_process(process)
 

@@ -11,7 +11,7 @@ from volary.protocol.errors import IntegrityError, UnavailableError
 from volary.store.metadata.gateway import EtcdGateway
 from volary.store.supervisor import cluster_api
 from volary.store.supervisor.cluster_api import EtcdStatus
-from volary.store.supervisor.decisions import ExitCause, may_remove_member, should_defragment
+from volary.store.supervisor.decisions import ExitCause, get_majority, may_remove_member, should_defragment
 from volary.store.supervisor.directory import MemberDirectory
 from volary.store.supervisor.messages import (
     EtcdMember,
@@ -21,11 +21,14 @@ from volary.store.supervisor.messages import (
     RemoveMember,
     Report,
 )
+from volary.store.supervisor.peer_port import follow_replicas
 from volary.store.supervisor.peers import SupervisorPeers
-from volary.store.supervisor.process import EtcdProcess
+from volary.store.supervisor.process import ChildProcess
 from volary.store.supervisor.settings import SupervisorSettings
 
 logger = logging.getLogger(__name__)
+
+_STALL_CHECK_COUNT = 4
 
 Duty = Callable[[], Awaitable[ExitCause | None]]
 """Returns a cause if etcd must be stopped."""
@@ -42,6 +45,8 @@ class RunningMember:
     ) -> None:
         self.is_voter = False
         """A barrier has been committed through this process, which etcd refuses on a learner."""
+        self.has_voted = False
+        """Like `is_voter`, but it stays set after the exit."""
         self.status: EtcdStatus | None = None
         """None while etcd does not answer."""
         self._gateway = gateway
@@ -51,7 +56,7 @@ class RunningMember:
         self._create_report = create_report
         self._start_time = time.monotonic()
         self._leader_id = 0
-        self._unanswered_count = 0
+        self._unanswered_count = self._stalled_check_count = 0
         self._unlisted_since: dict[EtcdMember, float] = {}
 
     @property
@@ -62,10 +67,14 @@ class RunningMember:
     def is_leader(self) -> bool:
         return self.is_voter and self.status is not None and self.status.leader == self.status.header.member_id
 
-    async def supervise(self, process: EtcdProcess) -> ExitCause:
-        """Return when etcd has exited or must be stopped."""
+    async def supervise(self, process: ChildProcess, proxy: ChildProcess, stall_count: int) -> ExitCause:
+        """Return when etcd has exited or must be stopped. `stall_count` preceding processes were stopped as stalled."""
+        stall_check_seconds = self._settings.stall_timeout / _STALL_CHECK_COUNT
         duties = (
             process.wait_for_exit(),
+            follow_replicas(proxy, self._peers.get_replicas, self._settings.poll_seconds),
+            _repeat_duty(self._probe_quorum, stall_check_seconds),
+            _repeat_duty(lambda: self._check_progress(stall_count), stall_check_seconds),
             _repeat_duty(self._poll_status, self._settings.poll_seconds),
             _repeat_duty(self._become_voter, self._settings.poll_seconds),
             _repeat_duty(self._write_checkpoint, self._settings.checkpoint_seconds),
@@ -107,10 +116,30 @@ class RunningMember:
         if status.is_learner:
             reports = await self._peers.collect_reports()
             await self._peers.request_operation(reports, PromoteLearner(status.header.member_id))
-        await self._gateway.commit_barrier()
-        await asyncio.to_thread(self._directory.write_checkpoint, force_new_cluster=False)
-        self.is_voter = True
+        await self._probe_quorum()
+        await asyncio.to_thread(self._directory.write_checkpoint)
+        await asyncio.to_thread(self._directory.confirm_replacement)
+        self.is_voter = self.has_voted = True
         logger.info("etcd is a voting member", extra={"etcd_id": f"{status.header.member_id:x}"})
+
+    async def _probe_quorum(self) -> None:
+        await self._gateway.commit_barrier()
+        self._stalled_check_count = 0
+
+    async def _check_progress(self, restart_count: int) -> ExitCause | None:
+        """etcd 3.5 has no read timeout on its peer streams, and keeps a silently dropped connection for 165 s.
+
+        Checks are counted instead of seconds, so a pause of this process is no stall.
+        """
+        self._stalled_check_count += 1
+        if self._stalled_check_count <= _STALL_CHECK_COUNT // 2:
+            return None
+        running_count = 1 + sum(report.is_running for report in (await self._peers.collect_reports()).values())
+        if running_count < get_majority(len(self._peers.get_peer_urls())) or (self.status and self.status.is_learner):
+            self._stalled_check_count = 0
+        # A process that has not yet committed may be replaying its log or receiving a snapshot.
+        max_count = _STALL_CHECK_COUNT * (1 if self.is_voter else 2 ** min(restart_count + 1, 5))
+        return ExitCause.STALLED if self._stalled_check_count > max_count else None
 
     async def _write_checkpoint(self) -> None:
         await asyncio.to_thread(self._directory.write_checkpoint)

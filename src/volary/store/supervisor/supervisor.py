@@ -6,6 +6,7 @@ import logging
 import time
 from collections.abc import Callable, Mapping
 
+from volary.identity.roster import parse_url
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import InputError, IntegrityError, UnavailableError
 from volary.protocol.roster import Member
@@ -15,23 +16,27 @@ from volary.store.metadata.etcd import EtcdMetadataStore
 from volary.store.metadata.gateway import EtcdGateway
 from volary.store.metadata.interface import MetadataStore
 from volary.store.supervisor.administration import lock_directory
+from volary.store.supervisor.binary import find_binary, format_version
 from volary.store.supervisor.decisions import (
     Action,
     ExitCause,
     collect_founder_nonces,
+    compute_rejoin_delay,
     count_failures,
     decide_start,
+    find_required_version,
     is_first_start,
 )
 from volary.store.supervisor.directory import MemberDirectory, get_directory_path
 from volary.store.supervisor.messages import DirectoryState, GetReport, Membership, Reply, Report, Request
+from volary.store.supervisor.peer_port import run_peer_proxy
 from volary.store.supervisor.peers import CallPeer, SupervisorPeers
 from volary.store.supervisor.process import (
     InitialCluster,
     build_cluster_options,
     build_command,
     build_options,
-    find_binary,
+    create_socket_directory,
     run_process,
 )
 from volary.store.supervisor.rejoin import Rejoin
@@ -42,6 +47,13 @@ logger = logging.getLogger(__name__)
 
 _STABLE_SECONDS = 60.0
 """A process that ran for this long ends a series of failures."""
+_STOP_REASONS = {
+    ExitCause.EXTERNAL: "it did not answer status requests",
+    ExitCause.STALLED: "no write committed although a majority runs; check the connections to each replica's peer_url",
+    ExitCause.LOG_LOST: "its directory changed while it ran",
+    ExitCause.REPLACE: "it was removed from the cluster, or did not catch up as a learner",
+}
+"""For a process that the supervisor stopped."""
 
 
 class EtcdSupervisor:
@@ -60,20 +72,28 @@ class EtcdSupervisor:
         self._settings = settings or SupervisorSettings()
         self._binary = find_binary(config.etcd)
         self._directory = MemberDirectory(get_directory_path(config))
-        self._options = build_options(self._binary, config.etcd, config.credentials, self._settings)
-        self._options["data-dir"] = self._directory.path
+        self._options = build_options(config.etcd, config.credentials, self._settings, self._directory.path)
+        self._credentials = config.credentials
+        self._listen_peer_url = config.etcd.listen_peer_url
+        parse_url(self._listen_peer_url)
         self._gateway = EtcdGateway(config.etcd.listen_client_url, config.credentials)
         self._peers = SupervisorPeers(member_id, get_replicas, call_peer, self._settings)
         self._member: RunningMember | None = None
         self._is_inspected = False
-        self._failure_count = 0
+        self._failure_count = self._stall_count = self._unfinished_rejoin_count = 0
+        self._gate_reason: str | None = None
+        self._exit_reason: str | None = None
         self.metadata: MetadataStore = EtcdMetadataStore(self._gateway, lambda: self.is_voter)
         self.rejoin_count = 0
-        """Incremented when the directory is discarded, before `metadata` becomes available again."""
+        """Incremented when the directory is replaced, before `metadata` becomes available again."""
         self.pid: int | None = None
         """Of the running etcd process."""
-        self.wait_reason: str | None = None
-        """Why etcd is not started, for operators."""
+
+    @property
+    def wait_reason(self) -> str | None:
+        """Why etcd does not vote, for operators: what prevents its start, and its last error."""
+        reasons = () if self.is_voter else (self._gate_reason, self._exit_reason)
+        return "; ".join(filter(None, reasons)) or None
 
     @property
     def is_voter(self) -> bool:
@@ -125,14 +145,13 @@ class EtcdSupervisor:
             is_running=is_running,
             is_serving=self._member is not None and self._member.is_serving,
             peer_urls=frozenset(self._peers.get_peer_urls().values()),
+            etcd_version=self._binary.version,
         )
 
     async def _pass_gate(self) -> dict[str, object]:
         """Wait until etcd may start, prepare the directory, and return the additional options for this start."""
         await asyncio.to_thread(self._directory.inspect)
         self._is_inspected = True
-        if self._directory.marker.force_new_cluster:
-            return {"force-new-cluster": "true"} | await self._prepare_restart()
         rejoin = Rejoin(self._peers, self._settings)
         start_time = time.monotonic()
         while True:
@@ -154,12 +173,7 @@ class EtcdSupervisor:
                 await asyncio.to_thread(self._directory.write_checkpoint, founder_nonces=nonces)
                 return build_cluster_options(InitialCluster(peer_urls[member_id], peer_urls.values(), is_new=True))
             case Action.REJOIN:
-                cluster = await rejoin.register_learner(reports)
-                logger.warning("discarding the etcd directory", extra={"directory": self._describe_directory()})
-                self.rejoin_count += 1
-                self._failure_count = 0
-                await asyncio.to_thread(self._directory.reset)
-                return build_cluster_options(cluster)
+                return await self._prepare_rejoin(reports, waited, rejoin)
             case Action.WAIT:
                 states = {key: reports[key].directory_state if key in reports else "no answer" for key in peer_urls}
                 others = ", ".join(f"{key}: {state}" for key, state in states.items() if key != member_id)
@@ -176,20 +190,50 @@ class EtcdSupervisor:
             options |= build_cluster_options(InitialCluster(peer_url, [peer_url], is_new=False))
         return options
 
-    async def _run_member(self, start_options: dict[str, object], backoff: Backoff) -> None:
+    async def _prepare_rejoin(self, reports: dict[str, Report], waited: float, rejoin: Rejoin) -> dict[str, object]:
+        if required_version := find_required_version(self._binary.version, reports):
+            raise UnavailableError(
+                f"{self._binary.path} is etcd {format_version(self._binary.version)}, which cannot join the other "
+                f"replicas' etcd {format_version(required_version)}; upgrade it"
+            )
+        if waited < compute_rejoin_delay(self._unfinished_rejoin_count):
+            raise UnavailableError(f"{self._unfinished_rejoin_count} consecutive rejoins failed")
+        cluster = await rejoin.register_learner(reports)
+        logger.warning("replacing the etcd directory", extra={"directory": self._describe_directory()})
+        self.rejoin_count += 1
+        self._unfinished_rejoin_count += 1
+        self._failure_count = 0
+        await asyncio.to_thread(self._directory.reset)
+        return build_cluster_options(cluster)
+
+    async def _run_processes(self, start_options: dict[str, object]) -> ExitCause:
         member = RunningMember(self._gateway, self._directory, self._peers, self._settings, self._create_report)
+        command = build_command(self._binary, self._options | start_options)
+        with create_socket_directory() as socket_directory:
+            async with (
+                run_peer_proxy(self._listen_peer_url, self._credentials, socket_directory) as proxy,
+                run_process(command, socket_directory) as process,
+            ):
+                self._member, self.pid, self._gate_reason = member, process.pid, None
+                cause = await member.supervise(process, proxy, self._stall_count)
+        if member.has_voted:
+            self._stall_count = self._unfinished_rejoin_count = 0
+        self._stall_count += cause is ExitCause.STALLED and not member.has_voted
+        proxy_error = proxy.error_message and f"its peer proxy failed with {proxy.error_message}"
+        self._exit_reason = f"etcd stopped: {process.error_message or proxy_error or _STOP_REASONS[cause]}"
+        logger.warning("etcd stopped", extra={"cause": cause, "reason": self._exit_reason})
+        return cause
+
+    async def _run_member(self, start_options: dict[str, object], backoff: Backoff) -> None:
         start_time = time.monotonic()
         self._gateway.open()
         try:
-            async with run_process(build_command(self._binary, self._options | start_options)) as process:
-                self._member, self.pid, self.wait_reason = member, process.pid, None
-                cause = await member.supervise(process)
+            cause = await self._run_processes(start_options)
         finally:
             self._member, self.pid, self._is_inspected = None, None, False
             await self._gateway.close()
             with contextlib.suppress(OSError, IntegrityError):
                 await asyncio.to_thread(self._directory.write_checkpoint)
-        logger.warning("etcd stopped", extra={"cause": cause})
         if time.monotonic() - start_time > _STABLE_SECONDS:
             self._failure_count = 0
             backoff.reset()
@@ -202,6 +246,6 @@ class EtcdSupervisor:
         return f"suspect ({self._directory.suspicion})" if is_suspect else self._directory.state
 
     def _set_wait_reason(self, reason: str) -> None:
-        if reason != self.wait_reason:
+        if reason != self._gate_reason:
             logger.info("etcd is not started", extra={"reason": reason})
-        self.wait_reason = reason
+        self._gate_reason = reason

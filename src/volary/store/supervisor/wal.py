@@ -10,10 +10,13 @@ from pathlib import Path
 from typing import BinaryIO, NamedTuple
 
 import google_crc32c
+import msgspec
 
 from volary.protocol.errors import IntegrityError
 
 _METADATA, _ENTRY, _HARD_STATE, _CRC, _SNAPSHOT = range(1, 6)
+_CONFIGURATION_CHANGE = 1
+_ADD_NODE = 0
 _LENGTH_SIZE = 8
 _SECTOR_SIZE = 512
 _MAX_RECORD_SIZE = 64 * 2**20
@@ -70,12 +73,26 @@ class WriteAheadLog:
         position = self.read_summary().position
         hard_state = _parse_message(self._last_records.get(_HARD_STATE, b""))[0]
         term = max(hard_state.get(1, 0), position.term)
-        data = _encode_message({1: term, 2: hard_state.get(2, 0), 3: position.last_index})
+        self._append_record(_HARD_STATE, _encode_message({1: term, 2: hard_state.get(2, 0), 3: position.last_index}))
+
+    def append_own_promotion(self) -> None:
+        """Append an entry that makes the log's owner a voter. etcd must not be running; for a voter it has no effect.
+
+        `--force-new-cluster` removes all other members without promoting a learner, and Raft panics with no voter.
+        """
+        etcd_id, position, _ = self.read_summary()
+        context = msgspec.json.encode({"id": etcd_id, "isPromote": True})
+        change = _encode_message({2: _ADD_NODE, 3: etcd_id}) + _encode_bytes(4, context)
+        header = _encode_message({1: _CONFIGURATION_CHANGE, 2: position.term, 3: position.last_index + 1})
+        self._append_record(_ENTRY, header + _encode_bytes(4, change))
+
+    def _append_record(self, record_type: int, data: bytes) -> None:
+        """Write after the last complete record that `read_summary` found."""
         assert self._segment is not None
         with self._segment.open("r+b") as file:
             file.truncate(self._offset)
             file.seek(self._offset)
-            file.write(_encode_frame(_HARD_STATE, google_crc32c.extend(self._crc, data), data))
+            file.write(_encode_frame(record_type, google_crc32c.extend(self._crc, data), data))
             file.flush()
             os.fsync(file.fileno())
 
@@ -172,7 +189,7 @@ def _parse_message(message: bytes) -> tuple[dict[int, int], bytes]:
 
 
 def _encode_frame(record_type: int, crc: int, data: bytes) -> bytes:
-    record = _encode_message({1: record_type, 2: crc}) + b"\x1a" + _encode_varint(len(data)) + data
+    record = _encode_message({1: record_type, 2: crc}) + _encode_bytes(3, data)
     padding_size = -len(record) % _LENGTH_SIZE
     length_field = len(record) | ((0x80 | padding_size) << 56 if padding_size else 0)
     return length_field.to_bytes(_LENGTH_SIZE, "little") + record + bytes(padding_size)
@@ -180,6 +197,10 @@ def _encode_frame(record_type: int, crc: int, data: bytes) -> bytes:
 
 def _encode_message(integers: dict[int, int]) -> bytes:
     return b"".join(bytes([number << 3]) + _encode_varint(value) for number, value in integers.items())
+
+
+def _encode_bytes(number: int, data: bytes) -> bytes:
+    return bytes([number << 3 | 2]) + _encode_varint(len(data)) + data
 
 
 def _encode_varint(value: int) -> bytes:

@@ -1,0 +1,128 @@
+"""The process that listens on a replica's etcd peer port, and forwards to etcd's Unix socket.
+
+Invariant: etcd receives bytes only from a certificate that the roster lists for a replica. etcd itself can check the
+issuer but not the roster. This is a process of its own, so that Raft messages never wait for the replica's requests.
+"""
+
+import asyncio
+import contextlib
+import os
+import socket
+import ssl
+import sys
+from collections import Counter
+
+import msgspec
+import uvloop
+
+from volary.identity.certificates import read_fingerprint
+
+MAX_HANDSHAKE_COUNT = 64
+_HANDSHAKE_TIMEOUT = 5.0
+_ACCEPT_INTERVAL_SECONDS = 0.002
+"""Limits handshakes to 500 per second, about half a core."""
+_UNACKNOWLEDGED_TIMEOUT_MS = 5000
+"""etcd writes a heartbeat to each stream every 1.7 s. If that fails, it sends its messages on new connections."""
+_READ_SIZE = 2**16
+
+
+class ProxyOptions(msgspec.Struct, frozen=True):
+    """The process's only argument, as JSON. Each line of its standard input replaces the admitted fingerprints."""
+
+    listener_descriptor: int
+    etcd_socket_path: str
+    authority_certificate: str
+    certificate: str
+    private_key: str
+
+
+class _PeerProxy:
+    def __init__(self, options: ProxyOptions) -> None:
+        self._options = options
+        # Not identity.tls: it requires TLS 1.3, which the etcd 3.4 peers of a rolling upgrade lack.
+        self._context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH, cafile=options.authority_certificate)
+        self._context.load_cert_chain(options.certificate, options.private_key)
+        self._context.verify_mode = ssl.CERT_REQUIRED
+        socket_directory, self._socket_name = os.path.split(options.etcd_socket_path)
+        os.chdir(socket_directory)  # A Unix socket's address has at most 107 bytes.
+        self._fingerprints: list[str] = []
+        self._handshake_hosts: dict[asyncio.Task[None], str] = {}
+        self._admitted_fingerprints: dict[asyncio.Task[None], str] = {}
+
+    async def run(self) -> None:
+        """Return at the end of standard input."""
+        loop, lines = asyncio.get_running_loop(), asyncio.StreamReader()
+        await loop.connect_read_pipe(lambda: asyncio.StreamReaderProtocol(lines), sys.stdin)
+        self._replace_fingerprints(await lines.readline())
+        async with asyncio.TaskGroup() as group:
+            acceptor = group.create_task(self._accept_connections())
+            async for line in lines:
+                self._replace_fingerprints(line)
+            acceptor.cancel()
+
+    def _replace_fingerprints(self, line: bytes) -> None:
+        self._fingerprints = line.decode().split()
+        for task, fingerprint in self._admitted_fingerprints.items():
+            if fingerprint not in self._fingerprints:
+                task.cancel()
+
+    async def _accept_connections(self) -> None:
+        """Above MAX_HANDSHAKE_COUNT, the host with the most unfinished handshakes loses its oldest."""
+        listener = socket.socket(fileno=self._options.listener_descriptor)
+        listener.setblocking(False)
+        while True:
+            await asyncio.sleep(_ACCEPT_INTERVAL_SECONDS)
+            try:
+                connection, address = await asyncio.get_running_loop().sock_accept(listener)
+            except OSError:
+                continue
+            if len(self._handshake_hosts) >= MAX_HANDSHAKE_COUNT:
+                busiest_host = Counter(self._handshake_hosts.values()).most_common(1)[0][0]
+                next(task for task, host in self._handshake_hosts.items() if host == busiest_host).cancel()
+            self._handshake_hosts[asyncio.create_task(self._serve_connection(connection))] = address[0]
+
+    async def _serve_connection(self, connection: socket.socket) -> None:
+        task = asyncio.current_task()
+        assert task is not None
+        with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+            try:
+                reader, writer = await self._complete_handshake(connection)
+            finally:
+                del self._handshake_hosts[task]
+            stack.callback(writer.close)
+            fingerprint = read_fingerprint(writer.get_extra_info("ssl_object").getpeercert(binary_form=True))
+            if fingerprint not in self._fingerprints:
+                writer.transport.abort()
+                return
+            self._admitted_fingerprints[task] = fingerprint
+            stack.callback(self._admitted_fingerprints.pop, task)
+            etcd_reader, etcd_writer = await asyncio.open_unix_connection(self._socket_name)
+            stack.callback(etcd_writer.close)
+            directions = ((reader, etcd_writer), (etcd_reader, writer))
+            copies = [asyncio.create_task(_copy_stream(*direction)) for direction in directions]
+            for copy in copies:
+                stack.callback(copy.cancel)
+            await next(asyncio.as_completed(copies))
+
+    async def _complete_handshake(self, connection: socket.socket) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _UNACKNOWLEDGED_TIMEOUT_MS)
+        loop, reader = asyncio.get_running_loop(), asyncio.StreamReader()
+        protocol = asyncio.StreamReaderProtocol(reader)
+        transport, _ = await loop.connect_accepted_socket(
+            lambda: protocol, connection, ssl=self._context, ssl_handshake_timeout=_HANDSHAKE_TIMEOUT
+        )
+        return reader, asyncio.StreamWriter(transport, protocol, reader, loop)
+
+
+async def _copy_stream(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    with contextlib.suppress(OSError):
+        while (data := await reader.read(_READ_SIZE)) and not writer.is_closing():
+            writer.write(data)
+            await writer.drain()
+
+
+if __name__ == "__main__":
+    with contextlib.suppress(KeyboardInterrupt):
+        uvloop.run(_PeerProxy(msgspec.json.decode(sys.argv[1], type=ProxyOptions)).run())
