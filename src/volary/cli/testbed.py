@@ -13,6 +13,8 @@ from msgspec.structs import replace
 
 from volary.configuration import load_config
 from volary.protocol.errors import InputError
+from volary.store.config import EtcdConfig
+from volary.store.supervisor.binary import find_binary
 from volary.testbed.launch.runner import RunOptions, run_scenario
 from volary.testbed.network import enter_private_network
 from volary.testbed.reporting.display import create_console, print_summary
@@ -73,8 +75,10 @@ def run_testbed(
 def run_demo(output_directory: OutputDirectory = None, seed: Seed = None) -> None:
     """Train a fraud model on a local cluster for about 2 minutes, with poisoners and a replica crash."""
     scenario = _load_scenario(DEMO_SCENARIO_PATH, seed)
-    if shutil.which("etcd") is None:
-        typer.echo("etcd is not on PATH: the demo runs on the embedded one-replica store, and kills no replica.")
+    try:
+        find_binary(EtcdConfig())
+    except InputError as error:
+        typer.echo(f"{error}.\nThe demo runs on the embedded one-replica store, and kills no replica.")
         scenario = replace(scenario, store=replace(scenario.store, backend="embedded", replica_count=1), faults=())
     _run(scenario, RunOptions(output_directory=output_directory or _name_output_directory(DEMO_SCENARIO_PATH)))
 
