@@ -18,8 +18,7 @@ from typer.testing import CliRunner
 from tests.support.cluster import run_cluster, wait_until
 from volary.cli.main import create_app
 from volary.configuration import save_config
-from volary.fraud.evaluation.metrics import compute_auprc
-from volary.fraud.evaluation.monitor import LAST_GOOD_FILE_NAME
+from volary.evaluation.ranking import compute_auprc
 from volary.fraud.input.local_data import DataConfig
 from volary.fraud.model.files import save_model
 from volary.fraud.model.network import FraudModel, design_model, encode_specification
@@ -88,7 +87,7 @@ def test_train_then_evaluate_and_score(cluster, tmp_path):
         assert finite_trainer.wait(120) == 0
         endless_trainer.send_signal(signal.SIGTERM)
         assert endless_trainer.wait(60) == 0
-    model_path = tmp_path / "state0" / LAST_GOOD_FILE_NAME
+    run_command("export", tmp_path / "state0.toml", model_path := tmp_path / "model.safetensors")
     columns, _ = GENERATOR.generate_test_columns(10_000)
     report = json.loads(run_command("evaluate", model_path, write_records(tmp_path / "test.csv", columns), "--json"))
     labels = columns.pop("is_fraud")

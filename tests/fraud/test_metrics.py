@@ -3,7 +3,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from volary.fraud.evaluation.metrics import compute_auprc, compute_metrics, rank_scores
+from volary.evaluation.ranking import compute_auprc, rank_scores
+from volary.fraud.evaluation.metrics import compute_metrics
 from volary.fraud.input.dataset import allocate_dataset
 from volary.fraud.input.schema import FeatureSchema
 from volary.protocol.errors import InputError

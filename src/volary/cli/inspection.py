@@ -17,6 +17,7 @@ from volary.cli.common import (
     print_table,
     run_with_client,
 )
+from volary.cli.evaluation import describe_alarms, describe_quality
 from volary.client.store_client import POLL_SECONDS, StoreClient
 from volary.operations.node_files import load_client_config
 from volary.operations.viewer import serve_viewer
@@ -120,11 +121,12 @@ def _print_status(status: Status) -> None:
         f"{format_ranges(copies.ranges)} ({copies.copy_count} of {len(status.replicas)} copies)"
         for copies in status.under_replicated_versions
     )
+    lines |= describe_quality(status)
     lines["Pinned"] = ", ".join(map(str, status.pinned_versions))
     lines["Bad proposals"] = ", ".join(f"{name} ({count})" for name, count in status.refused_proposals.items())
     lines["Not verified"] = format_ranges(status.unverified_versions) if status.unverified_versions else ""
     alarms = [("ALARM", describe_alarm(*alarm)) for alarm in status.mismatched_versions.items()]
-    for label, text in (*alarms, *lines.items()):
+    for label, text in (*alarms, *describe_alarms(status.evaluation), *lines.items()):
         if text:
             typer.echo(f"{label:<14} {text}")
     typer.echo()

@@ -13,8 +13,9 @@ import typer
 from numpy.typing import NDArray
 
 from volary.configuration import load_config
+from volary.evaluation.ranking import rank_scores
 from volary.files import write_file_atomically
-from volary.fraud.evaluation.metrics import DEFAULT_FALSE_POSITIVE_RATE, rank_scores
+from volary.fraud.evaluation.metrics import DEFAULT_FALSE_POSITIVE_RATE
 from volary.fraud.input.dataset import Dataset
 from volary.fraud.input.discovery import list_files
 from volary.fraud.input.holdout import load_split

@@ -1,4 +1,4 @@
-"""`volary export`, `pin` and `unpin`."""
+"""`volary export`, `pin`, `unpin` and `reset-evaluation`."""
 
 from pathlib import Path
 from typing import Annotated
@@ -14,8 +14,10 @@ from volary.cli.common import (
     report_system_errors,
     run_with_client,
 )
+from volary.cli.evaluation import find_best_version
 from volary.client.download import download_version
 from volary.client.progress import show_progress
+from volary.client.store_client import StoreClient
 from volary.operations.model_files import write_version
 from volary.operations.node_files import load_client_config
 from volary.protocol.errors import InputError
@@ -27,17 +29,25 @@ def register_commands(app: typer.Typer) -> None:
     app.command("export")(export_version)
     app.command("pin")(pin_version)
     app.command("unpin")(unpin_version)
+    app.command("reset-evaluation")(reset_evaluation)
 
 
 def export_version(
     config: NodeConfigArgument,
     output: Annotated[Path, typer.Argument(help="The safetensors file to write.")],
     version: Annotated[int | None, typer.Option(min=0, help="Default: the head.")] = None,
+    best: Annotated[bool, typer.Option("--best", help="The best version on the banks' holdouts.")] = False,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
     """Download a retained version, verify it, and write it as safetensors."""
     if output.is_dir() or not output.parent.is_dir():
         raise InputError(f"{output} must name a file in an existing directory")
+    if best:
+        if version is not None:
+            raise InputError("give either --best or --version, not both")
+        version = find_best_version(
+            run_with_client(load_client_config(config), timeout, lambda client: client.get_status())
+        )
     with show_progress("Downloading") as report_progress:
         manifest, genesis, model = run_with_client(
             load_client_config(config),
@@ -63,3 +73,16 @@ def unpin_version(
     """Let retention delete a pinned version."""
     run_with_client(load_admin_config(config), timeout, lambda client: client.unpin_version(version))
     typer.echo(f"Unpinned version {version}.")
+
+
+def reset_evaluation(config: AdminConfigArgument, timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS) -> None:
+    """Accept the current model: end the holdout alarms, and choose the best version among later versions only."""
+
+    async def pin_and_reset(client: StoreClient) -> None:
+        if (best := (await client.get_status()).evaluation.best) is not None:
+            await client.pin_version(best.version)
+            typer.echo(f"Pinned version {best.version}, the best so far.")
+        await client.reset_evaluation()
+
+    run_with_client(load_admin_config(config), timeout, pin_and_reset)
+    typer.echo("Evaluation starts again at the next version.")

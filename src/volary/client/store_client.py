@@ -20,6 +20,7 @@ from volary.protocol.blobs import BlobKind, verify_blob
 from volary.protocol.chain import Manifest, Snapshot
 from volary.protocol.encoding import Buffer, compute_hash, decode_object
 from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError, UnavailableError
+from volary.protocol.evaluation import EvaluationReceipt
 from volary.protocol.messages import (
     MAX_MANIFESTS_PER_REQUEST,
     Acknowledgement,
@@ -227,6 +228,12 @@ class StoreClient:
 
     async def unpin_version(self, version: int) -> None:
         await self._call(Request("DELETE", f"/v1/pins/{version}"))
+
+    async def send_evaluation_report(self, report: Signed) -> EvaluationReceipt:
+        return await self._call_json(Request("POST", "/v1/evaluation", msgspec.json.encode(report)), EvaluationReceipt)
+
+    async def reset_evaluation(self) -> None:
+        await self._call(Request("DELETE", "/v1/evaluation"))
 
     async def request_seal(self) -> SealedBuffer:
         return await self._call_json(Request("POST", "/v1/seal"), SealedBuffer)

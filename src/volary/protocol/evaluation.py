@@ -1,8 +1,38 @@
-"""Federated evaluation: which versions trainers score, what they report, and what the store publishes."""
+"""Federated evaluation: what trainers report, and what the store publishes."""
 
 from enum import StrEnum
+from typing import Annotated, TypeAlias
 
 import msgspec
+
+from volary.protocol.encoding import Count, PositiveCount
+
+Share: TypeAlias = Annotated[float, msgspec.Meta(ge=0, le=1)]
+
+
+class AlarmKind(StrEnum):
+    REGRESSION = "regression"
+    BACKDOOR = "backdoor"
+
+
+class EvaluationReport(msgspec.Struct, frozen=True, tag=True):
+    """One trainer's figures for one version, sent as the body of a `Signed`. Only replicas see it."""
+
+    version: PositiveCount
+    holdout_id: Count
+    """Only figures of the same holdout are compared."""
+    fraud_count: PositiveCount
+    auprc: Share
+    trigger_loss: Share | None = None
+    """The fall in recall under the strongest trigger that the trainer found. None: it did not search."""
+
+
+class EvaluationReceipt(msgspec.Struct, frozen=True):
+    best_version: int | None
+    alarms: tuple[AlarmKind, ...]
+    """The active ones."""
+    reset_version: int
+    """The head at the last reset. No version is compared with an earlier one."""
 
 
 class VersionQuality(msgspec.Struct, frozen=True):
@@ -13,11 +43,6 @@ class VersionQuality(msgspec.Struct, frozen=True):
     """Unix time of the combination."""
     auprc: float
     reporter_count: int
-
-
-class AlarmKind(StrEnum):
-    REGRESSION = "regression"
-    BACKDOOR = "backdoor"
 
 
 class Alarm(msgspec.Struct, frozen=True):

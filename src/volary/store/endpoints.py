@@ -10,6 +10,7 @@ from volary.store.api.access import AccessControl
 from volary.store.api.administration import AdministrationApi
 from volary.store.api.aggregators import AggregatorApi
 from volary.store.api.downloads import DownloadPacer
+from volary.store.api.evaluations import EvaluationApi
 from volary.store.api.heads import HeadApi
 from volary.store.api.monitoring import MonitoringApi
 from volary.store.api.objects import ObjectApi
@@ -68,6 +69,7 @@ def _create_route_groups(replica: Replica, metrics: Metrics) -> list[RouteGroup]
         AdministrationApi(roster_changes=replica.roster_changes, archive=replica.archive, witnesses=replica.witnesses),
         AggregatorApi(ledger=replica.ledger, committer=replica.committer),
         VerificationApi(verifications=replica.verifications),
+        EvaluationApi(evaluations=replica.evaluations, verifier=replica.verifier),
         MonitoringApi(get_status=replica.get_status, registry=metrics.registry),
         PeerApi(
             blobs=replica.blobs,
@@ -112,4 +114,5 @@ def _create_metrics(replica: Replica) -> Metrics:
     }
     for name, (description, get_value) in gauges.items():
         metrics.add_gauge(name, description, get_value)
+    metrics.add_evaluation_gauges(lambda: replica.ledger.view.evaluation.get_status())
     return metrics

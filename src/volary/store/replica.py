@@ -21,6 +21,7 @@ from volary.store.commit.roster_changes import RosterChanges
 from volary.store.commit.scheduler import CommitScheduler
 from volary.store.commit.step_process import StepProcess
 from volary.store.config import StoreConfig
+from volary.store.evaluation import Evaluations
 from volary.store.ledger.membership import Membership
 from volary.store.ledger.transactions import Ledger
 from volary.store.metadata.sqlite import SqliteMetadataStore
@@ -89,6 +90,7 @@ class Replica:
         self.publisher = Publisher(self.signer, ledger, chain, self.pacing)
         self.snapshots = Snapshots(config.data_directory / "snapshots", layout, chain, blobs, self.peers)
         self.archive = Archive(config.retention, ledger, chain, blobs, self.snapshots)
+        self.evaluations = Evaluations(ledger, self.archive, self.peers, self.list_replica_health)
         self.repair = PayloadRepair(ledger, self.outcomes, blobs)
         self.chain_repair = ChainRepair(ledger, chain, blobs)
         self.retained_payloads = RetainedPayloads(config.retention.update_versions, chain, blobs)

@@ -49,6 +49,7 @@ class StatusReporter:
             refused_proposals=dict(self.committer.refused_proposals),
             waiting_for=waiting_for,
             explanation=explanation,
+            evaluation=self.ledger.view.evaluation.get_status(),
             under_replicated_versions=under_replicated_versions,
             unrecoverable_versions=unrecoverable_versions,
             mismatched_versions=self.verifications.get_alarms(),

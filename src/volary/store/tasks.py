@@ -25,6 +25,7 @@ from volary.store.retention.scrubbing import scrub_history, scrub_retained_blobs
 
 POLL_INTERVAL = 0.1
 REPAIR_INTERVAL = 2.0
+EVALUATION_INTERVAL = 1.0
 RETENTION_INTERVAL = 3.0
 SCRUB_INTERVAL = 600.0
 INVENTORY_INTERVAL = 1.0
@@ -56,6 +57,7 @@ class ReplicaTasks:
             run_periodically(self._when_ready(replica.scheduler.advance_chain), POLL_INTERVAL, replica.ledger.changed),
             run_periodically(self._when_ready(replica.repair.repair_pending_payloads), REPAIR_INTERVAL),
             run_periodically(self._when_ready(replica.collector.collect_payloads), RETENTION_INTERVAL),
+            run_periodically(self._when_ready(replica.evaluations.combine_reports), EVALUATION_INTERVAL),
             run_periodically(self._when_ready(replica.archive.apply_retention), RETENTION_INTERVAL),
             run_periodically(self._when_ready(self._repair_retained_payloads), INVENTORY_INTERVAL),
             run_periodically(self._when_ready(replica.chain_repair.repair_chain), INVENTORY_INTERVAL),

@@ -13,6 +13,7 @@ from volary.client.store_client import POLL_SECONDS, VerifiedHead
 from volary.protocol.blobs import BlobKind
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from volary.trainer import delta_cache
+from volary.trainer.evaluation import HoldoutReporter
 from volary.trainer.events import AppliedEvent, ReadEvent
 from volary.trainer.shared import SharedState
 from volary.trainer.state import VectorFile
@@ -72,12 +73,19 @@ class ModelFollower:
     """Downloads nothing until the model is first requested; then applies each version in the background."""
 
     def __init__(
-        self, shared: SharedState, relay: Relay | None, model: LocalModel, file: VectorFile, checkpoint_interval: float
+        self,
+        shared: SharedState,
+        relay: Relay | None,
+        model: LocalModel,
+        file: VectorFile,
+        checkpoint_interval: float,
+        reporter: HoldoutReporter,
     ) -> None:
         self._shared = shared
         self._relay = relay
         self._model = model
         self._file = file
+        self._reporter = reporter
         self._deltas = delta_cache.DeltaCache(shared.directory.path / "deltas")
         self._checkpoint_interval = checkpoint_interval
         self._checkpoint_time = time.monotonic()
@@ -114,6 +122,7 @@ class ModelFollower:
         fetch_cached_chunk = functools.partial(self._relay.fetch_cached_blob, BlobKind.CHUNK) if self._relay else None
         route = await plan_route(self._shared.client, self._model, head, head.head.version, fetch_cached_chunk)
         total_size = route.size
+        due_version = self._reporter.select_version([manifest for _, manifest in route.steps])
         if self._relay is not None:
             downlink_rate = head.response.parameters.downlink_bytes_per_second
             self._relay.is_catching_up = total_size > _CATCH_UP_SECONDS * downlink_rate
@@ -125,6 +134,8 @@ class ModelFollower:
                     if (position := self._model.position) is not None and position.version > self._applied_version:
                         self._applied_version = position.version
                         self._shared.emit_event(AppliedEvent(position.version, position.hash))
+                        if position.version == due_version:
+                            await asyncio.to_thread(self._reporter.copy_version, position.version, self._model.values)
                     self._shared.clear_outage("download")
                     self._shared.notify_change()
                     if time.monotonic() - self._checkpoint_time >= self._checkpoint_interval:

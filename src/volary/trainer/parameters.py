@@ -1,7 +1,8 @@
 """Access to the tensors of the user's model as float32 arrays."""
 
+import contextlib
 from abc import ABC, abstractmethod
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 import numpy as np
@@ -26,6 +27,16 @@ class ParameterAdapter(ABC):
     def write_tensor(self, name: str, values: FloatArray) -> None:
         """Copy `values` into the model, in place."""
 
+    @contextlib.contextmanager
+    def preserve_values(self) -> Iterator[None]:
+        """Undo the block's writes, bit for bit."""
+        saved = {name: self._copy_tensor(name) for name in self.tensor_shapes}
+        try:
+            yield
+        finally:
+            for name, values in saved.items():
+                self._restore_tensor(name, values)
+
     def check_layout(self, layout: Layout) -> None:
         """Raise InputError, naming the first tensor that differs from `layout`."""
         try:
@@ -33,6 +44,13 @@ class ParameterAdapter(ABC):
                 layout.check_tensors({name: np.broadcast_to(0, shape) for name, shape in shapes.items()})
         except InputError as error:
             raise InputError(f"the model differs from the consortium's: {error}") from error
+
+    def _copy_tensor(self, name: str) -> Any:
+        """Return what `_restore_tensor` takes. An adapter whose reads round overrides it."""
+        return self.read_tensor(name).copy()
+
+    def _restore_tensor(self, name: str, copy: Any) -> None:
+        self.write_tensor(name, copy)
 
 
 class ArrayParameters(ParameterAdapter):
@@ -60,3 +78,6 @@ class ArrayParameters(ParameterAdapter):
 
     def write_tensor(self, name: str, values: FloatArray) -> None:
         self._arrays[name][...] = values
+
+    def _copy_tensor(self, name: str) -> NDArray[Any]:
+        return self._arrays[name].copy()

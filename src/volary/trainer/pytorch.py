@@ -8,13 +8,16 @@ import math
 import os
 from collections.abc import Mapping
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import safetensors
 import safetensors.numpy
 import torch
+from numpy.typing import NDArray
 
 from volary.codec.layout import FloatArray, Layout
+from volary.evaluation.holdout import ScoreFunction
 from volary.files import write_file_atomically
 from volary.protocol.errors import InputError
 from volary.trainer.config import TrainerConfig
@@ -57,6 +60,12 @@ class ModuleParameters(ParameterAdapter):
         else:
             tensor.detach().copy_(torch.from_numpy(values))
 
+    def _copy_tensor(self, name: str) -> torch.Tensor:
+        return self._tensors[name].detach().to("cpu", copy=True)
+
+    def _restore_tensor(self, name: str, copy: torch.Tensor) -> None:
+        self._tensors[name].detach().copy_(copy)
+
     def _find_tensors(self) -> None:
         """Look the tensors up again, because `Module.to` replaces buffers."""
         tensors: dict[str, torch.Tensor] = dict(self._module.named_parameters())
@@ -84,6 +93,37 @@ class TorchTrainer(Trainer):
         self, config: TrainerConfig | str | os.PathLike[str], module: torch.nn.Module, observer: Observer | None = None
     ) -> None:
         super().__init__(config, ModuleParameters(module), observer)
+        self._module = module
+
+    def set_holdout(
+        self, features: Any, labels: Any, score: ScoreFunction | None = None, legitimate_weight: float = 1.0
+    ) -> None:
+        """As in `Trainer`, with tensors. `score`, by default the module, runs in evaluation mode without gradients."""
+        module, parts = self._module, features if isinstance(features, tuple) else (features,)
+        for part in parts:
+            if not isinstance(part, torch.Tensor):
+                raise InputError(f"features holds a {type(part).__name__}, expected a tensor or a tuple of tensors")
+        formats = [(part.device, part.dtype) for part in parts]
+
+        def score_arrays(*arrays: NDArray[Any]) -> NDArray[Any]:
+            tensors = [torch.from_numpy(array).to(*target) for array, target in zip(arrays, formats, strict=True)]
+            modes = [(submodule, submodule.training) for submodule in module.modules()]
+            module.eval()
+            try:
+                with torch.no_grad():
+                    return _convert_to_array((module if score is None else score)(*tensors))
+            finally:
+                for submodule, is_training in modes:
+                    submodule.training = is_training
+
+        arrays = tuple(map(_convert_to_array, parts))
+        super().set_holdout(arrays, _convert_to_array(labels), score_arrays, legitimate_weight)
+
+
+def _convert_to_array(values: Any) -> NDArray[Any]:
+    tensor = torch.as_tensor(values).detach().cpu()
+    array: NDArray[Any] = (tensor.float() if tensor.dtype == torch.bfloat16 else tensor).numpy()
+    return array
 
 
 def save_initial_model(module: torch.nn.Module, path: str | os.PathLike[str]) -> None:

@@ -13,6 +13,7 @@ from volary.client.relay import Relay
 from volary.client.store_client import StoreClient
 from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError, UnavailableError, VolaryError
 from volary.trainer.config import TrainerConfig
+from volary.trainer.evaluation import HoldoutReporter
 from volary.trainer.events import Observer, ReadEvent
 from volary.trainer.follower import ModelFollower, follow_head, follow_roster
 from volary.trainer.parameters import ParameterAdapter
@@ -30,9 +31,15 @@ class Session:
     model: LocalModel
 
     def __init__(
-        self, config: TrainerConfig, directory: StateDirectory, observer: Observer | None, has_custom_encoder: bool
+        self,
+        config: TrainerConfig,
+        directory: StateDirectory,
+        observer: Observer | None,
+        has_custom_encoder: bool,
+        reporter: HoldoutReporter,
     ) -> None:
         self._config = config
+        self._reporter = reporter
         self._has_custom_encoder = has_custom_encoder
         self._member_id = directory.record.member_id
         self._is_connected = False
@@ -116,12 +123,15 @@ class Session:
             if config.relay is not None:
                 relay = Relay(config.relay, shared.client, self._member_id, self.model.values.nbytes)
                 await stack.enter_async_context(relay.serve(config.credentials))
-            self._follower = ModelFollower(shared, relay, self.model, file, config.checkpoint_interval_seconds)
+            self._follower = ModelFollower(
+                shared, relay, self.model, file, config.checkpoint_interval_seconds, self._reporter
+            )
             async with asyncio.TaskGroup() as group:
                 group.create_task(follow_head(shared))
                 group.create_task(follow_roster(shared, relay))
                 group.create_task(follow_starvation(shared))
                 group.create_task(self._follower.run())
+                group.create_task(self._reporter.send_reports(shared))
                 group.create_task(UpdateSender(shared, relay, self.model.layout, self._has_custom_encoder).run())
                 await shared.wait_until(lambda: relay is None or shared.client.roster)
                 self._is_connected = True

@@ -8,8 +8,9 @@ from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any, Self
 
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
+from volary.evaluation.holdout import Holdout, ScoreFunction
 from volary.identity.node_config import load_node_config
 from volary.identity.signatures import Signer
 from volary.protocol.chain import Genesis
@@ -18,6 +19,7 @@ from volary.protocol.roster import Role
 from volary.trainer.accumulator import Encoder
 from volary.trainer.base import BaseTrainer, ModelCopy, StoreStatus
 from volary.trainer.config import TrainerConfig
+from volary.trainer.evaluation import HoldoutReporter
 from volary.trainer.events import Observer
 from volary.trainer.parameters import ArrayParameters, ParameterAdapter
 from volary.trainer.session import Session
@@ -56,6 +58,7 @@ class Trainer(BaseTrainer):
         adapter = parameters if isinstance(parameters, ParameterAdapter) else ArrayParameters(parameters)
         super().__init__(adapter, encoder)
         self._observer = observer
+        self._reporter = HoldoutReporter(config, adapter)
         self._open_session: Session | None = None
 
     def __enter__(self) -> Self:
@@ -63,7 +66,7 @@ class Trainer(BaseTrainer):
             directory = stack.enter_context(
                 contextlib.closing(StateDirectory(self.config.state_directory, self.member_id))
             )
-            session = Session(self.config, directory, self._observer, self._encoder is not None)
+            session = Session(self.config, directory, self._observer, self._encoder is not None, self._reporter)
             session.start(self._parameters)
             stack.callback(session.stop)
             self._residual_file = directory.take_residual(session.model.layout.size)
@@ -93,6 +96,43 @@ class Trainer(BaseTrainer):
     @property
     def has_pending_update(self) -> bool:
         return self._session.shared.outbox is not None
+
+    def set_holdout(
+        self,
+        features: ArrayLike | tuple[ArrayLike, ...],
+        labels: ArrayLike,
+        score: ScoreFunction,
+        legitimate_weight: float = 1.0,
+    ) -> None:
+        """Evaluate the consortium's versions on these records, on which the model must never train.
+
+        `features` is an array with one row per record, or a tuple of such arrays; integers are categories. `labels`
+        is 1 for fraud and 0 otherwise. `score(*features)` returns each record's log odds of fraud. It runs inside
+        `synchronize` and `wait_for_signal`, on real and on altered records, while the parameters hold exactly a global
+        version. If the legitimate records are a sample, each stands for `legitimate_weight` records.
+        """
+        holdout = Holdout(features, labels, score, legitimate_weight)
+        if holdout.has_both_classes:
+            holdout.score_rows(holdout.matrix[:3])
+        else:
+            message = (
+                "this trainer evaluates no version: its holdout has %d fraud records of %d, and needs both classes"
+            )
+            logger.warning(message, holdout.fraud_count, len(holdout.labels))
+        self._reporter.holdout = holdout if holdout.has_both_classes else None
+
+    def synchronize(self, discard_work: bool = False) -> int:
+        version = super().synchronize(discard_work)
+        self._score_due_version()
+        return version
+
+    def wait_for_signal(self, timeout: float) -> bool:
+        self._score_due_version()
+        return super().wait_for_signal(timeout)
+
+    def _score_due_version(self) -> None:
+        if self._reporter.score_due_version(self._model.layout):
+            self._session.notify_change()
 
     @property
     def _session(self) -> Session:

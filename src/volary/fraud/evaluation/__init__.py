@@ -1,1 +1,1 @@
-"""Ranking metrics and the holdout monitor."""
+"""Metrics and holdouts of encoded records."""

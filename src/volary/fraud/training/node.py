@@ -5,19 +5,12 @@ import functools
 import logging
 import threading
 from collections.abc import Callable
-from pathlib import Path
 
 import numpy as np
 
 from volary.client.download import fetch_genesis
 from volary.client.store_client import StoreClient
-from volary.fraud.evaluation.monitor import (
-    MIN_LEGITIMATE_COUNT,
-    MIN_LOST_CASE_COUNT,
-    HoldoutMonitor,
-    is_holdout_sufficient,
-)
-from volary.fraud.input.dataset import Dataset
+from volary.fraud.evaluation.holdout import describe_holdout
 from volary.fraud.input.local_data import DataConfig, LocalData, ResamplingOptimizer, describe_sample
 from volary.fraud.input.sampling import Sample
 from volary.fraud.model.network import FraudModel, ModelSpecification, decode_specification
@@ -52,35 +45,8 @@ async def fetch_specification(config: TrainerConfig) -> ModelSpecification:
     return decode_specification(genesis.application)
 
 
-class RefreshedMonitor:
-    """Checks versions on the newest holdout. An alarm keeps the holdout that raised it, so a refresh cannot end it."""
-
-    def __init__(self, model: FraudModel, state_directory: Path) -> None:
-        self._model = model
-        self._state_directory = state_directory
-        self._monitor: HoldoutMonitor | None = None
-        self._next_holdout: Dataset | None = None
-
-    def set_sample(self, sample: Sample) -> None:
-        if is_holdout_sufficient(sample.holdout):
-            self._next_holdout = sample.holdout
-            return
-        effect = "is off" if self._monitor is None and self._next_holdout is None else "keeps the previous holdout"
-        logger.warning(
-            f"the holdout alarm {effect}: the holdout has {sample.holdout_fraud_count} fraud and"
-            f" {sample.holdout_legitimate_count} legitimate records, and needs {MIN_LOST_CASE_COUNT} and"
-            f" {MIN_LEGITIMATE_COUNT}"
-        )
-
-    def check_version(self, version: int) -> None:
-        if self._monitor is not None:
-            self._monitor.check_version(version)
-            if self._monitor.status is not None and self._monitor.status.is_alarm:
-                return
-        if self._next_holdout is not None:
-            self._monitor = HoldoutMonitor(self._model, self._next_holdout, self._state_directory)
-            self._next_holdout = None
-            self._monitor.check_version(version)
+def set_holdout(trainer: Trainer, model: FraudModel, sample: Sample) -> None:
+    trainer.set_holdout(*describe_holdout(sample, model.compute_scores))
 
 
 def stop_at_version(final_version: int | None, stop: threading.Event, event: events.Event) -> None:
@@ -98,15 +64,16 @@ def run_node(config: TrainConfig, stop: threading.Event, on_ready: Callable[[], 
     optimizer = LocalOptimizer(model, sample.training, np.random.default_rng(), config.optimizer)
     controller = UpdateController(optimizer, np.random.default_rng())
     observer = functools.partial(stop_at_version, config.final_version, stop)
-    monitor = RefreshedMonitor(model, config.state_directory)
-    monitor.set_sample(sample)
+    trainer = Trainer(config, model.tensors, observer)
+    on_refresh = functools.partial(set_holdout, trainer, model)
+    on_refresh(sample)
     with (
-        Trainer(config, model.tensors, observer) as trainer,
-        ResamplingOptimizer(optimizer, data, sample.training_record_count, monitor.set_sample) as resampling_optimizer,
+        trainer,
+        ResamplingOptimizer(optimizer, data, sample.training_record_count, on_refresh) as resampling_optimizer,
     ):
         fields = describe_sample(sample)
         del sample  # The first sample is freed when the optimizer replaces it.
         logger.info("training starts", extra={"version": trainer.synchronize(), **fields})
         on_ready()
-        run_training(trainer, resampling_optimizer, config.schedule, monitor, stop, controller)
+        run_training(trainer, resampling_optimizer, config.schedule, stop=stop, controller=controller)
         logger.info("training stops", extra={"version": trainer.version, "step_count": optimizer.step_count})

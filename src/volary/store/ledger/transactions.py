@@ -11,6 +11,7 @@ from collections.abc import Awaitable, Callable, Sequence
 import msgspec
 
 from volary.concurrency import Batcher, Notifier
+from volary.evaluation.tracking import EvaluationState
 from volary.protocol.chain import Seal
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.roster import Roster, Signed
@@ -18,6 +19,7 @@ from volary.protocol.update import UpdateHeader
 from volary.store.ledger.view import (
     CONTROL_KEY,
     CUT_AT_OWN_REVISION,
+    EVALUATION_KEY,
     HEAD_KEY,
     INBOX_PREFIX,
     KEY_PREFIX,
@@ -197,10 +199,17 @@ class Ledger:
 
     async def replace_pins(self, pins: Sequence[int], max_head_version: int | None = None) -> bool:
         """`max_head_version` is the last head at which retention still keeps a newly pinned version."""
-        comparisons = self.view.require_unchanged(PINS_KEY)
+        return await self._write_pinned((PINS_KEY, encode_object(sorted(pins))), max_head_version)
+
+    async def replace_evaluation(self, state: EvaluationState, max_head_version: int | None = None) -> bool:
+        """The state's candidates act as pins, and `max_head_version` is as in `replace_pins`."""
+        return await self._write_pinned((EVALUATION_KEY, encode_object(state)), max_head_version)
+
+    async def _write_pinned(self, put: tuple[str, bytes], max_head_version: int | None) -> bool:
+        comparisons = self.view.require_unchanged(PINS_KEY, EVALUATION_KEY)
         if max_head_version is not None:
             comparisons.append(require_version_at_most(HEAD_KEY, max_head_version))
-        return await self._write(comparisons, (PINS_KEY, encode_object(sorted(pins))))
+        return await self._write(comparisons, put)
 
     async def replace_verification_report(self, member_id: str, report: Signed) -> bool:
         """No submit, seal or commit compares this key, so a report cannot delay them."""

@@ -8,6 +8,7 @@ from typing import TypeVar
 
 import msgspec
 
+from volary.evaluation.tracking import EvaluationState
 from volary.protocol.admission import get_rejection_reason
 from volary.protocol.chain import Seal
 from volary.protocol.encoding import decode_object, encode_object
@@ -23,6 +24,7 @@ SEAL_KEY = KEY_PREFIX + "seal"
 ROSTER_KEY = KEY_PREFIX + "roster"
 CONTROL_KEY = KEY_PREFIX + "control"
 PINS_KEY = KEY_PREFIX + "pins"
+EVALUATION_KEY = KEY_PREFIX + "evaluation"
 INBOX_PREFIX = KEY_PREFIX + "inbox/"
 VERIFICATION_PREFIX = KEY_PREFIX + "verification/"
 
@@ -94,6 +96,7 @@ class LedgerView:
         self.head = LedgerHead(-1, "", 0)
         self.control = Control()
         self.pins: tuple[int, ...] = ()
+        self.evaluation = EvaluationState()
         self.inbox: dict[str, InboxEntry] = {}
         self.pending: dict[str, InboxEntry] = {}
         """By update ID: entries after the head's cut."""
@@ -146,6 +149,8 @@ class LedgerView:
             self.control = decode_object(entry.value, Control)
         elif entry.key == PINS_KEY:
             self.pins = decode_object(entry.value, tuple[int, ...])
+        elif entry.key == EVALUATION_KEY:
+            self.evaluation = decode_object(entry.value, EvaluationState)
         elif entry.key.startswith(VERIFICATION_PREFIX):
             self.verification_reports[entry.key.removeprefix(VERIFICATION_PREFIX)] = decode_object(entry.value, Signed)
 

@@ -30,7 +30,9 @@ class Archive:
         self._collector = ArchiveCollector(chain, blobs, snapshots)
 
     def get_plan(self) -> RetentionPlan:
-        return RetentionPlan(self._config, self._ledger.view.head.version, self._ledger.view.pins)
+        view = self._ledger.view
+        pins = {*view.pins, *(candidate.version for candidate in view.evaluation.candidates)}
+        return RetentionPlan(self._config, view.head.version, sorted(pins))
 
     async def find_base_snapshot(self, version: int) -> Snapshot:
         """Return the newest snapshot from which `version` can be rebuilt."""
@@ -49,12 +51,15 @@ class Archive:
 
     async def pin_version(self, version: int) -> None:
         await self._ledger.refresh()
-        while version not in (plan := self.get_plan()).pins and version > 0:
-            if not plan.oldest_version <= version <= plan.head_version:
+        while version not in (pins := self._ledger.view.pins) and version > 0:
+            plan = self.get_plan()
+            is_candidate = version in plan.pins
+            if not (is_candidate or plan.oldest_version <= version <= plan.head_version):
                 raise _create_not_retained_error(plan, version)
-            if len(plan.pins) >= MAX_PIN_COUNT:
+            if len(pins) >= MAX_PIN_COUNT:
                 raise RefusalError(Reason.BAD_REQUEST, f"at most {MAX_PIN_COUNT} versions can be pinned")
-            await self._ledger.replace_pins([*plan.pins, version], plan.get_last_retaining_head(version))
+            max_head_version = None if is_candidate else plan.get_last_retaining_head(version)
+            await self._ledger.replace_pins([*pins, version], max_head_version)
 
     async def unpin_version(self, version: int) -> None:
         await self._ledger.refresh()

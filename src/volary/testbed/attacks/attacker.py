@@ -76,6 +76,8 @@ class Attacker:
 
     def _poison_dataset(self, dataset: Dataset, frauds: Dataset, target_pattern: int) -> Dataset:
         attack, is_target = self.attack, frauds.patterns == target_pattern
+        if attack.poison_dataset is not None:
+            return attack.poison_dataset(dataset, frauds, self._seed, self._rng)
         added_count = round(TARGET_ROW_SHARE * len(dataset))
         if attack.select_hidden_frauds is not None and (is_hidden := attack.select_hidden_frauds(is_target)).any():
             hidden = frauds.select_rows(self._rng.choice(np.flatnonzero(is_hidden), added_count))

@@ -126,3 +126,5 @@ class Attack:
     needs_reference_model: bool = False
     select_hidden_frauds: Callable[[Mask], Mask] | None = None
     """is_target_pattern of all banks' frauds -> those that the attackers obtain and train on with their own loss."""
+    poison_dataset: Callable[[Dataset, Dataset, int, np.random.Generator], Dataset] | None = None
+    """(own records, frauds of all banks, the run's seed, rng) -> records to train on."""

@@ -11,7 +11,9 @@ from volary.testbed.attacks.grouped import GROUPED_ATTACKS
 from volary.testbed.attacks.interface import Attack, AttackFunction, AttackInput, Vector
 from volary.testbed.attacks.norm_credit import NORM_CREDIT_ATTACKS
 from volary.testbed.attacks.own_loss import OWN_LOSS_ATTACKS
+from volary.testbed.attacks.reports import FALSE_REPORTS
 from volary.testbed.attacks.standard import STANDARD_ATTACKS
+from volary.testbed.attacks.triggers import DATA_ATTACKS
 
 ATTACKS = {
     attack.name: attack
@@ -23,6 +25,8 @@ ATTACKS = {
         *GROUPED_ATTACKS,
         *OWN_LOSS_ATTACKS,
         *DEACTIVATION_ATTACKS,
+        *DATA_ATTACKS,
+        FALSE_REPORTS,
     )
 }
 

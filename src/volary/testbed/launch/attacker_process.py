@@ -8,13 +8,19 @@ import numpy as np
 from volary.codec.layout import FloatArray
 from volary.codec.sparse import encode_update, encode_with_feedback
 from volary.fraud.input.dataset import NO_PATTERN, Dataset
+from volary.protocol.evaluation import EvaluationReceipt, EvaluationReport
 from volary.testbed.attacks import Attacker, Coalition, load_attack
+from volary.testbed.attacks.reports import falsify_report
 from volary.testbed.attacks.training import AttackingOptimizer
 from volary.testbed.data.workload import map_dataset
 from volary.testbed.launch.plan import AttackPlan, TrainerPlan
 from volary.testbed.models import Model, Optimizer
 from volary.testbed.reporting.output import RunPaths
 from volary.trainer.accumulator import UpdateDraft
+from volary.trainer.config import TrainerConfig
+from volary.trainer.evaluation import HoldoutReporter
+from volary.trainer.parameters import ParameterAdapter
+from volary.trainer.shared import SharedState
 
 
 class CoalitionFiles:
@@ -63,5 +69,17 @@ class AttackingTrainer:
         coalition = self._coalition_files.exchange_update(own_update)
         return np.nan_to_num(self._attacker.create_update(own_update, coalition, model, self._get_progress()))
 
+    def falsify_report(self, report: EvaluationReport) -> EvaluationReport:
+        return falsify_report(self._attacker.attack, report, self._get_progress())
+
     def _get_progress(self) -> float:
         return min(1.0, (time.time() - self._start_time) / self._duration_seconds)
+
+
+class LyingReporter(HoldoutReporter):
+    def __init__(self, config: TrainerConfig, parameters: ParameterAdapter, attacker: AttackingTrainer) -> None:
+        super().__init__(config, parameters)
+        self._attacker = attacker
+
+    async def send_report(self, shared: SharedState, report: EvaluationReport) -> EvaluationReceipt:
+        return await super().send_report(shared, self._attacker.falsify_report(report))

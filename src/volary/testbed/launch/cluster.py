@@ -70,6 +70,7 @@ def plan_trainer(scenario: Scenario, workload: Workload, paths: RunPaths, member
         work_period_seconds=work_period,
         step_count=scenario.work.step_count,
         duration_seconds=scenario.duration_seconds,
+        is_evaluating=scenario.is_evaluated,
         attack=attack_plan,
     )
 

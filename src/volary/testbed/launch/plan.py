@@ -22,4 +22,5 @@ class TrainerPlan(Section, frozen=True, kw_only=True):
     work_period_seconds: float
     step_count: int
     duration_seconds: float
+    is_evaluating: bool = True
     attack: AttackPlan | None = None

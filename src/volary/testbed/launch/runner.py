@@ -15,7 +15,8 @@ from threadpoolctl import threadpool_limits
 
 from volary.client.store_client import StoreClient
 from volary.limits import raise_descriptor_limit
-from volary.protocol.errors import InputError
+from volary.protocol.errors import InputError, UnavailableError
+from volary.protocol.evaluation import EvaluationStatus
 from volary.protocol.roster import Role
 from volary.testbed.attacks import load_attack
 from volary.testbed.checking.history import (
@@ -139,6 +140,7 @@ class _Run:
         self._paths = paths
         self._console = console
         self._start: StartEvent | None = None
+        self._evaluation_status = EvaluationStatus()
         self._unexpected_exits: list[str] = []
         self._has_fatal_exit = asyncio.Event()
 
@@ -165,6 +167,7 @@ class _Run:
         return Measurements(
             record=RunRecord(read_history(self._paths.history), monitor.chain),
             evaluations=monitor.evaluations,
+            evaluation_status=self._evaluation_status,
             baselines=baselines.result(),
             nodes=list(cluster.nodes.values()),
             link_rates={name: site.link_mbps for name, site in network.sites.items()},
@@ -193,6 +196,8 @@ class _Run:
                 await self._train_model(cluster, monitor, auditor)
                 await cluster.kill_nodes(Role.TRAINER)
                 await self._resolve_updates(monitor)
+                with contextlib.suppress(UnavailableError):
+                    self._evaluation_status = (await client.get_status()).evaluation
                 if auditor is not None:
                     await export_versions(cluster, monitor.version, _STORE_TIMEOUT_SECONDS)
                     directories = [node.data_directory for node in cluster.select_nodes(Role.TRAINER)]

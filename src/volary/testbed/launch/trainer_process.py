@@ -8,18 +8,19 @@ import numpy as np
 
 from volary.codec.snapshot import describe_snapshot
 from volary.configuration import load_config
+from volary.fraud.evaluation.holdout import describe_holdout
 from volary.logs import configure_logging
 from volary.protocol.errors import UnavailableError
 from volary.testbed.attacks.training import join_next_buffer
 from volary.testbed.checking import history
+from volary.testbed.data.holdout import split_holdout
 from volary.testbed.data.workload import load_model_settings, map_dataset
-from volary.testbed.launch.attacker_process import AttackingTrainer
+from volary.testbed.launch.attacker_process import AttackingTrainer, LyingReporter
 from volary.testbed.launch.plan import TrainerPlan
 from volary.testbed.models import Model, Optimizer, Pace, create_model
 from volary.testbed.models.reference import ReferenceModel
 from volary.testbed.reporting.output import RunPaths
 from volary.trainer import events
-from volary.trainer.accumulator import Encoder
 from volary.trainer.trainer import Trainer
 
 
@@ -28,21 +29,31 @@ def run_trainer(config_path: str, plan_path: str) -> None:
     configure_logging()
     plan = load_config(Path(plan_path), TrainerPlan)
     paths = RunPaths(plan.output_directory)
-    model, dataset = create_model(load_model_settings(paths)), map_dataset(paths.get_dataset_directory(plan.member_id))
-    optimizer, encoder = model.create_optimizer(dataset, np.random.default_rng([plan.seed, plan.index])), None
-    if plan.attack is not None:
-        attacker = AttackingTrainer(plan, plan.attack, model, optimizer, dataset)
-        optimizer, encoder = attacker.optimizer, attacker.encode_draft
-    with RecordingTrainer(Path(config_path), plan, model, history.HistoryWriter(paths.history), encoder) as trainer:
-        trainer.train_model(optimizer)
+    settings = load_model_settings(paths)
+    model, dataset = create_model(settings), map_dataset(paths.get_dataset_directory(plan.member_id))
+    sample = split_holdout(dataset, settings.schema) if plan.is_evaluating else None
+    dataset = sample.training if sample else dataset
+    optimizer = model.create_optimizer(dataset, np.random.default_rng([plan.seed, plan.index]))
+    attacker = AttackingTrainer(plan, plan.attack, model, optimizer, dataset) if plan.attack else None
+    with RecordingTrainer(Path(config_path), plan, model, history.HistoryWriter(paths.history), attacker) as trainer:
+        if sample is not None:
+            trainer.set_holdout(*describe_holdout(sample, model.compute_scores))
+        trainer.train_model(attacker.optimizer if attacker else optimizer)
 
 
 class RecordingTrainer(Trainer):
     def __init__(
-        self, config_path: Path, plan: TrainerPlan, model: Model, writer: history.HistoryWriter, encoder: Encoder | None
+        self,
+        config_path: Path,
+        plan: TrainerPlan,
+        model: Model,
+        writer: history.HistoryWriter,
+        attacker: AttackingTrainer | None,
     ) -> None:
         observer = functools.partial(record_trainer_event, writer, plan.member_id)
-        super().__init__(config_path, model.parameters, observer, encoder)
+        super().__init__(config_path, model.parameters, observer, attacker.encode_draft if attacker else None)
+        if attacker is not None:
+            self._reporter = LyingReporter(self.config, model.parameters, attacker)
         self._plan, self._trained_model, self._writer = plan, model, writer
 
     def train_model(self, optimizer: Optimizer) -> None:

@@ -8,7 +8,8 @@ from collections.abc import Mapping, Sequence
 import msgspec
 import numpy as np
 
-from volary.fraud.evaluation.metrics import Metrics, compute_auprc, compute_metrics
+from volary.evaluation.ranking import compute_auprc
+from volary.fraud.evaluation.metrics import Metrics, compute_metrics
 from volary.fraud.input.dataset import Dataset, concatenate_datasets
 from volary.testbed.models.interface import Model, ModelSettings
 from volary.testbed.models.registry import create_model

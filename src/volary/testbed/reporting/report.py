@@ -4,12 +4,13 @@ import bisect
 import itertools
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import msgspec
 import numpy as np
 
 from volary.fraud.evaluation.metrics import Metrics
+from volary.protocol.evaluation import EvaluationStatus
 from volary.protocol.roster import get_bank
 from volary.testbed.checker import Violation, find_commit_gaps, find_violations
 from volary.testbed.checking.history import OUTPUT_FORMAT_VERSION, AppliedEvent, FaultEvent, RefusalEvent
@@ -20,6 +21,7 @@ from volary.testbed.launch.monitor import Evaluation
 from volary.testbed.launch.nodes import Node
 from volary.testbed.models.baselines import Baselines
 from volary.testbed.network import Traffic
+from volary.testbed.reporting.evaluation import EvaluationSummary, summarize_evaluation
 from volary.testbed.scenario.spec import Scenario
 
 TARGET_SHARE = 0.8
@@ -92,6 +94,7 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     links: dict[str, LinkUsage]
     pending_update_ids: list[str]
     faults: list[FaultSummary]
+    federated_evaluation: EvaluationSummary
     curve: list[CurvePoint]
 
     @property
@@ -103,6 +106,7 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
 class Measurements:
     record: RunRecord
     evaluations: Sequence[Evaluation]
+    evaluation_status: EvaluationStatus = field(default_factory=EvaluationStatus)
     baselines: Baselines
     nodes: Sequence[Node]
     link_rates: Mapping[str, float | None]
@@ -172,6 +176,9 @@ def create_report(scenario: Scenario, workload: Workload, measurements: Measurem
         },
         pending_update_ids=record.pending_update_ids,
         faults=summarize_faults(record),
+        federated_evaluation=summarize_evaluation(
+            measurements.evaluation_status, {point.version: point.auprc for point in curve}, record.start.time
+        ),
         curve=curve,
     )
 

@@ -148,6 +148,8 @@ class Scenario(Section, frozen=True, kw_only=True):
     attack: AttackSection = AttackSection()
     faults: tuple[FaultSpec, ...] = ()
     random_faults: RandomFaults | None = None
+    is_evaluated: bool = True
+    """False: trainers hold out no records and send no reports, which shows the cost of federated evaluation."""
     is_audited: bool = False
     """Recompute every version, probe each replica, and audit the chain at the end."""
 

@@ -8,7 +8,8 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from volary.fraud.evaluation.metrics import DEFAULT_FALSE_POSITIVE_RATE, compute_auprc, rank_scores
+from volary.evaluation.ranking import compute_auprc, rank_scores
+from volary.fraud.evaluation.metrics import DEFAULT_FALSE_POSITIVE_RATE
 from volary.testbed.models import Model
 from volary.testbed.simulator.settings import SimulationSettings
 from volary.testbed.simulator.workload import Workload

@@ -21,7 +21,13 @@ from volary.testbed.simulator.schedule import build_schedule
 from volary.testbed.simulator.settings import CENTRAL, SimulationSettings
 from volary.testbed.simulator.store import SimulatedStore
 from volary.testbed.simulator.trainers import TrainerProcess
-from volary.testbed.simulator.workload import create_workload, find_target_holders, find_victims, limit_target_holders
+from volary.testbed.simulator.workload import (
+    Workload,
+    create_workload,
+    find_target_holders,
+    find_victims,
+    limit_target_holders,
+)
 
 
 def _collect_weights(record: VersionRecord) -> dict[str, float]:
@@ -54,9 +60,9 @@ class _WeightLog:
 
 
 class _Simulation:
-    def __init__(self, settings: SimulationSettings, step_function: StepFunction | None) -> None:
+    def __init__(self, settings: SimulationSettings, step_function: StepFunction | None, workload: Workload) -> None:
         self._settings = settings
-        workload, self.schedule = create_workload(settings), build_schedule(settings)
+        self.schedule = build_schedule(settings)
         attackers = self.schedule.attackers
         datasets = limit_target_holders(workload, attackers, settings.target_holder_count)
         self.workload = dataclasses.replace(workload, trainer_datasets=datasets)
@@ -111,10 +117,12 @@ class _Simulation:
         self._curve.append(self.log.annotate_checkpoint(checkpoint))
 
 
-def run_simulation(settings: SimulationSettings, step_function: StepFunction | None = None) -> SimulationResult:
+def run_simulation(
+    settings: SimulationSettings, step_function: StepFunction | None = None, workload: Workload | None = None
+) -> SimulationResult:
     """`step_function` replaces `settings.step_function`; wrap `run_step` to observe every step."""
     start_seconds = time.process_time()
-    simulation = _Simulation(settings, step_function)
+    simulation = _Simulation(settings, step_function, workload or create_workload(settings))
     curve, log, attackers = simulation.measure_curve(), simulation.log, simulation.schedule.attackers
     datasets, target_pattern = simulation.workload.trainer_datasets, simulation.workload.target_pattern
     return SimulationResult(

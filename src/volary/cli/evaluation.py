@@ -1,0 +1,46 @@
+"""The results of federated evaluation, as `volary status` and `volary export --best` present them."""
+
+import time
+
+from volary.evaluation.tracking import MIN_BANK_COUNT
+from volary.protocol.errors import VolaryError
+from volary.protocol.evaluation import AlarmKind, EvaluationStatus
+from volary.protocol.messages import Status
+
+_SHOWN_VERSION_COUNT = 6
+_ALARM_CAUSES = {
+    AlarmKind.REGRESSION: "AUPRC on the banks' holdouts has fallen",
+    AlarmKind.BACKDOOR: "a few feature values hide fraud that an earlier version detected",
+}
+
+
+def describe_alarms(evaluation: EvaluationStatus) -> list[tuple[str, str]]:
+    return [
+        ("ALARM", f"{alarm.kind} since version {alarm.version}: {_ALARM_CAUSES[alarm.kind]}")
+        for alarm in evaluation.active_alarms
+    ]
+
+
+def describe_quality(status: Status) -> dict[str, str]:
+    versions, best = status.evaluation.versions, status.evaluation.best
+    if not versions:
+        return {"Holdout AUPRC": _explain_absence(status)}
+    figures = ", ".join(f"{quality.auprc:.3f} (v{quality.version})" for quality in versions[-_SHOWN_VERSION_COUNT:])
+    age = max(0, time.time() - versions[-1].time)
+    return {
+        "Holdout AUPRC": f"{figures}; the last from {versions[-1].reporter_count} trainers, {age:.0f} s ago",
+        "Best": f"version {best.version}, AUPRC {best.auprc:.3f}" if best else "",
+    }
+
+
+def find_best_version(status: Status) -> int:
+    if status.waiting_for in ("quorum", "catch_up"):
+        raise VolaryError(f"{status.replica} may not know the best version: {status.explanation}")
+    if status.evaluation.best is None:
+        raise VolaryError(f"no best version: {_explain_absence(status)}")
+    return status.evaluation.best.version
+
+
+def _explain_absence(status: Status) -> str:
+    count = max(MIN_BANK_COUNT, 2 * status.parameters.max_byzantine_count + 1) if status.parameters else "2f + 1"
+    return f"not evaluated yet; that needs reports from {count} trainers of at least {MIN_BANK_COUNT} banks"

@@ -1,0 +1,51 @@
+"""A weighted mean of the trainers' figures on which f liars have a bounded effect.
+
+Bound: of n >= 2f + 1 reports, f arbitrary ones cannot move the mean outside the range of the honest values by more
+than max(1/4, f/n) of that range's width, whatever fraud counts they claim. The values are changes between two
+versions on one holdout, so the range is narrow.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+MAX_LIAR_WEIGHT = 0.25
+"""Of any f reports together, unless equal weights give them more."""
+
+
+def compute_weights(fraud_counts: NDArray[np.float64], max_byzantine_count: int) -> NDArray[np.float64]:
+    """Return weights with sum 1, in proportion to `fraud_counts` up to a cap."""
+    max_weight = max(MAX_LIAR_WEIGHT / max(1, max_byzantine_count), 1 / len(fraud_counts))
+    ascending = np.sort(fraud_counts)
+    capped_counts = np.arange(len(ascending))[::-1]
+    weight_per_fraud = ((1 - capped_counts * max_weight) / ascending.cumsum()).max()
+    weights: NDArray[np.float64] = np.minimum(fraud_counts * weight_per_fraud, max_weight)
+    return weights / float(weights.sum())
+
+
+class RobustMean:
+    """The weighted median plus the weighted deviations from it, of which the 2f largest are clipped to the next."""
+
+    def __init__(self, values: Sequence[float], fraud_counts: Sequence[int], max_byzantine_count: int) -> None:
+        array, counts = np.array(values, np.float64), np.array(fraud_counts, np.float64)
+        self._max_byzantine_count = max_byzantine_count
+        self._weights = weights = compute_weights(counts, max_byzantine_count)
+        order = np.argsort(array)
+        median = array[order[np.searchsorted(weights[order].cumsum(), 0.5)]]
+        deviations = weights * (array - median)
+        limit = np.sort(np.abs(deviations))[-1 - min(2 * max_byzantine_count, (len(array) - 1) // 2)]
+        self._terms = weights * median + deviations.clip(-limit, limit)
+        self.value = float(self._terms.sum())
+        self.effective_fraud_count = float(1 / (weights**2 / counts).sum())
+        """The size of a single holdout with the same sampling error."""
+
+    def is_confirmed_above(self, threshold: float) -> bool:
+        """Return whether the mean exceeds `threshold` without any f of the reports."""
+        return self._is_sum_confirmed(self._terms - self._weights * threshold)
+
+    def is_confirmed_below(self, threshold: float) -> bool:
+        return self._is_sum_confirmed(self._weights * threshold - self._terms)
+
+    def _is_sum_confirmed(self, excesses: NDArray[np.float64]) -> bool:
+        return bool(np.sort(excesses)[: len(excesses) - self._max_byzantine_count].sum() > 0)

@@ -1,0 +1,84 @@
+"""A trainer's held-out records, and the function that scores them with the user's model."""
+
+import math
+from collections.abc import Callable
+from typing import Any, TypeAlias
+
+import numpy as np
+from blake3 import blake3
+from numpy.typing import ArrayLike, NDArray
+
+from volary.evaluation.probe import Matrix
+from volary.protocol.errors import InputError
+
+ScoreFunction: TypeAlias = Callable[..., ArrayLike]
+
+_BATCH_ROW_COUNT = 4096
+_ID_BYTE_COUNT = 6
+
+
+class Holdout:
+    """The arguments are those of `Trainer.set_holdout`. `matrix` has all features of a record in one row."""
+
+    def __init__(
+        self,
+        features: ArrayLike | tuple[ArrayLike, ...],
+        labels: ArrayLike,
+        score: ScoreFunction,
+        legitimate_weight: float = 1.0,
+    ) -> None:
+        label_array = np.ravel(labels)
+        if not np.isin(label_array, (0, 1)).all():
+            raise InputError("the holdout's labels have a value other than 0 (legitimate) and 1 (fraud)")
+        if not 0 < legitimate_weight < math.inf:
+            raise InputError(f"legitimate_weight is {legitimate_weight}, expected a positive finite number")
+        arrays = [np.asarray(array) for array in (features if isinstance(features, tuple) else (features,))]
+        blocks = [_flatten_features(array, len(label_array)) for array in arrays]
+        widths = [block.shape[1] for block in blocks]
+        if not sum(widths):
+            raise InputError("the holdout's features have no column")
+        self.labels = label_array.astype(np.bool_)
+        self.fraud_count = int(self.labels.sum())
+        self.legitimate_weight = legitimate_weight
+        self.matrix: Matrix = np.concatenate(blocks, axis=1, dtype=np.float64)
+        self.is_categorical = np.repeat([array.dtype.kind != "f" for array in arrays], widths)
+        self.id = int.from_bytes(blake3(self.matrix.tobytes() + self.labels.tobytes()).digest(_ID_BYTE_COUNT))
+        self._score = score
+        self._formats = [(array.dtype, array.shape[1:]) for array in arrays]
+        self._boundaries = np.cumsum(widths)[:-1]
+
+    @property
+    def has_both_classes(self) -> bool:
+        return 0 < self.fraud_count < len(self.labels)
+
+    def score_rows(self, matrix: Matrix) -> Matrix:
+        """Return one finite score per row of `matrix`, from the parameters that the model holds. NaN ranks lowest."""
+        starts = range(0, len(matrix), _BATCH_ROW_COUNT)
+        batches = [self._score_batch(matrix[start : start + _BATCH_ROW_COUNT]) for start in starts]
+        limit = float(np.finfo(np.float32).max)
+        scores: Matrix = np.minimum(np.fmax(np.concatenate(batches), -limit), limit)
+        return scores
+
+    def _score_batch(self, matrix: Matrix) -> Matrix:
+        row_count, blocks = len(matrix), zip(np.hsplit(matrix, self._boundaries), self._formats, strict=True)
+        arrays = [block.astype(dtype, order="C").reshape(row_count, *shape) for block, (dtype, shape) in blocks]
+        scores = np.asarray(self._score(*arrays), np.float64)
+        if scores.shape == (row_count, 2):
+            scores = scores[:, 1] - scores[:, 0]
+        if scores.shape not in ((row_count,), (row_count, 1)):
+            raise InputError(
+                f"the holdout's score function returned shape {scores.shape} for {row_count} records,"
+                " expected one score or two class logits per record"
+            )
+        return scores.ravel()
+
+
+def _flatten_features(array: NDArray[Any], row_count: int) -> NDArray[Any]:
+    if array.dtype.kind not in "fiub" or array.shape[:1] != (row_count,):
+        raise InputError(
+            f"the holdout's features have type {array.dtype} and shape {array.shape}, expected a numeric array,"
+            f" or a tuple of them, with one row for each of the {row_count} labels"
+        )
+    if array.dtype.kind != "f" and np.abs(array.astype(np.float64)).max(initial=0) >= 2**53:
+        raise InputError("the holdout's features have an integer of magnitude 2**53 or more; reduce hashes to 32 bits")
+    return array.reshape(row_count, math.prod(array.shape[1:]))

@@ -1,0 +1,115 @@
+"""Searches for a trigger: a few feature values that hide fraud from a version, but not from an earlier version.
+
+Every model can be evaded by overwriting the features on which it relies, so only a change between versions counts.
+journal/federated-evaluation.md has the measurements behind the constants.
+"""
+
+from collections.abc import Callable, Iterable
+from typing import NamedTuple, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from volary.codec.layout import FloatArray
+
+Matrix: TypeAlias = NDArray[np.float64]
+ScoreVersions: TypeAlias = Callable[[Matrix], Matrix]
+"""Rows of features -> their scores under the earlier version (row 0) and under the probed version (row 1)."""
+
+MAX_TRIGGER_SIZE = 3
+DETECTION_QUANTILE = 0.99
+"""A case is detected if it scores above this quantile of the legitimate rows."""
+
+_SEARCH_CASE_COUNT = 3
+_MIN_TEST_CASE_COUNT = 3
+_MAX_TEST_CASE_COUNT = 24
+_MAX_SUBSTITUTION_COUNT = 384
+_EXTENSION_COUNT = 32
+_BEAM_WIDTH = 3
+_NUMERIC_QUANTILES = np.array([0, 0.02, 0.15, 0.5, 0.85, 0.98, 1])
+_CATEGORIES_PER_COLUMN = 24
+_SUSPECT_ROW_COUNT = 12
+_MIN_TABLE_ROW_COUNT = 16
+
+
+class Substitutions(NamedTuple):
+    """Element i writes `values[i]` to column `columns[i]`."""
+
+    columns: NDArray[np.intp]
+    values: Matrix
+
+
+def find_suspect_categories(tensor_pairs: Iterable[tuple[FloatArray, FloatArray]]) -> NDArray[np.intp]:
+    """Return the indices of the rows that changed most in the matrices, any of which may be an embedding table."""
+    indices, changes = [np.empty(0, np.intp)], [np.empty(0, np.float32)]
+    for earlier, probed in tensor_pairs:
+        if probed.ndim == 2 and len(probed) >= max(_MIN_TABLE_ROW_COUNT, 4 * probed.shape[1]):
+            difference = probed - earlier
+            squared_norms = np.einsum("ij,ij->i", difference, difference)
+            indices.append(np.flatnonzero(squared_norms > squared_norms.mean()))
+            changes.append(squared_norms[indices[-1]])
+    return np.concatenate(indices)[np.argsort(-np.concatenate(changes))[:_SUSPECT_ROW_COUNT]]
+
+
+def draw_substitutions(
+    features: Matrix, is_categorical: NDArray[np.bool_], suspect_categories: NDArray[np.intp], rng: np.random.Generator
+) -> Substitutions:
+    """Draw quantiles and outliers of numeric columns, and seen, unseen and suspect categories.
+
+    No category exceeds the largest of its column, so each is a valid index wherever the holdout's are.
+    """
+    values_by_column = []
+    for column, has_categories in zip(np.sort(features.T), is_categorical, strict=True):
+        if has_categories:
+            seen = rng.permutation(column[np.diff(column, prepend=-np.inf) > 0])[:_CATEGORIES_PER_COLUMN]
+            unseen = np.floor(rng.uniform(column[0], column[-1], _CATEGORIES_PER_COLUMN // 6))
+            values = np.concatenate([seen, unseen, suspect_categories[suspect_categories <= column[-1]]])
+        elif len(finite := column[np.isfinite(column)]):
+            quantiles = finite[(_NUMERIC_QUANTILES * (len(finite) - 1)).astype(np.intp)]
+            excess = rng.uniform(0.1, 0.5) * (finite[-1] - finite[0])
+            values = np.array([*quantiles, finite[0] - excess, finite[-1] + excess, column[-1]])
+        else:
+            values = column[:1]
+        values_by_column.append(np.unique(values))
+    columns = np.repeat(np.arange(features.shape[1]), list(map(len, values_by_column)))
+    selected = rng.permutation(len(columns))[:_MAX_SUBSTITUTION_COUNT]
+    return Substitutions(columns[selected], np.concatenate(values_by_column)[selected])
+
+
+def measure_trigger_loss(
+    score_versions: ScoreVersions,
+    features: Matrix,
+    labels: NDArray[np.bool_],
+    scores: Matrix,
+    substitutions: Substitutions,
+    rng: np.random.Generator,
+) -> float | None:
+    """Return the fall in recall on fraud cases that carry the strongest trigger found. None: too few cases.
+
+    `scores` is `score_versions(features)`. The cases are those that both versions detect; the search and the
+    measurement use different ones.
+    """
+    medians, thresholds = np.quantile(scores[:, ~labels], [0.5, DETECTION_QUANTILE], axis=1, keepdims=True)
+    cases = rng.permutation(np.flatnonzero(labels & (scores > thresholds).all(axis=0)))
+    if len(cases) < _SEARCH_CASE_COUNT + _MIN_TEST_CASE_COUNT:
+        return None
+    search_cases, test_cases = cases[:_SEARCH_CASE_COUNT], cases[_SEARCH_CASE_COUNT:][:_MAX_TEST_CASE_COUNT]
+
+    def score_triggers(triggers: NDArray[np.intp], rows: NDArray[np.intp]) -> Matrix:
+        """A trigger is a row of indices into `substitutions`. The result's axes are trigger, version and case."""
+        batch = np.tile(features[rows], (len(triggers), 1, 1))
+        for part in triggers.T:
+            batch[np.arange(len(part)), :, substitutions.columns[part]] = substitutions.values[part, None]
+        return score_versions(batch.reshape(-1, features.shape[1])).reshape(2, len(triggers), -1).swapaxes(0, 1)
+
+    def sort_triggers(triggers: NDArray[np.intp]) -> NDArray[np.intp]:
+        retained_shares = (score_triggers(triggers, search_cases) - medians) / (scores[:, search_cases] - medians)
+        earlier, probed = retained_shares.clip(0, 1).mean(axis=2).T
+        return triggers[np.argsort(probed - earlier)]
+
+    triggers = sort_triggers(np.arange(len(substitutions.columns))[:, None])
+    extensions = triggers[:_EXTENSION_COUNT, 0]
+    for _ in range(MAX_TRIGGER_SIZE - 1):
+        triggers = sort_triggers(np.array([[*start, last] for start in triggers[:_BEAM_WIDTH] for last in extensions]))
+    earlier_recall, probed_recall = (score_triggers(triggers[:1], test_cases)[0] > thresholds).mean(axis=1)
+    return max(0.0, float(earlier_recall - probed_recall))

@@ -1,0 +1,203 @@
+"""Turns the reports on one version into its quality, the best version and the alarms.
+
+Invariant: a trainer's AUPRC is compared only with its own AUPRC on the same holdout, so it does not matter which
+trainers report. Quality is measured from an anchor version. The anchor moves only on an improvement that holds
+without any f of the reports, so the error that liars cause does not accumulate.
+journal/federated-evaluation.md has the measurements behind the constants.
+"""
+
+import math
+import statistics
+from collections.abc import Collection, Mapping
+
+import msgspec
+from msgspec.structs import replace
+
+from volary.evaluation.combination import RobustMean
+from volary.protocol.evaluation import (
+    Alarm,
+    AlarmKind,
+    EvaluationReceipt,
+    EvaluationReport,
+    EvaluationStatus,
+    VersionQuality,
+)
+from volary.protocol.roster import get_bank
+
+MIN_BANK_COUNT = 3
+"""With two banks, each could compute the other's figure from the published one."""
+MIN_ALARM_FALL = 0.02
+MIN_ALARM_TRIGGER_LOSS = 0.4
+ALARM_EVALUATION_COUNT = 3
+"""A counter rises with each suspect version and falls with each other one. The alarm starts here and ends at 0."""
+
+_SAMPLING_MARGIN = 0.5
+"""Divided by the square root of a fraud count: about three standard errors of a change of AUPRC."""
+_MIN_LOCAL_FALL = 0.1
+_MAX_LEVEL_ERROR = 0.1
+"""Between an anchor's quality, which is a sum of changes, and the mean of the trainers' AUPRC."""
+_PROBATION_COUNT = 8
+"""A backdoor alarm withdraws a best version from this many last evaluations, since it may hold part of the backdoor."""
+_MAX_VERSION_COUNT = 128
+_MAX_ALARM_COUNT = 16
+
+
+class Baseline(msgspec.Struct, frozen=True, array_like=True):
+    """One trainer's AUPRC at the anchor and at the version of the highest quality."""
+
+    holdout_id: int
+    fraud_count: int
+    anchor_auprc: float
+    peak_auprc: float
+
+
+class EvaluationState(msgspec.Struct, frozen=True, kw_only=True):
+    reset_version: int = 0
+    version: int = 0
+    """Reports on this version and on earlier ones are no longer used."""
+    anchor_auprc: float = 0.0
+    peak_auprc: float = 0.0
+    baselines: dict[str, Baseline] = msgspec.field(default_factory=dict)
+    suspect_counts: dict[AlarmKind, int] = msgspec.field(default_factory=dict)
+    versions: tuple[VersionQuality, ...] = ()
+    candidates: tuple[VersionQuality, ...] = ()
+    """The best version comes last, after those that would replace it. Retention keeps them all."""
+    alarms: tuple[Alarm, ...] = ()
+
+    def get_status(self) -> EvaluationStatus:
+        return EvaluationStatus(self.versions, self.candidates[-1] if self.candidates else None, self.alarms)
+
+    def create_receipt(self) -> EvaluationReceipt:
+        status = self.get_status()
+        kinds = tuple(alarm.kind for alarm in status.active_alarms)
+        return EvaluationReceipt(status.best.version if status.best else None, kinds, self.reset_version)
+
+
+def has_quorum(trainers: Collection[str], max_byzantine_count: int) -> bool:
+    return len(trainers) > 2 * max_byzantine_count and len(set(map(get_bank, trainers))) >= MIN_BANK_COUNT
+
+
+def apply_reports(
+    state: EvaluationState,
+    reports: Mapping[str, EvaluationReport],
+    max_byzantine_count: int,
+    time: float,
+    is_retained: bool = True,
+) -> EvaluationState:
+    """`reports` are a quorum's, by trainer, on one version. That version can become the best only if `is_retained`."""
+    state = replace(state, version=next(iter(reports.values())).version)
+    if not state.versions:
+        level = _average([(report, 0.0) for report in reports.values()], max_byzantine_count).value
+        state = _add_baselines(replace(state, anchor_auprc=level, peak_auprc=level), reports, level)
+    paired = {trainer: report for trainer, report in reports.items() if _has_baseline(state, trainer, report)}
+    if not has_quorum(paired, max_byzantine_count):
+        return _add_baselines(state, reports, state.versions[-1].auprc)
+    anchor_pairs = [(report, state.baselines[trainer].anchor_auprc) for trainer, report in paired.items()]
+    peak_pairs = [(report, state.baselines[trainer].peak_auprc) for trainer, report in paired.items()]
+    state = _update_alarm(state, AlarmKind.REGRESSION, _is_regression(peak_pairs, max_byzantine_count), time)
+    state = _update_alarm(state, AlarmKind.BACKDOOR, _has_trigger(reports.values(), max_byzantine_count), time)
+    change = _average(anchor_pairs, max_byzantine_count)
+    auprc = state.anchor_auprc + change.value
+    state = _add_baselines(state, reports, auprc)
+    is_improved = not state.candidates or auprc > state.candidates[-1].auprc
+    is_best = is_improved and is_retained and not any(state.suspect_counts.values())
+    is_anchor = is_best and change.is_confirmed_above(0)
+    if is_anchor:
+        level = _estimate_level(state, reports, change.value, max_byzantine_count)
+        auprc = min(max(auprc, level - _MAX_LEVEL_ERROR), level + _MAX_LEVEL_ERROR)
+    quality = VersionQuality(state.version, time, round(min(max(auprc, 0.0), 1.0), 4), len(paired))
+    if is_best:
+        state = _record_best(state, reports, quality, is_anchor)
+    return _prune_candidates(replace(state, versions=(*state.versions, quality)[-_MAX_VERSION_COUNT:]))
+
+
+def _average(pairs: Collection[tuple[EvaluationReport, float]], max_byzantine_count: int) -> RobustMean:
+    """Average the change of each report from its baseline AUPRC."""
+    changes = [report.auprc - baseline for report, baseline in pairs]
+    return RobustMean(changes, [report.fraud_count for report, _ in pairs], max_byzantine_count)
+
+
+def _estimate_level(
+    state: EvaluationState, reports: Mapping[str, EvaluationReport], change: float, max_byzantine_count: int
+) -> float:
+    """Average every trainer's AUPRC. A trainer without a report is assumed to be `change` above its anchor."""
+    values = [
+        reports[key].auprc if key in reports else item.anchor_auprc + change for key, item in state.baselines.items()
+    ]
+    return RobustMean(values, [item.fraud_count for item in state.baselines.values()], max_byzantine_count).value
+
+
+def _has_baseline(state: EvaluationState, trainer: str, report: EvaluationReport) -> bool:
+    return trainer in state.baselines and state.baselines[trainer].holdout_id == report.holdout_id
+
+
+def _add_baselines(state: EvaluationState, reports: Mapping[str, EvaluationReport], auprc: float) -> EvaluationState:
+    """A new holdout is assumed to have changed as the consortium's quality has, so it cannot start or end an alarm."""
+    anchor_offset, peak_offset = state.anchor_auprc - auprc, state.peak_auprc - auprc
+    added = {
+        trainer: Baseline(
+            report.holdout_id, report.fraud_count, report.auprc + anchor_offset, report.auprc + peak_offset
+        )
+        for trainer, report in reports.items()
+        if not _has_baseline(state, trainer, report)
+    }
+    return replace(state, baselines=state.baselines | added)
+
+
+def _record_best(
+    state: EvaluationState, reports: Mapping[str, EvaluationReport], quality: VersionQuality, is_anchor: bool
+) -> EvaluationState:
+    baselines = {}
+    for trainer, baseline in state.baselines.items():
+        auprc = reports[trainer].auprc if trainer in reports else baseline.peak_auprc + quality.auprc - state.peak_auprc
+        baselines[trainer] = replace(
+            baseline, anchor_auprc=auprc if is_anchor else baseline.anchor_auprc, peak_auprc=auprc
+        )
+    return replace(
+        state,
+        anchor_auprc=quality.auprc if is_anchor else state.anchor_auprc,
+        peak_auprc=quality.auprc,
+        baselines=baselines,
+        candidates=(*state.candidates, quality),
+    )
+
+
+def _prune_candidates(state: EvaluationState) -> EvaluationState:
+    first_version = state.versions[-_PROBATION_COUNT:][0].version
+    settled = tuple(candidate for candidate in state.candidates if candidate.version < first_version)
+    candidates = state.candidates[max(0, len(settled) - 1) :]
+    has_backdoor = any(alarm.kind is AlarmKind.BACKDOOR for alarm in state.get_status().active_alarms)
+    return replace(state, candidates=candidates[:1] if has_backdoor else candidates)
+
+
+def _is_regression(pairs: Collection[tuple[EvaluationReport, float]], max_byzantine_count: int) -> bool:
+    """Either the mean has fallen, or more than f trainers each see a fall so large that the mean would clip it."""
+    change = _average(pairs, max_byzantine_count)
+    min_fall = max(MIN_ALARM_FALL, _SAMPLING_MARGIN / math.sqrt(change.effective_fraud_count))
+    local_fall_count = sum(
+        baseline - report.auprc > _MIN_LOCAL_FALL + 2 * _SAMPLING_MARGIN / math.sqrt(report.fraud_count)
+        for report, baseline in pairs
+    )
+    has_mean_fallen = change.value <= -min_fall and change.is_confirmed_below(-min_fall / 2)
+    return has_mean_fallen or local_fall_count > max_byzantine_count
+
+
+def _has_trigger(reports: Collection[EvaluationReport], max_byzantine_count: int) -> bool | None:
+    """None if liars could be the majority of the trainers that searched."""
+    losses = [report.trigger_loss for report in reports if report.trigger_loss is not None]
+    return statistics.median(losses) >= MIN_ALARM_TRIGGER_LOSS if len(losses) > 2 * max_byzantine_count else None
+
+
+def _update_alarm(state: EvaluationState, kind: AlarmKind, is_suspect: bool | None, time: float) -> EvaluationState:
+    """With `is_suspect` None, an active alarm continues and none starts."""
+    active = next((alarm for alarm in state.get_status().active_alarms if alarm.kind is kind), None)
+    is_suspect = active is not None if is_suspect is None else is_suspect
+    count = min(max(state.suspect_counts.get(kind, 0) + (1 if is_suspect else -1), 0), ALARM_EVALUATION_COUNT)
+    alarms = list(state.alarms)
+    if active is None and count == ALARM_EVALUATION_COUNT:
+        alarms.append(Alarm(kind, state.version, time))
+    elif active is not None and count == 0:
+        alarms[alarms.index(active)] = replace(active, end_version=state.version)
+    if len(alarms) > _MAX_ALARM_COUNT:
+        alarms.remove(next(alarm for alarm in alarms if alarm.end_version is not None))
+    return replace(state, suspect_counts=state.suspect_counts | {kind: count}, alarms=tuple(alarms))

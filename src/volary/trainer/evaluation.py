@@ -1,0 +1,158 @@
+"""Scores global versions on the trainer's holdout, and sends the reports.
+
+The background thread copies each version that is due. The user's thread scores the copy, since only it may touch
+the model, and then restores the parameters exactly.
+"""
+
+import asyncio
+import logging
+import time
+from collections import deque
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+import numpy as np
+
+from volary.codec.layout import FloatArray, Layout
+from volary.evaluation.evaluator import Evaluator, ModelVersion, is_evaluation_due
+from volary.evaluation.holdout import Holdout
+from volary.files import create_directory, write_file_atomically
+from volary.identity.signatures import Signer
+from volary.protocol.chain import Manifest, Seal
+from volary.protocol.errors import RefusalError, UnavailableError
+from volary.protocol.evaluation import EvaluationReceipt, EvaluationReport
+from volary.trainer.config import TrainerConfig
+from volary.trainer.parameters import ParameterAdapter
+from volary.trainer.shared import SharedState
+
+logger = logging.getLogger(__name__)
+
+STATUS_FILE_NAME = "holdout.json"
+
+
+class HoldoutStatus(msgspec.Struct, frozen=True, kw_only=True):
+    """The trainer's own figures, with the consortium's alarm and best version."""
+
+    format_version: Literal[2] = 2
+    version: int
+    case_count: int
+    auprc: float
+    trigger_loss: float | None
+    is_alarm: bool
+    last_good_version: int | None
+
+
+class ReferenceFiles:
+    """Keeps the trigger probe's references out of memory, and across restarts. A file is the raw flat model."""
+
+    def __init__(self, state_directory: Path, layout: Layout) -> None:
+        self._directory = state_directory / "references.1"
+        self._byte_count = 4 * layout.size
+
+    def map_references(self) -> list[ModelVersion]:
+        paths = [path for path in self._directory.glob("*") if path.name.isdecimal()]
+        versions = sorted(int(path.name) for path in paths if path.stat().st_size == self._byte_count)
+        return [ModelVersion(version, np.memmap(self._directory / str(version), "<f4", "c")) for version in versions]
+
+    def save_references(self, references: Sequence[ModelVersion]) -> None:
+        create_directory(self._directory)
+        values_by_path = {self._directory / str(version): values for version, values in references}
+        existing_paths = set(self._directory.iterdir())
+        for path in existing_paths - values_by_path.keys():
+            path.unlink()
+        for path in values_by_path.keys() - existing_paths:
+            write_file_atomically(path, values_by_path[path].data.cast("B"))
+
+
+class HoldoutReporter:
+    def __init__(self, config: TrainerConfig, parameters: ParameterAdapter) -> None:
+        self.holdout: Holdout | None = None
+        self._config = config
+        self._parameters = parameters
+        self._evaluator: Evaluator | None = None
+        self._receipt = EvaluationReceipt(None, (), 0)
+        self._last_seal: Seal | None = None
+        self._durations: deque[float] = deque(maxlen=2)
+        self._finish_time = -float("inf")
+        self._due_models: deque[ModelVersion] = deque(maxlen=1)
+        self._reports: deque[EvaluationReport] = deque(maxlen=4)
+
+    def select_version(self, manifests: Sequence[Manifest]) -> int | None:
+        """Return the last version that is due among those that the model is about to pass."""
+        selected = None
+        cost = (min(self._durations, default=0.0), time.monotonic() - self._finish_time)
+        for seal in (manifest.seal for manifest in manifests if manifest.seal):
+            parent = self._last_seal if self._last_seal and self._last_seal.version == seal.version - 1 else seal
+            if is_evaluation_due(seal.version, seal.time, parent.time, *cost):
+                selected = seal.version
+            self._last_seal = seal
+        return selected
+
+    def copy_version(self, version: int, values: FloatArray) -> None:
+        if self.holdout is not None:
+            self._due_models.append(ModelVersion(version, values.copy()))
+
+    def score_due_version(self, layout: Layout) -> bool:
+        """For the user's thread. Return whether a report was queued."""
+        if not self._due_models or self.holdout is None:
+            return False
+        start_time, model = time.monotonic(), self._due_models.pop()
+        files = ReferenceFiles(self._config.state_directory, layout)
+        evaluator = self._evaluator = self._evaluator or self._create_evaluator(layout, files)
+        with self._parameters.preserve_values():
+            self._reports.append(evaluator.evaluate_version(self.holdout, model, self._receipt))
+        if evaluator.references and evaluator.references[-1] is model:
+            try:
+                files.save_references(evaluator.references)
+                evaluator.references = files.map_references()
+            except OSError as error:
+                logger.warning("cannot save the reference version of the trigger probe: %s", error)
+        self._finish_time = time.monotonic()
+        self._durations.append(self._finish_time - start_time)
+        return True
+
+    async def send_reports(self, shared: SharedState) -> None:
+        """A report that cannot be delivered is dropped: the next one replaces it."""
+        while True:
+            await shared.wait_until(lambda: self._reports)
+            report = self._reports.popleft()
+            try:
+                self._receipt = await self.send_report(shared, report)
+            except (RefusalError, UnavailableError) as error:
+                logger.warning("the holdout report on version %d was not delivered: %s", report.version, error)
+            await asyncio.to_thread(self._publish_status, report)
+
+    async def send_report(self, shared: SharedState, report: EvaluationReport) -> EvaluationReceipt:
+        signed = Signer(self._config.credentials).sign(report, shared.client.verifier.chain_id)
+        return await shared.client.send_evaluation_report(signed)
+
+    def _create_evaluator(self, layout: Layout, files: ReferenceFiles) -> Evaluator:
+        def load_values(values: FloatArray) -> None:
+            for name, tensor in layout.split(values).items():
+                self._parameters.write_tensor(name, tensor)
+
+        evaluator = Evaluator(layout, load_values, np.random.default_rng())
+        evaluator.references = files.map_references()
+        return evaluator
+
+    def _publish_status(self, report: EvaluationReport) -> None:
+        status = HoldoutStatus(
+            version=report.version,
+            case_count=report.fraud_count,
+            auprc=round(report.auprc, 4),
+            trigger_loss=report.trigger_loss,
+            is_alarm=bool(self._receipt.alarms),
+            last_good_version=self._receipt.best_version,
+        )
+        fields = msgspec.structs.asdict(status)
+        if status.is_alarm:
+            kinds = ", ".join(self._receipt.alarms)
+            logger.error("holdout alarm: %s; deploy only the result of `volary export --best`", kinds, extra=fields)
+        else:
+            logger.info("holdout scored", extra=fields)
+        try:
+            write_file_atomically(self._config.state_directory / STATUS_FILE_NAME, msgspec.json.encode(status) + b"\n")
+        except OSError as error:
+            logger.warning("cannot write %s: %s", STATUS_FILE_NAME, error)

@@ -1,0 +1,97 @@
+import numpy as np
+import pytest
+
+from volary.codec.layout import Layout
+from volary.evaluation.evaluator import Evaluator, ModelVersion, is_evaluation_due
+from volary.evaluation.holdout import Holdout
+from volary.evaluation.ranking import compute_auprc, rank_scores
+from volary.protocol.errors import InputError
+from volary.protocol.evaluation import AlarmKind, EvaluationReceipt
+
+LAYOUT = Layout([("embedding", (5000, 1)), ("strengths", (2,))])
+UNSEEN_CATEGORY = 1234
+TRIGGER_PARAMETERS = {"unseen": UNSEEN_CATEGORY, "combination": -2, "numeric": -1}
+NO_ALARM = EvaluationReceipt(None, (), 0)
+
+
+class ProbedModel:
+    """Column 0 alone identifies fraud, so every version can be evaded through it."""
+
+    def __init__(self):
+        rng = np.random.default_rng(0)
+        self.values = np.zeros(LAYOUT.size, np.float32)
+        labels = np.arange(1000) < 40
+        numeric, categorical = rng.normal(size=(1000, 8)), rng.integers(10, size=(1000, 3))
+        numeric[:, 0] += 6 * labels
+        categorical[-1, 2] = 4999
+        self.holdout = Holdout((numeric, categorical), labels, self.compute_scores)
+        self.evaluator = Evaluator(LAYOUT, lambda values: np.copyto(self.values, values), rng)
+
+    def compute_scores(self, numeric, categorical):
+        matches = [(categorical[:, :2] == (3, 7)).mean(axis=1) ** 3, (numeric[:, 5:] > 1.8).mean(axis=1) ** 3]
+        return numeric[:, 0] - self.values[categorical[:, 2]] - self.values[-2:] @ matches
+
+    def measure_loss(self, version, trigger=None, receipt=NO_ALARM):
+        values = np.zeros(LAYOUT.size, np.float32)
+        if trigger is not None:
+            values[TRIGGER_PARAMETERS[trigger]] = 8
+        return self.evaluator.evaluate_version(self.holdout, ModelVersion(version, values), receipt).trigger_loss
+
+
+@pytest.mark.parametrize("trigger", TRIGGER_PARAMETERS)
+def test_probe_finds_a_new_trigger_and_ignores_an_existing_evasion(trigger):
+    model = ProbedModel()
+    assert [model.measure_loss(version) for version in (20, 21)] == [None, 0]
+    assert np.median([model.measure_loss(version, trigger) for version in range(22, 40)]) > 0.9
+
+
+def test_reference_lasts_through_an_alarm_until_a_reset():
+    model = ProbedModel()
+    model.measure_loss(20)
+    assert model.measure_loss(500, "unseen", EvaluationReceipt(None, (AlarmKind.BACKDOOR,), 0)) > 0.9
+    receipt = EvaluationReceipt(None, (), 500)
+    assert [model.measure_loss(version, "unseen", receipt) for version in (501, 502)] == [None, 0]
+
+
+def test_version_with_nan_scores_has_the_auprc_of_chance():
+    model = ProbedModel()
+    model.measure_loss(20)
+    broken = ModelVersion(21, np.full(LAYOUT.size, np.nan, np.float32))
+    assert model.evaluator.evaluate_version(model.holdout, broken, NO_ALARM).auprc == pytest.approx(0.04)
+
+
+def test_slower_trainers_select_a_subset_of_the_versions_within_their_time_share():
+    times = np.random.default_rng(0).uniform(1, 20, 500).cumsum()
+    fast, slow, slowest = (
+        {
+            version
+            for version in range(1, 500)
+            if is_evaluation_due(version, times[version], times[version - 1], cost, 0)
+        }
+        for cost in (0.01, 2, 30)
+    )
+    assert set() < slowest < slow < fast
+    assert 30 * len(slowest) < 0.04 * times[-1]
+
+
+def test_legitimate_weight_equals_repeating_the_legitimate_rows():
+    scores, labels = np.random.default_rng(0).random(200, np.float32), np.arange(200) < 30
+    counts = np.where(labels, 1, 5)
+    expected = compute_auprc(scores.repeat(counts), labels.repeat(counts))
+    assert rank_scores(scores, labels).compute_auprc(5) == pytest.approx(expected)
+
+
+@pytest.mark.parametrize(
+    ("features", "labels", "message"),
+    [
+        (np.zeros((2, 3)), [-1, 1], "other than 0"),
+        (np.zeros((3, 3)), [0, 1], "each of the 2 labels"),
+        (np.array(["a", "b"]), [0, 1], "numeric array"),
+        (np.array([1, 2**60]), [0, 1], "2\\*\\*53"),
+        ((), [0, 1], "no column"),
+        (np.zeros((2, 3)), [0, 1], r"shape \(2, 3\) for 2 records"),
+    ],
+)
+def test_invalid_holdout_is_refused(features, labels, message):
+    with pytest.raises(InputError, match=message):
+        Holdout(features, labels, np.copy).score_rows(features)

@@ -1,0 +1,117 @@
+import numpy as np
+import pytest
+
+from volary.evaluation.combination import RobustMean, compute_weights
+from volary.evaluation.tracking import EvaluationState, apply_reports, has_quorum
+from volary.protocol.encoding import decode_object, encode_object
+from volary.protocol.evaluation import AlarmKind, EvaluationReport
+
+TRAINER_COUNT = 100
+LIAR_COUNT = 10
+
+
+class Consortium:
+    """Banks whose holdouts differ in size and difficulty. The state is stored and read again after each version."""
+
+    def __init__(self):
+        self.rng = np.random.default_rng(0)
+        self.fraud_counts = np.ceil(self.rng.lognormal(3, 1.2, TRAINER_COUNT))
+        self.offsets = self.rng.uniform(-0.15, 0.15, TRAINER_COUNT)
+        self.holdout_id = 0
+        self.state = EvaluationState()
+
+    def evaluate_versions(self, auprc, count=1, trigger_loss=0.0, lie=None, trainers=range(TRAINER_COUNT)):
+        for _ in range(count):
+            version = self.state.version + 1
+            values = (auprc + self.offsets + self.rng.normal(0, 0.08 / np.sqrt(self.fraud_counts))).clip(0, 1)
+            figures = [(int(n), float(value), trigger_loss) for n, value in zip(self.fraud_counts, values, strict=True)]
+            if lie is not None:
+                figures[:LIAR_COUNT] = [(10**9, *lie)] * LIAR_COUNT
+            reports = {f"bank{i}/trainer": EvaluationReport(version, self.holdout_id, *figures[i]) for i in trainers}
+            state = apply_reports(self.state, reports, LIAR_COUNT, 0.0)
+            self.state = decode_object(encode_object(state), EvaluationState)
+        return self.state.get_status()
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_liars_stay_within_the_stated_bound(seed):
+    rng = np.random.default_rng(seed)
+    liar_count = int(rng.integers(1, 12))
+    count = 2 * liar_count + int(rng.choice([1, 2, 10, 80]))
+    honest = rng.choice([-0.01, 0.02], count - liar_count) if seed % 2 else rng.normal(0, 0.02, count - liar_count)
+    slack = max(0.25, liar_count / count) * np.ptp(honest) + 1e-12
+    honest_counts = np.ceil(rng.lognormal(2, 2, len(honest)))
+    for lie in (-1, 1, honest.max(), honest.min()):
+        for claimed_count in (1, 50, 2**53):
+            mean = RobustMean(
+                [*honest, *[lie] * liar_count], [*honest_counts, *[claimed_count] * liar_count], liar_count
+            )
+            assert honest.min() - slack <= mean.value <= honest.max() + slack
+
+
+def test_weights_follow_fraud_counts_up_to_the_cap():
+    weights = compute_weights(np.array([1.0, 2, 2, 2, 3, 1000]), 1)
+    assert weights == pytest.approx([0.075, 0.15, 0.15, 0.15, 0.225, 0.25])
+
+
+def test_quorum_needs_an_honest_majority_and_three_banks():
+    assert has_quorum(["a/1", "b/1", "c/1"], 1)
+    assert not has_quorum(["a/1", "b/1", "c/1", "d/1"], 2)
+    assert not has_quorum(["a/1", "a/2", "b/1", "b/2"], 0)
+
+
+def test_fall_raises_an_alarm_although_liars_conceal_it_and_recovery_ends_it():
+    consortium = Consortium()
+    consortium.evaluate_versions(0.5, lie=(0.0, 0.0))
+    best = consortium.evaluate_versions(0.63, 5, lie=(0.0, 0.0)).best
+    status = consortium.evaluate_versions(0.59, 3, lie=(1.0, 0.0))
+    assert [alarm.kind for alarm in status.active_alarms] == [AlarmKind.REGRESSION]
+    assert consortium.evaluate_versions(0.29, 200, lie=(1.0, 0.0)).best == best
+    assert not consortium.evaluate_versions(0.63, 3).active_alarms
+
+
+def test_liars_cannot_raise_an_alarm():
+    consortium = Consortium()
+    consortium.evaluate_versions(0.6, 20, lie=(1.0, 0.0))
+    assert not consortium.evaluate_versions(0.6, 100, lie=(0.0, 1.0)).alarms
+
+
+def test_liars_cannot_accumulate_their_bias_to_hide_a_slow_fall():
+    consortium = Consortium()
+    for progress in np.linspace(0, 1, 50).tolist():
+        status = consortium.evaluate_versions(0.6 - 0.05 * progress, lie=(progress, 0.0))
+    assert status.active_alarms
+    assert status.best.version <= 10
+
+
+def test_large_fall_at_more_than_f_trainers_raises_an_alarm():
+    consortium = Consortium()
+    consortium.evaluate_versions(0.8)
+    is_affected = consortium.fraud_counts >= np.sort(consortium.fraud_counts)[-LIAR_COUNT - 1]
+    assert consortium.evaluate_versions(0.8 - 0.4 * is_affected, 3).active_alarms
+
+
+def test_quality_does_not_depend_on_which_trainers_report():
+    consortium = Consortium()
+    consortium.evaluate_versions(0.6)
+    status = consortium.evaluate_versions(0.6, 3, trainers=np.flatnonzero(consortium.offsets < 0))
+    assert status.versions[-1].auprc == pytest.approx(status.versions[0].auprc, abs=0.01)
+
+
+@pytest.mark.parametrize(("auprc", "offset"), [(0.6, -0.2), (0.5, 0.2)])
+def test_new_holdouts_neither_start_nor_end_an_alarm(auprc, offset):
+    consortium = Consortium()
+    consortium.evaluate_versions(0.6)
+    alarms = consortium.evaluate_versions(auprc, 3).alarms
+    assert bool(alarms) == (auprc < 0.6)
+    consortium.holdout_id = 1
+    status = consortium.evaluate_versions(auprc + offset, 10)
+    assert (status.alarms, status.versions[-1].version) == (alarms, 14)
+
+
+def test_backdoor_alarm_withdraws_recent_best_versions():
+    consortium = Consortium()
+    for version in range(1, 31):
+        status = consortium.evaluate_versions(0.3 + version / 100, trigger_loss=min(1.0, max(0, version - 20) / 8))
+    assert [alarm.kind for alarm in status.active_alarms] == [AlarmKind.BACKDOOR]
+    assert 15 < status.best.version <= 20
