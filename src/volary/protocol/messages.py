@@ -140,6 +140,8 @@ class ReplicaHealth(msgspec.Struct, frozen=True):
     inventory: Inventory | None = None
     etcd_error: str | None = None
     """Why its etcd member does not vote, including etcd's own last error."""
+    heartbeat_seconds: dict[str, float] = msgspec.field(default_factory=dict)
+    """By peer: the median duration of this replica's recent heartbeats."""
 
 
 class Status(msgspec.Struct, frozen=True):

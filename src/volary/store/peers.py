@@ -3,6 +3,9 @@
 import asyncio
 import contextlib
 import ssl
+import statistics
+import time
+from collections import defaultdict, deque
 from collections.abc import Sequence
 
 import aiohttp
@@ -25,7 +28,9 @@ MAX_PUSH_BYTES = 2**20
 PUSH_CONCURRENCY = 12
 """With three replicas left, each pushes 27 payloads a second, which take up to 0.4 s at a round trip of 30 ms."""
 
-_HEARTBEAT_TIMEOUT = aiohttp.ClientTimeout(total=1.5)
+_HEARTBEAT_SAMPLE_COUNT = 5
+_HEARTBEAT_TIMEOUT_SECONDS = 1.5
+_HEARTBEAT_TIMEOUT = aiohttp.ClientTimeout(total=_HEARTBEAT_TIMEOUT_SECONDS)
 _FETCH_TIMEOUT = aiohttp.ClientTimeout(total=60, sock_connect=2, sock_read=3)
 _CALL_TIMEOUT = aiohttp.ClientTimeout(total=10, sock_connect=2)
 
@@ -38,6 +43,9 @@ class Peers:
         self._session = aiohttp.ClientSession(connector=connector, cookie_jar=aiohttp.DummyCookieJar())
         self._push_queues: dict[tuple[str, bool], Batcher[Blob, bool]] = {}
         self._health: dict[str, ReplicaHealth] = {}
+        self._durations: dict[str, deque[float]] = defaultdict(
+            lambda: deque([0.0] * _HEARTBEAT_SAMPLE_COUNT, _HEARTBEAT_SAMPLE_COUNT)
+        )
         self._heartbeats: dict[str, asyncio.Task[None]] = {}
 
     async def close(self) -> None:
@@ -54,6 +62,9 @@ class Peers:
 
     def get_health(self, peer: str) -> ReplicaHealth:
         return self._health.get(peer) or ReplicaHealth(peer, self._get_url(peer), "starting")
+
+    def get_heartbeat_seconds(self) -> dict[str, float]:
+        return {peer: round(statistics.median(self._durations[peer]), 3) for peer in self.list_peers()}
 
     def _get_url(self, peer: str) -> str:
         member = self._membership.replicas.get(peer)
@@ -118,11 +129,15 @@ class Peers:
                 self._heartbeats[peer] = asyncio.create_task(self._check_health(peer, self._get_url(peer)))
 
     async def _check_health(self, peer: str, url: str) -> None:
+        start_time = time.monotonic()
         try:
             body = await self._request(url + "/v1/peer/health", None, _HEARTBEAT_TIMEOUT)
         except UnavailableError:
             body = None
-        unreachable = ReplicaHealth(peer, url, "unreachable")
+        self._durations[peer].append(time.monotonic() - start_time if body else _HEARTBEAT_TIMEOUT_SECONDS)
+        # A replica whose own link is slow needs the peers' last measurements to find that out.
+        last_seconds = self._health[peer].heartbeat_seconds if peer in self._health else {}
+        unreachable = ReplicaHealth(peer, url, "unreachable", heartbeat_seconds=last_seconds)
         self._health[peer] = msgspec.json.decode(body, type=ReplicaHealth) if body else unreachable
 
     async def discover_roster(self, seed_urls: Sequence[str], verifier: Verifier) -> None:

@@ -151,6 +151,7 @@ class Replica:
             is_metadata_leader=self.supervisor.is_leader if self.supervisor else True,
             free_disk_bytes=self.free_disk_bytes,
             inventory=self.inventory_checker.inventory,
+            heartbeat_seconds=self.peers.get_heartbeat_seconds(),
             etcd_error=self.supervisor.wait_reason if self.supervisor else None,
         )
 

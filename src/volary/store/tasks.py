@@ -19,6 +19,7 @@ from volary.protocol.chain import Manifest, VersionRecord
 from volary.protocol.encoding import compute_hash, encode_object
 from volary.store.blobs.directory import Blob
 from volary.store.heap import TRIM_INTERVAL, trim_heap
+from volary.store.latency import LeaderPlacement
 from volary.store.peers import HEARTBEAT_INTERVAL
 from volary.store.replica import Replica
 from volary.store.retention.scrubbing import scrub_history, scrub_retained_blobs
@@ -65,8 +66,10 @@ class ReplicaTasks:
             run_periodically(self._when_ready(self._pack_chain_blobs), PACK_INTERVAL),
             run_periodically(self._when_ready(self._scrub_blobs), SCRUB_INTERVAL),
             run_periodically(self._when_ready(self._scrub_history), SCRUB_INTERVAL),
-            *([replica.supervisor.run()] if replica.supervisor else []),
         ]
+        if replica.supervisor is not None:
+            placement = LeaderPlacement(replica.list_replica_health, replica.supervisor.transfer_leadership)
+            loops += [replica.supervisor.run(), run_periodically(placement.resign_if_slow, POLL_INTERVAL)]
         tasks = list(map(asyncio.ensure_future, loops))
         try:
             await asyncio.gather(*tasks)

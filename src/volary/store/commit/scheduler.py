@@ -7,11 +7,12 @@ from volary.aggregation.step import RULE_VERSION
 from volary.protocol.chain import rank_candidates
 from volary.protocol.messages import ReplicaHealth
 from volary.store.commit.committer import Committer
+from volary.store.latency import select_slow_replicas
 from volary.store.ledger.transactions import Ledger
 
 SEAL_STAGGER_SECONDS = 0.3
 STEP_STAGGER_SECONDS = 3.0
-"""Per rank among the ready replicas. A failed replica leaves the ranking after one missed heartbeat."""
+"""Per rank among the ready replicas that are not slow. A failed one leaves the ranking after one missed heartbeat."""
 FOREIGN_RULE_TIMEOUT = 20.0
 """During an upgrade, how long a seal of another rule version is left to the replicas that run it."""
 
@@ -43,7 +44,8 @@ class CommitScheduler:
         if self._opportunity != (opportunity := (action, version, view.seal.rule_version)):
             self._opportunity, self._opportunity_time = opportunity, time.monotonic()
         replicas = self._list_health()
-        ranking = rank_candidates((health.member_id for health in replicas if health.state == "ready"), str(version))
+        ready_ids = {health.member_id for health in replicas if health.state == "ready"}
+        ranking = rank_candidates(ready_ids - select_slow_replicas(replicas), str(version))
         own_id = replicas[0].member_id
         rank = ranking.index(own_id) if own_id in ranking else len(ranking)
         return time.monotonic() - self._opportunity_time >= rank * stagger_seconds

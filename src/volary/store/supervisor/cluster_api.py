@@ -13,6 +13,8 @@ from volary.store.supervisor.messages import (
 )
 
 _STATUS_TIMEOUT = 2.0
+_TRANSFER_TIMEOUT = 1.0
+"""etcd abandons a transfer after one election timeout."""
 _DEFRAGMENT_TIMEOUT = 60.0
 
 
@@ -77,6 +79,19 @@ async def apply_operation(gateway: EtcdGateway, operation: MembershipOperation) 
         await gateway.commit_barrier()
     await gateway.commit_barrier()
     return await list_members(gateway)
+
+
+async def transfer_leadership(gateway: EtcdGateway, peer_url: str | None) -> None:
+    for member in await list_members(gateway):
+        if member.peer_url == peer_url:
+            request = {"targetID": str(member.etcd_id)}
+            await gateway.call(
+                "maintenance/transfer-leadership",
+                request,
+                Response,
+                timeout_seconds=_TRANSFER_TIMEOUT,
+                requires_leader=False,
+            )
 
 
 async def defragment_database(gateway: EtcdGateway) -> None:

@@ -15,6 +15,7 @@ from volary.store.config import StoreConfig
 from volary.store.metadata.etcd import EtcdMetadataStore
 from volary.store.metadata.gateway import EtcdGateway
 from volary.store.metadata.interface import MetadataStore
+from volary.store.supervisor import cluster_api
 from volary.store.supervisor.administration import lock_directory
 from volary.store.supervisor.binary import find_binary, format_version
 from volary.store.supervisor.decisions import (
@@ -115,6 +116,10 @@ class EtcdSupervisor:
             finally:
                 self._is_inspected = False
             await backoff.wait()
+
+    async def transfer_leadership(self, member_id: str) -> None:
+        """Make the replica `member_id` etcd's leader. Only the leader may call this."""
+        await cluster_api.transfer_leadership(self._gateway, self._peers.get_peer_urls().get(member_id))
 
     async def handle_peer_request(self, body: bytes) -> bytes:
         """Answer another replica's supervisor. The caller has checked that the peer has the role replica."""

@@ -1,0 +1,58 @@
+"""Finds the replicas that are slow relative to the others, and moves etcd's leadership away from them.
+
+Every write waits for the leader, and etcd keeps a leader for as long as its heartbeats arrive at all.
+"""
+
+import logging
+import math
+import time
+from collections.abc import Awaitable, Callable, Sequence
+
+from volary.protocol.messages import ReplicaHealth
+
+_SLOW_FACTOR = 3
+_SLOW_MARGIN_SECONDS = 0.1
+_MIN_TRANSFER_INTERVAL = 30.0
+"""A transfer fails the etcd requests in flight."""
+
+logger = logging.getLogger(__name__)
+
+
+def compute_majority_latencies(replicas: Sequence[ReplicaHealth]) -> dict[str, float]:
+    """Return the time in which each replica exchanges heartbeats with a majority, if enough have been measured."""
+    latencies, peer_count = {}, len(replicas) // 2
+    for replica in replicas:
+        pairs = (
+            (replica.heartbeat_seconds.get(peer.member_id), peer.heartbeat_seconds.get(replica.member_id))
+            for peer in replicas
+        )
+        durations = sorted(max(a or 0.0, b or 0.0) for a, b in pairs if (a, b) != (None, None))
+        if 0 < peer_count <= len(durations):
+            latencies[replica.member_id] = durations[peer_count - 1]
+    return latencies
+
+
+def select_slow_replicas(replicas: Sequence[ReplicaHealth]) -> set[str]:
+    latencies = compute_majority_latencies(replicas)
+    threshold = _SLOW_FACTOR * min(latencies.values(), default=0.0) + _SLOW_MARGIN_SECONDS
+    return {member_id for member_id, seconds in latencies.items() if seconds > threshold}
+
+
+class LeaderPlacement:
+    def __init__(
+        self, list_health: Callable[[], Sequence[ReplicaHealth]], transfer_leadership: Callable[[str], Awaitable[None]]
+    ) -> None:
+        """`list_health` returns this replica first."""
+        self._list_health = list_health
+        self._transfer_leadership = transfer_leadership
+        self._transfer_time = -math.inf
+
+    async def resign_if_slow(self) -> None:
+        replicas = self._list_health()
+        is_due = replicas[0].is_metadata_leader and time.monotonic() - self._transfer_time > _MIN_TRANSFER_INTERVAL
+        if is_due and replicas[0].member_id in select_slow_replicas(replicas):
+            latencies = compute_majority_latencies(replicas)
+            successor = min(latencies, key=latencies.__getitem__)
+            logger.warning("slow etcd leader resigns", extra={"successor": successor, "seconds": latencies})
+            await self._transfer_leadership(successor)
+            self._transfer_time = time.monotonic()
