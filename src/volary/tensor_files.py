@@ -7,6 +7,9 @@ import msgspec
 import safetensors.numpy
 from numpy.typing import NDArray
 
+APPLICATION_KEY = "application"
+VERSION_KEY = "version"
+
 _LENGTH_SIZE = 8
 _HEADER_ALIGNMENT = 8
 

@@ -10,11 +10,10 @@ from numpy.typing import NDArray
 
 from volary.codec.layout import FloatArray, Layout
 from volary.files import write_file_atomically
-from volary.fraud.model.files import APPLICATION_KEY, VERSION_KEY
 from volary.protocol.chain import Genesis, Manifest
 from volary.protocol.encoding import compute_hash, encode_object
 from volary.protocol.errors import InputError
-from volary.tensor_files import encode_tensors
+from volary.tensor_files import APPLICATION_KEY, VERSION_KEY, encode_tensors
 
 EXPORT_FORMAT_VERSION = 1
 

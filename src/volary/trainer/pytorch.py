@@ -1,32 +1,35 @@
 """The PyTorch adapter (`volary[torch]`).
 
-The global model holds every parameter of a module, a tied one once, and the running statistics of its normalization
-layers. A running variance is held as its logarithm, so that no merge can make it negative. Other buffers stay local.
+A version determines every tensor of a module's `state_dict` that can affect its outputs; docs/sdk.md lists how.
+A running variance is held as its logarithm, so that no merge can make it negative.
 """
 
+import logging
 import math
 import os
 from collections.abc import Mapping
 from pathlib import Path
-from typing import Any
+from typing import Any, Self
 
 import numpy as np
 import safetensors
-import safetensors.numpy
 import torch
 from numpy.typing import NDArray
 
-from volary.codec.layout import FloatArray, Layout
+from volary.codec.layout import STATE_SUFFIX, FloatArray, Layout
 from volary.evaluation.holdout import ScoreFunction
 from volary.files import write_file_atomically
 from volary.protocol.errors import InputError
+from volary.tensor_files import APPLICATION_KEY, encode_tensors
 from volary.trainer.config import TrainerConfig
 from volary.trainer.events import Observer
 from volary.trainer.parameters import ParameterAdapter
+from volary.trainer.torch_constants import encode_constants, is_constant, load_constants, read_bytes
+from volary.trainer.torch_modules import find_tensors, remove_wrapper_names
 from volary.trainer.trainer import Trainer
 
-_VARIANCE_NAME = "running_var"
-_LOG_VARIANCE_NAME = "running_log_var"
+logger = logging.getLogger(__name__)
+
 _MIN_VARIANCE = 1e-12
 
 
@@ -34,9 +37,12 @@ class ModuleParameters(ParameterAdapter):
     """The shared tensors of `module`, on any device and of any floating-point type. They are changed in place."""
 
     def __init__(self, module: torch.nn.Module) -> None:
-        if isinstance(module, torch.nn.DataParallel | torch.nn.parallel.DistributedDataParallel):
-            raise InputError(f"module is a {type(module).__name__} wrapper: pass its `module` attribute")
-        self._module: torch.nn.Module = getattr(module, "_orig_mod", module)
+        self._module = module
+        self._layout: Layout | None = None
+        self._constant_bytes: dict[str, bytes] = {}
+        buffers = find_tensors(module).buffers
+        self._global_names = {name: name + STATE_SUFFIX for name, buffer in buffers.items() if not is_constant(buffer)}
+        """By name in the module: the shared buffers, and trained tensors that the consortium names differently."""
         self._find_tensors()
 
     @property
@@ -44,46 +50,75 @@ class ModuleParameters(ParameterAdapter):
         self._find_tensors()
         return {name: tuple(tensor.shape) for name, tensor in self._tensors.items()}
 
+    def check_layout(self, layout: Layout) -> None:
+        """`layout` decides which buffers are shared. Also raises InputError if training has changed a constant."""
+        if layout != self._layout:
+            self._adopt_names(layout)
+        super().check_layout(layout)
+        for name, expected in self._constant_bytes.items():
+            if name not in self._found.buffers or read_bytes(self._found.buffers[name]) != expected:
+                raise InputError(
+                    f"buffer {name!r} has changed, but its integer or non-finite values cannot be merged: give it "
+                    "finite floating-point values in version 0, or register it with persistent=False to keep it local"
+                )
+
     def read_tensor(self, name: str) -> FloatArray:
         values: FloatArray = self._tensors[name].detach().to("cpu", torch.float32).numpy()
-        if name in self._variance_names:
-            return np.log(np.maximum(values, np.float32(_MIN_VARIANCE)))
+        if id(self._tensors[name]) in self._found.variance_ids:
+            return np.asarray(np.log(np.maximum(values, np.float32(_MIN_VARIANCE))))
         return values
 
     def write_tensor(self, name: str, values: FloatArray) -> None:
         tensor = self._tensors[name]
-        if name in self._variance_names:
+        if id(tensor) in self._found.variance_ids:
             values = np.exp(np.clip(values, math.log(_MIN_VARIANCE), math.log(torch.finfo(tensor.dtype).max / 2)))
+        elif not tensor.is_floating_point():
+            values = np.rint(values)
         if tensor.device.type == "cpu" and tensor.dtype == torch.float32:
             tensor.detach().numpy()[...] = values
             torch.autograd.graph.increment_version(tensor)
         else:
-            tensor.detach().copy_(torch.from_numpy(values))
+            tensor.detach().copy_(torch.from_numpy(np.asarray(values)))
+        self.recompute_dependents(name)
+
+    def recompute_dependents(self, name: str) -> None:
+        for callback in self._found.write_callbacks.get(id(self._tensors[name]), ()):
+            callback()
+
+    def encode_application(self) -> bytes:
+        """Return `Genesis.application`: the buffers that are not shared."""
+        return encode_constants({name: self._found.buffers[name] for name in self._list_unshared_buffers()})
+
+    def load_application(self, application: bytes) -> None:
+        """Call it after `check_layout`."""
+        buffers = self._found.buffers
+        self._constant_bytes = {name: read_bytes(buffers[name]) for name in load_constants(application, buffers)}
+        if local_names := [name for name in self._list_unshared_buffers() if name not in self._constant_bytes]:
+            logger.warning("buffers %s keep their local values: the consortium's version 0 lacks them", local_names)
 
     def _copy_tensor(self, name: str) -> torch.Tensor:
         return self._tensors[name].detach().to("cpu", copy=True)
 
     def _restore_tensor(self, name: str, copy: torch.Tensor) -> None:
         self._tensors[name].detach().copy_(copy)
+        self.recompute_dependents(name)
+
+    def _list_unshared_buffers(self) -> list[str]:
+        return [name for name in self._found.buffers if name not in self._global_names]
+
+    def _adopt_names(self, layout: Layout) -> None:
+        found, names = find_tensors(self._module), set(layout.names)
+        aliases = {remove_wrapper_names(name): name for name in sorted(names - found.trained.keys())}
+        self._layout = layout
+        self._global_names = {name: name + STATE_SUFFIX for name in found.buffers if name + STATE_SUFFIX in names}
+        for name in found.trained.keys() - names:
+            self._global_names[name] = aliases.pop(remove_wrapper_names(name), name)
 
     def _find_tensors(self) -> None:
-        """Look the tensors up again, because `Module.to` replaces buffers."""
-        tensors: dict[str, torch.Tensor] = dict(self._module.named_parameters())
-        self._variance_names = set()
-        for name, buffer in self._module.named_buffers():
-            buffer_name = name.rpartition(".")[2]
-            if buffer_name == "running_mean":
-                tensors[name] = buffer
-            elif buffer_name == _VARIANCE_NAME:
-                shared_name = name.removesuffix(_VARIANCE_NAME) + _LOG_VARIANCE_NAME
-                tensors[shared_name] = buffer
-                self._variance_names.add(shared_name)
-        for name, tensor in tensors.items():
-            if torch.nn.parameter.is_lazy(tensor) or tensor.is_meta:
-                raise InputError(f"tensor {name!r} is not initialized: run one forward pass or load weights first")
-            if tensor.is_complex():
-                raise InputError(f"tensor {name!r} has type {tensor.dtype}, expected a real type")
-        self._tensors = {name: tensor for name, tensor in tensors.items() if tensor.is_floating_point()}
+        """Look the tensors up again, because `Module.to` and assignments replace buffers."""
+        found, names = find_tensors(self._module), self._global_names
+        shared = found.trained | {name: buffer for name, buffer in found.buffers.items() if name in names}
+        self._found, self._tensors = found, {names.get(name, name): tensor for name, tensor in shared.items()}
 
 
 class TorchTrainer(Trainer):
@@ -92,8 +127,18 @@ class TorchTrainer(Trainer):
     def __init__(
         self, config: TrainerConfig | str | os.PathLike[str], module: torch.nn.Module, observer: Observer | None = None
     ) -> None:
-        super().__init__(config, ModuleParameters(module), observer)
+        self._module_parameters = ModuleParameters(module)
+        super().__init__(config, self._module_parameters, observer)
         self._module = module
+
+    def __enter__(self) -> Self:
+        super().__enter__()
+        try:
+            self._module_parameters.load_application(self.genesis.application)
+        except BaseException as error:
+            self.__exit__(type(error))
+            raise
+        return self
 
     def set_holdout(
         self, features: Any, labels: Any, score: ScoreFunction | None = None, legitimate_weight: float = 1.0
@@ -127,19 +172,25 @@ def _convert_to_array(values: Any) -> NDArray[Any]:
 
 
 def save_initial_model(module: torch.nn.Module, path: str | os.PathLike[str]) -> None:
-    """Write the safetensors file that `volary consortium create --model` makes version 0."""
+    """Write the safetensors file that `volary consortium create --model` makes version 0, which `module` equals."""
     parameters = ModuleParameters(module)
     tensors = {name: np.asarray(parameters.read_tensor(name), order="C") for name in parameters.tensor_shapes}
-    write_file_atomically(Path(path), safetensors.numpy.save(tensors), mode=0o644)
+    for name in tensors:
+        parameters.recompute_dependents(name)
+    metadata = {APPLICATION_KEY: parameters.encode_application().decode()}
+    write_file_atomically(Path(path), encode_tensors(tensors, metadata), mode=0o644)
 
 
 def load_exported_model(module: torch.nn.Module, path: str | os.PathLike[str]) -> None:
     """Load a file from `volary export` into `module`."""
     try:
-        tensors = safetensors.numpy.load_file(path)
+        with safetensors.safe_open(path, "numpy") as file:
+            tensors = {name: file.get_tensor(name) for name in file.keys()}  # noqa: SIM118 (not a mapping)
+            application = (file.metadata() or {}).get(APPLICATION_KEY, "")
     except (OSError, TypeError, safetensors.SafetensorError) as error:
         raise InputError(f"{path}: {error}") from error
     parameters = ModuleParameters(module)
     parameters.check_layout(Layout.from_tensors(tensors))
+    parameters.load_application(application.encode())
     for name, values in tensors.items():
         parameters.write_tensor(name, values)

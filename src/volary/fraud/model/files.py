@@ -3,7 +3,6 @@
 from pathlib import Path
 
 import safetensors
-import safetensors.numpy
 
 from volary.configuration import load_config
 from volary.files import write_file_atomically
@@ -18,9 +17,7 @@ from volary.fraud.model.network import (
     encode_specification,
 )
 from volary.protocol.errors import InputError
-
-APPLICATION_KEY = "application"
-VERSION_KEY = "version"
+from volary.tensor_files import APPLICATION_KEY, VERSION_KEY, encode_tensors
 
 _MAX_SEED = 2**53
 """A specification with a larger seed cannot be decoded."""
@@ -47,7 +44,7 @@ def save_model(path: Path, model: FraudModel, version: int) -> None:
 
 
 def save_model_with_metadata(path: Path, model: FraudModel, metadata: dict[str, str]) -> None:
-    write_file_atomically(path, safetensors.numpy.save(model.tensors, metadata))
+    write_file_atomically(path, encode_tensors(model.tensors, metadata))
 
 
 def load_model(path: Path) -> tuple[FraudModel, int | None]:

@@ -1,0 +1,110 @@
+"""Finds the tensors of a PyTorch module, under names that do not depend on how it or its parts are wrapped."""
+
+import functools
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+
+import numpy as np
+import torch
+from torch.nn.utils.parametrizations import _SpectralNorm
+from torch.nn.utils.parametrize import ParametrizationList
+from torch.nn.utils.spectral_norm import SpectralNorm
+
+from volary.protocol.errors import InputError
+
+LOG_VARIANCE_NAME = "running_log_var"
+POWER_ITERATION_COUNT = 50
+
+_STATISTIC_NAMES = {"running_mean": "running_mean", "running_var": LOG_VARIANCE_NAME}
+_WRAPPED_NAMES = ("_orig_mod", "_checkpoint_wrapped_module")
+_PARALLEL_WRAPPERS = (torch.nn.DataParallel, torch.nn.parallel.DistributedDataParallel)
+
+
+@dataclass
+class ModuleTensors:
+    """A tied tensor occurs once, under its first name."""
+
+    trained: dict[str, torch.Tensor] = field(default_factory=dict)
+    """Floating-point parameters, and the running statistics of normalization layers."""
+    buffers: dict[str, torch.Tensor] = field(default_factory=dict)
+    """The other tensors of `state_dict`, except `num_batches_tracked` and the vectors of spectral normalization."""
+    variance_ids: set[int] = field(default_factory=set)
+    write_callbacks: dict[int, list[Callable[[], None]]] = field(default_factory=dict)
+    """By `id` of a tensor: recompute what is derived from it."""
+
+
+def remove_wrapper_names(name: str) -> str:
+    """Return a key that is equal for a tensor's name with and without wrappers, which release 0.5.0 included."""
+    return ".".join(part for part in name.split(".") if part not in (*_WRAPPED_NAMES, "module"))
+
+
+def find_tensors(root: torch.nn.Module) -> ModuleTensors:
+    found, seen_ids = ModuleTensors(), set[int]()
+    for prefix, module in _iterate_modules(root, ""):
+        for vectors, weights, callback in _find_spectral_norms(module):
+            seen_ids.update(map(id, vectors))
+            for weight in weights:
+                found.write_callbacks.setdefault(id(weight), []).append(callback)
+        for name, tensor in (*module._parameters.items(), *module._buffers.items()):
+            if tensor is None or id(tensor) in seen_ids:
+                continue
+            seen_ids.add(id(tensor))
+            is_parameter = name in module._parameters
+            _check_tensor(prefix + name, tensor, is_parameter)
+            if tensor.is_floating_point() and is_parameter:
+                found.trained[prefix + name] = tensor
+            elif tensor.is_floating_point() and name in _STATISTIC_NAMES:
+                found.trained[prefix + _STATISTIC_NAMES[name]] = tensor
+                if _STATISTIC_NAMES[name] == LOG_VARIANCE_NAME:
+                    found.variance_ids.add(id(tensor))
+            elif name not in module._non_persistent_buffers_set and name != "num_batches_tracked":
+                found.buffers[prefix + name] = tensor
+    return found
+
+
+def _iterate_modules(module: torch.nn.Module, prefix: str) -> Iterator[tuple[str, torch.nn.Module]]:
+    yield prefix, module
+    for name, child in module.named_children():
+        is_wrapped = name in _WRAPPED_NAMES or (name == "module" and isinstance(module, _PARALLEL_WRAPPERS))
+        yield from _iterate_modules(child, prefix if is_wrapped else f"{prefix}{name}.")
+
+
+def _check_tensor(name: str, tensor: torch.Tensor, is_parameter: bool) -> None:
+    if torch.nn.parameter.is_lazy(tensor) or tensor.is_meta:
+        raise InputError(f"tensor {name!r} is not initialized: run one forward pass or load weights first")
+    if is_parameter and tensor.is_complex():
+        raise InputError(f"tensor {name!r} has type {tensor.dtype}, expected a real type")
+
+
+def _find_spectral_norms(
+    module: torch.nn.Module,
+) -> Iterator[tuple[list[torch.Tensor], list[torch.Tensor], Callable[[], None]]]:
+    """Yield the singular vectors, the weights that they belong to, and a function that recomputes the vectors."""
+    for hook in module._forward_pre_hooks.values():
+        if isinstance(hook, SpectralNorm):
+            *vectors, weight = (getattr(module, f"{hook.name}_{suffix}") for suffix in ("u", "v", "orig"))
+            iterate = functools.partial(hook.compute_weight, module, do_power_iteration=True)
+            yield vectors, [weight], functools.partial(_recompute_vectors, hook, vectors, iterate)
+    for norm in module if isinstance(module, ParametrizationList) else ():
+        if isinstance(norm, _SpectralNorm) and (vectors := list(norm.buffers())):
+            evaluate = functools.partial(_evaluate_in_training_mode, module, norm)
+            yield vectors, list(module.parameters()), functools.partial(_recompute_vectors, norm, vectors, evaluate)
+
+
+def _evaluate_in_training_mode(parametrizations: torch.nn.Module, norm: torch.nn.Module) -> None:
+    was_training, norm.training = norm.training, True
+    parametrizations()
+    norm.training = was_training
+
+
+def _recompute_vectors(
+    norm: SpectralNorm | _SpectralNorm, vectors: list[torch.Tensor], iterate: Callable[[], object]
+) -> None:
+    """The power iteration has a fixed start, so equal weights give equal vectors in every module."""
+    rng = np.random.Generator(np.random.PCG64(0))
+    iteration_count, norm.n_power_iterations = norm.n_power_iterations, POWER_ITERATION_COUNT
+    with torch.no_grad():
+        for vector in vectors:
+            vector.copy_(torch.from_numpy(rng.random(len(vector)) - 0.5))
+        iterate()
+    norm.n_power_iterations = iteration_count
