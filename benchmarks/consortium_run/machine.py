@@ -173,7 +173,7 @@ class Machine:
         self._record_start_and_stop()
         workload = self.run.workload
         async with StoreClient(self.run.load_observer_config()) as client:
-            monitor = ChainMonitor(client, self.history, workload.model_settings, workload.test_data)
+            monitor = ChainMonitor(client, self.history, workload)
             self.result.evaluations = monitor.evaluations
             async with asyncio.TaskGroup() as group:
                 tasks = [group.create_task(monitor.follow_chain()), group.create_task(self._evaluate_versions(monitor))]

@@ -39,4 +39,5 @@ def run_trainer(config_path, plan_path, machine_directory, start_time):
     with RecordingTrainer(Path(config_path), plan, model, HistoryWriter(paths.history), encoder) as trainer:
         trainer.synchronize()
         time.sleep(max(0, float(start_time) - time.time()))
+        trainer.schedule_late_rows(paths, optimizer, dataset, float(start_time))
         trainer.train_model(optimizer)

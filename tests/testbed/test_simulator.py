@@ -89,6 +89,14 @@ def test_stock_pytorch_model_trains_under_attack(model, attack):
     assert result.curve != simulate(model=model, **TINY_RUN).curve
 
 
+def test_late_pattern_is_learned_only_after_it_appears(monkeypatch):
+    monkeypatch.setattr("volary.testbed.simulator.workload.SKEWED_TEST_ROW_COUNT", 10_000)
+    fields = {"data": "payments", "bank_count": 5, "attacker_share": 0.0, "duration_seconds": 240.0}
+    without, late = (simulate(late_pattern_seconds=seconds, **fields).curve for seconds in (None, 80.0))
+    assert [point for point in late if point.time < 80] == [point for point in without if point.time < 80]
+    assert late[-1].late_recall > without[-1].late_recall + 0.2
+
+
 def test_attack_on_the_reference_network_refuses_another_model():
     with pytest.raises(InputError, match="only on the reference model"):
         simulate(model=LINEAR_MODEL, attack="unit_backdoor", **TINY_RUN)
@@ -111,8 +119,8 @@ def test_central_baseline_is_cached_by_settings_and_data(tmp_path):
 def test_time_to_target_requires_the_target_to_hold():
     curve = [Checkpoint(10.0 * index, index, auprc, 0, 0, 0) for index, auprc in enumerate([0.1, 0.9, 0.7, 0.8, 0.85])]
     result = SimulationResult(SimulationSettings(duration_seconds=40.0), curve, [], [], {}, [], 0, 0.0)
-    assert result.find_time_to_target(central_auprc=1.0) == 30.0
-    assert result.find_time_to_target(central_auprc=1.1) is None
+    assert result.find_time_to_target(1.0) == 30.0
+    assert result.find_time_to_target(1.1) is None
     assert (result.average_metric("auprc", "mid"), result.average_metric("auprc", "final")) == (0.7, 0.85)
 
 

@@ -13,12 +13,13 @@ from volary.fraud.input.dataset import Dataset, concatenate_datasets
 from volary.fraud.input.schema import FeatureSchema
 from volary.protocol.errors import InputError
 from volary.protocol.roster import get_bank
+from volary.testbed.data.patterns import generate_late_rows, generate_pattern_frauds
 from volary.testbed.data.trainer_files import find_trainer_files
 from volary.testbed.models import ModelSettings, create_model
 from volary.testbed.reporting.output import RunPaths
 from volary.testbed.scenario.spec import Scenario
 from volary.testbed.scenario.topology import Topology, create_topology
-from volary.testbed.synthetic import create_generator
+from volary.testbed.synthetic import SkewedGenerator, create_generator
 
 TEST_FILE_NAME = "test.parquet"
 
@@ -33,6 +34,9 @@ class Workload:
     """Fraud patterns that only slow banks hold."""
     target_pattern: int | None = None
     """The pattern that a backdoor attack hides. Files carry no patterns."""
+    pattern_frauds: Dataset | None = None
+    """Further test frauds, for the recall of single patterns."""
+    load_late_rows: Callable[[str], Dataset] | None = None
     record_counts: dict[str, int] = dataclasses.field(default_factory=dict)
     """Of the trainers whose data `save_workload` has read."""
 
@@ -74,15 +78,20 @@ def _generate_workload(scenario: Scenario) -> Workload:
         mean_record_count=scenario.data.mean_record_count,
     )
 
-    def generate_trainer_data(trainer_id: str) -> Dataset:
+    def find_indices(trainer_id: str) -> tuple[int, int]:
         bank = get_bank(trainer_id)
-        return generator.generate_trainer_data(banks.index(bank), topology.trainers_by_bank[bank].index(trainer_id))
+        return banks.index(bank), topology.trainers_by_bank[bank].index(trainer_id)
+
+    def load_late_rows(trainer_id: str) -> Dataset:
+        return generate_late_rows(generator, *find_indices(trainer_id))
 
     return Workload(
         topology=topology,
         model_settings=_create_model_settings(scenario, generator.schema),
         test_data=generator.generate_test_data(scenario.data.test_record_count),
-        load_trainer_data=generate_trainer_data,
+        load_trainer_data=lambda trainer_id: generator.generate_trainer_data(*find_indices(trainer_id)),
+        load_late_rows=load_late_rows if scenario.data.late_pattern_seconds else None,
+        pattern_frauds=generate_pattern_frauds(generator) if isinstance(generator, SkewedGenerator) else None,
         rare_patterns=generator.rare_patterns,
         target_pattern=generator.common_patterns[0],
     )
@@ -94,6 +103,8 @@ def _read_workload(scenario: Scenario, directory: Path) -> Workload:
         read_dataset,
     )  # pyarrow starts threads, so no forking parent loads it.
 
+    if scenario.data.late_pattern_seconds:
+        raise InputError("`data.late_pattern_seconds` needs synthetic data, not a data directory")
     paths = find_trainer_files(directory)
     if not (directory / TEST_FILE_NAME).is_file():
         raise InputError(f"{directory} has no {TEST_FILE_NAME}")
@@ -116,11 +127,15 @@ def save_workload(workload: Workload, paths: RunPaths) -> None:
     """Write what the trainers and the baselines read."""
     paths.model_settings.write_bytes(msgspec.json.encode(workload.model_settings))
     _save_dataset(paths.test_data, workload.test_data)
+    if workload.pattern_frauds is not None:
+        _save_dataset(paths.pattern_frauds, workload.pattern_frauds)
     frauds = []
     for trainer_id in workload.topology.trainer_ids:
         dataset = workload.load_trainer_data(trainer_id)
         workload.record_counts[trainer_id] = len(dataset)
         _save_dataset(paths.get_dataset_directory(trainer_id), dataset)
+        if workload.load_late_rows is not None and len(late_rows := workload.load_late_rows(trainer_id)):
+            _save_dataset(paths.late_rows / trainer_id, late_rows)
         frauds.append(dataset.select_rows(dataset.labels))
     _save_dataset(paths.frauds, concatenate_datasets(frauds))
 

@@ -14,8 +14,13 @@ def write_baselines(output_directory: str) -> None:
     """Every trainer's data counts, with its true labels."""
     paths = RunPaths(Path(output_directory))
     bank_datasets = {
-        bank.name: concatenate_datasets([map_dataset(trainer) for trainer in sorted(bank.iterdir())])
+        bank.name: concatenate_datasets(
+            [map_dataset(path) for path in sorted([*bank.iterdir(), *(paths.late_rows / bank.name).glob("*")])]
+        )
         for bank in sorted(paths.datasets.iterdir())
     }
-    baselines = compute_baselines(load_model_settings(paths), bank_datasets, map_dataset(paths.test_data))
+    pattern_frauds = map_dataset(paths.pattern_frauds) if paths.pattern_frauds.exists() else None
+    baselines = compute_baselines(
+        load_model_settings(paths), bank_datasets, map_dataset(paths.test_data), pattern_frauds
+    )
     paths.baselines.write_bytes(msgspec.json.encode(baselines))

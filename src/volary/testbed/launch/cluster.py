@@ -71,6 +71,7 @@ def plan_trainer(scenario: Scenario, workload: Workload, paths: RunPaths, member
         step_count=scenario.work.step_count,
         duration_seconds=scenario.duration_seconds,
         is_evaluating=scenario.is_evaluated,
+        late_pattern_seconds=scenario.data.late_pattern_seconds,
         attack=attack_plan,
     )
 

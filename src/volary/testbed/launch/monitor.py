@@ -15,14 +15,12 @@ from volary.codec.layout import FloatArray
 from volary.codec.snapshot import describe_snapshot
 from volary.codec.sparse import apply_delta
 from volary.files import write_file_atomically
-from volary.fraud.evaluation.metrics import Metrics, compute_metrics
-from volary.fraud.input.dataset import Dataset
-from volary.fraud.model.files import APPLICATION_KEY, VERSION_KEY
+from volary.fraud.evaluation.metrics import Metrics
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest, VersionRecord
 from volary.protocol.encoding import compute_hash, decode_object
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
-from volary.tensor_files import encode_tensors
+from volary.tensor_files import APPLICATION_KEY, VERSION_KEY, encode_tensors
 from volary.testbed.checking.history import (
     ChainEntry,
     HistoryWriter,
@@ -31,7 +29,9 @@ from volary.testbed.checking.history import (
     compute_model_hash,
     create_chain_entry,
 )
-from volary.testbed.models import ModelSettings, create_model
+from volary.testbed.data.workload import Workload
+from volary.testbed.models import create_model
+from volary.testbed.models.metrics import measure_model
 
 MONITOR_ID = "testbed/monitor"
 
@@ -48,17 +48,15 @@ class Evaluation(msgspec.Struct, frozen=True):
 class ChainMonitor:
     """`values` is always the model of the last entry of `chain`."""
 
-    def __init__(
-        self, client: StoreClient, history: HistoryWriter, settings: ModelSettings, test_data: Dataset
-    ) -> None:
-        self._model = create_model(settings)
+    def __init__(self, client: StoreClient, history: HistoryWriter, workload: Workload) -> None:
+        self._model = create_model(workload.model_settings)
         self._evaluation_lock = threading.Lock()
         self.values = self._model.read_values()
         self.chain: list[ChainEntry] = []
         self.evaluations: list[Evaluation] = []
         self._client = client
         self._history = history
-        self._test_data = test_data
+        self._workload = workload
         self._layout = self._model.layout
         self._chain_changed = asyncio.Condition()
 
@@ -115,7 +113,7 @@ class ChainMonitor:
         """The lock is needed because the thread of a cancelled evaluation keeps running."""
         with self._evaluation_lock:
             self._model.write_values(values)
-            return compute_metrics(self._model.compute_scores(self._test_data), self._test_data)
+            return measure_model(self._model, self._workload.test_data, self._workload.pattern_frauds)
 
     async def _record_outcome(self, update_id: str) -> int | None:
         while True:

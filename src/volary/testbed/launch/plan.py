@@ -22,5 +22,6 @@ class TrainerPlan(Section, frozen=True, kw_only=True):
     work_period_seconds: float
     step_count: int
     duration_seconds: float
+    late_pattern_seconds: float | None = None
     is_evaluating: bool = True
     attack: AttackPlan | None = None

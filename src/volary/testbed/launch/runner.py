@@ -190,7 +190,7 @@ class _Run:
         await cluster.start_replicas()
         cluster.start_nodes(Role.AGGREGATOR)
         async with StoreClient(cluster.create_client_config(MONITOR_ID)) as client:
-            monitor = ChainMonitor(client, cluster.history, self._workload.model_settings, self._workload.test_data)
+            monitor = ChainMonitor(client, cluster.history, self._workload)
             async with _run_in_background(monitor.follow_chain()), self._open_auditor(cluster) as auditor:
                 await self._wait_for_store(monitor)
                 await self._train_model(cluster, monitor, auditor)

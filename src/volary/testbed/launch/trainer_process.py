@@ -2,6 +2,8 @@
 
 import contextlib
 import functools
+import time
+from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
@@ -9,6 +11,7 @@ import numpy as np
 from volary.codec.snapshot import describe_snapshot
 from volary.configuration import load_config
 from volary.fraud.evaluation.holdout import describe_holdout
+from volary.fraud.input.dataset import Dataset, concatenate_datasets
 from volary.logs import configure_logging
 from volary.protocol.errors import UnavailableError
 from volary.testbed.attacks.training import join_next_buffer
@@ -38,6 +41,7 @@ def run_trainer(config_path: str, plan_path: str) -> None:
     with RecordingTrainer(Path(config_path), plan, model, history.HistoryWriter(paths.history), attacker) as trainer:
         if sample is not None:
             trainer.set_holdout(*describe_holdout(sample, model.compute_scores))
+        trainer.schedule_late_rows(paths, optimizer, dataset, paths.start_marker.stat().st_mtime)
         trainer.train_model(attacker.optimizer if attacker else optimizer)
 
 
@@ -55,6 +59,22 @@ class RecordingTrainer(Trainer):
         if attacker is not None:
             self._reporter = LyingReporter(self.config, model.parameters, attacker)
         self._plan, self._trained_model, self._writer = plan, model, writer
+        self._data_change: tuple[float, Callable[[], None]] | None = None
+
+    def schedule_late_rows(self, paths: RunPaths, optimizer: Optimizer, dataset: Dataset, start_time: float) -> None:
+        """`start_time` is the Unix time at which the run's training began."""
+        if self._plan.late_pattern_seconds and (directory := paths.late_rows / self.member_id).exists():
+            self._data_change = (
+                start_time + self._plan.late_pattern_seconds,
+                lambda: optimizer.set_dataset(concatenate_datasets([dataset, map_dataset(directory)])),
+            )
+
+    def wait_for_signal(self, timeout: float) -> bool:
+        """Every paced loop calls this between steps, where the data may change."""
+        if self._data_change is not None and time.time() >= self._data_change[0]:
+            self._data_change[1]()
+            self._data_change = None
+        return super().wait_for_signal(timeout)
 
     def train_model(self, optimizer: Optimizer) -> None:
         """Never returns: a loop that an outage of the store has ended starts again."""

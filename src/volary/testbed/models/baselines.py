@@ -9,9 +9,10 @@ import msgspec
 import numpy as np
 
 from volary.evaluation.ranking import compute_auprc
-from volary.fraud.evaluation.metrics import Metrics, compute_metrics
+from volary.fraud.evaluation.metrics import Metrics
 from volary.fraud.input.dataset import Dataset, concatenate_datasets
 from volary.testbed.models.interface import Model, ModelSettings
+from volary.testbed.models.metrics import measure_model
 from volary.testbed.models.registry import create_model
 
 _MAX_CLASS_ROW_COUNT = 5_000_000
@@ -89,10 +90,12 @@ def select_finalists(settings: ModelSettings, bank_datasets: Mapping[str, Datase
     return sorted(banks[:_SCREENED_BANK_COUNT], key=screen_bank, reverse=True)[:_FINALIST_COUNT]
 
 
-def compute_baselines(settings: ModelSettings, bank_datasets: Mapping[str, Dataset], test: Dataset) -> Baselines:
+def compute_baselines(
+    settings: ModelSettings, bank_datasets: Mapping[str, Dataset], test: Dataset, pattern_frauds: Dataset | None = None
+) -> Baselines:
     def evaluate_banks(*banks: str) -> Metrics:
         model = train_baseline(settings, [bank_datasets[bank] for bank in banks], test)
-        return compute_metrics(model.compute_scores(test), test)
+        return measure_model(model, test, pattern_frauds)
 
     finalists = {bank: evaluate_banks(bank) for bank in select_finalists(settings, bank_datasets, test)}
     best_bank = max(finalists, key=lambda bank: finalists[bank].auprc)

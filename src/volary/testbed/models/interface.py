@@ -14,6 +14,7 @@ from volary.configuration import Section
 from volary.fraud.input.dataset import Dataset
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.training.optimizer import OptimizerConfig
+from volary.protocol.errors import InputError
 from volary.trainer.base import BaseTrainer
 from volary.trainer.parameters import ParameterAdapter
 
@@ -41,6 +42,10 @@ class Optimizer(ABC):
     @abstractmethod
     def scale_learning_rate(self, factor: float) -> None:
         """Multiply the learning rate by `factor`. Only the baselines call it."""
+
+    def set_dataset(self, dataset: Dataset) -> None:
+        """Train on `dataset` from the next step on. Only a run with a late pattern calls it."""
+        raise InputError(f"`late_pattern_seconds` is set, but {type(self).__name__} does not override set_dataset")
 
     def start_update(self) -> None:  # noqa: B027
         """Called before the first step of an update."""

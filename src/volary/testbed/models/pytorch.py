@@ -35,12 +35,16 @@ class TorchOptimizer(Optimizer):
         batch_size: int,
         rng: np.random.Generator,
     ) -> None:
-        self._module, self._optimizer, self._dataset, self._rng = module, optimizer, dataset, rng
+        self._module, self._optimizer, self._batch_size, self._rng = module, optimizer, batch_size, rng
+        self.set_dataset(dataset)
+
+    def set_dataset(self, dataset: Dataset) -> None:
+        self._dataset = dataset
         frauds, legitimate = np.flatnonzero(dataset.labels), np.flatnonzero(~dataset.labels)
-        fraud_count = math.ceil(FRAUD_SHARE * batch_size)
+        fraud_count = math.ceil(FRAUD_SHARE * self._batch_size)
         self._strata = [
             (frauds if len(frauds) else legitimate, fraud_count),
-            (legitimate if len(legitimate) else frauds, batch_size - fraud_count),
+            (legitimate if len(legitimate) else frauds, self._batch_size - fraud_count),
         ]
 
     def run_steps(self, step_count: int) -> None:
@@ -68,7 +72,8 @@ class TorchModel(Model):
     def __init__(self, module: torch.nn.Module, settings: ModelSettings) -> None:
         torch.set_num_threads(1)
         self.module = module
-        self.parameters = ModuleParameters(module)
+        self.parameters = parameters = ModuleParameters(module)
+        self.application = parameters.encode_application()
         self._config = settings.optimizer
 
     def create_optimizer(self, dataset: Dataset, rng: np.random.Generator) -> Optimizer:

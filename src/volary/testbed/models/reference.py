@@ -26,6 +26,9 @@ class ReferenceOptimizer(Optimizer):
     def scale_learning_rate(self, factor: float) -> None:
         self.local_optimizer.learning_rate *= factor
 
+    def set_dataset(self, dataset: Dataset) -> None:
+        self.local_optimizer.set_dataset(dataset)
+
     def start_update(self) -> None:
         self._controller.start_update()
 

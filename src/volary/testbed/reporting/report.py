@@ -23,11 +23,13 @@ from volary.testbed.models.baselines import Baselines
 from volary.testbed.network import Traffic
 from volary.testbed.reporting.evaluation import EvaluationSummary, summarize_evaluation
 from volary.testbed.scenario.spec import Scenario
+from volary.testbed.synthetic import SkewedGenerator
 
 TARGET_SHARE = 0.8
 """The target is this share of the centrally trained model's AUPRC."""
 
 _FINAL_SHARE = 0.2
+_LATE_PATTERNS = (SkewedGenerator.late_pattern,)
 
 
 class CurvePoint(msgspec.Struct, frozen=True):
@@ -35,6 +37,8 @@ class CurvePoint(msgspec.Struct, frozen=True):
     version: int
     auprc: float
     balanced_accuracy: float
+    rare_pattern_recall: float | None = None
+    late_pattern_recall: float | None = None
 
 
 class LinkUsage(msgspec.Struct, frozen=True):
@@ -69,6 +73,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     final_mean_balanced_accuracy: float | None
     rare_pattern_recall: float | None
     target_pattern_recall: float | None
+    late_pattern_recall: float | None
+    central_late_pattern_recall: float | None
     central_auprc: float
     central_rare_pattern_recall: float | None
     best_single_bank_auprc: float
@@ -117,7 +123,7 @@ class Measurements:
 def create_report(scenario: Scenario, workload: Workload, measurements: Measurements) -> Report:
     record, topology, baselines = measurements.record, workload.topology, measurements.baselines
     duration = record.stop_time - record.start.time
-    curve = [_create_curve_point(record, evaluation) for evaluation in measurements.evaluations]
+    curve = [_create_curve_point(record, evaluation, workload.rare_patterns) for evaluation in measurements.evaluations]
     final_points = [point for point in curve if point.seconds >= (1 - _FINAL_SHARE) * duration]
     metrics = measurements.evaluations[-1].metrics
     target_auprc = TARGET_SHARE * baselines.central.auprc
@@ -148,6 +154,8 @@ def create_report(scenario: Scenario, workload: Workload, measurements: Measurem
         final_mean_balanced_accuracy=_compute_mean(point.balanced_accuracy for point in final_points),
         rare_pattern_recall=_compute_recall(metrics, workload.rare_patterns),
         target_pattern_recall=_compute_recall(metrics, [workload.target_pattern]),
+        late_pattern_recall=_compute_recall(metrics, _LATE_PATTERNS),
+        central_late_pattern_recall=_compute_recall(baselines.central, _LATE_PATTERNS),
         central_auprc=baselines.central.auprc,
         central_rare_pattern_recall=_compute_recall(baselines.central, workload.rare_patterns),
         best_single_bank_auprc=baselines.best_single_bank.auprc,
@@ -189,9 +197,11 @@ def find_time_to_target(curve: Sequence[CurvePoint], target_auprc: float) -> flo
     return final_points[-1].seconds if final_points else None
 
 
-def _create_curve_point(record: RunRecord, evaluation: Evaluation) -> CurvePoint:
+def _create_curve_point(record: RunRecord, evaluation: Evaluation, rare_patterns: Sequence[int]) -> CurvePoint:
     seconds = max(0.0, record.chain[evaluation.version].time - record.start.time)
-    return CurvePoint(seconds, evaluation.version, evaluation.metrics.auprc, evaluation.metrics.balanced_accuracy)
+    metrics = evaluation.metrics
+    recalls = _compute_recall(metrics, rare_patterns), _compute_recall(metrics, _LATE_PATTERNS)
+    return CurvePoint(seconds, evaluation.version, metrics.auprc, metrics.balanced_accuracy, *recalls)
 
 
 def _compute_mean(values: Iterable[float]) -> float | None:

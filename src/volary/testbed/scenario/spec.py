@@ -100,6 +100,8 @@ class DataSection(Section, frozen=True, kw_only=True):
     generator: str = "clusters"
     mean_record_count: RowCount = DEFAULT_MEAN_RECORD_COUNT
     test_record_count: RowCount = 100_000
+    late_pattern_seconds: Duration | None = None
+    """When a new fraud pattern appears at ten banks."""
 
     def __post_init__(self) -> None:
         if self.generator not in GENERATORS:

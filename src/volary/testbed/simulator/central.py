@@ -23,7 +23,7 @@ def evaluate_central_model(
     """Of a user's model only the factory's own file is hashed: delete the cache after changing what that imports."""
     path = cache_directory.expanduser() / f"{_compute_cache_key(settings, workload)}.json"
     if not path.exists():
-        model = train_baseline(settings, workload.trainer_datasets, workload.test)
+        model = train_baseline(settings, [*workload.trainer_datasets, *workload.late_rows], workload.test)
         checkpoint = CheckpointEvaluator(model, workload, []).evaluate_checkpoint(0.0, 0)
         create_directory(path.parent)
         write_file_atomically(path, msgspec.json.encode(checkpoint))
@@ -38,7 +38,7 @@ def _compute_cache_key(settings: ModelSettings, workload: Workload) -> str:
     hasher = blake3(msgspec.json.encode(settings))
     for path in [*paths, Path(inspect.getfile(load_factory(settings.name)))]:
         hasher.update(path.read_bytes())
-    for dataset in (*workload.trainer_datasets, workload.test, workload.test_frauds):
+    for dataset in (*workload.trainer_datasets, *workload.late_rows, workload.test, workload.test_frauds):
         for array in dataset.get_arrays():
             hasher.update(array.ravel().view(np.uint8).data)
     return hasher.hexdigest(16)

@@ -13,6 +13,7 @@ from volary.fraud.evaluation.metrics import DEFAULT_FALSE_POSITIVE_RATE
 from volary.testbed.models import Model
 from volary.testbed.simulator.settings import SimulationSettings
 from volary.testbed.simulator.workload import Workload
+from volary.testbed.synthetic import SkewedGenerator
 
 TARGET_SHARE_OF_CENTRAL = 0.8
 WINDOWS = {"mid": (0.4, 0.5), "final": (0.9, 1.0)}
@@ -33,6 +34,8 @@ class Checkpoint(msgspec.Struct, frozen=True, array_like=True):
     attacker_weight: float | None = None
     honest_bank_auprc: float = 0.0
     """On the test records of the banks that have no attacker."""
+    late_recall: float = 0.0
+    """On the pattern that appears at `late_pattern_seconds`, like `slow_recall`."""
 
 
 class SimulationResult(msgspec.Struct, frozen=True):
@@ -65,17 +68,19 @@ class SimulationResult(msgspec.Struct, frozen=True):
     def get_honest_trainers(self) -> list[int]:
         return [index for index in range(len(self.update_counts)) if index not in self.attackers]
 
-    def find_time_to_target(self, central_auprc: float, share: float = TARGET_SHARE_OF_CENTRAL) -> float | None:
-        """Return the time of the checkpoint from which AUPRC holds `share` of `central_auprc`, or None."""
+    def find_time_to_target(
+        self, central_value: float, share: float = TARGET_SHARE_OF_CENTRAL, metric: str = "auprc"
+    ) -> float | None:
+        """Return the time of the checkpoint from which `metric` holds `share` of `central_value`, or None."""
         time = None
         for point in reversed(self.curve):
-            if point.auprc < share * central_auprc:
+            if getattr(point, metric) < share * central_value:
                 break
             time = point.time
         return time
 
     def summarize_metrics(self) -> dict[str, Any]:
-        metrics = ("auprc", "balanced_accuracy", "slow_recall", "target_recall", "honest_bank_auprc")
+        metrics = ("auprc", "balanced_accuracy", "slow_recall", "target_recall", "late_recall", "honest_bank_auprc")
         summary: dict[str, Any] = {
             f"{window}_{metric}": self.average_metric(metric, window) for window in WINDOWS for metric in metrics
         }
@@ -107,6 +112,7 @@ class CheckpointEvaluator:
             balanced_accuracy=round(ranking.compute_balanced_accuracy(), 4),
             slow_recall=_compute_share(is_detected[np.isin(patterns, workload.slow_patterns)]),
             target_recall=_compute_share(is_detected[patterns == workload.target_pattern]),
+            late_recall=_compute_share(is_detected[patterns == SkewedGenerator.late_pattern]),
             honest_bank_auprc=round(compute_auprc(scores[honest_rows], labels[honest_rows]), 4),
         )
 

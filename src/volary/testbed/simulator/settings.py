@@ -32,6 +32,8 @@ class SimulationSettings(Section, frozen=True, kw_only=True):
     bank_count: PositiveCount = 25
     trainers_per_bank: PositiveCount = 4
     mean_record_count: PositiveCount = 20_000
+    late_pattern_seconds: Positive | None = None
+    """When a new pattern appears at ten banks. The central model has it from the start."""
     model: str = REFERENCE_MODEL
     """`reference`, `mlp`, `residual` or `module:factory`."""
     parameter_count: PositiveCount = 100_000

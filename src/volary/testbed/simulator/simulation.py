@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import functools
 import statistics
 import time
 from collections import Counter, defaultdict
@@ -92,6 +93,8 @@ class _Simulation:
                     settings, self._model_settings, timing, dataset, clock, connection, self._attackers
                 )
                 process.schedule_start(timing.start_seconds)
+                if settings.late_pattern_seconds and len(rows := self.workload.late_rows[timing.index]):
+                    clock.call_later(settings.late_pattern_seconds, functools.partial(process.add_rows, rows))
             clock.start_task(lambda: store.run(self._commit_version))
             clock.run_until(settings.duration_seconds)
         if not self._curve or self._curve[-1].version < self._version:

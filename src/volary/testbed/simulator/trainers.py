@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from volary.fraud.input.dataset import Dataset
+from volary.fraud.input.dataset import Dataset, concatenate_datasets
 from volary.protocol.errors import InputError
 from volary.testbed.attacks import Placement
 from volary.testbed.attacks.training import join_next_buffer
@@ -101,11 +101,17 @@ class TrainerProcess:
 
     def __post_init__(self) -> None:
         self._rng = np.random.default_rng([self.settings.seed, self.timing.index, 3, self.settings.batch_seed])
+        self._honest: Optimizer | None = None
         for crash_time in self.timing.crash_times:
             self.clock.call_later(crash_time, self._crash_task)
 
     def schedule_start(self, delay: float) -> None:
         self._task = self.clock.start_task(self._run_task, delay)
+
+    def add_rows(self, rows: Dataset) -> None:
+        self.dataset = concatenate_datasets([self.dataset, rows])
+        if self._honest is not None:
+            self._honest.set_dataset(self.dataset)
 
     def _crash_task(self) -> None:
         self._task.throw()
@@ -113,7 +119,7 @@ class TrainerProcess:
 
     def _run_task(self) -> None:
         model = create_model(self.model_settings)
-        honest = model.create_optimizer(self.dataset, self._rng)
+        self._honest = honest = model.create_optimizer(self.dataset, self._rng)
         optimizer = self.attackers.wrap_optimizer(self.timing.trainer_id, model, honest, self._get_progress)
         try:
             with np.errstate(over="ignore", invalid="ignore"):

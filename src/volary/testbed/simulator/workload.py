@@ -1,5 +1,6 @@
 """The data of a simulation."""
 
+import itertools
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -7,10 +8,12 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from volary.fraud.input.dataset import Dataset, concatenate_datasets
+from volary.fraud.input.dataset import Dataset
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.training.clustering import cluster_rows
+from volary.protocol.errors import InputError
 from volary.testbed.data.partition import deal_clusters
+from volary.testbed.data.patterns import generate_late_rows, generate_pattern_frauds
 from volary.testbed.simulator.settings import SimulationSettings
 from volary.testbed.synthetic import SkewedGenerator, create_generator
 
@@ -44,9 +47,13 @@ class Workload:
     """The pattern that a backdoor hides."""
     test_banks: NDArray[np.int64] | None = None
     """The bank of each test row, where that is known."""
+    late_rows: Sequence[Dataset] = ()
+    """By trainer, if `late_pattern_seconds` is set: the rows that it gains then."""
 
 
 def create_workload(settings: SimulationSettings) -> Workload:
+    if settings.late_pattern_seconds and Path(settings.data).suffix:
+        raise InputError("`late_pattern_seconds` needs synthetic data, not a file")
     return _split_ulb_file(settings) if Path(settings.data).suffix else _generate_workload(settings)
 
 
@@ -80,24 +87,28 @@ def _generate_workload(settings: SimulationSettings) -> Workload:
         slow_banks=settings.get_slow_banks(),
         mean_record_count=settings.mean_record_count,
     )
-    datasets = [
-        generator.generate_trainer_data(bank, trainer)
-        for bank in range(settings.bank_count)
-        for trainer in range(settings.trainers_per_bank)
-    ]
+    indices = list(itertools.product(range(settings.bank_count), range(settings.trainers_per_bank)))
+    datasets = [generator.generate_trainer_data(*pair) for pair in indices]
+    late_rows = [generate_late_rows(generator, *pair) for pair in indices if settings.late_pattern_seconds]
     if isinstance(generator, SkewedGenerator):
         test, banks = (
             generator.generate_test_data(SKEWED_TEST_ROW_COUNT),
             generator.get_test_banks(SKEWED_TEST_ROW_COUNT),
         )
-        patterns = filter(generator.get_pattern_holders, (generator.common_patterns[0], *generator.rare_patterns))
-        frauds = concatenate_datasets([generator.generate_pattern_test_data(pattern) for pattern in patterns])
+        frauds = generate_pattern_frauds(generator)
     else:
         rows = generator.generate_test_data(RECALL_ROW_COUNT)
         test, frauds = rows.select_rows(np.arange(TEST_ROW_COUNT)), rows.select_rows(rows.labels)
         banks = generator.get_test_banks(RECALL_ROW_COUNT)[:TEST_ROW_COUNT]
     return Workload(
-        generator.schema, datasets, test, frauds, generator.rare_patterns, generator.common_patterns[0], banks
+        generator.schema,
+        datasets,
+        test,
+        frauds,
+        generator.rare_patterns,
+        generator.common_patterns[0],
+        banks,
+        late_rows,
     )
 
 
