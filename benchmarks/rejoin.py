@@ -111,7 +111,9 @@ def main():
         configs = [load_config(directory / f"replica{index}.toml", StoreConfig) for index in range(REPLICA_COUNT)]
         run, data_directory = Run(directory), configs[0].data_directory
         manifest = write_chain(configs, options)
-        replicas = [stack.enter_context(start_replica(site, directory, index)) for index, site in enumerate(sites)]
+        replicas = [
+            stack.enter_context(start_replica(site, directory, index, None)) for index, site in enumerate(sites)
+        ]
         asyncio.run(wait_until_ready(run, 0, 0))
         with network.enter_site("store0"):
             asyncio.run(move_head(configs[0], manifest))
@@ -122,7 +124,7 @@ def main():
             replicas[0].wait()
             shutil.rmtree(data_directory)
             start_time = time.monotonic()
-            replicas[0] = stack.enter_context(start_replica(sites[0], directory, 0))
+            replicas[0] = stack.enter_context(start_replica(sites[0], directory, 0, None))
             asyncio.run(wait_until_ready(run, 0, options.version_count))
             result = {
                 "rejoin_seconds": round(time.monotonic() - start_time, 1),
@@ -132,3 +134,7 @@ def main():
                 "resident_bytes": replicas[0].memory_info().rss,
             }
             print(json.dumps(result), flush=True)
+
+
+if __name__ == "__main__":
+    main()

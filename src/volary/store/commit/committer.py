@@ -122,8 +122,12 @@ class Committer:
         return await self._blobs.read_blob(BlobKind.CHAIN, name)
 
     async def _exclude_payloads(self, seal: Seal, missing_ids: list[str], update_count: int) -> None:
-        if deferred_ids := self._repair.select_unreachable(missing_ids):
-            is_full = update_count + len(seal.unavailable_ids) - len(deferred_ids) >= seal.buffer_size
+        view, deferred_ids = self._ledger.view, self._repair.select_unreachable(missing_ids)
+        is_full = update_count + len(seal.unavailable_ids) - len(deferred_ids) >= seal.buffer_size
+        # An empty version makes every update staler, so it waits until the next buffer is full. With S = 0, no update
+        # can arrive before the commit.
+        is_next_full = len(view.pending.keys() - set(missing_ids)) >= seal.buffer_size
+        if deferred_ids and (is_full or is_next_full or view.roster.parameters.max_staleness == 0):
             if await self._ledger.defer_updates(seal, deferred_ids, secrets.token_bytes(32), is_full):
                 logger.warning("deferred updates", extra={"version": seal.version, "update_ids": deferred_ids})
         elif destroyed_ids := self._repair.select_destroyed(missing_ids):

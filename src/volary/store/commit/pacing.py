@@ -64,7 +64,7 @@ class Pacing:
         view, now = self._ledger.view, self._get_time()
         self.mergeable_count = view.count_mergeable_updates()
         self._forecast.observe_count(now, self.mergeable_count)
-        if not view.is_sealed:
+        if not view.is_sealed or view.unreachable_ids:
             buffer_size = view.roster.parameters.buffer_size
             self.is_starving |= self._forecast.is_late(self.get_seconds_since_commit(), buffer_size)
 
