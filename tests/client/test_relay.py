@@ -141,6 +141,23 @@ async def test_faulty_relay_is_replaced_by_the_next(bank, monkeypatch, fault, cl
     assert bank.count_downloaded_chunks() == 1
 
 
+async def test_overdue_relay_that_delivers_first_is_kept(bank, monkeypatch):
+    monkeypatch.setattr(relay_module, "GRACE_SECONDS", 0.5)
+    name = bank.names[0]
+    first_url, second_url, _ = rank_candidates(bank.urls, name)
+    first, second = bank.relays[first_url], bank.relays[second_url]
+    data = await first.cache.get_blob(BlobKind.CHUNK, name)
+
+    async def get_blob_late(*_):
+        if not second.cache.has_blob(BlobKind.CHUNK, name):
+            raise RefusalError(Reason.RATE_LIMITED, "in progress", 0)
+        return data
+
+    first.cache.get_blob, bank.link.is_paused = get_blob_late, True
+    await asyncio.wait_for(bank.fetch_chunk(name, [second_url]), 20)
+    assert [peer.url for peer in second._rank_peers(name)] == [first_url]
+
+
 async def test_relay_serves_only_current_trainers_of_its_bank_and_no_updates(bank):
     async def request_blob(member_id, kind):
         context = create_client_context(bank.cluster.consortium.credentials[member_id])

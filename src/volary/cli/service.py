@@ -5,8 +5,7 @@ import contextlib
 import signal
 from collections.abc import Awaitable, Callable
 
-import uvloop
-
+from volary.event_loop import create_event_loop
 from volary.logs import configure_logging
 
 
@@ -21,4 +20,5 @@ def run_until_signal(service: Callable[[], Awaitable[object]]) -> None:
             await task
 
     configure_logging()
-    uvloop.run(run_service())
+    with asyncio.Runner(loop_factory=create_event_loop) as runner:
+        runner.run(run_service())

@@ -109,9 +109,9 @@ class ReplicaSet:
         backoff, progress = Backoff(timeout), get_progress()
 
         async def call_endpoint(endpoint: Endpoint) -> T:
-            busy_backoff = Backoff(timeout, _INITIAL_BUSY_DELAY_SECONDS, self._get_stall_timeout())
+            busy_backoff = Backoff(timeout, _INITIAL_BUSY_DELAY_SECONDS, self.get_stall_timeout())
             while True:
-                stall_timeout = self._get_stall_timeout()
+                stall_timeout = self.get_stall_timeout()
                 try:
                     return await attempt(endpoint.url, stall_timeout)
                 except (UnavailableError, RefusalError) as error:
@@ -149,7 +149,7 @@ class ReplicaSet:
             _raise_final_error(errors, len(endpoints), backoff.is_expired)
             await backoff.wait()
 
-    def _get_stall_timeout(self) -> float:
+    def get_stall_timeout(self) -> float:
         return max(STALL_TIMEOUT_SECONDS, min(self._stall_timeout.get_value(), _MAX_STALL_TIMEOUT_SECONDS))
 
     async def _call_hedged(

@@ -1,18 +1,22 @@
 """Sharing of a bank's link: each object is downloaded by one trainer, and uploads take turns.
 
-A relay is never trusted: its bytes are verified, and it must keep up a minimum rate. It only saves bandwidth.
+A relay is never trusted, and only saves bandwidth: its bytes are verified, and below a minimum rate the next source
+is started beside it. It is skipped only after it has lost that race, since on a congested link every relay is slow.
 """
 
 import asyncio
 import contextlib
 import logging
+import math
 import time
 from collections.abc import AsyncIterator, Iterable
+from dataclasses import dataclass
 
 from volary.client.failover import Endpoint
 from volary.client.relay_server import CACHED_ONLY_QUERY, HOLD_SECONDS, BlobCache, RelayServer
 from volary.client.store_client import StoreClient
-from volary.client.transport import Request, Transport
+from volary.client.transport import STALL_TIMEOUT_SECONDS, Request, Transport
+from volary.concurrency import cancel_tasks
 from volary.configuration import Credentials, Section
 from volary.identity.certificates import get_relay_dns_name
 from volary.identity.roster import parse_url
@@ -26,7 +30,8 @@ from volary.protocol.roster import get_bank
 logger = logging.getLogger(__name__)
 
 GRACE_SECONDS = 6.0
-"""A relay may fall this far behind the minimum rate, which covers its own failover between replicas."""
+"""A relay may fall this far behind the minimum rate, which covers its own failover between replicas. It
+grows with this trainer's stall timeout at the store, which reflects the same link."""
 MAX_CREDIT_SECONDS = 60.0
 """During a catch-up, the time by which a relay was ahead of the minimum rate extends its later deadlines by up to this
 much. The link is saturated then, so single downloads stall, and replacing their relays would add more downloads."""
@@ -37,6 +42,7 @@ STARVING_LEASE_WAIT_SECONDS = 8.0
 MAX_LEASE_WAIT_SECONDS to the commit gap."""
 
 _INITIAL_PENALTY_SECONDS = 30.0
+_DEADLINE_CHECK_SECONDS = 0.25
 _MIN_CACHE_SIZE = 4 * 2**20
 _MAX_CHAIN_BLOB_SIZE = 8 * 2**20
 _LEASE_PATH = "/v1/upload-lease"
@@ -51,6 +57,20 @@ class RelayConfig(Section, frozen=True, kw_only=True):
     """None: the host of `url`."""
     cache_size: PositiveCount | None = None
     """In bytes. None: a quarter of the model, at least 4 MiB."""
+
+
+@dataclass(slots=True)
+class _Source:
+    """One way to obtain one blob."""
+
+    peer: Endpoint | None
+    """None: this trainer's own download."""
+    is_cached_only: bool = False
+    start_time: float = 0.0
+    reported_size: int = 0
+    progress_time: float = 0.0
+    """When `reported_size` last rose."""
+    is_overdue: bool = False
 
 
 class Relay:
@@ -85,10 +105,13 @@ class Relay:
     async def fetch_blob(self, kind: BlobKind, name: str, size: int = _MAX_CHAIN_BLOB_SIZE) -> bytes:
         """Return a verified blob of at most `size` bytes."""
         is_bulk = kind is BlobKind.CHUNK or (kind is BlobKind.DELTA and self.is_catching_up)
-        data = await self.fetch_cached_blob(kind, name, size) if is_bulk else None
-        if data is None:
-            data = await self._fetch_from_any(self._rank_peers(name), kind, name, size)
-        return await self.cache.get_blob(kind, name) if data is None else data
+        groups = [[_Source(peer)] for peer in self._rank_peers(name)]
+        if self.cache.has_blob(kind, name) or not (is_bulk or groups):
+            return await self.cache.get_blob(kind, name)
+        groups.insert(0 if is_bulk else 1, self._list_cache_sources())
+        data = await self._fetch_from_any([*groups, [_Source(None)]], kind, name, size)
+        assert data is not None
+        return data
 
     async def fetch_cached_blob(self, kind: BlobKind, name: str, size: int) -> bytes | None:
         """Return the blob if any trainer of the bank has cached it or is downloading it.
@@ -97,8 +120,7 @@ class Relay:
         """
         if self.cache.has_blob(kind, name):
             return await self.cache.get_blob(kind, name)
-        peers = self._select_peers(url for url in rank_candidates(self._endpoints, name) if url != self._config.url)
-        return await self._fetch_from_any(peers, kind, name, size, is_cached_only=True)
+        return await self._fetch_from_any([self._list_cache_sources()], kind, name, size)
 
     @contextlib.asynccontextmanager
     async def reserve_uplink(self, is_store_starving: bool = False) -> AsyncIterator[None]:
@@ -119,44 +141,77 @@ class Relay:
         """Return the endpoints of `urls` that have no penalty."""
         return [self._endpoints[url] for url in urls if self._endpoints[url].penalty_end <= time.monotonic()]
 
+    def _list_cache_sources(self) -> list[_Source]:
+        peers = self._select_peers(url for url in self._endpoints if url != self._config.url)
+        return [_Source(peer, is_cached_only=True) for peer in peers]
+
     def _get_min_rate(self) -> float:
         """Return half the rate that the slowest link sustains per download, or half this trainer's own if lower."""
         assert self._client.roster is not None
         return min(self._client.roster.parameters.downlink_bytes_per_second, self.cache.bytes_per_second) / 2
 
-    async def _fetch_from_any(
-        self, peers: Iterable[Endpoint], kind: BlobKind, name: str, size: int, is_cached_only: bool = False
-    ) -> bytes | None:
-        path = f"/v1/blobs/{kind}/{name}" + (f"?{CACHED_ONLY_QUERY}" if is_cached_only else "")
-        for endpoint in peers:
-            start_time = time.monotonic()
-            try:
-                data = await self._fetch_from_peer(endpoint.url, path, size)
-                verify_blob(kind, name, data)
-            except (VolaryError, TimeoutError) as error:
-                is_miss = is_cached_only and isinstance(error, RefusalError) and error.reason is Reason.NOT_FOUND
-                if not is_miss or time.monotonic() - start_time > HOLD_SECONDS:
-                    _record_failure(endpoint, error, start_time)
-            else:
-                endpoint.record_success()
-                return data
-        return None
-
-    async def _fetch_from_peer(self, url: str, path: str, size: int) -> bytes:
-        request = Request("GET", path, wait_seconds=HOLD_SECONDS, max_size=size)
+    async def _fetch_from_any(self, groups: list[list[_Source]], kind: BlobKind, name: str, size: int) -> bytes | None:
+        """Return the first verified result. A group starts once all earlier sources have failed or are overdue."""
+        running: dict[asyncio.Task[bytes | None], _Source] = {}
         if not self.is_catching_up:
             self._credit_seconds.clear()
-        loop = asyncio.get_running_loop()
-        start_time, received_size = loop.time(), 0
-        deadline = start_time + GRACE_SECONDS + self._credit_seconds.get(url, 0.0)
         try:
-            async with asyncio.timeout_at(deadline) as timeout:
-                while isinstance(result := await self._send_request(url, request), int):
-                    timeout.reschedule(deadline + min(result, size) / self._get_min_rate())
-            received_size = len(result)
+            data = None
+            for group in groups:
+                busy_peers = [source.peer for source in running.values()]
+                for source in group:
+                    now = source.start_time = source.progress_time = time.monotonic()
+                    if source.peer is None or (source.peer not in busy_peers and source.peer.penalty_end <= now):
+                        running[asyncio.create_task(self._fetch_from_source(source, kind, name, size))] = source
+                if (data := await self._wait_for_sources(running)) is not None:
+                    break
+            for source in running.values():
+                if source.peer is not None and source.is_overdue:
+                    self._credit_seconds.pop(source.peer.url, None)
+                    _record_failure(source.peer, TimeoutError("below the minimum rate"), source.start_time)
+            return data
         finally:
-            if self.is_catching_up:
-                self._add_credit(url, received_size / self._get_min_rate() - (loop.time() - start_time))
+            await cancel_tasks(running)
+
+    async def _wait_for_sources(self, running: dict[asyncio.Task[bytes | None], _Source]) -> bytes | None:
+        """Remove finished tasks from `running`. Return the first result, or None once the others are all overdue."""
+        while not all(source.is_overdue for source in running.values()):
+            done, _ = await asyncio.wait(running, timeout=_DEADLINE_CHECK_SECONDS, return_when=asyncio.FIRST_COMPLETED)
+            for task in done:
+                del running[task]
+                if (data := task.result()) is not None:
+                    return data
+            for source in running.values():
+                source.is_overdue = time.monotonic() > self._compute_deadline(source)
+        return None
+
+    def _compute_deadline(self, source: _Source) -> float:
+        """A reported size cannot be verified, so it must also keep rising."""
+        if source.peer is None:
+            return math.inf
+        grace_seconds = GRACE_SECONDS * self._client.replicas.get_stall_timeout() / STALL_TIMEOUT_SECONDS
+        due_time = min(source.progress_time, source.start_time + source.reported_size / self._get_min_rate())
+        return due_time + grace_seconds + self._credit_seconds.get(source.peer.url, 0.0)
+
+    async def _fetch_from_source(self, source: _Source, kind: BlobKind, name: str, size: int) -> bytes | None:
+        """Return None if a peer fails. An error of the own download is raised."""
+        if source.peer is None:
+            return await self.cache.get_blob(kind, name)
+        path = f"/v1/blobs/{kind}/{name}" + (f"?{CACHED_ONLY_QUERY}" if source.is_cached_only else "")
+        request = Request("GET", path, wait_seconds=HOLD_SECONDS, max_size=size)
+        try:
+            while isinstance(result := await self._send_request(source.peer.url, request), int):
+                if min(result, size) > source.reported_size:
+                    source.reported_size, source.progress_time = min(result, size), time.monotonic()
+            verify_blob(kind, name, result)
+        except VolaryError as error:
+            is_miss = source.is_cached_only and isinstance(error, RefusalError) and error.reason is Reason.NOT_FOUND
+            if not is_miss or time.monotonic() - source.start_time > HOLD_SECONDS:
+                self._credit_seconds.pop(source.peer.url, None)
+                _record_failure(source.peer, error, source.start_time)
+            return None
+        source.peer.record_success()
+        self._add_credit(source.peer.url, len(result) / self._get_min_rate() - (time.monotonic() - source.start_time))
         return result
 
     def _add_credit(self, url: str, seconds: float) -> None:
@@ -202,4 +257,4 @@ def _record_failure(endpoint: Endpoint, error: Exception, start_time: float) -> 
     """Skip a peer that wasted time or bytes for a while. One that failed at once is tried again for the next blob."""
     if isinstance(error, IntegrityError) or time.monotonic() - start_time > HOLD_SECONDS / 2:
         endpoint.record_failure()
-    logger.info("relay failed", extra={"url": endpoint.url, "error": str(error) or "below the minimum rate"})
+    logger.info("relay failed", extra={"url": endpoint.url, "error": str(error)})

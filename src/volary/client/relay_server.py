@@ -29,6 +29,7 @@ CACHED_ONLY_QUERY = "is_cached_only=true"
 
 _RELAYED_KINDS = frozenset({BlobKind.CHAIN, BlobKind.DELTA, BlobKind.CHUNK})
 _MAX_DOWNLOAD_COUNT = 16
+_MIN_RATE_SAMPLE_SIZE = 2**14
 _ABANDON_SECONDS = 3 * HOLD_SECONDS
 _HASH_PATTERN = re.compile("[0-9a-f]{64}")
 
@@ -96,7 +97,7 @@ class BlobCache:
     async def _download_blob(self, kind: BlobKind, name: str, received: bytearray) -> bytes:
         start_time = time.monotonic()
         data = await self._client.get_blob(kind, name, received)
-        if len(received) >= 2**16:
+        if len(received) >= _MIN_RATE_SAMPLE_SIZE:
             self.bytes_per_second = len(received) / max(time.monotonic() - start_time, 1e-3)
         self._blobs[kind, name] = data
         self.size += len(data)

@@ -1,13 +1,16 @@
 """The store's HTTP API with failover. Every signature and hash is verified, and heads never go backwards."""
 
+import asyncio
+import contextlib
 import itertools
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable
 from typing import Self, TypeVar
 from urllib.parse import quote, urlencode
 
 import msgspec
 
 from volary.client.failover import ReplicaSet
+from volary.client.replica_list import ReplicaList
 from volary.client.transport import MIN_RESUMABLE_SIZE, Request, Transport
 from volary.codec.snapshot import decompress_chunk
 from volary.configuration import ClientConfig
@@ -19,7 +22,7 @@ from volary.protocol.attribution import VersionUpdates
 from volary.protocol.blobs import BlobKind, verify_blob
 from volary.protocol.chain import Manifest, Snapshot
 from volary.protocol.encoding import Buffer, compute_hash, decode_object
-from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError, UnavailableError
+from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError, UnavailableError, VolaryError
 from volary.protocol.evaluation import EvaluationReceipt
 from volary.protocol.messages import (
     MAX_MANIFESTS_PER_REQUEST,
@@ -74,20 +77,17 @@ class StoreClient:
         self.witness = witness or Witness()
         self.verifier = Verifier(config.credentials.authority_certificate)
         self._configured_urls = {url.rstrip("/") for url in config.replica_urls}
-        self._unlisted_urls = set(self._configured_urls)
         self.replicas = ReplicaSet(self._configured_urls)
         self.roster: Roster | None = None
         self._roster_hash: str | None = None
         self._context = create_client_context(config.credentials)
         self._expiry = ExpiryMonitor(config.credentials.certificate)
         self._witnessed_failure_count = -1
-        self.roster_urls: tuple[str, ...] = ()
-        self._replica_fingerprints: set[str] = set()
-        self._revoked_fingerprints: set[str] = set()
+        self.replica_list = ReplicaList()
         self._head = self._verify_signed(self.witness.head, Head) if self.witness.head else None
 
     async def __aenter__(self) -> Self:
-        self._transport = Transport(self._context, REPLICA_DNS_NAME)
+        self._transport = Transport(self._context, REPLICA_DNS_NAME, may_use_proxy=True)
         return self
 
     async def __aexit__(self, *exception_info: object) -> None:
@@ -104,6 +104,7 @@ class StoreClient:
         async def upload(url: str, stall_timeout: float, offset: int) -> bytes:
             query = SubmitQuery(header.sequence, header.base_version, header.payload_hash, size, offset, header.nonce)
             request = Request("PUT", f"/v1/updates/{update_id}?{_encode_query(query)}", memoryview(payload)[offset:])
+            request.server_fingerprints = self.replica_list.fingerprints
             return await self._transport.send_request(url, request, stall_timeout)
 
         async def attempt(url: str, stall_timeout: float) -> Acknowledgement:
@@ -202,23 +203,31 @@ class StoreClient:
         self._roster_hash = roster_hash
         if self.roster is not None and roster.number < self.roster.number:
             return
-        replicas = roster.select_members(Role.REPLICA).values()
-        fingerprints = {fingerprint for member in replicas for fingerprint in member.fingerprints}
-        self.replace_roster_urls(member.url for member in replicas if member.url)
-        self._revoked_fingerprints = (self._revoked_fingerprints | self._replica_fingerprints) - fingerprints
-        self.roster, self._replica_fingerprints = roster, fingerprints
+        self.roster = roster
+        self.replace_replica_list(self.replica_list.apply_roster(roster))
 
-    def replace_roster_urls(self, urls: Iterable[str]) -> None:
-        """Use the replicas at `urls`. A configured URL is dropped only if an earlier roster listed it.
+    def replace_replica_list(self, replica_list: ReplicaList) -> None:
+        self.replica_list = replica_list
+        self.replicas.replace_urls(*replica_list.select_urls(self._configured_urls))
 
-        If no configured URL is a roster's, the configured ones are taken to be proxies, and are preferred.
+    async def collect_roster_hashes(self) -> set[str]:
+        """Return the rosters that a majority of the replicas name, or all that answer.
+
+        A removed replica can keep serving the last roster that lists it, so one replica's answer is not enough.
         """
-        self.roster_urls = tuple(sorted(urls))
-        self._unlisted_urls.difference_update(self.roster_urls)
-        if self._unlisted_urls == self._configured_urls:
-            self.replicas.replace_urls(self._unlisted_urls, fallback_urls=self.roster_urls)
-        else:
-            self.replicas.replace_urls(self._unlisted_urls.union(self.roster_urls))
+        urls, hashes = self.replicas.urls, list[str]()
+        endpoints = iter(self.replicas.rank_endpoints())
+
+        async def query_next_replica() -> None:
+            for endpoint in endpoints:
+                with contextlib.suppress(VolaryError):
+                    request, stall_timeout = Request("GET", "/v1/head"), self.replicas.get_stall_timeout()
+                    body = await self._transport.send_request(endpoint.url, request, stall_timeout)
+                    hashes.append(_decode_json(body, HeadResponse).roster_hash)
+                    return
+
+        await asyncio.gather(*(query_next_replica() for _ in range(len(urls) // 2 + 1)))
+        return set(hashes)
 
     async def put_roster(self, signed: Signed) -> None:
         await self._call(Request("PUT", "/v1/roster", msgspec.json.encode(signed), _SLOW_CALL_SECONDS))
@@ -309,7 +318,8 @@ class StoreClient:
                 raise
 
     def _verify_signed(self, signed: Signed, body_type: type[T]) -> T:
-        if self._revoked_fingerprints and read_fingerprint(signed.certificate) in self._revoked_fingerprints:
+        revoked_fingerprints = self.replica_list.revoked_fingerprints
+        if revoked_fingerprints and read_fingerprint(signed.certificate) in revoked_fingerprints:
             raise IntegrityError(f"{body_type.__name__} is signed with a revoked replica certificate")
         return self.verifier.verify(signed, body_type, Role.REPLICA)[0]
 
@@ -330,6 +340,9 @@ class StoreClient:
             raise IntegrityError(f"manifest does not match the signed head of version {head.version}")
         if seen is not None:
             _check_successor(seen, head, manifest)
+            if head.epoch > seen.epoch:
+                # The recovery may have lost the newest rosters.
+                self.replica_list = msgspec.structs.replace(self.replica_list, roster_number=-1)
         if not is_unchanged:
             self._head, self.witness = head, Witness(response.head, self.witness.acknowledgement)
         return VerifiedHead(head, manifest, response)

@@ -6,6 +6,7 @@ import errno
 import socket
 import ssl
 import struct
+from collections.abc import Collection
 from contextvars import ContextVar
 from dataclasses import dataclass
 from typing import Any
@@ -18,6 +19,8 @@ from aiohttp.http import HttpProcessingError
 from yarl import URL
 
 from volary.client.hedging import TransferMeter, current_meter
+from volary.client.proxies import list_proxies
+from volary.identity.certificates import read_fingerprint
 from volary.protocol.encoding import Buffer
 from volary.protocol.errors import IntegrityError, RefusalError, UnavailableError
 from volary.protocol.messages import Refusal
@@ -53,6 +56,8 @@ class Request:
     Concurrent attempts may share it, since each writes the same bytes at the same offsets.
     """
     max_size: int = MAX_RESPONSE_SIZE
+    server_fingerprints: Collection[str] = ()
+    """Unless it is empty, the request is sent only to a server with one of these certificates."""
 
 
 class _Watchdog:
@@ -65,6 +70,7 @@ class _Watchdog:
     def __init__(self, timeout: asyncio.Timeout, request: Request, stall_timeout: float) -> None:
         self.transport: asyncio.Transport | None = None
         self.received_size = 0
+        self.server_fingerprints = request.server_fingerprints
         self.is_resumable = request.body is not None and len(request.body) >= MIN_RESUMABLE_SIZE
         self._timeout = timeout
         self._wait_seconds = request.wait_seconds
@@ -120,6 +126,17 @@ class _Watchdog:
 _current_watchdog: ContextVar[_Watchdog] = ContextVar("current_watchdog")
 
 
+class _CheckingConnector(aiohttp.TCPConnector):
+    async def connect(self, *arguments: Any, **options: Any) -> Connection:
+        connection = await super().connect(*arguments, **options)
+        if (fingerprints := _current_watchdog.get().server_fingerprints) and connection.transport is not None:
+            certificate = connection.transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
+            if read_fingerprint(certificate) not in fingerprints:
+                connection.close()
+                raise UnavailableError("the roster does not list the server's certificate")
+        return connection
+
+
 class _WatchedResponse(aiohttp.ClientResponse):
     async def start(self, connection: Connection) -> aiohttp.ClientResponse:
         watchdog = _current_watchdog.get()
@@ -157,10 +174,13 @@ class Transport:
     A peer's certificate must carry `server_name`, which proves its role before any request is sent.
     """
 
-    def __init__(self, context: ssl.SSLContext, server_name: str) -> None:
+    def __init__(self, context: ssl.SSLContext, server_name: str, may_use_proxy: bool = False) -> None:
+        self._may_use_proxy = may_use_proxy
+        self._proxies: dict[str, list[URL | None]] = {}
+        """By server URL. The route that last connected comes first."""
         self._server_name = server_name
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=context, limit=0, keepalive_timeout=_KEEPALIVE_SECONDS),
+            connector=_CheckingConnector(ssl=context, limit=0, keepalive_timeout=_KEEPALIVE_SECONDS),
             timeout=aiohttp.ClientTimeout(),
             cookie_jar=aiohttp.DummyCookieJar(),
             skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),
@@ -176,6 +196,28 @@ class Transport:
 
         Raises RefusalError, UnavailableError, or IntegrityError if the peer's certificate or response is invalid.
         """
+        if url not in self._proxies:
+            self._proxies[url] = list_proxies(url) if self._may_use_proxy else [None]
+        first_proxy, *other_proxies = self._proxies[url]
+        connected = asyncio.Event()
+        try:
+            return await self._send_through(first_proxy, url, request, stall_timeout, connected)
+        except UnavailableError as error:
+            if connected.is_set() or not other_proxies:
+                raise
+            first_error = error
+        try:
+            return await self._send_through(other_proxies[0], url, request, stall_timeout, connected)
+        except UnavailableError as error:
+            direct_error, proxy_error = (first_error, error) if first_proxy is None else (error, first_error)
+            raise type(error)(f"direct: {direct_error}, through HTTPS_PROXY: {proxy_error}") from None
+        finally:
+            if connected.is_set():
+                self._proxies[url] = [*other_proxies, first_proxy]
+
+    async def _send_through(
+        self, proxy: URL | None, url: str, request: Request, stall_timeout: float, connected: asyncio.Event
+    ) -> bytes:
         try:
             async with asyncio.timeout(None) as timeout:
                 watchdog = _Watchdog(timeout, request, stall_timeout)
@@ -183,8 +225,10 @@ class Transport:
                 meter = current_meter.get(TransferMeter())
                 meter.get_current_size, meter.is_held = watchdog.get_transferred_size, request.wait_seconds > 0
                 try:
-                    return await self._exchange(url, request, watchdog)
+                    return await self._exchange(proxy, url, request, watchdog)
                 finally:
+                    if watchdog.transport is not None:
+                        connected.set()
                     meter.finished_size, meter.get_current_size = meter.get_size(), int
                     watchdog.cancel_timer()
                     _current_watchdog.reset(token)
@@ -192,12 +236,14 @@ class Transport:
             raise StallError(f"no progress for {stall_timeout:.1f} s") from error
         except aiohttp.ClientConnectorCertificateError as error:
             raise IntegrityError(f"certificate of {url} is not accepted: {error.certificate_error}") from error
+        except aiohttp.ClientHttpProxyError as error:
+            raise UnavailableError(f"the proxy answered CONNECT with status {error.status}") from None
         except (aiohttp.ClientError, HttpProcessingError, OSError) as error:
             if isinstance(error, aiohttp.ClientConnectorError) and error.errno == errno.ECONNREFUSED:
                 raise UnavailableError("connection refused") from error
             raise UnavailableError(f"{type(error).__name__}: {error}") from error
 
-    async def _exchange(self, url: str, request: Request, watchdog: _Watchdog) -> bytes:
+    async def _exchange(self, proxy: URL | None, url: str, request: Request, watchdog: _Watchdog) -> bytes:
         offset = len(request.received or b"")
         async with self._session.request(
             request.method,
@@ -205,6 +251,7 @@ class Transport:
             data=_BufferPayload(request.body) if request.body else None,
             headers={"Range": f"bytes={offset}-"} if offset else None,
             allow_redirects=False,
+            proxy=proxy,
             server_hostname=self._server_name,
         ) as response:
             is_success = 200 <= response.status < 300

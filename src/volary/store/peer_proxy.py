@@ -13,8 +13,8 @@ import sys
 from collections import Counter
 
 import msgspec
-import uvloop
 
+from volary.event_loop import create_event_loop
 from volary.identity.certificates import read_fingerprint
 
 MAX_HANDSHAKE_COUNT = 64
@@ -124,5 +124,5 @@ async def _copy_stream(reader: asyncio.StreamReader, writer: asyncio.StreamWrite
 
 
 if __name__ == "__main__":
-    with contextlib.suppress(KeyboardInterrupt):
-        uvloop.run(_PeerProxy(msgspec.json.decode(sys.argv[1], type=ProxyOptions)).run())
+    with contextlib.suppress(KeyboardInterrupt), asyncio.Runner(loop_factory=create_event_loop) as runner:
+        runner.run(_PeerProxy(msgspec.json.decode(sys.argv[1], type=ProxyOptions)).run())

@@ -166,8 +166,13 @@ def _check_monotonicity(record: RunRecord) -> Iterator[Violation]:
     restored_nodes: set[str] = set()
     for event in record.history:
         match event:
-            case FaultEvent() | FaultEndEvent() if event.kind in STATE_LOSS_KINDS:
-                (restored_nodes.add if isinstance(event, FaultEvent) else restored_nodes.discard)(event.target)
+            case FaultEvent() if event.kind in STATE_LOSS_KINDS:
+                restored_nodes.add(event.target)
+                continue
+            case FaultEndEvent() if event.kind in STATE_LOSS_KINDS:
+                # A restart during a partition has no NodeEvent.
+                restored_nodes.discard(event.target)
+                last_versions = {key: version for key, version in last_versions.items() if key[0] != event.target}
                 continue
             case NodeEvent() if event.node in restored_nodes:
                 last_versions = {key: version for key, version in last_versions.items() if key[0] != event.node}

@@ -62,7 +62,8 @@ class BaseTrainer(ABC):
         if discard_work:
             self._accumulator.discard_work()
             self._version, self._has_deferred_work = None, False
-        return self._load_version(status.head_version if self._version is None else 0)
+            return self._load_version(status.head_version)
+        return self._load_version(self._select_first_version(status.head_version) if self._version is None else 0)
 
     def should_submit(self) -> bool:
         """Return whether to submit now, however little work there is. Cheap enough to call after every batch.
@@ -145,6 +146,10 @@ class BaseTrainer(ABC):
     @abstractmethod
     def _queue_update(self, base_version: int, payload: bytes) -> str:
         """Return the update's ID, or raise VolaryError if nothing was queued."""
+
+    def _select_first_version(self, head_version: int) -> int:
+        """Return the lowest version that the first `synchronize` accepts."""
+        return head_version
 
     def _start_work(self, layout: Layout, residual: FloatArray | None = None) -> None:
         self._accumulator = WorkAccumulator(layout, self._parameters, residual)

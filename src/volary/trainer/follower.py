@@ -11,7 +11,9 @@ from volary.client.progress import show_progress
 from volary.client.relay import Relay
 from volary.client.store_client import POLL_SECONDS, VerifiedHead
 from volary.protocol.blobs import BlobKind
-from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
+from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError, VolaryError
+from volary.protocol.roster import Parameters
+from volary.retry import add_jitter
 from volary.trainer import delta_cache
 from volary.trainer.evaluation import HoldoutReporter
 from volary.trainer.events import AppliedEvent, ReadEvent
@@ -20,16 +22,20 @@ from volary.trainer.state import VectorFile
 
 logger = logging.getLogger(__name__)
 
+ROSTER_CONFIRMATION_SECONDS = 600.0
+
 _STARVATION_HEAD_AGE_SECONDS = 8.0
 _CATCH_UP_SECONDS = 30.0
 """A route longer than this at `downlink_bytes_per_second` is a catch-up. No single delta is."""
+_POLL_RESPONSE_SIZE = 2200
+_MAX_POLL_INTERVAL_SECONDS = 10.0
 _SMALL_BUFFER_SIZE = 128
 _SHORT_POLL_SECONDS = 2.0
 """Notices a paused replica sooner. Used where the next commit may depend on this one trainer: while the store may
 starve, and with a small buffer."""
 
 
-async def follow_head(shared: SharedState) -> None:
+async def follow_head(shared: SharedState, follower: "ModelFollower") -> None:
     """Long-poll the head. A new head is saved before anything else sees it, so a restart never reads a lower one."""
     change_time = time.monotonic()
 
@@ -49,11 +55,22 @@ async def follow_head(shared: SharedState) -> None:
             shared.emit_event(ReadEvent(head.head.version, head.head.hash, head.head.epoch))
         shared.head = head
         shared.notify_change()
+        if follower.is_catching_up:
+            await asyncio.sleep(_compute_poll_interval(head.response.parameters))
 
 
-async def follow_roster(shared: SharedState, relay: Relay | None) -> None:
-    """Apply each new roster. The first one comes from the store, because relays authorize their peers by it."""
-    client, roster_hash = shared.client, shared.head.response.roster_hash
+def _compute_poll_interval(parameters: Parameters) -> float:
+    """Return the interval at which a bank's polls take a tenth of `downlink_bytes_per_second`."""
+    polled_size = parameters.max_trainers_per_bank * _POLL_RESPONSE_SIZE
+    return min(10 * polled_size / parameters.downlink_bytes_per_second, _MAX_POLL_INTERVAL_SECONDS)
+
+
+async def follow_roster(shared: SharedState, relay: Relay | None, confirmed: asyncio.Event) -> None:
+    """Apply each new roster. Set `confirmed` once the rosters that a majority of the replicas name were applied.
+
+    The first one comes from the store, because relays authorize their peers by it.
+    """
+    client, confirmation_time = shared.client, 0.0
 
     async def fetch_roster() -> None:
         try:
@@ -62,11 +79,19 @@ async def follow_roster(shared: SharedState, relay: Relay | None) -> None:
             raise _convert_missing_blob(error) from error
 
     while True:
-        await shared.call_store("roster", fetch_roster)
-        await shared.save_record(replica_urls=client.roster_urls)
-        shared.notify_change()
-        await shared.wait_until(lambda: shared.head.response.roster_hash != roster_hash)  # noqa: B023
         roster_hash = shared.head.response.roster_hash
+        await shared.call_store("roster", fetch_roster)
+        if time.monotonic() >= confirmation_time:
+            confirmation_time = time.monotonic() + add_jitter(ROSTER_CONFIRMATION_SECONDS)
+            for other_hash in await client.collect_roster_hashes() - {roster_hash}:
+                with contextlib.suppress(VolaryError):
+                    await client.follow_roster(other_hash)
+        await shared.save_record(replica_list=client.replica_list)
+        confirmed.set()
+        shared.notify_change()
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(confirmation_time - time.monotonic()):
+                await shared.wait_until(lambda: shared.head.response.roster_hash != roster_hash)  # noqa: B023
 
 
 class ModelFollower:
@@ -81,6 +106,7 @@ class ModelFollower:
         checkpoint_interval: float,
         reporter: HoldoutReporter,
     ) -> None:
+        self.is_catching_up = False
         self._shared = shared
         self._relay = relay
         self._model = model
@@ -91,6 +117,8 @@ class ModelFollower:
         self._checkpoint_time = time.monotonic()
         self._has_unsaved_changes = False
         self._applied_version = -1
+        resume_version = shared.directory.resume_version
+        self._resume_version = shared.head.head.version if resume_version is None else resume_version
 
     async def run(self) -> None:
         shared = self._shared
@@ -123,9 +151,10 @@ class ModelFollower:
         route = await plan_route(self._shared.client, self._model, head, head.head.version, fetch_cached_chunk)
         total_size = route.size
         due_version = self._reporter.select_version([manifest for _, manifest in route.steps])
+        self.is_catching_up = total_size > _CATCH_UP_SECONDS * head.response.parameters.downlink_bytes_per_second
         if self._relay is not None:
-            downlink_rate = head.response.parameters.downlink_bytes_per_second
-            self._relay.is_catching_up = total_size > _CATCH_UP_SECONDS * downlink_rate
+            self._relay.is_catching_up = self.is_catching_up
+        await self._save_max_version((route.start or route.steps[0])[0].version)
         with show_progress(f"Downloading version {head.head.version}") as report_progress:
             async with contextlib.aclosing(follow_route(self._model, route, self._fetch_blob)) as transferred_sizes:
                 async for transferred_size in transferred_sizes:
@@ -134,14 +163,22 @@ class ModelFollower:
                     if (position := self._model.position) is not None and position.version > self._applied_version:
                         self._applied_version = position.version
                         self._shared.emit_event(AppliedEvent(position.version, position.hash))
+                        await self._save_max_version(min(position.version + 1, head.head.version))
                         if position.version == due_version:
                             await asyncio.to_thread(self._reporter.copy_version, position.version, self._model.values)
                     self._shared.clear_outage("download")
                     self._shared.notify_change()
                     if time.monotonic() - self._checkpoint_time >= self._checkpoint_interval:
                         await asyncio.to_thread(self.save_checkpoint)
+        self.is_catching_up = False
         if route.chunks:
             await asyncio.to_thread(self.save_checkpoint)
+
+    async def _save_max_version(self, next_version: int) -> None:
+        """During a catch-up, record a version before it is applied, so that a restart need not wait for the head."""
+        version = max(next_version, self._applied_version, self._resume_version) if self.is_catching_up else None
+        if version != self._shared.directory.record.max_model_version:
+            await self._shared.save_record(max_model_version=version)
 
     async def _fetch_blob(self, kind: BlobKind, name: str, size: int) -> bytes:
         if name in self._deltas.names and (cached := await asyncio.to_thread(self._deltas.load_delta, name)):

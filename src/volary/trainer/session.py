@@ -6,11 +6,11 @@ import threading
 import time
 from collections.abc import Callable
 
-import uvloop
-
 from volary.client.download import LocalModel, fetch_genesis
 from volary.client.relay import Relay
+from volary.client.replica_list import ReplicaList
 from volary.client.store_client import StoreClient
+from volary.event_loop import create_event_loop
 from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError, UnavailableError, VolaryError
 from volary.trainer.config import TrainerConfig
 from volary.trainer.evaluation import HoldoutReporter
@@ -49,7 +49,7 @@ class Session:
 
     def start(self, parameters: ParameterAdapter) -> None:
         """Return once the store has answered and `parameters` has the consortium's layout."""
-        self._loop = uvloop.new_event_loop()
+        self._loop = create_event_loop()
         self._thread = threading.Thread(target=self._run_thread, args=(parameters,), name="volary", daemon=True)
         self._thread.start()
         try:
@@ -127,13 +127,13 @@ class Session:
                 shared, relay, self.model, file, config.checkpoint_interval_seconds, self._reporter
             )
             async with asyncio.TaskGroup() as group:
-                group.create_task(follow_head(shared))
-                group.create_task(follow_roster(shared, relay))
+                group.create_task(follow_head(shared, self._follower))
+                group.create_task(follow_roster(shared, relay, roster_confirmed := asyncio.Event()))
                 group.create_task(follow_starvation(shared))
                 group.create_task(self._follower.run())
                 group.create_task(self._reporter.send_reports(shared))
+                await roster_confirmed.wait()
                 group.create_task(UpdateSender(shared, relay, self.model.layout, self._has_custom_encoder).run())
-                await shared.wait_until(lambda: relay is None or shared.client.roster)
                 self._is_connected = True
                 shared.notify_change()
 
@@ -144,6 +144,9 @@ class Session:
             raise InputError(f"state_directory {shared.directory.path} belongs to another consortium")
         await shared.save_record(genesis_hash=head.manifest.genesis_hash)
         shared.head, shared.last_sequence = head, head.response.last_sequence
+        if head.response.last_sequence > shared.directory.get_last_sequence(shared.outbox):
+            # The directory is an old copy, so a later version than `resume_version` may have been loaded.
+            shared.directory.resume_version = None
         shared.emit_event(ReadEvent(head.head.version, head.head.hash, head.head.epoch))
 
     def _explain_error(self, error: BaseException) -> BaseException:
@@ -163,5 +166,6 @@ def _create_client(config: TrainerConfig, directory: StateDirectory) -> StoreCli
         client = StoreClient(config, timeout, directory.record.witness)
     except IntegrityError as error:
         raise InputError(f"state_directory {directory.path} belongs to another consortium: {error}") from error
-    client.replace_roster_urls(directory.record.replica_urls)
+    record = directory.record
+    client.replace_replica_list(record.replica_list or ReplicaList(urls=frozenset(record.replica_urls)))
     return client

@@ -11,12 +11,13 @@ import msgspec
 import numpy as np
 
 from volary.client.download import LocalModel, Position
+from volary.client.replica_list import ReplicaList
 from volary.codec.layout import FloatArray, Layout
 from volary.files import TEMPORARY_SUFFIX, create_directory, sync_directory, write_file_atomically
 from volary.protocol.chain import Genesis
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
 from volary.protocol.errors import InputError, IntegrityError
-from volary.protocol.messages import Witness
+from volary.protocol.messages import Acknowledgement, Head, Witness
 from volary.protocol.roster import Signed
 from volary.protocol.update import UpdateHeader, compute_update_id, decode_envelope, encode_envelope
 
@@ -33,7 +34,16 @@ class TrainerRecord(msgspec.Struct, frozen=True):
     genesis_hash: str | None = None
     witness: Witness = Witness()
     replica_urls: tuple[str, ...] = ()
-    """From the newest roster, so that a restart finds the store after the configured replicas were replaced."""
+    """Releases up to 0.5.0 saved only this part of `replica_list`."""
+    replica_list: ReplicaList | None = None
+    max_model_version: int | None = None
+    """No later model was applied. None: no model later than the witness's head."""
+
+
+def _get_max_model_version(record: TrainerRecord) -> int | None:
+    if record.max_model_version is not None or record.witness.head is None:
+        return record.max_model_version
+    return decode_object(record.witness.head.body, Head).version
 
 
 @dataclass(frozen=True, slots=True)
@@ -98,6 +108,8 @@ class StateDirectory:
         try:
             self._acquire_lock()
             self.record = self._load_record(member_id)
+            self.resume_version = _get_max_model_version(self.record)
+            """An earlier process may have loaded this version, so no lower one may be loaded. None: unknown."""
         except BaseException:
             self.close()
             raise
@@ -111,6 +123,12 @@ class StateDirectory:
         if record != self.record:
             write_file_atomically(self.path / "record", encode_object(record))
             self.record = record
+
+    def get_last_sequence(self, outbox: Update | None) -> int:
+        """Return the highest sequence number that this directory has sent."""
+        signed = self.record.witness.acknowledgement
+        acknowledged_sequence = decode_object(signed.body, Acknowledgement).sequence if signed else 0
+        return max(acknowledged_sequence, outbox.header.sequence if outbox else 0)
 
     def append_acknowledgement(self, acknowledgement: Signed) -> None:
         """Append one line to the log that `volary audit` checks, after ending a line that a crash cut short."""
@@ -174,7 +192,7 @@ class StateDirectory:
         except FileNotFoundError:
             return TrainerRecord(member_id)
         except (OSError, IntegrityError) as error:
-            raise InputError(f"{path}: {error}; delete the file to start without the last signed head") from error
+            raise InputError(f"{path}: {error}; move the file away to start without the last signed head") from error
         if record.member_id != member_id:
             raise InputError(f"state_directory {self.path} belongs to {record.member_id}, not to {member_id}")
         return record

@@ -27,6 +27,7 @@ from volary.trainer.state import StateDirectory, create_update
 
 logger = logging.getLogger(__name__)
 
+RESUME_TIMEOUT_SECONDS = 5.0
 _CLOSE_TIMEOUT_SECONDS = 5.0
 
 
@@ -164,6 +165,17 @@ class Trainer(BaseTrainer):
             session.shared.is_model_requested = True
             session.notify_change()
         return session.wait_until(predicate, timeout, needs_store=needs_store)
+
+    def _select_first_version(self, head_version: int) -> int:
+        """A restarted trainer that is far behind resumes at the version that it had, since commits may depend on it."""
+        model, resume_version = self._session.model, self._session.shared.directory.resume_version
+
+        def has_head() -> bool:
+            return (position := model.position) is not None and position.version >= head_version
+
+        if resume_version is None or self._wait_until(has_head, RESUME_TIMEOUT_SECONDS):
+            return head_version
+        return min(resume_version, head_version)
 
     def _queue_update(self, base_version: int, payload: bytes) -> str:
         shared = self._session.shared

@@ -182,6 +182,7 @@ class ChainEntry(msgspec.Struct, frozen=True):
     model_hash: str | None = None
     """Of version 0 with every delta up to this version applied."""
     deferred_ids: tuple[str, ...] = ()
+    delta_size: int = 0
 
     @property
     def updates(self) -> tuple[MergedEntry | RejectedEntry, ...]:
@@ -195,7 +196,15 @@ def create_chain_entry(
     rejected = tuple(RejectedEntry(u.update_id, u.trainer, u.reason) for u in record.rejected)
     deferred_ids = (manifest.seal.deferred_ids or ()) if manifest.seal else ()
     return ChainEntry(
-        manifest.version, version_hash, manifest.parent, read_time, merged, rejected, model_hash, deferred_ids
+        manifest.version,
+        version_hash,
+        manifest.parent,
+        read_time,
+        merged,
+        rejected,
+        model_hash,
+        deferred_ids,
+        manifest.delta_size,
     )
 
 

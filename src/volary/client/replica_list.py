@@ -1,0 +1,38 @@
+"""What the rosters that a client has seen say about the replicas. No I/O."""
+
+from collections.abc import Set
+
+import msgspec
+
+from volary.protocol.roster import Role, Roster
+
+
+class ReplicaList(msgspec.Struct, frozen=True):
+    """A trainer saves it, so that a restart brings back neither a removed replica nor an older roster."""
+
+    roster_number: int = -1
+    urls: frozenset[str] = frozenset()
+    fingerprints: frozenset[str] = frozenset()
+    removed_urls: frozenset[str] = frozenset()
+    revoked_fingerprints: frozenset[str] = frozenset()
+
+    def apply_roster(self, roster: Roster) -> "ReplicaList":
+        if roster.number < self.roster_number:
+            return self
+        replicas = roster.select_members(Role.REPLICA).values()
+        urls = frozenset(member.url for member in replicas if member.url)
+        fingerprints = frozenset(fingerprint for member in replicas for fingerprint in member.fingerprints)
+        revoked_fingerprints = (self.revoked_fingerprints | self.fingerprints) - fingerprints
+        return ReplicaList(
+            roster.number, urls, fingerprints, (self.removed_urls | self.urls) - urls, revoked_fingerprints
+        )
+
+    def select_urls(self, configured_urls: Set[str]) -> tuple[Set[str], Set[str]]:
+        """Return the preferred URLs and the fallback URLs. A configured URL is dropped only if a roster listed it.
+
+        If no roster listed any configured URL, those are taken to be forwarders, and are preferred.
+        """
+        unlisted_urls = configured_urls - self.urls - self.removed_urls
+        if unlisted_urls == configured_urls:
+            return unlisted_urls, self.urls
+        return unlisted_urls | self.urls, frozenset()

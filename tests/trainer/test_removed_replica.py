@@ -1,0 +1,55 @@
+"""A removed replica that keeps serving its last roster receives no update."""
+
+import dataclasses
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from tests.support.cluster import run_cluster
+from tests.support.trainers import SINGLE_UPDATE, RecordedTrainer, change_roster
+from volary.client.failover import ReplicaSet
+from volary.identity.pem import load_authority
+from volary.identity.provisioning import provision_member
+from volary.protocol.messages import UpdateState
+
+
+def move_replica(cluster):
+    """Give the replica a new URL and certificate. Replica 0 then runs with the old ones, on a copy of its data."""
+    old_config, spec = cluster.configs[0], dataclasses.replace(cluster.replica_specs[0], url=cluster.reserve_url())
+    cluster.call(cluster.stop_replica(0))
+    old_directory = shutil.copytree(old_config.data_directory, cluster.directory / "old")
+    cluster.call(cluster.start_replicas(0))
+    new_directory = shutil.copytree(cluster.consortium.directory, cluster.directory / "new")
+    credentials, member = provision_member(new_directory, load_authority(new_directory), spec)
+    members = cluster.consortium.roster.members | {spec.member_id: member}
+    cluster.call(change_roster(cluster, lambda roster: replace(roster, members=members)))
+    cluster.call(cluster.stop_replica(0))
+    new_config = replace(cluster.create_store_config(spec), credentials=credentials)
+    cluster.configs = [replace(old_config, data_directory=old_directory), new_config]
+    cluster.call(cluster.start_replicas(0, 1))
+    return spec.url
+
+
+@pytest.mark.parametrize("has_state", [False, True])
+def test_trainer_that_prefers_a_removed_replica_submits_to_a_current_one(tmp_path, monkeypatch, has_state):
+    with run_cluster(tmp_path, parameters=SINGLE_UPDATE) as cluster:
+        (old_url,) = cluster.urls
+        if has_state:
+            with RecordedTrainer(cluster) as trainer:
+                trainer.synchronize()
+        new_url = move_replica(cluster)
+        rank_endpoints = ReplicaSet.rank_endpoints
+
+        def prefer_old_url(*arguments):
+            return sorted(rank_endpoints(*arguments), key=lambda item: (item.penalty_end, item.url != old_url))
+
+        monkeypatch.setattr(ReplicaSet, "rank_endpoints", prefer_old_url)
+        for _ in range(2):
+            with RecordedTrainer(cluster, replica_urls=(old_url, new_url)) as trainer:
+                trainer.synchronize()
+                trainer.flat += 1
+                trainer.submit()
+                assert trainer.flush(30).state is UpdateState.MERGED
+                assert trainer._session.shared.client.replicas.urls == (new_url,)
+        assert [cluster.replicas[index].ledger.view.head.version for index in (0, 1)] == [0, 2]
