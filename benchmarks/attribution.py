@@ -100,6 +100,7 @@ def main():
     parser.add_argument("--seeds", type=int, nargs="+", default=[0, 1, 2])
     parser.add_argument("--bank-count", type=int, default=10)
     parser.add_argument("--trainers-per-bank", type=int, default=3)
+    parser.add_argument("--buffer-size", type=int)
     parser.add_argument("--duration-seconds", type=float, default=2400.0)
     options = vars(parser.parse_args())
     for seed in options.pop("seeds"):

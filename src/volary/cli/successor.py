@@ -46,9 +46,9 @@ def create_successor_model(
     typer.echo(f"Created model {name}. Each bank copies {plan.output_directory}/BANK/* to the directory of its keys.")
     for member_id in roster.select_members(Role.ADMIN):
         typer.echo(f"{member_id} (admin): {paths[member_id]}")
-    for member_id, member in roster.select_members(Role.REPLICA).items():
+    for member_id in roster.select_members(Role.REPLICA):
         file_name = paths[member_id].name
-        typer.echo(f"{member_id} ({member.url}): volary store init {file_name} && volary store run {file_name}")
+        typer.echo(f"{member_id} (replica): volary store init {file_name} && volary store run {file_name}")
 
 
 def _load_warm_start(export: Path, schema: Path | None, model: Path | None) -> InitialModel:
