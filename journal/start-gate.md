@@ -57,7 +57,7 @@ The reader is Python with `google-crc32c`, and reads only the last segment that 
 ## Rejoin
 
 The joining member requests each step (remove ID, add learner, promote ID) from a serving peer. A single "rejoin me"
-request would be simpler, but a delayed duplicate would remove the healthy successor. The directory is deleted only
+request would be simpler, but a delayed duplicate would remove the healthy successor. The directory is moved aside only
 after the removal has committed, so a false suspicion cannot destroy the last copy.
 
 - `--strict-reconfig-check` is off. It refuses a learner while another member is down, and its 5 s health interval was
@@ -89,6 +89,21 @@ up. The promoting peer now removes unlisted voters first.
 **Failure:** the first version passed `--force-new-cluster` and lost the last acknowledged write in its first test. etcd
 drops the entries above the commit index in its log, and writes that index lazily. `volary etcd trust` now appends a
 record that commits the whole log.
+
+**Failure:** the newest log can be a learner's. `--force-new-cluster` removes the voters without promoting it, writes
+those entries, and panics with "removed all voters" at every later start. The procedure had by then told the operator to
+delete the other logs.
+
+| Option | Result |
+|---|---|
+| Refuse a learner | Needs the membership from etcd's snapshots, and the learner may hold the only copy |
+| Export the keys into a new cluster | Not built: the ledger stores revisions as cuts, and an import renumbers them |
+| Append a promotion entry to the log first | Chosen. For a voter, etcd rejects the entry and continues |
+
+etcd's changelog has three more faults of this flag since 3.5.22, so the command no longer relies on it working. It runs
+on a copy, which must commit a write as the only member, also after a restart. The other replicas are distrusted instead
+of deleted, and every rejoin moves the old files aside. An interrupted rejoin must not overwrite those with its own
+partial log, hence the two names `retired/` and `previous/`.
 
 Starting automatically from the newest suspect log was rejected: it can fork the chain.
 
