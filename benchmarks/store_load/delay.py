@@ -4,7 +4,6 @@ import contextlib
 import fcntl
 import multiprocessing
 import os
-import select
 import struct
 import time
 from collections import deque
@@ -17,14 +16,19 @@ TUNSETIFF, TUNSETOFFLOAD = 0x400454CA, 0x400454D0
 IFF_TUN, IFF_NO_PI, IFF_VNET_HDR = 0x1, 0x1000, 0x4000
 TUN_F_CSUM, TUN_F_TSO4 = 0x1, 0x2
 MAX_PACKET_SIZE = 2**16 + 64
+TICK_SECONDS = 0.001
 FIRST_ROUTING_TABLE = 100
 
 
 def forward_packets(descriptor, delay_seconds):
     queue = deque()
+    os.set_blocking(descriptor, False)
     while True:
-        if select.select([descriptor], [], [], max(0, queue[0][0] - time.monotonic()) if queue else None)[0]:
-            queue.append((time.monotonic() + delay_seconds, os.read(descriptor, MAX_PACKET_SIZE)))
+        time.sleep(TICK_SECONDS)
+        due_time = time.monotonic() + delay_seconds - TICK_SECONDS
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                queue.append((due_time, os.read(descriptor, MAX_PACKET_SIZE)))
         while queue and queue[0][0] <= time.monotonic():
             os.write(descriptor, queue.popleft()[1])
 

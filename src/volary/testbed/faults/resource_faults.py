@@ -15,8 +15,8 @@ from volary.testbed.network import SITE_INTERFACE, ShapedNetwork, format_rate_li
 _SLOW_LINK_MBPS = 0.5
 _SLOW_CONNECTION_RATE = "64kbit"
 _CONNECTION_CLASS_COUNT = 256
-_RUNNING_SECONDS = 0.01
-_STOPPED_SECONDS = 0.19
+_RUNNING_SECONDS = 0.02
+_STOPPED_SECONDS = 0.18
 
 
 async def run_misusing_trainer(fault: Fault) -> str:
@@ -31,7 +31,7 @@ async def run_misusing_trainer(fault: Fault) -> str:
 
 
 async def throttle_replica(fault: Fault) -> str:
-    """Let the replica, its etcd and its step process run for a twentieth of the time, as a CPU quota does."""
+    """Let the replica, its etcd and its step process run for a tenth of the time, as a CPU quota does."""
     fault.record_start()
     async with hold_paused(fault) as process_id:
         process, stop_count = fault.node.process, 1
