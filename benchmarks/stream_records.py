@@ -1,4 +1,4 @@
-"""Measure peak memory and time of sampling a large file, as `volary train` does, and of `volary evaluate`.
+"""Measure peak memory and time of sampling and refreshing large data, as `volary train` does, and of `volary evaluate`.
 
 Usage: python benchmarks/stream_records.py DIRECTORY [--record-count 40000000] [--format parquet|csv]
 
@@ -23,6 +23,7 @@ from volary.fraud.model.network import FraudModel, design_model
 from volary.testbed.synthetic import create_generator
 
 PART_ROW_COUNT = 1_000_000
+ADDED_ROW_COUNT = 100_000
 GENERATOR = create_generator(seed=0, bank_count=8)
 
 
@@ -38,9 +39,25 @@ def write_records(path, record_count):
 
 def sample_twice(path):
     """The peak of a trainer: it holds one sample while it draws the next."""
-    data = LocalData(DataConfig(path=path), GENERATOR.schema, np.random.default_rng(0))
-    samples = [data.draw_sample(), data.draw_sample()]
-    print(f"each sample holds {len(samples[0].training)} of {samples[0].training_record_count} training records")
+    data = LocalData(DataConfig(path=path.with_stem(f"{path.stem}*")), GENERATOR.schema, np.random.default_rng(0))
+    sample = data.draw_sample()
+    data.resample_files()
+    sample = data.draw_sample()
+    print(f"each sample holds {len(sample.training)} of {sample.training_record_count} training records")
+
+    def measure_refresh(name):
+        start_time = time.monotonic()
+        data.detect_change()
+        record_count = data.draw_sample().training_record_count
+        print(f"{name} a file: {record_count} training records after {time.monotonic() - start_time:.1f} s")
+
+    added_path = path.with_stem(f"{path.stem}_added")
+    try:
+        write_records(added_path, ADDED_ROW_COUNT)
+        measure_refresh("adding")
+    finally:
+        added_path.unlink(missing_ok=True)
+    measure_refresh("removing")
 
 
 def measure_command(name, *arguments):

@@ -39,6 +39,7 @@ def read_column(directory, schema, values, options=None, **writer_options):
         (CATEGORY, np.array([0.1, 2**24], np.float32), ["0.1", str(2**24)]),
         (CATEGORY, np.array([0.1, 742], np.float16), ["0.1", "742"]),
         (CATEGORY, pa.array([2**64 - 1, None], pa.uint64()), [str(2**64 - 1), r"\N"]),
+        (CATEGORY, pa.array([742, 10**19 - 1, None], pa.decimal128(20, 0)), ["0742", "9" * 19, ""]),
         (CATEGORY, pa.array([-128], pa.int8()), ["-128"]),
         (CATEGORY, [True, False, True, None], ["t", "f", "TRUE", ""]),
         (CATEGORY, pa.array([b"DE\0", "é ".encode()], pa.binary(3)), ["de", "É"]),

@@ -10,6 +10,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+import numpy as np
+
 from tests.support.etcd import find_etcd
 from volary.testbed.network import Network
 
@@ -64,4 +66,9 @@ def test_walkthrough_trains_a_model_that_passes_the_audit(tmp_path):
     assert read_figures("Acknowledgements")[0] > 0 and read_figures("Recomputed")[1] > 0
     assert re.search("^Verified .* as signed by north/store$", output, re.MULTILINE)
     assert re.search("^(merged into|rejected in) version", output, re.MULTILINE)
-    assert len((tmp_path / "scores.csv").read_text().splitlines()) == 20_001
+    assert "the data was refreshed" in output
+    rows = np.loadtxt(tmp_path / "scores.csv", delimiter=",", skiprows=1)
+    assert len(rows) == 20_000
+    for label in ("Python", "ONNX"):
+        prediction = re.search(rf"^{label} (\S+) (\S+)$", output, re.MULTILINE).groups()
+        np.testing.assert_allclose(np.array(prediction, float), rows[0, 1:], atol=1e-4)

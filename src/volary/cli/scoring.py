@@ -38,7 +38,7 @@ MultilineOption = Annotated[
     bool, typer.Option("--allow-multiline-fields", help="Accept a quoted field whose lines look like rows.")
 ]
 TimestampFormatOption = Annotated[
-    str | None, typer.Option(help="strptime format, unix_s, unix_ms, unix_us or unix_ns, for ambiguous timestamps.")
+    str | None, typer.Option(help="For ambiguous timestamps: a strptime format, unix_{s,ms,us,ns} or spreadsheet.")
 ]
 
 _OUTPUT_ROW_COUNT = 65_536
@@ -66,6 +66,8 @@ def guard_output(output_path: Path, model_path: Path, data_path: Path | None = N
     """Refuse to overwrite an input, and report a failed write as InputError."""
     input_paths = [model_path, *(file.path for file in (list_files(data_path) if data_path else ()))]
     try:
+        if output_path.is_dir():
+            raise InputError(f"the output {output_path} is a directory")
         if output_path.exists() and any(map(output_path.samefile, input_paths)):
             raise InputError(f"the output {output_path} would overwrite an input file")
         yield

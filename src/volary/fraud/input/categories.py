@@ -10,6 +10,7 @@ from uuid import UUID
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from numpy.typing import DTypeLike, NDArray
 
 from volary.fraud.input.columns import BOOLEAN_LETTERS, BOOLEAN_WORDS, MISSING_TEXTS, CellError, reject_cells, to_numpy
@@ -106,7 +107,16 @@ def _map_distinct_values(values: pa.Array, convert: Callable[[Any], int], result
     return np.array(results, result_type).take(indices)
 
 
+def _cast_codes(texts: pa.Array) -> pa.Array:
+    """Return `texts` as integers if all are digits or empty, which saves a Python call per value, else unchanged."""
+    codes = pc.if_else(pc.equal(texts, ""), None, texts)
+    is_code = pc.and_(pc.ascii_is_decimal(codes), pc.less(pc.binary_length(codes), _MAX_KEY_DIGIT_COUNT))
+    return codes.cast(pa.uint64()) if pc.all(is_code).as_py() else texts
+
+
 def convert_categories(values: pa.Array, schema: FeatureSchema, is_csv: bool) -> NDArray[np.uint64]:
+    if values.type == pa.string():
+        values = _cast_codes(values)
     if pa.types.is_integer(values.type):
         keys = to_numpy(values.fill_null(0)).astype(np.uint64)
         return np.where(to_numpy(values.is_null()), MISSING_CATEGORY_KEY, keys)

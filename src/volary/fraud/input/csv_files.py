@@ -20,7 +20,7 @@ from volary.fraud.input.options import ReadOptions
 from volary.fraud.input.schema import normalize_column_name
 from volary.protocol.errors import InputError
 
-_CODECS = {".gz": "gzip", ".gzip": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
+CODECS = {".gz": "gzip", ".gzip": "gzip", ".bz2": "bz2", ".zst": "zstd", ".zstd": "zstd", ".lz4": "lz4", ".xz": "xz"}
 _DELIMITERS = ",;\t|"
 _MAX_HEADER_ROW = 50
 _HEADER_CHARACTER_COUNT = 100_000
@@ -40,9 +40,10 @@ class CsvFile:
         self._find_header(expected_columns)
 
     def _open_text(self) -> TextIO:
-        suffix = self._path.suffix.lower()
-        stream = lzma.open(self._path) if suffix == ".xz" else pa.input_stream(self._path, _CODECS.get(suffix))  # noqa: SIM115
-        return io.TextIOWrapper(stream, self._options.encoding, newline="")
+        codec = CODECS.get(self._path.suffix.lower())
+        if codec == "xz":  # pyarrow lacks this codec.
+            return lzma.open(self._path, "rt", encoding=self._options.encoding, newline="")
+        return io.TextIOWrapper(pa.input_stream(self._path, codec), self._options.encoding, newline="")
 
     def _find_header(self, expected_columns: Collection[str]) -> None:
         with self._open_text() as file:

@@ -11,7 +11,7 @@ from volary.protocol.errors import InputError
 
 _IGNORED_NAME_PATTERN = re.compile(r"\..*|_[^=]*|.*(\.(crc|tmp|part|partial|filepart|_COPYING_)|_\$folder\$|~)")
 """Hidden files, the markers and staging directories of Spark and Hadoop, and incomplete transfers."""
-_TRANSACTION_LOGS = {"_delta_log": "Delta Lake", ".hoodie": "Hudi"}
+_TRANSACTION_LOGS = {"_delta_log": "Delta Lake", ".hoodie": "Hudi", "metadata/*.metadata.json": "Iceberg"}
 _NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
 
 
@@ -78,9 +78,9 @@ def _walk_tree(path: Path, visited: set[Path]) -> Iterator[Path]:
 
 
 def _reject_transaction_log(directory: Path) -> None:
-    for name, table_format in _TRANSACTION_LOGS.items():
-        if (directory / name).is_dir():
+    for pattern, table_format in _TRANSACTION_LOGS.items():
+        if any(directory.glob(pattern)):
             raise InputError(
-                f"{directory}: this is a {table_format} table, whose files include deleted and superseded records;"
+                f"{directory}: the files of this {table_format} table include deleted and superseded records;"
                 " export it as plain Parquet"
             )

@@ -16,7 +16,7 @@ import pyarrow as pa
 import pyarrow.parquet
 
 from volary.fraud.input.columns import RawBatch
-from volary.fraud.input.csv_files import CsvFile
+from volary.fraud.input.csv_files import CODECS, CsvFile
 from volary.fraud.input.discovery import parse_partitions
 from volary.fraud.input.options import ReadOptions
 from volary.fraud.input.schema import normalize_column_name
@@ -53,15 +53,13 @@ _BUFFER_SIZE = 256 << 10
 class ParquetFile:
     def __init__(self, path: Path) -> None:
         self._path = path
-        self._metadata = pyarrow.parquet.read_metadata(path)
-        self.column_names: list[str] = self._metadata.schema.to_arrow_schema().names
+        self.column_names: list[str] = pyarrow.parquet.read_schema(path).names
 
     def read_batches(self, indices: dict[str, int]) -> Iterator[RawBatch]:
         names = {column: self.column_names[index] for column, index in indices.items()}
         row_count = 0
         with pyarrow.parquet.ParquetFile(
             self._path,
-            metadata=self._metadata,
             buffer_size=_BUFFER_SIZE,
             pre_buffer=False,
             page_checksum_verification=True,
@@ -71,10 +69,8 @@ class ParquetFile:
                 columns = {column: self._decode_column(name, batch[name]) for column, name in names.items()}
                 yield RawBatch(columns, row_count + 1 + np.arange(len(batch)))
                 row_count += len(batch)
-        if row_count != self._metadata.num_rows:
-            raise InputError(
-                f"{self._path}: the file is damaged: {row_count} of {self._metadata.num_rows} rows were read"
-            )
+            if row_count != (expected_count := file.metadata.num_rows):
+                raise InputError(f"{self._path}: the file is damaged: {row_count} of {expected_count} rows were read")
 
     def _decode_column(self, name: str, values: pa.Array) -> pa.Array:
         try:
@@ -149,7 +145,8 @@ def _detect_parquet(path: Path) -> bool:
     if start.startswith(_PARQUET_MAGIC):
         return True
     formats = [name for magic, name in _UNSUPPORTED_FORMATS.items() if start.startswith(magic)]
-    formats += [f"a {name} file" for name in path.suffixes[-2:] if name.lower() in _UNSUPPORTED_SUFFIXES]
+    if (format_suffix := Path(path.stem).suffix.lower() if suffix in CODECS else suffix) in _UNSUPPORTED_SUFFIXES:
+        formats.append(f"a {format_suffix} file")
     if formats and suffix != ".parquet":
         raise InputError(f"{path}: this is {formats[0]}; save the table as CSV or Parquet")
     for magic, expected_suffix in _COMPRESSION_MAGICS.items():

@@ -55,6 +55,8 @@ def load_model(path: Path) -> tuple[FraudModel, int | None]:
 
 
 def load_model_with_metadata(path: Path) -> tuple[FraudModel, dict[str, str]]:
+    if path.is_dir():
+        raise InputError(f"{path} is a directory, expected a safetensors file written by `volary export`")
     try:
         with safetensors.safe_open(path, "numpy") as file:
             metadata = file.metadata() or {}

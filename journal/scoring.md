@@ -1,0 +1,39 @@
+# Scoring in an authorization path
+
+One record took 0.56 s through the command line, and the mean sigmoid of the score was 3 to 15 times the fraud rate.
+
+## Calibration
+
+The first guess was Platt scaling, since the training loss shifts the log odds by constants. It is the worst option:
+the margin and the lowest score make the relation non-linear, so its error hardly falls with more data.
+
+Expected calibration error in percent, over 8 bins and 200,000 new records, as the mean of 4 fits. The columns give the
+holdout's record count, and each cell lists `clusters`, `rules`, `profiles` and `journeys` at seed 0.
+
+| Method | 2,000 | 10,000 | 50,000 |
+|---|---|---|---|
+| Platt scaling | 0.56, 0.48, 0.50, 0.33 | 0.56, 0.39, 0.38, 0.31 | 0.55, 0.38, 0.34, 0.24 |
+| Logistic spline with 3 knots | 0.40, 0.35, 0.29, 0.19 | 0.26, 0.15, 0.14, 0.13 | 0.19, 0.08, 0.08, 0.08 |
+| Isotonic, interpolated | 0.45, 0.26, 0.41, 0.37 | 0.16, 0.16, 0.16, 0.22 | 0.09, 0.07, 0.08, 0.08 |
+
+Isotonic regression was chosen. It matches the spline on large holdouts, is monotonic, and has no knots or penalty to
+tune. The trial added half a fraud to every block, which raised the mean by up to 14% at 2,000 records. The final
+version adjusts only the first and the last block.
+
+## One record
+
+Column kernels cost about 0.7 ms for one text value, mostly to compile patterns. Category normalization therefore became
+a Python function of one value, which files apply to their distinct values. Timestamps share their patterns and
+arithmetic between both paths. Only formatted numbers still use the kernels. A record takes 0.12 ms, also at 50M
+parameters.
+
+## ONNX inputs
+
+| Option | Outcome |
+|---|---|
+| Encoded features and embedding rows | Every caller would reimplement scaling, asinh and the hash |
+| Strings | ONNX cannot read a string's bytes. A vocabulary would score unseen values differently from `volary score` |
+| Unscaled numbers and 64-bit keys | Chosen. Only text needs code outside the graph |
+
+The export runs onnxruntime on 1,000 generated records before it writes, so a model format that the graph builder does
+not know fails instead of giving other scores. The largest difference on trained models was 3.1e-5.
