@@ -9,7 +9,7 @@ from aiohttp import web
 
 from volary.codec.snapshot import compress_chunk
 from volary.identity.certificates import Identity
-from volary.protocol.attribution import get_attribution_scope
+from volary.protocol.attribution import OPERATOR_ROLES, get_attribution_scope, is_public_chain_blob
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest, VersionRecord
 from volary.protocol.encoding import Count, decode_object
@@ -91,6 +91,8 @@ class ObjectApi:
                 data = await self.blobs.read_blob(path.kind, path.name)
             except BlobMissingError as error:
                 raise RefusalError(Reason.NOT_FOUND, str(error)) from error
+            if path.kind is BlobKind.CHAIN and caller.role not in OPERATOR_ROLES and not is_public_chain_blob(data):
+                raise RefusalError(Reason.ROLE_FORBIDDEN, f"role {caller.role} may not read a version's record")
             if not query.is_compressed:
                 return data
             return await asyncio.get_running_loop().run_in_executor(self._compressor, compress_chunk, data)
