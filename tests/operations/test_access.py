@@ -35,6 +35,7 @@ ALLOWED_ROLES = {
     ("PUT", "/v1/roster"): {Role.ADMIN},
     ("PUT", "/v1/pins/0"): {Role.ADMIN},
     ("DELETE", "/v1/pins/0"): {Role.ADMIN},
+    ("POST", "/v1/rollbacks"): {Role.ADMIN},
     ("POST", "/v1/recover"): {Role.ADMIN},
     ("POST", "/v1/seal"): {Role.AGGREGATOR},
     ("POST", "/v1/proposals"): {Role.AGGREGATOR},

@@ -14,6 +14,7 @@ NECESSARY_COMPARISONS = [
     *((transaction, key) for transaction in ("amend", "commit") for key in ("head", "seal", "control")),
     *(("roster", key) for key in ("roster", "control")),
     *(("pins", key) for key in ("pins", "head")),
+    *(("rollback", key) for key in ("head", "roster", "control", "pins")),
     ("control", "control"),
     ("create", "head"),
 ]
@@ -22,6 +23,8 @@ REDUNDANT_COMPARISONS = [
     ("submit", "head"),
     # The head moves only after a new seal, which the compare of the seal key detects.
     ("seal", "head"),
+    # No schedule writes an evaluation, whose candidates act as pins.
+    ("rollback", "evaluation"),
 ]
 
 
@@ -44,7 +47,7 @@ def test_no_schedule_violates_an_invariant(results):
 def test_schedules_contain_every_fault_and_outcome(results):
     counts = sum((result.counts for result in results), Counter())
     faults = ("crash", "timeout", "late_transaction", "stale_read", "lost_comparison", "retry", "unreferenced_deletion")
-    outcomes = ("merged", "stale", "revoked", "payload_unavailable", "buffer_discarded", "deferral")
+    outcomes = ("merged", "stale", "revoked", "payload_unavailable", "buffer_discarded", "deferral", "rolled_back")
     assert [name for name in (*faults, *outcomes) if counts[name] < 50] == []
 
 

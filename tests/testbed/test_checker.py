@@ -121,6 +121,8 @@ def test_violation_in_history_is_found(events, expected_codes):
         ({"parent": "h0"}, "chain_broken"),
         ({"version": 3}, "chain_broken"),
         ({"merged": ()}, "update_lost"),
+        ({"restored_version": 0}, "wrong_version"),
+        ({"restored_version": 0}, "undone_work_merged"),
         ({"rejected": (RejectedEntry("a1", "a/1", "stale"),)}, "update_repeated"),
         ({"rejected": (RejectedEntry("b2", "b/1", ""),)}, "reason_missing"),
         ({"rejected": (RejectedEntry("b2", "b/1", "payload_unavailable"),)}, "payload_lost"),

@@ -12,7 +12,7 @@ from volary.aggregation.interface import Rule, RuleInput, RuleOutput
 from volary.aggregation.kernels import UpdateBatch
 from volary.codec.layout import Layout
 from volary.protocol.admission import get_sealed_rejection_reason
-from volary.protocol.chain import Manifest, MergedUpdate, RejectedUpdate, Seal, VersionRecord
+from volary.protocol.chain import Manifest, MergedUpdate, RejectedUpdate, Seal, VersionRecord, encode_rollback_delta
 from volary.protocol.encoding import Buffer, compute_hash, encode_object
 from volary.protocol.errors import InputError, Reason
 from volary.protocol.roster import Role, Roster
@@ -102,7 +102,8 @@ def _read_payloads(
 
 def _apply_rule(inputs: StepInput, rule: Rule, entries: Sequence[BufferEntry], batch: UpdateBatch) -> RuleOutput:
     if not entries:
-        return RuleOutput(b"", np.zeros(0), inputs.parent_record.rule_state)
+        delta = encode_rollback_delta(inputs.seal.version) if inputs.seal.rollback else b""
+        return RuleOutput(delta, np.zeros(0), inputs.parent_record.rule_state)
     rule_input = RuleInput(
         batch=batch,
         payloads=[inputs.payloads[entry.update_id] for entry in entries],

@@ -5,7 +5,9 @@ from collections.abc import Sequence
 
 from volary.aggregation.step import RULE_VERSION
 from volary.aggregator.worker import FalseEntryError, compute_version
+from volary.client.download import download_version
 from volary.client.store_client import StoreClient
+from volary.codec.snapshot import describe_snapshot
 from volary.concurrency import map_concurrently
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest, VersionRecord
@@ -34,8 +36,32 @@ async def find_mismatch(client: StoreClient, encoded_manifest: bytes, thread_cou
     except (FalseEntryError, InputError) as error:
         return str(error)
     if recomputed == encoded_manifest:
-        return None
+        return await find_rollback_mismatch(client, manifest)
     return f"recomputation gives hash {compute_hash(recomputed)}, the chain has {compute_hash(encoded_manifest)}"
+
+
+async def find_rollback_mismatch(client: StoreClient, manifest: Manifest) -> str | None:
+    """Return how a rollback differs from the version that it names, whose parameters count while it is retained."""
+    if (rollback := manifest.rollback) is None:
+        return None
+    if not 0 <= rollback.version < manifest.version:
+        return f"it restores version {rollback.version}, which is not an earlier one"
+    if (await fetch_manifest(client, rollback.version)).record_hash != rollback.record_hash:
+        return f"its rule state is not that of version {rollback.version}"
+    try:
+        *_, model = await download_version(client, rollback.version)
+    except RefusalError as error:
+        if error.reason is not Reason.NOT_RETAINED:
+            raise
+        return None
+    if describe_snapshot(rollback.version, model).model_hash != rollback.model_hash:
+        return f"its parameters are not those of version {rollback.version}"
+    return None
+
+
+async def fetch_manifest(client: StoreClient, version: int) -> Manifest:
+    (encoded,) = await client.get_manifests(version, version)
+    return decode_object(encoded, Manifest)
 
 
 async def recompute_manifest(client: StoreClient, manifest: Manifest, thread_count: int = 4) -> bytes:

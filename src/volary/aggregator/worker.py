@@ -29,7 +29,8 @@ async def compute_version(buffer: SealedBuffer, read_blobs: BlobReader, thread_c
         raise UnavailableError(f"the seal needs rule version {seal.rule_version}, this release has {RULE_VERSION}")
     parent_data, roster_data = await read_blobs(BlobKind.CHAIN, [buffer.parent_hash, seal.roster_hash])
     parent, roster = decode_object(parent_data, Manifest), decode_roster(roster_data)
-    genesis_data, record_data = await read_blobs(BlobKind.CHAIN, [parent.genesis_hash, parent.record_hash])
+    record_hash = (seal.rollback or parent).record_hash
+    genesis_data, record_data = await read_blobs(BlobKind.CHAIN, [parent.genesis_hash, record_hash])
     update_ids = list_required_updates(buffer, roster)
     envelopes = await read_blobs(BlobKind.UPDATE, update_ids)
     updates = dict(zip(update_ids, map(decode_envelope, envelopes), strict=True))

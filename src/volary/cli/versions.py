@@ -1,4 +1,4 @@
-"""`volary export`, `pin`, `unpin` and `reset-evaluation`."""
+"""`volary export`, `pin`, `unpin`, `rollback` and `reset-evaluation`."""
 
 from pathlib import Path
 from typing import Annotated
@@ -20,8 +20,10 @@ from volary.client.progress import show_progress
 from volary.client.store_client import StoreClient
 from volary.operations.model_files import write_version
 from volary.operations.node_files import load_client_config
+from volary.operations.rollback import roll_back
 from volary.protocol.errors import InputError
 
+BestOption = Annotated[bool, typer.Option("--best", help="The best version on the banks' holdouts.")]
 VersionArgument = Annotated[int, typer.Argument(min=0)]
 
 
@@ -29,6 +31,7 @@ def register_commands(app: typer.Typer) -> None:
     app.command("export")(export_version)
     app.command("pin")(pin_version)
     app.command("unpin")(unpin_version)
+    app.command("rollback")(restore_version)
     app.command("reset-evaluation")(reset_evaluation)
 
 
@@ -36,7 +39,7 @@ def export_version(
     config: NodeConfigArgument,
     output: Annotated[Path, typer.Argument(help="The safetensors file to write.")],
     version: Annotated[int | None, typer.Option(min=0, help="Default: the head.")] = None,
-    best: Annotated[bool, typer.Option("--best", help="The best version on the banks' holdouts.")] = False,
+    best: BestOption = False,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
     """Download a retained version, verify it, and write it as safetensors."""
@@ -73,6 +76,24 @@ def unpin_version(
     """Let retention delete a pinned version."""
     run_with_client(load_admin_config(config), timeout, lambda client: client.unpin_version(version))
     typer.echo(f"Unpinned version {version}.")
+
+
+def restore_version(
+    config: AdminConfigArgument,
+    version: Annotated[int | None, typer.Argument(min=0)] = None,
+    best: BestOption = False,
+    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+) -> None:
+    """Give the next version the parameters of a retained one. Pending updates and trainers' unsent work are dropped."""
+    if best == (version is not None):
+        raise InputError("give either VERSION or --best")
+
+    async def restore(client: StoreClient) -> None:
+        restored_version = find_best_version(await client.get_status()) if version is None else version
+        new_version = await roll_back(client, restored_version)
+        typer.echo(f"Version {new_version} has the parameters of version {restored_version}.")
+
+    run_with_client(load_admin_config(config), timeout, restore)
 
 
 def reset_evaluation(config: AdminConfigArgument, timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS) -> None:

@@ -16,9 +16,9 @@ from volary.codec.snapshot import describe_snapshot, split_chunks
 from volary.codec.sparse import apply_delta
 from volary.concurrency import cancel_tasks
 from volary.protocol.blobs import BlobKind
-from volary.protocol.chain import Genesis, Manifest, Snapshot
+from volary.protocol.chain import Genesis, Manifest, Rollback, Snapshot
 from volary.protocol.encoding import compute_hash, decode_object
-from volary.protocol.errors import InputError, Reason, RefusalError
+from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError
 
 FetchBlob: TypeAlias = Callable[[BlobKind, str, int], Awaitable[bytes]]
 """(kind, name, size) -> verified bytes."""
@@ -56,6 +56,8 @@ class LocalModel:
         self.position = position
         self.recent_deltas: list[bytes] | None = None
         """Set it to [] to record the deltas from then on. It becomes None above a quarter of the model's size."""
+        self.on_version: Callable[[int, bytes | None], None] = lambda version, delta: None
+        """Called after each new position, with the delta from the previous version or None."""
         self.lock = threading.Lock()
 
     def write_chunk(self, index: int, data: bytes) -> None:
@@ -63,7 +65,7 @@ class LocalModel:
             self.position = self.recent_deltas = None
             split_chunks(self.values)[index][:] = data
 
-    def advance_position(self, position: Position, delta: bytes = b"") -> None:
+    def advance_position(self, position: Position, delta: bytes) -> None:
         with self.lock:
             apply_delta(self.layout, self.values, delta)
             self.position = position
@@ -71,6 +73,21 @@ class LocalModel:
                 self.recent_deltas.append(delta)
                 if sum(map(len, self.recent_deltas)) > self.values.nbytes // 4:
                     self.recent_deltas = None
+        self.on_version(position.version, delta)
+
+    def set_position(self, position: Position) -> None:
+        """Record that the values are those of `position`."""
+        with self.lock:
+            self.position = position
+        self.on_version(position.version, None)
+
+    def apply_rollback(self, position: Position, rollback: Rollback) -> None:
+        """Like `set_position`, but raise IntegrityError unless the values are those that `rollback` restores."""
+        if describe_snapshot(rollback.version, self.values).model_hash != rollback.model_hash:
+            raise IntegrityError(
+                f"version {position.version} does not have the parameters of version {rollback.version}"
+            )
+        self.set_position(position)
 
 
 @dataclass(frozen=True, slots=True)
@@ -112,6 +129,32 @@ class _ChainSegment:
         return self._entries[first - self._first_version : last - self._first_version + 1]
 
 
+def _skip_undone_versions(entries: Sequence[tuple[Position, Manifest]]) -> list[tuple[Position, Manifest]]:
+    """Return those of the consecutive `entries` from which the last one's parameters derive."""
+    steps, index = [], len(entries) - 1
+    while index >= 0:
+        steps.append(entries[index])
+        manifest = entries[index][1]
+        index -= max(1, manifest.version - manifest.rollback.version) if manifest.rollback else 1
+    return steps[::-1]
+
+
+def _find_earlier_rollback(start_version: int, steps: Sequence[tuple[Position, Manifest]]) -> Rollback | None:
+    """Return the rollback that makes `steps` begin before `start_version`, if there is one."""
+    rollback = steps[0][1].rollback if steps else None
+    return rollback if rollback and rollback.version < start_version else None
+
+
+async def find_undoing_rollback(
+    client: StoreClient, head: VerifiedHead, version: int
+) -> tuple[Position, Rollback] | None:
+    """Return the rollback, with its position, because of which the head's parameters do not derive from `version`."""
+    if not head.response.oldest_version <= version < head.response.rollback_version:
+        return None
+    steps = _skip_undone_versions(await _ChainSegment(client, head).get_entries(version + 1, head.head.version))
+    return (steps[0][0], rollback) if (rollback := _find_earlier_rollback(version, steps)) else None
+
+
 async def plan_route(
     client: StoreClient,
     model: LocalModel,
@@ -126,18 +169,19 @@ async def plan_route(
     chain, routes = _ChainSegment(client, head), []
     position, oldest_version = model.position, head.response.oldest_version
     if position is not None and oldest_version <= position.version < version:
-        steps = await chain.get_entries(position.version + 1, version)
-        if steps[0][1].parent == position.hash:
+        entries = await chain.get_entries(position.version + 1, version)
+        is_ancestor, steps = entries[0][1].parent == position.hash, _skip_undone_versions(entries)
+        if not is_ancestor and position.epoch == head.head.epoch:
+            raise ForkError(f"version {position.version} with hash {position.hash} is not an ancestor of the head")
+        if is_ancestor and not _find_earlier_rollback(position.version, steps):
             routes.append(Route([], None, steps))
             if routes[0].size <= model.values.nbytes or head.response.snapshot_version <= position.version:
                 return routes[0]
-        elif position.epoch == head.head.epoch:
-            raise ForkError(f"version {position.version} with hash {position.hash} is not an ancestor of the head")
     held = await asyncio.to_thread(describe_snapshot, 0, model.values)
 
     async def create_route(snapshot: Snapshot) -> Route:
         start, *steps = await chain.get_entries(snapshot.version, version)
-        return Route(_list_missing_chunks(model, held, snapshot), start, steps)
+        return Route(_list_missing_chunks(model, held, snapshot), start, _skip_undone_versions(steps))
 
     snapshot_routes = [await create_route(snapshot := await client.get_snapshot(version))]
     if position is None and oldest_version == 0 and snapshot.version > 0:
@@ -148,7 +192,7 @@ async def plan_route(
         with contextlib.suppress(RefusalError):
             while snapshot.version > oldest_version:
                 route = await create_route(snapshot := await client.get_snapshot(snapshot.version - 1))
-                if route.delta_size > max_delta_size:
+                if route.delta_size > max_delta_size or _find_earlier_rollback(snapshot.version, route.steps):
                     break
                 snapshot_routes.append(route)
     best = min([*routes, *snapshot_routes], key=lambda route: route.size)
@@ -182,11 +226,20 @@ async def follow_route(model: LocalModel, route: Route, fetch_blob: FetchBlob) -
             await asyncio.to_thread(model.write_chunk, index, await anext(blobs))
             yield (transferred_size := transferred_size + size)
         if route.start is not None:
-            await asyncio.to_thread(model.advance_position, route.start[0])
+            await asyncio.to_thread(_apply_version, model, *route.start, None)
             yield transferred_size
         for position, manifest in route.steps:
-            await asyncio.to_thread(model.advance_position, position, await anext(blobs))
+            await asyncio.to_thread(_apply_version, model, position, manifest, await anext(blobs))
             yield (transferred_size := transferred_size + manifest.delta_size)
+
+
+def _apply_version(model: LocalModel, position: Position, manifest: Manifest, delta: bytes | None) -> None:
+    if manifest.rollback:
+        model.apply_rollback(position, manifest.rollback)
+    elif delta is None:
+        model.set_position(position)
+    else:
+        model.advance_position(position, delta)
 
 
 async def _prefetch_blobs(blobs: Sequence[tuple[BlobKind, str, int]], fetch_blob: FetchBlob) -> AsyncGenerator[bytes]:

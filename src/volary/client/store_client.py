@@ -32,6 +32,7 @@ from volary.protocol.messages import (
     HeadResponse,
     Outcome,
     Proposal,
+    RollbackRequest,
     SealedBuffer,
     Status,
     SubmitQuery,
@@ -258,6 +259,11 @@ class StoreClient:
 
     async def put_verification_report(self, signed: Signed) -> None:
         await self._call(Request("PUT", "/v1/verifications", msgspec.json.encode(signed), _SLOW_CALL_SECONDS))
+
+    async def request_rollback(self, request: RollbackRequest) -> int:
+        """Return the version that will restore `request.version`. The replica first rebuilds that model."""
+        body = msgspec.json.encode(request)
+        return await self._call_json(Request("POST", "/v1/rollbacks", body, 4 * _SLOW_CALL_SECONDS), int)
 
     async def recover_store(self) -> None:
         await self._call(Request("POST", "/v1/recover", wait_seconds=_SLOW_CALL_SECONDS))

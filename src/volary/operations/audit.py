@@ -11,7 +11,7 @@ from typing import Literal
 
 import msgspec
 
-from volary.aggregator.recomputation import read_remote_blobs
+from volary.aggregator.recomputation import find_rollback_mismatch, read_remote_blobs
 from volary.client.store_client import StoreClient
 from volary.concurrency import map_concurrently
 from volary.identity.roster import compute_roster_hash, validate_roster_change
@@ -78,6 +78,10 @@ async def audit_store(
             report_progress(first, head.version + 1)
             page = await client.get_manifests(first, min(first + _PAGE_SIZE - 1, head.version))
             await _check_page(client, checker, page, rosters, report)
+            for manifest in (decode_object(encoded, Manifest) for encoded in page):
+                is_unchecked = manifest.rollback and manifest.version not in report.recomputed_versions
+                if is_unchecked and (mismatch := await find_rollback_mismatch(client, manifest)):
+                    report.findings.append(Finding(FindingCode.WRONG_VERSION, manifest.version, mismatch))
         if checker.head_hash != head.hash:
             message = f"the chain ends in {checker.head_hash}, the signed head is {head.hash}"
             report.findings.append(Finding(FindingCode.CHAIN_BROKEN, head.version, message))

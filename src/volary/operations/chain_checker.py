@@ -49,6 +49,7 @@ class ChainChecker:
         self.head_hash: str | None = None
         self._parent: Manifest | None = None
         self._roster_number = 0
+        self._rollback_version = 0
         self._database = sqlite3.connect("")
         self._database.execute(
             "CREATE TABLE outcomes (id TEXT PRIMARY KEY, trainer TEXT, base INTEGER, version INTEGER) WITHOUT ROWID"
@@ -67,6 +68,7 @@ class ChainChecker:
         manifest = decode_object(encoded, Manifest)
         entries = list_entries(record) + [BufferEntry(update_id, "", 0) for update_id in hidden_ids]
         problems = [*self._check_link(manifest, record), *self._index_outcomes(manifest.version, entries)]
+        problems += self._check_bases(manifest, record)
         if (seal := manifest.seal) is not None:
             if (roster := rosters.get(seal.roster_hash)) is None:
                 problems.append((FindingCode.ROSTER_INVALID, f"roster {seal.roster_hash} is not in the roster chain"))
@@ -107,6 +109,14 @@ class ChainChecker:
             yield FindingCode.CHAIN_BROKEN, "genesis_hash differs from the parent's"
         if seal is None or seal.version != manifest.version or manifest.delta_hash is None:
             yield FindingCode.SEAL_INVALID, "the seal or the delta is missing, or the seal names another version"
+
+    def _check_bases(self, manifest: Manifest, record: VersionRecord) -> Iterator[tuple[FindingCode, str]]:
+        if manifest.rollback:
+            self._rollback_version = manifest.version
+        for update in record.merged:
+            if update.base_version < self._rollback_version:
+                message = f"update {update.update_id} began before the rollback in version {self._rollback_version}"
+                yield FindingCode.INADMISSIBLE_MERGE, message
 
     def _check_seal(self, seal: Seal, roster: Roster) -> Iterator[tuple[FindingCode, str]]:
         if roster.number < self._roster_number:

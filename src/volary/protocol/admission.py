@@ -5,7 +5,7 @@ from volary.protocol.messages import SealedBuffer
 from volary.protocol.roster import Role, Roster
 from volary.protocol.update import BufferEntry
 
-UNREAD_PAYLOAD_REASONS = frozenset({"revoked", "stale", "payload_unavailable", "buffer_discarded"})
+UNREAD_PAYLOAD_REASONS = frozenset({"revoked", "stale", "payload_unavailable", "buffer_discarded", "rolled_back"})
 """The step gives these without reading the payload."""
 
 
@@ -23,6 +23,8 @@ def get_sealed_rejection_reason(entry: BufferEntry, seal: Seal, roster: Roster) 
     """Return why the step of `seal` rejects `entry` without reading its payload, or None."""
     if reason := get_rejection_reason(entry, seal.version - 1, seal.max_staleness, roster):
         return reason
+    if seal.rollback:
+        return "rolled_back"
     if entry.update_id in seal.unavailable_ids:
         return "payload_unavailable"
     return "buffer_discarded" if seal.is_discarded else None

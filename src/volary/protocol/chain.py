@@ -8,7 +8,7 @@ from collections.abc import Iterable
 import msgspec
 from blake3 import blake3
 
-from volary.protocol.encoding import Hash
+from volary.protocol.encoding import Hash, compute_hash
 
 CHUNK_VALUE_COUNT = 262_144
 """float32 values per snapshot chunk (1 MiB); the last chunk may be shorter."""
@@ -20,6 +20,10 @@ class Snapshot(msgspec.Struct, frozen=True):
     version: int
     chunk_hashes: tuple[Hash, ...]
 
+    @property
+    def model_hash(self) -> str:
+        return compute_hash("".join(self.chunk_hashes).encode())
+
 
 class Genesis(msgspec.Struct, frozen=True):
     """What never changes in a consortium."""
@@ -30,6 +34,15 @@ class Genesis(msgspec.Struct, frozen=True):
     snapshot: Snapshot
     application: bytes = b""
     """Opaque to the store. The reference model keeps its specification and feature schema here."""
+
+
+class Rollback(msgspec.Struct, frozen=True):
+    """Gives a new version the parameters and the rule state of the earlier `version`."""
+
+    version: int
+    record_hash: Hash
+    model_hash: Hash
+    admin: str
 
 
 class Seal(msgspec.Struct, frozen=True):
@@ -56,6 +69,8 @@ class Seal(msgspec.Struct, frozen=True):
     deferred_ids: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
     """Updates that were moved to a later buffer, since only an unreachable replica can hold their payload.
     An unset field is not encoded, so a seal from before its introduction keeps its bytes."""
+    rollback: Rollback | msgspec.UnsetType = msgspec.UNSET
+    """The step rejects the whole buffer as `rolled_back`."""
 
 
 class MergedUpdate(msgspec.Struct, frozen=True, array_like=True):
@@ -94,6 +109,15 @@ class Manifest(msgspec.Struct, frozen=True):
     seal: Seal | None = None
     delta_hash: Hash | None = None
     delta_size: int = 0
+
+    @property
+    def rollback(self) -> Rollback | None:
+        return (self.seal.rollback or None) if self.seal else None
+
+
+def encode_rollback_delta(version: int) -> bytes:
+    """Return a delta of format version 2, which a reader that does not know rollbacks refuses instead of applying."""
+    return b"\x02" + f"version {version} is a rollback; see its seal".encode()
 
 
 def rank_candidates(candidates: Iterable[str], key: str) -> list[str]:

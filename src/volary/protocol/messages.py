@@ -103,6 +103,8 @@ class HeadResponse(msgspec.Struct, frozen=True):
     """Of the calling trainer; 0 if it has none."""
     outcome: Outcome | None
     """Of `HeadQuery.update_id`, as this replica last saw it: `unknown` is final only from the outcome endpoint."""
+    rollback_version: int = 0
+    """The newest version that is a rollback, or 0. Work on an earlier base must be discarded."""
 
 
 class Witness(msgspec.Struct, frozen=True):
@@ -125,6 +127,12 @@ class Proposal(msgspec.Struct, frozen=True):
 
     seal: Seal
     manifest_hash: Hash
+
+
+class RollbackRequest(msgspec.Struct, frozen=True):
+    version: Count
+    head_version: Count
+    """As the admin saw it. If a later version already restores `version`, the request is a retry."""
 
 
 class ReplicaHealth(msgspec.Struct, frozen=True):

@@ -18,6 +18,7 @@ from volary.store.api.peers import PeerApi
 from volary.store.api.routes import RouteGroup
 from volary.store.api.updates import UpdateApi
 from volary.store.api.verifications import VerificationApi
+from volary.store.commit.rollbacks import Rollbacks
 from volary.store.dashboard import add_dashboard_routes
 from volary.store.metrics import Metrics
 from volary.store.replica import Replica
@@ -66,7 +67,12 @@ def _create_route_groups(replica: Replica, metrics: Metrics) -> list[RouteGroup]
             downloads=DownloadPacer(replica.config.download_bytes_per_second),
             metrics=metrics,
         ),
-        AdministrationApi(roster_changes=replica.roster_changes, archive=replica.archive, witnesses=replica.witnesses),
+        AdministrationApi(
+            roster_changes=replica.roster_changes,
+            rollbacks=Rollbacks(replica.ledger, replica.chain, replica.archive, replica.list_replica_health),
+            archive=replica.archive,
+            witnesses=replica.witnesses,
+        ),
         AggregatorApi(ledger=replica.ledger, committer=replica.committer),
         VerificationApi(verifications=replica.verifications),
         EvaluationApi(evaluations=replica.evaluations, verifier=replica.verifier),

@@ -51,6 +51,7 @@ def find_violations(record: RunRecord) -> list[Violation]:
         _check_monotonicity,
         _check_models,
         _check_merges,
+        _check_rollbacks,
         _check_stale_submits,
         _check_commit_gaps,
         *((_check_recomputation, _check_trainer_progress) if record.start.is_audited else ()),
@@ -217,6 +218,20 @@ def _check_merges(record: RunRecord) -> Iterator[Violation]:
             if not 0 <= entry.version - 1 - update.base_version <= record.start.max_staleness:
                 message = f"version {entry.version} merges update {update.update_id} with base {update.base_version}"
                 yield Violation(3, "stale_merge", message)
+
+
+def _check_rollbacks(record: RunRecord) -> Iterator[Violation]:
+    hashes, rollback_version = {entry.version: entry.model_hash for entry in record.chain}, 0
+    for entry in record.chain:
+        if entry.restored_version is not None:
+            rollback_version = entry.version
+            if entry.model_hash != hashes.get(entry.restored_version):
+                message = f"version {entry.version} lacks the parameters of version {entry.restored_version}"
+                yield Violation(5, "wrong_version", message)
+        for update in entry.merged:
+            if update.base_version < rollback_version:
+                message = f"update {update.update_id} is merged after the rollback in version {rollback_version}"
+                yield Violation(3, "undone_work_merged", message)
 
 
 def _check_stale_submits(record: RunRecord) -> Iterator[Violation]:

@@ -21,6 +21,7 @@ class StoreStatus(NamedTuple):
     max_staleness: int
     is_work_requested: bool
     last_outcome: Outcome | None
+    rollback_version: int = 0
 
 
 class ModelCopy(Protocol):
@@ -69,11 +70,14 @@ class BaseTrainer(ABC):
         """Return whether to submit now, however little work there is. Cheap enough to call after every batch.
 
         True when the store lacks updates for the next version, when the work is about to become too stale, and when
-        a deferred `submit` can proceed and load a version that includes the previous update.
+        a deferred `submit` can proceed and load a version that includes the previous update. Also true after a
+        rollback, which makes further work on the loaded version useless.
         """
         is_pending, status = self.has_pending_update, self._get_status()
         if self._version is None or is_pending:
             return False
+        if status.rollback_version > self._rollback_version:
+            return True
         staleness_limit = max(1, status.max_staleness - max(2, status.max_staleness // 4))
         if status.is_work_requested or status.head_version - self._base_version >= staleness_limit:
             return True
@@ -90,7 +94,7 @@ class BaseTrainer(ABC):
 
         Returns None, and keeps the work, in two cases. While the previous update is pending the submit is deferred:
         the parameters are unchanged, and training continues from them. Work that is already too stale moves to the
-        residual and is sent with the next update.
+        residual and is sent with the next update. After a rollback it returns None and discards the work.
         """
         is_pending, status = self.has_pending_update, self._get_status()
         if self._version is None:
@@ -99,7 +103,8 @@ class BaseTrainer(ABC):
         if is_pending:
             return None
         self._restore_unmerged_work()
-        if status.head_version - self._base_version > status.max_staleness:
+        is_undone = status.rollback_version > self._rollback_version
+        if is_undone or status.head_version - self._base_version > status.max_staleness:
             self._load_version(self._base_version + 1, is_exact=True)
             return None
         payload, base_version = self._encode_work(status)
@@ -151,7 +156,9 @@ class BaseTrainer(ABC):
         """Return the lowest version that the first `synchronize` accepts."""
         return head_version
 
-    def _start_work(self, layout: Layout, residual: FloatArray | None = None) -> None:
+    def _start_work(self, layout: Layout, residual: FloatArray | None = None, rollback_version: int = 0) -> None:
+        """`rollback_version` is the newest rollback before the work in `residual`."""
+        self._rollback_version = rollback_version
         self._accumulator = WorkAccumulator(layout, self._parameters, residual)
         self._version = None
         self._base_version = 0
@@ -161,24 +168,35 @@ class BaseTrainer(ABC):
         """Wait for a model of at least `min_version` that is at most S/2 behind the head, and rebase onto it.
 
         With `is_exact`, or if the deltas since the last call are gone, the work moves to the residual instead.
+        After a rollback, the work and the residual are discarded, since they would bring the undone versions back.
         """
         model, min_version = self._model, max(min_version, self._version or 0)
 
         def is_model_usable() -> bool:
             status, position = self._get_status(), model.position
             max_lag = max(1, status.max_staleness // 2)
-            return position is not None and position.version >= max(min_version, status.head_version - max_lag)
+            required_version = max(min_version, status.head_version - max_lag, status.rollback_version)
+            return position is not None and position.version >= required_version
 
         while True:
             self._wait_until(is_model_usable)
+            rollback_version = self._get_status().rollback_version
+            is_exact |= rollback_version > self._rollback_version
             if not is_exact and (position := model.position) is not None and position.version == self._version:
                 return position.version
             with model.lock:
-                if model.position is not None and model.position.version >= min_version:
+                if model.position is not None and model.position.version >= max(min_version, rollback_version):
+                    if rollback_version > self._rollback_version:
+                        self._discard_undone_work(rollback_version)
                     if is_exact or not self._accumulator.rebase_work(model.values, model.recent_deltas):
                         self._accumulator.load_model(model.values)
                     self._record_version(model.position.version)
                     return model.position.version
+
+    def _discard_undone_work(self, rollback_version: int) -> None:
+        self._accumulator.discard_work()
+        self._unmerged_payloads.clear()
+        self._rollback_version, self._has_deferred_work = rollback_version, False
 
     def _record_version(self, version: int) -> None:
         """Note that the parameters are on `version`. Work keeps the version on which it began as its base."""

@@ -20,3 +20,5 @@ class TrainerConfig(ClientConfig, frozen=True, kw_only=True):
     """A call that needs the store raises UnavailableError after it was unreachable for this long."""
     checkpoint_interval_seconds: Annotated[float, msgspec.Meta(ge=0)] = 120.0
     """After a crash, the downloads of at most this interval are repeated, except slow downloads of deltas."""
+    history_versions: Annotated[int, msgspec.Meta(ge=0)] = 512
+    """A rollback by up to this many versions, or to a recent pin, needs no download. 0: keep no history on disk."""

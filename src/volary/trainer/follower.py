@@ -6,7 +6,7 @@ import functools
 import logging
 import time
 
-from volary.client.download import LocalModel, follow_route, plan_route
+from volary.client.download import LocalModel, find_undoing_rollback, follow_route, plan_route
 from volary.client.progress import show_progress
 from volary.client.relay import Relay
 from volary.client.store_client import POLL_SECONDS, VerifiedHead
@@ -14,7 +14,7 @@ from volary.protocol.blobs import BlobKind
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError, VolaryError
 from volary.protocol.roster import Parameters
 from volary.retry import add_jitter
-from volary.trainer import delta_cache
+from volary.trainer import delta_cache, model_history
 from volary.trainer.evaluation import HoldoutReporter
 from volary.trainer.events import AppliedEvent, ReadEvent
 from volary.trainer.shared import SharedState
@@ -29,6 +29,9 @@ _CATCH_UP_SECONDS = 30.0
 """A route longer than this at `downlink_bytes_per_second` is a catch-up. No single delta is."""
 _POLL_RESPONSE_SIZE = 2200
 _MAX_POLL_INTERVAL_SECONDS = 10.0
+_MIN_HISTORY_SECONDS = 40.0
+"""A model that downloads faster at `downlink_bytes_per_second` needs no history."""
+_HISTORY_PIN_COUNT = 2
 _SMALL_BUFFER_SIZE = 128
 _SHORT_POLL_SECONDS = 2.0
 """Notices a paused replica sooner. Used where the next commit may depend on this one trainer: while the store may
@@ -119,6 +122,14 @@ class ModelFollower:
         self._applied_version = -1
         resume_version = shared.directory.resume_version
         self._resume_version = shared.head.head.version if resume_version is None else resume_version
+        self._history: model_history.ModelHistory | None = None
+
+    def keep_history(self, version_count: int) -> None:
+        downlink_rate = self._shared.head.response.parameters.downlink_bytes_per_second
+        if version_count > 0 and self._model.values.nbytes > _MIN_HISTORY_SECONDS * downlink_rate:
+            directory = self._shared.directory.path / model_history.DIRECTORY_NAME
+            self._history = model_history.ModelHistory(directory, self._model, version_count)
+            self._model.on_version = self._history.record_version
 
     async def run(self) -> None:
         shared = self._shared
@@ -142,9 +153,36 @@ class ModelFollower:
 
     async def _advance_model(self) -> None:
         try:
-            await self._download_head(self._shared.head)
+            await self._restore_from_history(head := self._shared.head)
+            if self._model.position is None or self._model.position.hash != head.head.hash:
+                await self._download_head(head)
+            await self._delete_expired_history()
         except RefusalError as error:
             raise _convert_missing_blob(error) from error
+
+    async def _restore_from_history(self, head: VerifiedHead) -> None:
+        if self._history is None or self._model.position is None:
+            return
+        if rollback := await find_undoing_rollback(self._shared.client, head, self._model.position.version):
+            await asyncio.to_thread(self._history.restore_version, *rollback)
+            self._record_change()
+
+    async def _delete_expired_history(self) -> None:
+        if self._history is not None and self._history.needs_deletion:
+            status = await self._shared.client.get_status()
+            best_versions = [status.evaluation.best.version] if status.evaluation.best else []
+            pins = [*status.pinned_versions[-_HISTORY_PIN_COUNT:], *best_versions]
+            await asyncio.to_thread(self._history.delete_expired, self._shared.head.head.version, pins)
+
+    def _record_change(self) -> int | None:
+        """Announce a change of the model. Return its version if that is new."""
+        self._has_unsaved_changes, version = True, None
+        if (position := self._model.position) is not None and position.version > self._applied_version:
+            self._applied_version = version = position.version
+            self._shared.emit_event(AppliedEvent(position.version, position.hash))
+        self._shared.clear_outage("download")
+        self._shared.notify_change()
+        return version
 
     async def _download_head(self, head: VerifiedHead) -> None:
         fetch_cached_chunk = functools.partial(self._relay.fetch_cached_blob, BlobKind.CHUNK) if self._relay else None
@@ -159,15 +197,10 @@ class ModelFollower:
             async with contextlib.aclosing(follow_route(self._model, route, self._fetch_blob)) as transferred_sizes:
                 async for transferred_size in transferred_sizes:
                     report_progress(transferred_size, total_size)
-                    self._has_unsaved_changes = True
-                    if (position := self._model.position) is not None and position.version > self._applied_version:
-                        self._applied_version = position.version
-                        self._shared.emit_event(AppliedEvent(position.version, position.hash))
-                        await self._save_max_version(min(position.version + 1, head.head.version))
-                        if position.version == due_version:
-                            await asyncio.to_thread(self._reporter.copy_version, position.version, self._model.values)
-                    self._shared.clear_outage("download")
-                    self._shared.notify_change()
+                    if (version := self._record_change()) is not None:
+                        await self._save_max_version(min(version + 1, head.head.version))
+                        if version == due_version:
+                            await asyncio.to_thread(self._reporter.copy_version, version, self._model.values)
                     if time.monotonic() - self._checkpoint_time >= self._checkpoint_interval:
                         await asyncio.to_thread(self.save_checkpoint)
         self.is_catching_up = False

@@ -157,7 +157,8 @@ class UpdateSender:
         shared = self._shared
         shared.directory.clear_outbox()
         shared.last_outcome = outcome
-        if is_work_restored and not self._has_custom_encoder:
+        is_undone = update.header.base_version < shared.head.response.rollback_version
+        if is_work_restored and not is_undone and not self._has_custom_encoder:
             shared.unmerged_payloads.append(update.payload)
         shared.is_outbox_acknowledged = False
         shared.outbox = None

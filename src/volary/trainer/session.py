@@ -126,6 +126,7 @@ class Session:
             self._follower = ModelFollower(
                 shared, relay, self.model, file, config.checkpoint_interval_seconds, self._reporter
             )
+            self._follower.keep_history(config.history_versions)
             async with asyncio.TaskGroup() as group:
                 group.create_task(follow_head(shared, self._follower))
                 group.create_task(follow_roster(shared, relay, roster_confirmed := asyncio.Event()))

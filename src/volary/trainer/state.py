@@ -62,6 +62,7 @@ def create_update(trainer: str, sequence: int, base_version: int, payload: bytes
 class _VectorHeader(msgspec.Struct, frozen=True):
     values_hash: str
     position: Position | None
+    rollback_version: int = 0
 
 
 class VectorFile:
@@ -72,6 +73,8 @@ class VectorFile:
         self._buffer = np.zeros(_HEADER_VALUE_COUNT + size, "<f4")
         self.values: FloatArray = self._buffer[_HEADER_VALUE_COUNT:]
         self._bytes = self._buffer.data.cast("B")
+        self.rollback_version = 0
+        """For a residual: the newest rollback before its work."""
 
     def load_values(self) -> _VectorHeader | None:
         """Return None, and leave zeros, if the file is absent or damaged: its content can be recomputed."""
@@ -87,10 +90,11 @@ class VectorFile:
             logger.warning("ignoring the damaged file %s: %s", self.path, error)
             self.values.fill(0)
             return None
+        self.rollback_version = header.rollback_version
         return header
 
     def save_values(self, position: Position | None = None) -> None:
-        header = encode_object(_VectorHeader(compute_hash(self._bytes[_HEADER_SIZE:]), position))
+        header = encode_object(_VectorHeader(compute_hash(self._bytes[_HEADER_SIZE:]), position, self.rollback_version))
         self._bytes[: 1 + len(header)] = bytes([len(header)]) + header
         write_file_atomically(self.path, self._bytes)
 

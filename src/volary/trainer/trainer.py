@@ -71,7 +71,7 @@ class Trainer(BaseTrainer):
             session.start(self._parameters)
             stack.callback(session.stop)
             self._residual_file = directory.take_residual(session.model.layout.size)
-            self._start_work(session.model.layout, self._residual_file.values)
+            self._start_work(session.model.layout, self._residual_file.values, self._residual_file.rollback_version)
             self._open_session, self._resources = session, stack.pop_all()
         return self
 
@@ -154,7 +154,13 @@ class Trainer(BaseTrainer):
         session.raise_background_error()
         shared, head = session.shared, session.shared.head
         is_requested = head.response.is_starving and shared.is_work_requested
-        return StoreStatus(head.head.version, head.response.parameters.max_staleness, is_requested, shared.last_outcome)
+        return StoreStatus(
+            head.head.version,
+            head.response.parameters.max_staleness,
+            is_requested,
+            shared.last_outcome,
+            rollback_version=head.response.rollback_version,
+        )
 
     def _wait_until(
         self, predicate: Callable[[], bool], timeout: float | None = None, needs_store: bool = True
@@ -192,6 +198,7 @@ class Trainer(BaseTrainer):
         try:
             self._restore_unmerged_work()
             if self._accumulator.extract_residual().any():
+                self._residual_file.rollback_version = self._rollback_version
                 self._residual_file.save_values()
         except (InputError, OSError) as error:
             logger.warning("unsent local work is not saved: %s", error)

@@ -58,6 +58,8 @@ def classify_transaction(transaction):
         return "create"
     if name == "seal":
         seal = decode_object(value[8:], Seal)
+        if seal.rollback:
+            return "rollback"
         return "amend" if seal.unavailable_ids or seal.deferred_ids else "seal"
     return {"inbox": "submit", "head": "commit"}.get(name, name)
 

@@ -55,7 +55,9 @@ class InvariantChecker:
     def check_transaction(self, kind, puts, revision):
         self.require(not self.control.is_halted or kind in ("control", "pins"), "a halted store does not change")
         if self.violation is None:
-            getattr(self, f"_check_{kind}")(*((None, puts) if kind in ("create", "amend") else puts[0]), revision)
+            getattr(self, f"_check_{kind}")(
+                *((None, puts) if kind in ("create", "amend", "rollback") else puts[0]), revision
+            )
 
     def _read_saved_blob(self, kind, name):
         copies = [disk.blobs[kind][name] for disk in self.disks if name in disk.blobs[kind]]
@@ -89,6 +91,24 @@ class InvariantChecker:
         self.require(self.seal.version == self.head_version == seal.version - 1, "each version is sealed once")
         self.require(seal.roster_hash == self.roster_hash, "a seal names the current roster")
         self.seal = msgspec.structs.replace(seal, cut=revision) if seal.cut == CUT_AT_OWN_REVISION else seal
+
+    def _check_rollback(self, _, puts, revision):
+        seal, control = decode_object(puts[0][1][8:], Seal), decode_object(puts[1][1], Control)
+        restored_version, oldest_version = seal.rollback.version, self.head_version - RETAINED_DELTA_VERSIONS
+        self.require(seal.version == self.head_version + 1, "a rollback is the next version")
+        self.require(seal.roster_hash == self.roster_hash, "a seal names the current roster")
+        self.require(seal.version not in self.control.rollbacks, "an accepted rollback is not replaced")
+        pairs = (*self.control.rollback_pairs, (seal.version, restored_version))
+        self.require(
+            control == msgspec.structs.replace(self.control, rollback_pairs=pairs), "a rollback adds itself only"
+        )
+        is_retained = restored_version >= oldest_version or restored_version in self._list_kept_versions()
+        self.require(is_retained, "only a retained version is restored")
+        self.seal, self.control = msgspec.structs.replace(seal, cut=revision), control
+
+    def _list_kept_versions(self):
+        oldest_version = self.head_version - RETAINED_DELTA_VERSIONS
+        return {0, *self.pins, *(old for new, old in self.control.rollbacks.items() if new >= oldest_version)}
 
     def _check_deferral(self, seal, inbox_puts, revision):
         self._counts["deferral"] += 1
@@ -134,6 +154,9 @@ class InvariantChecker:
             self.outcomes[update.update_id] = (seal.version, reason := getattr(update, "reason", None))
             self._counts[reason or "merged"] += 1
             is_fresh = 0 <= self.head_version - base_version <= seal.max_staleness
+            self.require(
+                reason or base_version >= max(self.control.rollbacks, default=0), "undone work is never merged"
+            )
             self.require(reason or is_fresh, "a stale update is never merged")
         if record.merged:
             self.merging_version = seal.version
@@ -151,13 +174,16 @@ class InvariantChecker:
         pins = decode_object(value, set[int])
         self.require(len(pins ^ self.pins) == 1, "a request changes only its own pin")
         oldest_version = self.head_version - RETAINED_DELTA_VERSIONS
-        self.require(all(pin >= oldest_version for pin in pins - self.pins), "only a retained version is pinned")
+        self.require(
+            all(pin >= oldest_version for pin in pins - self._list_kept_versions()), "only a retained version is pinned"
+        )
         self.pins = pins
 
     def _check_control(self, _, value, revision):
         control, previous = decode_object(value, Control), self.control
         self.require(self.is_loss_witnessed, "only a witness of lost data halts the store")
         self.require(control.min_version >= previous.min_version, "a witnessed version number stays reserved")
+        self.require(control.rollbacks == previous.rollbacks, "a halt or a recovery keeps the rollbacks")
         is_recovery = previous.is_halted and not control.is_halted
         self.require(control.epoch == previous.epoch + is_recovery, "each recovery starts one epoch")
         self.control = control

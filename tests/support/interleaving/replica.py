@@ -1,5 +1,6 @@
 """One life of a replica: the store's own classes, wired as `volary.store.replica.Replica` wires them."""
 
+import asyncio
 from pathlib import Path
 
 import numpy as np
@@ -20,6 +21,7 @@ from volary.store.chain.outcomes import Outcomes, WitnessChecker
 from volary.store.commit.committer import Committer
 from volary.store.commit.pacing import Pacing
 from volary.store.commit.publisher import Publisher
+from volary.store.commit.rollbacks import Rollbacks
 from volary.store.commit.roster_changes import RosterChanges
 from volary.store.config import RetentionConfig
 from volary.store.ledger.transactions import Ledger
@@ -56,6 +58,10 @@ class SimulatedReplica:
         pacing = Pacing(ledger, schedule.loop.time)
         self.publisher = Publisher(SIGNATURES, ledger, chain, pacing)
         self.archive = Archive(_RETENTION, ledger, chain, blobs, None)
+        self.archive.build_model = lambda _: asyncio.sleep(
+            schedule.loop.draw_delay(), np.zeros(LAYOUT.size, np.float32)
+        )
+        self.rollbacks = Rollbacks(ledger, chain, self.archive, list_health=list)
         self.repair = PayloadRepair(ledger, self.outcomes, blobs)
         self.collector = PayloadCollector(RETAINED_PAYLOAD_VERSIONS, ledger, chain, self.outcomes, blobs)
         step_process = InlineStepProcess(disk, schedule.step_results, member_id.encode() * schedule.has_faulty_steps)

@@ -28,7 +28,7 @@ from volary.codec.sparse import encode_update
 from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import compute_hash, encode_object
 from volary.protocol.errors import RefusalError, UnavailableError
-from volary.protocol.messages import Head, Proposal, SubmitQuery, Witness
+from volary.protocol.messages import Head, Proposal, RollbackRequest, SubmitQuery, Witness
 from volary.protocol.roster import Member, Parameters, Role, Roster
 from volary.protocol.update import UpdateHeader, compute_update_id
 from volary.store.blobs.directory import Blob
@@ -63,6 +63,7 @@ _OPTIONAL_ACTIONS = {
     "halt_or_recover": 2,
     "destroy_payload": 2,
     "crash_replica": 1,
+    "roll_back": 0.5,
 }
 """Each schedule enables a random subset, so that the enabled ones are dense enough to meet each other."""
 _ACTIONS_BY_SLOW_TRANSACTION = {
@@ -73,6 +74,7 @@ _ACTIONS_BY_SLOW_TRANSACTION = {
     "roster": ("change_roster",),
     "pins": ("change_pins",),
     "control": ("halt_or_recover",),
+    "rollback": ("roll_back", "change_pins"),
 }
 """Each schedule delays one type of transaction, and enables the actions that cause or race with it."""
 _SERIAL_ACTIONS = ("advance_chain", "poll_ledger", "collect_payloads", "repair_payloads")
@@ -297,6 +299,17 @@ class Schedule:
     async def _change_pins(self, replica):
         version = max(1, self.checker.head_version - self.rng.choice([0, 1, 1]))
         await (replica.archive.unpin_version if version in self.checker.pins else replica.archive.pin_version)(version)
+
+    async def _roll_back(self, replica):
+        """The restored version may be unpinned meanwhile."""
+        head_version = self.checker.head_version
+        version = min([*self.checker.pins, max(0, head_version - 1)])
+        if self.rng.random() < 0.5:
+            self._start_task(replica, replica.archive.unpin_version(version))
+        new_version = await replica.rollbacks.seal_rollback(RollbackRequest(version, head_version), "operator/admin")
+        self.checker.require(
+            self.checker.control.rollbacks.get(new_version) == version, "an accepted rollback is sealed"
+        )
 
     async def _present_witness(self, replica):
         await replica.witnesses.check_witness(self._witness)

@@ -5,16 +5,19 @@ from dataclasses import dataclass
 from aiohttp import web
 
 from volary.identity.certificates import Identity
+from volary.protocol.messages import RollbackRequest
 from volary.protocol.roster import Role, Signed
 from volary.store.api.messages import (
     MAX_ROSTER_BYTES,
     VersionPath,
     create_empty_response,
+    create_json_response,
     parse_fields,
     read_message,
 )
 from volary.store.api.routes import Route
 from volary.store.chain.outcomes import WitnessChecker
+from volary.store.commit.rollbacks import Rollbacks
 from volary.store.commit.roster_changes import RosterChanges
 from volary.store.retention.archive import Archive
 
@@ -23,6 +26,7 @@ from volary.store.retention.archive import Archive
 class AdministrationApi:
     roster_changes: RosterChanges
     archive: Archive
+    rollbacks: Rollbacks
     witnesses: WitnessChecker
 
     def list_routes(self) -> list[Route]:
@@ -30,6 +34,7 @@ class AdministrationApi:
             Route("PUT", "/v1/roster", self._put_roster, [Role.ADMIN]),
             Route("PUT", "/v1/pins/{version}", self._pin_version, [Role.ADMIN]),
             Route("DELETE", "/v1/pins/{version}", self._unpin_version, [Role.ADMIN]),
+            Route("POST", "/v1/rollbacks", self._seal_rollback, [Role.ADMIN]),
             Route("POST", "/v1/recover", self._recover_store, [Role.ADMIN]),
         ]
 
@@ -44,6 +49,10 @@ class AdministrationApi:
     async def _unpin_version(self, request: web.Request, caller: Identity) -> web.Response:
         await self.archive.unpin_version(parse_fields(request.match_info, VersionPath).version)
         return create_empty_response()
+
+    async def _seal_rollback(self, request: web.Request, caller: Identity) -> web.Response:
+        message = await read_message(request, RollbackRequest)
+        return create_json_response(await self.rollbacks.seal_rollback(message, caller.member_id))
 
     async def _recover_store(self, request: web.Request, caller: Identity) -> web.Response:
         await self.witnesses.recover_store()

@@ -56,6 +56,7 @@ class HeadApi:
             is_starving=self.pacing.is_starving,
             snapshot_version=self.snapshots.get_newest_version(publication.head.version),
             oldest_version=self.archive.get_plan().oldest_version,
+            rollback_version=view.control.get_rollback_version(publication.head.version),
             last_sequence=view.get_last_sequence(caller.member_id),
             outcome=outcome and get_attribution_scope(caller.member_id, caller.role).redact_outcome(outcome),
         )

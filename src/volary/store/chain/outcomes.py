@@ -102,7 +102,7 @@ class WitnessChecker:
         """The caller has verified the index: damage at one replica must not halt the store."""
         while not self._is_accepted_loss(epoch):
             control = self._ledger.view.control
-            halted = Control(epoch, True, max(control.min_version, version + 1))
+            halted = Control(epoch, True, max(control.min_version, version + 1), control.rollback_pairs)
             if halted == control or await self._ledger.replace_control(halted):
                 logger.critical("halted: a client holds proof of lost data", extra={"lost": lost_object})
                 return
@@ -111,4 +111,6 @@ class WitnessChecker:
         """Start a new epoch whose first published version is above every witnessed one. No effect unless halted."""
         await self._ledger.refresh()
         while (control := self._ledger.view.control).is_halted:
-            await self._ledger.replace_control(Control(control.epoch + 1, False, control.min_version))
+            await self._ledger.replace_control(
+                Control(control.epoch + 1, False, control.min_version, control.rollback_pairs)
+            )

@@ -12,7 +12,7 @@ import msgspec
 
 from volary.concurrency import Batcher, Notifier
 from volary.evaluation.tracking import EvaluationState
-from volary.protocol.chain import Seal
+from volary.protocol.chain import Rollback, Seal
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.roster import Roster, Signed
 from volary.protocol.update import UpdateHeader
@@ -130,10 +130,33 @@ class Ledger:
         view = self.view
         if not view.can_seal():
             return False
-        parameters = view.roster.parameters
-        seal = Seal(
+        seal = self._create_seal(seed, delta_byte_budget, rule_version, unix_time)
+        if view.is_skipping_versions:
+            seal = msgspec.structs.replace(seal, cut=view.head.cut)
+        elif view.count_mergeable_updates() < seal.buffer_size:
+            seal = msgspec.structs.replace(seal, is_discarded=True)
+        comparisons = view.require_unchanged(HEAD_KEY, SEAL_KEY, ROSTER_KEY, CONTROL_KEY)
+        return await self._write(comparisons, (SEAL_KEY, encode_versioned(seal)))
+
+    async def seal_rollback(self, rollback: Rollback, seed: bytes, rule_version: int, unix_time: float) -> bool:
+        """Seal every pending update for rejection, in place of any current seal. The view retains the restored version.
+
+        Submits compare the control key, so no update with an earlier base enters the inbox after this cut.
+        """
+        view = self.view
+        seal = msgspec.structs.replace(self._create_seal(seed, 0, rule_version, unix_time), rollback=rollback)
+        pairs = (*view.control.rollback_pairs, (seal.version, rollback.version))
+        return await self._write(
+            view.require_unchanged(HEAD_KEY, ROSTER_KEY, CONTROL_KEY, PINS_KEY, EVALUATION_KEY),
+            (SEAL_KEY, encode_versioned(seal)),
+            (CONTROL_KEY, encode_object(msgspec.structs.replace(view.control, rollback_pairs=pairs))),
+        )
+
+    def _create_seal(self, seed: bytes, delta_byte_budget: int, rule_version: int, unix_time: float) -> Seal:
+        view, parameters = self.view, self.view.roster.parameters
+        return Seal(
             version=view.head.version + 1,
-            cut=view.head.cut if view.is_skipping_versions else CUT_AT_OWN_REVISION,
+            cut=CUT_AT_OWN_REVISION,
             seed=seed,
             delta_byte_budget=delta_byte_budget,
             roster_hash=view.roster_hash,
@@ -143,10 +166,7 @@ class Ledger:
             rule=parameters.rule,
             rule_version=rule_version,
             time=unix_time,
-            is_discarded=not view.is_skipping_versions and view.count_mergeable_updates() < parameters.buffer_size,
         )
-        comparisons = view.require_unchanged(HEAD_KEY, SEAL_KEY, ROSTER_KEY, CONTROL_KEY)
-        return await self._write(comparisons, (SEAL_KEY, encode_versioned(seal)))
 
     async def amend_seal(self, seal: Seal, unavailable_ids: Sequence[str]) -> bool:
         """Mark payloads as destroyed. A step that was computed for `seal` can no longer commit."""

@@ -47,6 +47,16 @@ class Control(msgspec.Struct, frozen=True):
     is_halted: bool = False
     min_version: int = 0
     """Version numbers below this one may have been used by a lost history, and are never published."""
+    rollback_pairs: tuple[tuple[int, int], ...] = ()
+
+    @property
+    def rollbacks(self) -> dict[int, int]:
+        """The version that each sealed rollback restores, by the rollback's own version."""
+        return dict(self.rollback_pairs)
+
+    def get_rollback_version(self, max_version: int) -> int:
+        """Return the newest rollback up to `max_version`, or 0."""
+        return max((version for version in self.rollbacks if version <= max_version), default=0)
 
 
 class InboxValue(msgspec.Struct, frozen=True, array_like=True):
@@ -210,6 +220,9 @@ class LedgerView:
             return RefusalError(Reason.FUTURE_BASE, message)
         if self.seal.version - header.base_version > max_staleness:
             message = f"base_version {header.base_version} is over {max_staleness} behind version {self.seal.version}"
+            return RefusalError(Reason.TOO_STALE, message)
+        if header.base_version < (rollback_version := self.control.get_rollback_version(self.seal.version)):
+            message = f"base_version {header.base_version} is before the rollback in version {rollback_version}"
             return RefusalError(Reason.TOO_STALE, message)
         if last_sequence and (previous := self.inbox[header.trainer]).revision > self.head.cut:
             return RefusalError(Reason.UPDATE_PENDING, f"update {previous.update.update_id} has no outcome yet")

@@ -3,6 +3,7 @@
 import functools
 from collections.abc import Awaitable, Callable
 
+from volary.codec.layout import FloatArray
 from volary.concurrency import RETRYABLE_ERRORS
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Snapshot
@@ -32,17 +33,25 @@ class Archive:
     def get_plan(self) -> RetentionPlan:
         view = self._ledger.view
         pins = {*view.pins, *(candidate.version for candidate in view.evaluation.candidates)}
-        return RetentionPlan(self._config, view.head.version, sorted(pins))
+        return RetentionPlan(self._config, view.head.version, sorted(pins), view.control.rollbacks)
+
+    def check_retained(self, version: int) -> None:
+        if not (plan := self.get_plan()).is_retained(version):
+            raise _create_not_retained_error(plan, version)
+
+    async def build_model(self, version: int) -> FloatArray:
+        return await self._snapshots.build_model(
+            await self.find_base_snapshot(version), version, self.get_plan().rollbacks
+        )
 
     async def find_base_snapshot(self, version: int) -> Snapshot:
         """Return the newest snapshot from which `version` can be rebuilt."""
         if version > self._ledger.view.head.version or not self.get_plan().is_retained(version):
             await self._ledger.refresh()
-        plan = self.get_plan()
-        if not plan.is_retained(version):
-            raise _create_not_retained_error(plan, version)
+        self.check_retained(version)
+        plan, rollback_version = self.get_plan(), self._ledger.view.control.get_rollback_version(version)
         local_version = self._snapshots.get_newest_version(version)
-        if local_version >= min(plan.oldest_version, plan.get_snapshot_version(version)):
+        if local_version >= max(rollback_version, min(plan.oldest_version, plan.get_snapshot_version(version))):
             return self._snapshots.by_version[local_version]
         snapshot = await self._snapshots.find_snapshot(plan.get_snapshot_version(version))
         if snapshot is None:
@@ -75,6 +84,8 @@ class Archive:
             bases = [version for version in intact_versions if first - len(local_deltas) <= version <= first]
             base_version, can_rebuild = max(bases, default=first), False
             for version, name in enumerate(["", *self._chain.list_delta_hashes(base_version + 1, last)], base_version):
+                if (restored_version := plan.rollbacks.get(version)) is not None:
+                    can_rebuild = plan.is_retained(restored_version) and restored_version not in missing_versions
                 can_rebuild = version in intact_versions or (can_rebuild and name in local_deltas)
                 if version >= first and not can_rebuild:
                     missing_versions.append(version)
@@ -91,11 +102,8 @@ class Archive:
         plan = self.get_plan()
         await self._chain.catch_up()
         versions = set(plan.list_snapshot_versions()) - await self._snapshots.list_intact_versions()
-        create_snapshot = functools.partial(
-            self._snapshots.create_snapshot, max_delta_count=plan.config.snapshot_interval
-        )
         repairs: list[Callable[[], Awaitable[None]]] = [self.repair_deltas]
-        repairs += [functools.partial(create_snapshot, version) for version in sorted(versions)]
+        repairs += [functools.partial(self._snapshots.create_snapshot, version, plan) for version in sorted(versions)]
         errors: list[Exception] = []
         for repair in repairs:
             try:

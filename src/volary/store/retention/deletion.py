@@ -29,6 +29,9 @@ class ArchiveCollector:
         expired_versions = snapshots.by_version.keys() - plan.list_snapshot_versions()
         expired_deltas = local_deltas - self._chain.collect_delta_hashes(plan.list_delta_ranges())
         for first, last in await self._list_unreplaced_ranges(plan, expired_versions, expired_deltas):
+            if any(first < version <= last for version in plan.rollbacks):
+                # The range depends on a restored version, which may be anywhere before it.
+                return
             expired_versions = {version for version in expired_versions if not first <= version <= last}
             expired_deltas -= self._chain.collect_delta_hashes([(max(first, last - len(local_deltas)) + 1, last)])
         await snapshots.delete_snapshots(expired_versions)

@@ -1,11 +1,11 @@
 """Which snapshots and deltas a replica keeps. No I/O.
 
-Snapshots exist at multiples of the interval. A version is retained with the snapshot at or below it and the deltas
-in between.
+Snapshots exist at multiples of the interval and at rollbacks. A version is retained with the snapshot at or below it
+and the deltas in between. The version that a recent rollback restores counts as pinned.
 """
 
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
 
 from volary.protocol.durability import VersionRange
 from volary.store.config import RetentionConfig
@@ -16,31 +16,38 @@ class RetentionPlan:
     config: RetentionConfig
     head_version: int
     pins: Sequence[int]
+    rollbacks: Mapping[int, int] = field(default_factory=dict)
+    """As in `Control`."""
+
+    def _round_down(self, version: int) -> int:
+        return version - version % self.config.snapshot_interval
 
     def get_snapshot_version(self, version: int) -> int:
-        return version - version % self.config.snapshot_interval
+        return max([self._round_down(version), *(other for other in self.rollbacks if other <= version)])
 
     @property
     def oldest_version(self) -> int:
         """Every version from this one to the head is retained."""
-        return self.get_snapshot_version(max(0, self.head_version - self.config.delta_versions))
+        return self._round_down(max(0, self.head_version - self.config.delta_versions))
 
     def is_retained(self, version: int) -> bool:
-        is_pinned = any(self.get_snapshot_version(pin) <= version <= pin for pin in self.pins)
-        return version == 0 or is_pinned or self.oldest_version <= version <= self.head_version
+        return any(first <= version <= last for first, last in self.list_version_ranges())
 
     def get_last_retaining_head(self, version: int) -> int:
         """Return the highest head at which `version` is retained without a pin."""
-        return self.get_snapshot_version(version) + self.config.snapshot_interval + self.config.delta_versions - 1
+        return self._round_down(version) + self.config.snapshot_interval + self.config.delta_versions - 1
 
     def list_snapshot_versions(self) -> list[int]:
-        recent = range(self.oldest_version, self.head_version + 1, self.config.snapshot_interval)
-        return sorted({0, *recent, *map(self.get_snapshot_version, self.pins)})
+        recent = range(self.oldest_version, self.head_version + 1)
+        versions = [*recent[:: self.config.snapshot_interval], *(other for other in self.rollbacks if other in recent)]
+        return sorted({*versions, *(first for first, _ in self.list_version_ranges())})
 
     def list_version_ranges(self) -> list[VersionRange]:
         """Return the retained versions in ascending order. Each range starts at a snapshot, and they may overlap."""
-        pinned = [(self.get_snapshot_version(pin), pin) for pin in self.pins if pin < self.oldest_version]
-        return [(0, 0), *sorted(pinned), (self.oldest_version, self.head_version)]
+        oldest_version = self.oldest_version
+        pins = {*self.pins, *(restored for version, restored in self.rollbacks.items() if version >= oldest_version)}
+        pinned = [(self.get_snapshot_version(pin), pin) for pin in pins if 0 < pin < oldest_version]
+        return [(0, 0), *sorted(pinned), (oldest_version, self.head_version)]
 
     def list_delta_ranges(self) -> list[VersionRange]:
         return [(first + 1, last) for first, last in self.list_version_ranges()]

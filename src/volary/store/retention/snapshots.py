@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 
 import msgspec
@@ -14,13 +14,14 @@ from volary.codec.sparse import apply_delta
 from volary.concurrency import map_concurrently
 from volary.files import TEMPORARY_SUFFIX, create_directory, write_file_atomically
 from volary.protocol.blobs import BlobKind
-from volary.protocol.chain import CHUNK_VALUE_COUNT, Snapshot
+from volary.protocol.chain import CHUNK_VALUE_COUNT, Manifest, Snapshot
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
 from volary.protocol.errors import IntegrityError, UnavailableError
 from volary.store.blobs.directory import Blob
 from volary.store.blobs.replication import ReplicatedBlobs
 from volary.store.chain.index import ChainIndex
 from volary.store.peers import Peers
+from volary.store.retention.plan import RetentionPlan
 
 _DELTAS_PER_BATCH = 64
 _CHUNK_CONCURRENCY = 2
@@ -131,26 +132,43 @@ class Snapshots:
         body = await self._peers.fetch_from_any(self._get_peer_path(version))
         return msgspec.json.decode(body, type=Snapshot) if body else None
 
-    async def create_snapshot(self, version: int, max_delta_count: int) -> None:
-        """Build it from the previous one. Copy a peer's instead if that takes more than `max_delta_count` deltas."""
-        base_versions = [other for other in await self.list_intact_versions() if other < version]
-        base = self.by_version[max(base_versions, default=0)]
+    async def create_snapshot(self, version: int, plan: RetentionPlan) -> None:
+        """Build it from the previous one. Copy a peer's instead if that takes more than one interval of deltas."""
+        base = await self._find_intact_snapshot(version - 1)
         with contextlib.suppress(UnavailableError):
-            if version - base.version <= max_delta_count:
-                return await self._materialize(base, version)
+            if version - base.version <= plan.config.snapshot_interval:
+                return await self.store_model(version, await self.build_model(base, version, plan.rollbacks))
         snapshot = await self.find_snapshot(version)
         if snapshot is None:
-            return await self._materialize(base, version)
+            return await self.store_model(version, await self.build_model(base, version, plan.rollbacks))
         await self._blobs.repair_blobs(BlobKind.CHUNK, snapshot.chunk_hashes)
         return await self._add_snapshot(snapshot)
 
-    async def _materialize(self, base: Snapshot, version: int) -> None:
-        model = np.empty(self._layout.size, np.float32)
-        for index, name in enumerate(base.chunk_hashes):
-            chunk = np.frombuffer(await self._blobs.read_blob(BlobKind.CHUNK, name), "<f4")
-            model[index * CHUNK_VALUE_COUNT :][: len(chunk)] = chunk
-        for first in range(base.version + 1, version + 1, _DELTAS_PER_BATCH):
+    async def _find_intact_snapshot(self, max_version: int) -> Snapshot:
+        versions = await self.list_intact_versions() & self.by_version.keys()
+        return self.by_version[max((version for version in versions if version <= max_version), default=0)]
+
+    async def build_model(self, base: Snapshot, version: int, rollbacks: Mapping[int, int]) -> FloatArray:
+        """Return the parameters of `version`. They derive from `base` unless a rollback lies in between."""
+        start_version = max([base.version, *(other for other in rollbacks if other <= version)])
+        if start_version > base.version:
+            model = await self._restore_model(start_version, rollbacks)
+        else:
+            model = np.empty(self._layout.size, np.float32)
+            for index, name in enumerate(base.chunk_hashes):
+                chunk = np.frombuffer(await self._blobs.read_blob(BlobKind.CHUNK, name), "<f4")
+                model[index * CHUNK_VALUE_COUNT :][: len(chunk)] = chunk
+        for first in range(start_version + 1, version + 1, _DELTAS_PER_BATCH):
             for name in self._chain.list_delta_hashes(first, min(version, first + _DELTAS_PER_BATCH - 1)):
                 delta = await self._blobs.read_blob(BlobKind.DELTA, name)
                 await asyncio.to_thread(apply_delta, self._layout, model, delta)
-        await self.store_model(version, model)
+        return model
+
+    async def _restore_model(self, version: int, rollbacks: Mapping[int, int]) -> FloatArray:
+        restored_version = rollbacks[version]
+        model = await self.build_model(await self._find_intact_snapshot(restored_version), restored_version, rollbacks)
+        rollback = decode_object(self._chain.get_manifests(version, version)[0], Manifest).rollback
+        snapshot = await asyncio.to_thread(describe_snapshot, version, model)
+        if rollback is None or rollback.model_hash != snapshot.model_hash:
+            raise UnavailableError(f"the seal of version {version} lacks the model_hash of version {restored_version}")
+        return model

@@ -8,8 +8,7 @@ from typing import TypeAlias
 
 import msgspec
 
-from volary.protocol.chain import Manifest, Snapshot, VersionRecord
-from volary.protocol.encoding import compute_hash
+from volary.protocol.chain import Manifest, VersionRecord
 from volary.protocol.messages import UpdateState
 from volary.protocol.roster import Role
 
@@ -183,6 +182,8 @@ class ChainEntry(msgspec.Struct, frozen=True):
     """Of version 0 with every delta up to this version applied."""
     deferred_ids: tuple[str, ...] = ()
     delta_size: int = 0
+    restored_version: int | None = None
+    """Set for a rollback."""
 
     @property
     def updates(self) -> tuple[MergedEntry | RejectedEntry, ...]:
@@ -195,6 +196,7 @@ def create_chain_entry(
     merged = tuple(MergedEntry(u.update_id, u.trainer, u.base_version, u.weight) for u in record.merged)
     rejected = tuple(RejectedEntry(u.update_id, u.trainer, u.reason) for u in record.rejected)
     deferred_ids = (manifest.seal.deferred_ids or ()) if manifest.seal else ()
+    restored_version = manifest.rollback.version if manifest.rollback else None
     return ChainEntry(
         manifest.version,
         version_hash,
@@ -205,6 +207,7 @@ def create_chain_entry(
         model_hash,
         deferred_ids,
         manifest.delta_size,
+        restored_version,
     )
 
 
@@ -234,10 +237,6 @@ class LineFollower:
             *lines, incomplete_line = file.read().split(b"\n")
             self._offset = file.tell() - len(incomplete_line)
         return lines
-
-
-def compute_model_hash(snapshot: Snapshot) -> str:
-    return compute_hash("".join(snapshot.chunk_hashes).encode())
 
 
 def read_history(path: Path) -> list[HistoryEvent]:

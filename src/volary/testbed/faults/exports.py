@@ -13,7 +13,7 @@ from volary.codec.snapshot import describe_snapshot
 from volary.protocol.blobs import BlobKind, verify_blob
 from volary.protocol.errors import VolaryError
 from volary.protocol.roster import Role
-from volary.testbed.checking.history import ExportEvent, compute_model_hash
+from volary.testbed.checking.history import ExportEvent
 from volary.testbed.launch.cluster import Cluster
 
 _PIN_COUNT = 3
@@ -54,7 +54,7 @@ async def _export_from_replica(cluster: Cluster, member_id: str, head_version: i
             try:
                 for version in sorted({*(await client.get_status()).pinned_versions, head_version}):
                     *_, model = await download_version(client, version)
-                    model_hash = compute_model_hash(describe_snapshot(version, model))
+                    model_hash = describe_snapshot(version, model).model_hash
                     cluster.history.record_event(ExportEvent(member_id, version, model_hash))
                 return
             except VolaryError as error:

@@ -17,6 +17,7 @@ from volary.testbed.checking.history import FaultEndEvent
 from volary.testbed.faults import disk_faults, fault_sequences, network_faults, process_faults, resource_faults
 from volary.testbed.faults.fault import EFFECT_TIMEOUT_SECONDS, RECOVERY_TIMEOUT_SECONDS, Fault, FaultError, InjectFault
 from volary.testbed.faults.probe import ReplicaProbe, open_probes
+from volary.testbed.faults.rollback import roll_back_model
 from volary.testbed.faults.schedule import draw_faults, get_last_start_seconds
 from volary.testbed.faults.spec import (
     DISHONEST_TRAINER_KINDS,
@@ -46,6 +47,7 @@ _INJECTORS: dict[Kind, InjectFault] = {
     **dict.fromkeys((Kind.OLD_DISK, Kind.ROLLED_BACK_DISK), disk_faults.restore_disk),
     Kind.SEQUENTIAL_WIPES: fault_sequences.wipe_sequentially,
     Kind.UNREACHABLE_PAYLOAD: fault_sequences.isolate_payload,
+    Kind.ROLLBACK: roll_back_model,
     Kind.CORRUPTED_BLOB: disk_faults.corrupt_blobs,
     Kind.FULL_DISK: disk_faults.fill_disk,
     **dict.fromkeys((Kind.WRONG_PROPOSAL, Kind.STALLED_PROPOSAL, *RELAY_KINDS), process_faults.run_dishonest_node),

@@ -22,7 +22,6 @@ from volary.testbed.checking.history import (
     OutcomeEvent,
     ReadEvent,
     RefusalEvent,
-    compute_model_hash,
 )
 
 _POLL_SECONDS = 0.5
@@ -89,7 +88,7 @@ class ReplicaProbe:
         if response.snapshot_version != self._snapshot_version:
             self._snapshot_version = response.snapshot_version
             snapshot = await self._get_json(f"/v1/snapshots/{response.snapshot_version}", Snapshot)
-            self._history.record_event(ModelEvent(self._reader, snapshot.version, compute_model_hash(snapshot)))
+            self._history.record_event(ModelEvent(self._reader, snapshot.version, snapshot.model_hash))
 
     async def _get_json(self, path: str, response_type: type[T]) -> T:
         body = await self._transport.send_request(self._url, Request("GET", path))

@@ -48,6 +48,7 @@ class Kind(StrEnum):
     UNREACHABLE_PAYLOAD = "unreachable_payload"
     OLD_DISK = "old_disk"
     ROLLED_BACK_DISK = "rolled_back_disk"
+    ROLLBACK = "rollback"
     CORRUPTED_BLOB = "corrupted_blob"
     FULL_DISK = "full_disk"
     WRONG_PROPOSAL = "wrong_proposal"
@@ -104,6 +105,7 @@ TARGETS_BY_KIND: dict[Kind, tuple[Target, ...]] = {
     **dict.fromkeys((Kind.CLOCK_SKEW, *_NODE_NETWORK_KINDS), _NODES),
     **dict.fromkeys((*_REPLICA_NETWORK_KINDS, Kind.ROLLED_BACK_DISK, Kind.CPU_SHORTAGE), _REPLICAS),
     **dict.fromkeys((Kind.WIPED_DISK, Kind.OLD_DISK, Kind.CORRUPTED_BLOB), (*_REPLICAS, Target.TRAINER)),
+    Kind.ROLLBACK: _REPLICAS,
     Kind.SEQUENTIAL_WIPES: (Target.REPLICA,),
     Kind.UNREACHABLE_PAYLOAD: (Target.TRAINER,),
     Kind.FULL_DISK: (Target.REPLICA, Target.TRAINER),

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import msgspec
 
+from volary.client.download import download_version
 from volary.client.store_client import POLL_SECONDS, StoreClient
 from volary.codec.layout import FloatArray
 from volary.codec.snapshot import describe_snapshot
@@ -26,7 +27,6 @@ from volary.testbed.checking.history import (
     HistoryWriter,
     OutcomeEvent,
     ReadEvent,
-    compute_model_hash,
     create_chain_entry,
 )
 from volary.testbed.data.workload import Workload
@@ -134,10 +134,13 @@ class ChainMonitor:
         manifest = decode_object(encoded_manifest, Manifest)
         record = decode_object(await self._client.get_blob(BlobKind.CHAIN, manifest.record_hash), VersionRecord)
         delta = manifest.delta_hash and await self._client.get_blob(BlobKind.DELTA, manifest.delta_hash)
+        restored_values = (await download_version(self._client, manifest.version))[-1] if manifest.rollback else None
         async with self._chain_changed:
-            if delta:
+            if restored_values is not None:
+                self.values = restored_values
+            elif delta:
                 apply_delta(self._layout, self.values, delta)
             version_hash = compute_hash(encoded_manifest)
-            model_hash = compute_model_hash(describe_snapshot(manifest.version, self.values))
+            model_hash = describe_snapshot(manifest.version, self.values).model_hash
             self.chain.append(create_chain_entry(manifest, version_hash, record, read_time, model_hash))
             self._chain_changed.notify_all()

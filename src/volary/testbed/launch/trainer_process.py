@@ -99,7 +99,7 @@ class RecordingTrainer(Trainer):
             else:
                 version, values = self._model.position.version if self._model.position else None, self._model.values
             if version is not None:
-                model_hash = history.compute_model_hash(describe_snapshot(version, values))
+                model_hash = describe_snapshot(version, values).model_hash
                 self._writer.record_event(history.ModelEvent(self.member_id, version, model_hash))
 
 

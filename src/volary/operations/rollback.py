@@ -1,0 +1,44 @@
+"""Requests a rollback, and checks one for an audit."""
+
+import asyncio
+
+from volary.aggregator.recomputation import fetch_manifest
+from volary.client.store_client import POLL_SECONDS, StoreClient, VerifiedHead
+from volary.protocol.errors import IntegrityError, UnavailableError
+from volary.protocol.messages import RollbackRequest
+
+_MAX_COMMIT_GAP_SECONDS = 60.0
+_MAX_ARRIVAL_GAP_SECONDS = 10.0
+
+
+async def roll_back(client: StoreClient, restored_version: int) -> int:
+    """Return the committed version that has the parameters of `restored_version`."""
+    head = await _wait_for_slow_buffer(client)
+    return await commit_rollback(client, RollbackRequest(restored_version, head.head.version))
+
+
+async def commit_rollback(client: StoreClient, request: RollbackRequest) -> int:
+    version = await client.request_rollback(request)
+    try:
+        async with asyncio.timeout(_MAX_COMMIT_GAP_SECONDS):
+            while (await client.poll_head(version - 1, POLL_SECONDS)).head.version < version:
+                continue
+    except (TimeoutError, UnavailableError) as error:
+        message = f"the rollback is accepted as version {version}, which commits once a majority of the replicas is up"
+        raise UnavailableError(message) from error
+    rollback = (await fetch_manifest(client, version)).rollback
+    if rollback is None or rollback.version != request.version:
+        raise IntegrityError(f"version {version} does not restore version {request.version}")
+    return version
+
+
+async def _wait_for_slow_buffer(client: StoreClient) -> VerifiedHead:
+    """Let a buffer that slow trainers are filling commit first. Filling it twice would take over 60 s."""
+    head = await client.poll_head()
+    if ((await client.get_status()).seconds_since_commit or 0.0) >= _MAX_COMMIT_GAP_SECONDS:
+        return head
+    while head.response.is_starving:
+        previous, head = head, await client.poll_head(head.head.version, _MAX_ARRIVAL_GAP_SECONDS)
+        if head.head != previous.head or head.response.pending_count <= previous.response.pending_count:
+            break
+    return head

@@ -1,0 +1,65 @@
+"""The procedure that makes the next version's parameters those of an earlier version."""
+
+import asyncio
+import logging
+import secrets
+import time
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+from volary.aggregation.step import RULE_VERSION
+from volary.codec.snapshot import describe_snapshot
+from volary.protocol.chain import Manifest, Rollback
+from volary.protocol.encoding import decode_object
+from volary.protocol.errors import Reason, RefusalError, UnavailableError
+from volary.protocol.messages import ReplicaHealth, RollbackRequest
+from volary.store.chain.index import ChainIndex
+from volary.store.ledger.transactions import Ledger
+from volary.store.retention.archive import Archive
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class Rollbacks:
+    ledger: Ledger
+    chain: ChainIndex
+    archive: Archive
+    list_health: Callable[[], Sequence[ReplicaHealth]]
+
+    async def seal_rollback(self, request: RollbackRequest, admin_id: str) -> int:
+        """Return the new version, which any replica then commits. A repeated request returns the same version."""
+        await self.ledger.refresh()
+        rollback = None
+        while (version := self._find_result(request)) is None:
+            self._check_request(request)
+            if rollback is None:
+                rollback = await self._describe_rollback(request.version, admin_id)
+            elif await self.ledger.seal_rollback(rollback, secrets.token_bytes(32), RULE_VERSION, time.time()):
+                logger.warning("sealed a rollback", extra={"restored_version": request.version, "admin": admin_id})
+        return version
+
+    def _find_result(self, request: RollbackRequest) -> int | None:
+        rollbacks = self.ledger.view.control.rollbacks.items()
+        versions = [version for version, restored_version in rollbacks if restored_version == request.version]
+        return min((version for version in versions if version > request.head_version), default=None)
+
+    def _check_request(self, request: RollbackRequest) -> None:
+        view = self.ledger.view
+        view.check_writable()
+        if request.head_version > view.head.version:
+            message = f"head_version {request.head_version} is above the head, {view.head.version}"
+            raise RefusalError(Reason.BAD_REQUEST, message)
+        self.archive.check_retained(request.version)
+        if view.is_skipping_versions or (view.is_sealed and view.seal.rollback):
+            raise UnavailableError("a recovery or another rollback is in progress")
+        for health in self.list_health():
+            if health.state == "ready" and health.inventory is None:
+                message = f"{health.member_id} runs release 0.5.0 or older, which cannot roll back; upgrade it first"
+                raise RefusalError(Reason.BAD_REQUEST, message)
+
+    async def _describe_rollback(self, version: int, admin_id: str) -> Rollback:
+        await self.chain.catch_up()
+        [manifest] = self.chain.get_manifests(version, version)
+        snapshot = await asyncio.to_thread(describe_snapshot, version, await self.archive.build_model(version))
+        return Rollback(version, decode_object(manifest, Manifest).record_hash, snapshot.model_hash, admin_id)
