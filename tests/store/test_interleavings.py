@@ -25,6 +25,7 @@ REDUNDANT_COMPARISONS = [
     ("seal", "head"),
     # No schedule writes an evaluation, whose candidates act as pins.
     ("rollback", "evaluation"),
+    ("pins", "evaluation"),
 ]
 
 

@@ -44,7 +44,8 @@ async def test_stale_pending_update_does_not_block_exactly_k_trainers(tmp_path):
         for client, update in zip(clients[1:], updates[1:], strict=True):
             await client.submit_update(*update)
         assert (await clients[0].poll_head(1, timeout=20)).head.version == 2
-        reasons = [(await clients[0].get_outcome(compute_update_id(header))).reason for header, _ in updates]
+        admin = await cluster.connect(cluster.admin_id)
+        reasons = [(await admin.get_outcome(compute_update_id(header))).reason for header, _ in updates]
         assert reasons == ["stale", "buffer_discarded", "buffer_discarded"]
         assert (await cluster.commit_versions(1)).head.version == 3
 
