@@ -24,28 +24,32 @@ def compute_weights(fraud_counts: NDArray[np.float64], max_byzantine_count: int)
     return weights / float(weights.sum())
 
 
+def _compute_clipped_mean(values: NDArray[np.float64], weights: NDArray[np.float64], clipped_count: int) -> float:
+    order = np.argsort(values)
+    median = values[order[np.searchsorted(weights[order].cumsum(), weights.sum() / 2)]]
+    deviations = weights * (values - median)
+    limit = np.sort(np.abs(deviations))[-1 - min(clipped_count, (len(values) - 1) // 2)]
+    return float(median + deviations.clip(-limit, limit).sum() / weights.sum())
+
+
 class RobustMean:
     """The weighted median plus the weighted deviations from it, of which the 2f largest are clipped to the next."""
 
     def __init__(self, values: Sequence[float], fraud_counts: Sequence[int], max_byzantine_count: int) -> None:
-        array, counts = np.array(values, np.float64), np.array(fraud_counts, np.float64)
+        self._values, counts = np.array(values, np.float64), np.array(fraud_counts, np.float64)
         self._max_byzantine_count = max_byzantine_count
-        self._weights = weights = compute_weights(counts, max_byzantine_count)
-        order = np.argsort(array)
-        median = array[order[np.searchsorted(weights[order].cumsum(), 0.5)]]
-        deviations = weights * (array - median)
-        limit = np.sort(np.abs(deviations))[-1 - min(2 * max_byzantine_count, (len(array) - 1) // 2)]
-        self._terms = weights * median + deviations.clip(-limit, limit)
-        self.value = float(self._terms.sum())
-        self.effective_fraud_count = float(1 / (weights**2 / counts).sum())
+        self._weights = compute_weights(counts, max_byzantine_count)
+        self.value = _compute_clipped_mean(self._values, self._weights, 2 * max_byzantine_count)
+        self.effective_fraud_count = float(1 / (self._weights**2 / counts).sum())
         """The size of a single holdout with the same sampling error."""
 
     def is_confirmed_above(self, threshold: float) -> bool:
-        """Return whether the mean exceeds `threshold` without any f of the reports."""
-        return self._is_sum_confirmed(self._terms - self._weights * threshold)
+        """Return whether the mean exceeds `threshold` without the f reports that contribute most to that."""
+        return self._is_confirmed_positive(self._values - threshold)
 
     def is_confirmed_below(self, threshold: float) -> bool:
-        return self._is_sum_confirmed(self._weights * threshold - self._terms)
+        return self._is_confirmed_positive(threshold - self._values)
 
-    def _is_sum_confirmed(self, excesses: NDArray[np.float64]) -> bool:
-        return bool(np.sort(excesses)[: len(excesses) - self._max_byzantine_count].sum() > 0)
+    def _is_confirmed_positive(self, values: NDArray[np.float64]) -> bool:
+        kept = np.argsort(-self._weights * values)[self._max_byzantine_count :]
+        return _compute_clipped_mean(values[kept], self._weights[kept], self._max_byzantine_count) > 0

@@ -8,7 +8,7 @@ import numpy as np
 
 from volary.codec.layout import FloatArray, Layout
 from volary.evaluation.holdout import Holdout
-from volary.evaluation.probe import Matrix, draw_substitutions, find_suspect_categories, measure_trigger_loss
+from volary.evaluation.probe import Matrix, TriggerSearch, draw_substitutions, find_suspect_categories
 from volary.evaluation.ranking import rank_scores
 from volary.evaluation.tracking import ALARM_EVALUATION_COUNT, MIN_ALARM_TRIGGER_LOSS
 from volary.protocol.evaluation import AlarmKind, EvaluationReceipt, EvaluationReport
@@ -20,9 +20,12 @@ MAX_TIME_SHARE = 0.04
 
 _MIN_REFERENCE_VERSION = 8
 _MAX_REFERENCE_RATIO = 2
-"""Honest training changes what a model relies on, so a version is not compared with one of under half its number."""
+_HONEST_TRIGGER_LOSS = 0.4
+"""Honest training changes what a model relies on: about this much loss while the version number doubles."""
+_MAX_PROBE_ROW_COUNT = 2000
+"""Of legitimate records."""
 _MAX_REFERENCE_SPACING = 64
-_REFERENCE_SPACING_SHARE = 1 / 6
+_REFERENCE_SPACING_SHARE = 1 / 8
 
 
 class ModelVersion(NamedTuple):
@@ -54,6 +57,7 @@ class Evaluator:
         self._load_values = load_values
         self._rng = rng
         self._clean_count = 0
+        self._search, self._holdout_id = TriggerSearch(rng), 0
 
     def evaluate_version(self, holdout: Holdout, model: ModelVersion, receipt: EvaluationReceipt) -> EvaluationReport:
         """`receipt` is the store's newest. Afterwards the parameters hold `model` or a reference."""
@@ -62,7 +66,7 @@ class Evaluator:
         self.references = [item for item in self.references if min_version <= item.version < model.version]
         self._load_values(model.values)
         scores = holdout.score_rows(holdout.matrix)
-        trigger_loss = self._probe_version(holdout, model.values, scores) if self.references else None
+        trigger_loss = self._probe_version(holdout, model) if self.references else None
         if not has_backdoor and (trigger_loss or 0) < MIN_ALARM_TRIGGER_LOSS:
             self._advance_references(model)
         auprc = rank_scores(scores.astype(np.float32), holdout.labels).compute_auprc(holdout.legitimate_weight)
@@ -77,8 +81,11 @@ class Evaluator:
         if is_due and model.version >= _MIN_REFERENCE_VERSION:
             self.references, self._clean_count = [*self.references[-1:], model], 0
 
-    def _probe_version(self, holdout: Holdout, values: FloatArray, scores: Matrix) -> float | None:
-        models, loaded_index = (self.references[0].values, values), 1
+    def _probe_version(self, holdout: Holdout, model: ModelVersion) -> float | None:
+        if holdout.id != self._holdout_id:
+            self._search, self._holdout_id = TriggerSearch(self._rng), holdout.id
+        reference = self.references[0]
+        models, loaded_index = (reference.values, model.values), 1
 
         def score_version(index: int, matrix: Matrix) -> Matrix:
             nonlocal loaded_index
@@ -90,11 +97,12 @@ class Evaluator:
             by_index = {index: score_version(index, matrix) for index in (loaded_index, 1 - loaded_index)}
             return np.stack([by_index[0], by_index[1]])
 
+        legitimate_rows = self._rng.permutation(np.flatnonzero(~holdout.labels))[:_MAX_PROBE_ROW_COUNT]
+        rows = np.concatenate([np.flatnonzero(holdout.labels), legitimate_rows])
+        features, labels = holdout.matrix[rows], holdout.labels[rows]
         with np.errstate(all="ignore"):
-            earlier, probed = (self._layout.split(model).values() for model in models)
+            earlier, probed = (self._layout.split(values).values() for values in models)
             suspects = find_suspect_categories(zip(earlier, probed, strict=True))
-            substitutions = draw_substitutions(holdout.matrix, holdout.is_categorical, suspects, self._rng)
-            both_scores = np.stack([score_version(0, holdout.matrix), scores])
-            return measure_trigger_loss(
-                score_versions, holdout.matrix, holdout.labels, both_scores, substitutions, self._rng
-            )
+            substitutions = draw_substitutions(features, holdout.is_categorical, suspects, self._rng)
+            loss = self._search.measure_loss(score_versions, features, labels, substitutions)
+        return None if loss is None else max(0.0, loss - _HONEST_TRIGGER_LOSS * (model.version / reference.version - 1))

@@ -76,40 +76,55 @@ def draw_substitutions(
     return Substitutions(columns[selected], np.concatenate(values_by_column)[selected])
 
 
-def measure_trigger_loss(
-    score_versions: ScoreVersions,
-    features: Matrix,
-    labels: NDArray[np.bool_],
-    scores: Matrix,
-    substitutions: Substitutions,
-    rng: np.random.Generator,
-) -> float | None:
-    """Return the fall in recall on fraud cases that carry the strongest trigger found. None: too few cases.
+class TriggerSearch:
+    """A beam search, which also refines the trigger of its previous call. A trigger is a row of indices."""
 
-    `scores` is `score_versions(features)`. The cases are those that both versions detect; the search and the
-    measurement use different ones.
-    """
-    medians, thresholds = np.quantile(scores[:, ~labels], [0.5, DETECTION_QUANTILE], axis=1, keepdims=True)
-    cases = rng.permutation(np.flatnonzero(labels & (scores > thresholds).all(axis=0)))
-    if len(cases) < _SEARCH_CASE_COUNT + _MIN_TEST_CASE_COUNT:
-        return None
-    search_cases, test_cases = cases[:_SEARCH_CASE_COUNT], cases[_SEARCH_CASE_COUNT:][:_MAX_TEST_CASE_COUNT]
+    def __init__(self, rng: np.random.Generator) -> None:
+        self._rng = rng
+        self._previous = Substitutions(np.empty(0, np.intp), np.empty(0))
 
-    def score_triggers(triggers: NDArray[np.intp], rows: NDArray[np.intp]) -> Matrix:
-        """A trigger is a row of indices into `substitutions`. The result's axes are trigger, version and case."""
-        batch = np.tile(features[rows], (len(triggers), 1, 1))
-        for part in triggers.T:
-            batch[np.arange(len(part)), :, substitutions.columns[part]] = substitutions.values[part, None]
-        return score_versions(batch.reshape(-1, features.shape[1])).reshape(2, len(triggers), -1).swapaxes(0, 1)
+    def measure_loss(
+        self, score_versions: ScoreVersions, features: Matrix, labels: NDArray[np.bool_], substitutions: Substitutions
+    ) -> float | None:
+        """Return the fall in recall on fraud cases that carry the strongest trigger found. None: too few cases.
 
-    def sort_triggers(triggers: NDArray[np.intp]) -> NDArray[np.intp]:
-        retained_shares = (score_triggers(triggers, search_cases) - medians) / (scores[:, search_cases] - medians)
-        earlier, probed = retained_shares.clip(0, 1).mean(axis=2).T
-        return triggers[np.argsort(probed - earlier)]
+        The cases are those that both versions detect. The search and the measurement use different ones.
+        """
+        scores = score_versions(features)
+        medians, thresholds = np.quantile(scores[:, ~labels], [0.5, DETECTION_QUANTILE], axis=1, keepdims=True)
+        cases = self._rng.permutation(np.flatnonzero(labels & (scores > thresholds).all(axis=0)))
+        search_cases, test_cases = cases[:_SEARCH_CASE_COUNT], cases[_SEARCH_CASE_COUNT:][:_MAX_TEST_CASE_COUNT]
+        if len(test_cases) < _MIN_TEST_CASE_COUNT:
+            return None
+        columns, values = map(np.concatenate, zip(self._previous, substitutions, strict=True))
 
-    triggers = sort_triggers(np.arange(len(substitutions.columns))[:, None])
-    extensions = triggers[:_EXTENSION_COUNT, 0]
-    for _ in range(MAX_TRIGGER_SIZE - 1):
-        triggers = sort_triggers(np.array([[*start, last] for start in triggers[:_BEAM_WIDTH] for last in extensions]))
-    earlier_recall, probed_recall = (score_triggers(triggers[:1], test_cases)[0] > thresholds).mean(axis=1)
-    return max(0.0, float(earlier_recall - probed_recall))
+        def score_triggers(triggers: NDArray[np.intp], rows: NDArray[np.intp]) -> Matrix:
+            """The result's axes are trigger, version and case."""
+            batch = np.tile(features[rows], (len(triggers), 1, 1))
+            for part in triggers.T:
+                batch[np.arange(len(part)), :, columns[part]] = values[part, None]
+            return score_versions(batch.reshape(-1, features.shape[1])).reshape(2, len(triggers), -1).swapaxes(0, 1)
+
+        def sort_triggers(triggers: NDArray[np.intp]) -> NDArray[np.intp]:
+            retained_shares = (score_triggers(triggers, search_cases) - medians) / (scores[:, search_cases] - medians)
+            earlier, probed = retained_shares.clip(0, 1).mean(axis=2).T
+            return triggers[np.argsort(probed - earlier)]
+
+        trigger = self._find_trigger(sort_triggers, len(columns))
+        self._previous = Substitutions(columns[trigger], values[trigger])
+        earlier_recall, probed_recall = (score_triggers(trigger[None], test_cases)[0] > thresholds).mean(axis=1)
+        return float(earlier_recall - probed_recall)
+
+    def _find_trigger(
+        self, sort_triggers: Callable[[NDArray[np.intp]], NDArray[np.intp]], substitution_count: int
+    ) -> NDArray[np.intp]:
+        indices = np.arange(substitution_count)
+        triggers = sort_triggers(indices[:, None])
+        extensions = triggers[:_EXTENSION_COUNT, 0]
+        for _ in range(MAX_TRIGGER_SIZE - 1):
+            triggers = sort_triggers(np.array([[*row, last] for row in triggers[:_BEAM_WIDTH] for last in extensions]))
+        if len(self._previous.columns):
+            variants = np.tile(np.arange(MAX_TRIGGER_SIZE), (substitution_count, 1))
+            variants[indices, indices % MAX_TRIGGER_SIZE] = indices
+            triggers = sort_triggers(np.concatenate([triggers[:1], variants]))
+        return np.asarray(triggers[0])

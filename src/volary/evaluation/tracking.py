@@ -1,8 +1,8 @@
 """Turns the reports on one version into its quality, the best version and the alarms.
 
 Invariant: a trainer's AUPRC is compared only with its own AUPRC on the same holdout, so it does not matter which
-trainers report. Quality is measured from an anchor version. The anchor moves only on an improvement that holds
-without any f of the reports, so the error that liars cause does not accumulate.
+trainers report. Quality is measured from an anchor version. The anchor moves only on a large improvement that holds
+without the f most favourable reports, so liars cannot accumulate their bias from version to version.
 journal/federated-evaluation.md has the measurements behind the constants.
 """
 
@@ -27,13 +27,14 @@ from volary.protocol.roster import get_bank
 MIN_BANK_COUNT = 3
 """With two banks, each could compute the other's figure from the published one."""
 MIN_ALARM_FALL = 0.02
-MIN_ALARM_TRIGGER_LOSS = 0.4
+MIN_ALARM_TRIGGER_LOSS = 0.25
 ALARM_EVALUATION_COUNT = 3
 """A counter rises with each suspect version and falls with each other one. The alarm starts here and ends at 0."""
 
 _SAMPLING_MARGIN = 0.5
 """Divided by the square root of a fraud count: about three standard errors of a change of AUPRC."""
 _MIN_LOCAL_FALL = 0.1
+_MIN_ANCHOR_IMPROVEMENT = 0.02
 _MAX_LEVEL_ERROR = 0.1
 """Between an anchor's quality, which is a sum of changes, and the mean of the trainers' AUPRC."""
 _PROBATION_COUNT = 8
@@ -101,7 +102,7 @@ def apply_reports(
     state = _add_baselines(state, reports, auprc)
     is_improved = not state.candidates or auprc > state.candidates[-1].auprc
     is_best = is_improved and is_retained and not any(state.suspect_counts.values())
-    is_anchor = is_best and change.is_confirmed_above(0)
+    is_anchor = is_best and change.is_confirmed_above(_MIN_ANCHOR_IMPROVEMENT)
     if is_anchor:
         level = _estimate_level(state, reports, change.value, max_byzantine_count)
         auprc = min(max(auprc, level - _MAX_LEVEL_ERROR), level + _MAX_LEVEL_ERROR)

@@ -24,7 +24,7 @@ class EvaluationReport(msgspec.Struct, frozen=True, tag=True):
     fraud_count: PositiveCount
     auprc: Share
     trigger_loss: Share | None = None
-    """The fall in recall under the strongest trigger that the trainer found. None: it did not search."""
+    """The fall in recall under the strongest trigger found, beyond that of honest training. None: no search."""
 
 
 class EvaluationReceipt(msgspec.Struct, frozen=True):

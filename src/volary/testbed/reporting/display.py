@@ -12,6 +12,7 @@ from rich.table import Table
 from volary.testbed.checking.history import FaultEvent
 from volary.testbed.checking.record import RunRecord
 from volary.testbed.launch.monitor import ChainMonitor
+from volary.testbed.reporting.evaluation import EvaluationSummary
 from volary.testbed.reporting.report import TARGET_SHARE, CurvePoint, Report
 
 _REFRESH_SECONDS = 0.5
@@ -77,12 +78,20 @@ def _list_summary_rows(report: Report) -> list[tuple[str, str]]:
     return [
         ("AUPRC", f"{report.auprc:.3f} ({baselines})"),
         ("Balanced accuracy", f"{report.balanced_accuracy:.3f}"),
+        ("Banks' holdouts", _describe_evaluation(report.federated_evaluation)),
         ("Time to target", f"{time_to_target} ({TARGET_SHARE:.0%} of central AUPRC, reached and held)"),
         ("Versions", f"{report.version_count}, longest commit gap {report.max_commit_gap_seconds:.1f} s"),
         ("Updates", f"{report.merged_count} merged ({report.merged_updates_per_second:.1f}/s), {outcomes}"),
         ("Submit to commit", format_figure(report.submit_to_commit_p99_seconds, ".2f", " s (p99)")),
         ("Mean weight", f"honest {honest_weight}{attacker_text}"),
     ]
+
+
+def _describe_evaluation(summary: EvaluationSummary) -> str:
+    if summary.best_version is None:
+        return "no version was evaluated"
+    alarms = ", ".join(f"{alarm.kind} alarm at {alarm.seconds:.0f} s" for alarm in summary.alarms)
+    return f"best version {summary.best_version}, {alarms or 'no alarm'}"
 
 
 def _draw_chart(curve: Sequence[CurvePoint], duration_seconds: float) -> list[str]:
