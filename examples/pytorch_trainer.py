@@ -30,6 +30,7 @@ def train_model(config_path, final_version):
     model = create_model()
     optimizer = torch.optim.Adam(model.parameters(), lr=0.005)
     with TorchTrainer(config_path, model) as trainer:
+        trainer.set_holdout(*generate_batch(2000))
         while trainer.synchronize() < final_version:
             for _ in range(STEPS_PER_UPDATE):
                 trainer.synchronize()

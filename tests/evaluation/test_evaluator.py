@@ -41,8 +41,8 @@ class ProbedModel:
 @pytest.mark.parametrize("trigger", TRIGGER_PARAMETERS)
 def test_probe_finds_a_new_trigger_and_ignores_an_existing_evasion(trigger):
     model = ProbedModel()
-    assert [model.measure_loss(version) for version in (20, 21)] == [None, 0]
-    assert np.median([model.measure_loss(version, trigger) for version in range(22, 40)]) > 0.9
+    assert [model.measure_loss(version) for version in (200, 201)] == [None, 0]
+    assert min(model.measure_loss(version, trigger) for version in range(202, 240)) > 0.8
 
 
 def test_reference_lasts_through_an_alarm_until_a_reset():

@@ -67,7 +67,11 @@ class Evaluator:
         self._load_values(model.values)
         scores = holdout.score_rows(holdout.matrix)
         trigger_loss = self._probe_version(holdout, model) if self.references else None
-        if not has_backdoor and (trigger_loss or 0) < MIN_ALARM_TRIGGER_LOSS:
+        if trigger_loss is not None:
+            # During an alarm the reference ages, and a growing allowance would end the alarm.
+            growth = 0.0 if has_backdoor else model.version / self.references[0].version - 1
+            trigger_loss = max(0.0, trigger_loss - _HONEST_TRIGGER_LOSS * growth)
+        if not receipt.alarms and (trigger_loss or 0) < MIN_ALARM_TRIGGER_LOSS:
             self._advance_references(model)
         auprc = rank_scores(scores.astype(np.float32), holdout.labels).compute_auprc(holdout.legitimate_weight)
         return EvaluationReport(model.version, holdout.id, holdout.fraud_count, auprc, trigger_loss)
@@ -104,5 +108,4 @@ class Evaluator:
             earlier, probed = (self._layout.split(values).values() for values in models)
             suspects = find_suspect_categories(zip(earlier, probed, strict=True))
             substitutions = draw_substitutions(features, holdout.is_categorical, suspects, self._rng)
-            loss = self._search.measure_loss(score_versions, features, labels, substitutions)
-        return None if loss is None else max(0.0, loss - _HONEST_TRIGGER_LOSS * (model.version / reference.version - 1))
+            return self._search.measure_loss(score_versions, features, labels, substitutions)

@@ -96,7 +96,8 @@ class TriggerSearch:
         search_cases, test_cases = cases[:_SEARCH_CASE_COUNT], cases[_SEARCH_CASE_COUNT:][:_MAX_TEST_CASE_COUNT]
         if len(test_cases) < _MIN_TEST_CASE_COUNT:
             return None
-        columns, values = map(np.concatenate, zip(self._previous, substitutions, strict=True))
+        columns = np.concatenate([self._previous.columns, substitutions.columns])
+        values = np.concatenate([self._previous.values, substitutions.values])
 
         def score_triggers(triggers: NDArray[np.intp], rows: NDArray[np.intp]) -> Matrix:
             """The result's axes are trigger, version and case."""

@@ -32,7 +32,7 @@ class EvaluationReceipt(msgspec.Struct, frozen=True):
     alarms: tuple[AlarmKind, ...]
     """The active ones."""
     reset_version: int
-    """The head at the last reset. No version is compared with an earlier one."""
+    """Of the last reset or rollback. The trigger probe compares no version with an earlier one."""
 
 
 class VersionQuality(msgspec.Struct, frozen=True):
