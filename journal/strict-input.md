@@ -1,0 +1,49 @@
+# Strict input
+
+## Quoting
+
+One unmatched quote turned 1,000 CSV rows into 101 without an error, because pyarrow has no strict mode.
+
+| Option | Outcome |
+|---|---|
+| Forbid line breaks in values | Refuses valid files, and still misreads `"JOE \"X\" DINER"` |
+| Python's `csv` with `strict` | Creates an object per field under the GIL, beside the training thread. Not timed |
+| Check each 4 MiB block against the grammar with RE2, then give it to pyarrow | Chosen. A block without a quote is not checked |
+
+Strictness is not sufficient. `"JOES` in one row and `PIZZA 12"` in a later one are valid CSV with one long field. The
+reader therefore refuses a field whose lines would each be a complete row. A real value can look like that, for example
+any two-line value in a file of one column, so `allow_multiline_fields` turns this check off.
+
+pyarrow's `escape_char` drops a backslash before any character, which made MySQL's null marker `\N` the category `n`.
+Backslashes that escape nothing are now doubled first. The property test found a block boundary after an escaped
+carriage return, which the first version treated as the end of a row.
+
+Seconds for `volary score` with 19 features, three alternating runs on a loaded machine. Scores agree within 2e-6.
+
+| Input | 0.5.0 | Now | Peak MiB, 0.5.0 and now |
+|---|---|---|---|
+| 100 rows, CSV | 0.69 to 0.77 | 0.61 to 0.74 | 112, 113 |
+| 100 rows, Parquet | 0.61 to 0.74 | 0.64 to 0.74 | 113, 112 |
+| 1 million rows, Parquet | 3.8 to 4.4 | 3.2 to 4.2 | 223, 220 |
+| 1 million rows, CSV | 5.6 to 6.4 | 5.1 to 5.6 | 364, 188 |
+| 1 million rows, CSV with every field quoted | 6.2 to 7.6 | 5.8 to 6.2 | 347, 205 |
+| 1 million rows in 1,000 Parquet files | refused | 6.5 to 7.7 | none, 127 |
+
+The first version took up to 8.3 s for the CSV file. The cause was not the grammar check, but a Python call for each
+distinct integer code. Columns of digits are now cast at once.
+
+## `t` and `f`
+
+Mapping them to 1 and 0 everywhere would move gender `F` to an untrained embedding row in every existing model. Mapping
+them only in columns that hold nothing else would make a record's score depend on its neighbours. So the schema has a
+`category_format`, and only new consortia get the mapping. Format 1 gave the keys of 0.5.0 on 494,559 generated texts,
+except for 262 with code points that Python 3.11's Unicode tables do not assign.
+
+The identifier check ran whenever a schema was decoded. Widening it there would have locked every consortium that has a
+column `user_id`, so it now runs only on new schemas.
+
+## Timestamps
+
+A ten-digit number may be Unix seconds, MMDDhhmmss (ISO 8583), YYMMDDhhmm or YYYYMMDDhh. Unix times of 2010 to 2033
+overlap only with YYMMDDhhmm of 2013 to 2019, so that range is read without a format and the rest is refused.
+`strptime` reads the number 13000 as 13:00:0 under `%H%M%S`, so leading zeros are restored first.
