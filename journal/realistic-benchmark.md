@@ -13,7 +13,7 @@ docstring describes it.
 In `payments`, 35 patterns each combine 3 of 24 tactics, and a quarter of the legitimate records show one tactic. It has
 24 log-normal or Poisson columns with nulls, and 8 categorical columns with up to 200,000 values. Of a bank's fraud labels,
 3% to 12% are false, and one fraud is unreported per ten labels. Fraud rates range from 0.02% to 3%. With
-`mean_record_count` = 30,000 a trainer has 900 to 1,020,000 records, and a quarter of the trainers or more have at most
+`mean_record_count` = 30,000 a trainer has 900 to 1,020,000 records, and 23% to 39% of the trainers have at most
 10 frauds. Two patterns occur only at slow banks (2 each at 25 banks, 4 each from 48 banks on), and one only in
 `generate_refreshed_trainer_data`, at 10 banks.
 
