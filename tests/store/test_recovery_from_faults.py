@@ -187,6 +187,25 @@ async def test_damaged_index_is_rebuilt_and_does_not_halt_the_store(tmp_path, da
         assert (await cluster.commit_versions(1)).head.version == 3
 
 
+async def test_index_of_release_0_5_0_is_migrated(tmp_path):
+    async with Cluster(tmp_path) as cluster:
+        await cluster.commit_versions(1)
+        update_id = compute_update_id(cluster.create_update(cluster.trainer_ids[0])[0])
+        expected = cluster.replicas[0].chain.get_outcome(update_id)
+        await cluster.stop_replica(0)
+        for statement in (
+            "DROP TABLE outcomes",
+            "DROP TABLE unsorted_outcomes",
+            "CREATE TABLE outcomes (update_id TEXT PRIMARY KEY, version, trainer, weight, reason) WITHOUT ROWID",
+            f"INSERT INTO outcomes VALUES ('{update_id}', 1, '{expected.trainer}', 1.0, NULL)",
+            "PRAGMA user_version = 1",
+        ):
+            run_statement(cluster.configs[0].data_directory / "index.sqlite", statement)
+        await cluster.start_replicas(0)
+        assert cluster.replicas[0].chain.get_outcome(update_id) == expected
+        assert cluster.replicas[0].chain.get_outcome(update_id[:32] + "0" * 32) is None
+
+
 async def test_replica_without_a_quorum_says_so(tmp_path):
     async with Cluster(tmp_path, replica_count=3) as cluster:
         await asyncio.gather(cluster.stop_replica(1), cluster.stop_replica(2))

@@ -16,7 +16,7 @@ from volary.protocol.chain import Manifest, VersionRecord
 from volary.protocol.durability import VersionRange
 from volary.protocol.encoding import decode_object
 from volary.protocol.errors import InputError, UnavailableError
-from volary.protocol.messages import Outcome
+from volary.protocol.messages import Outcome, UpdateState
 from volary.store.blobs.replication import ReplicatedBlobs
 from volary.store.chain.history import Page, load_page
 from volary.store.chain.index_database import IndexDatabase
@@ -64,7 +64,31 @@ class ChainIndex:
         return {name for first, last in ranges for name in self.list_delta_hashes(first, last)}
 
     def get_outcome(self, update_id: str) -> Outcome | None:
-        return self._get_database().get_outcome(update_id)
+        return self.get_outcomes([update_id]).get(update_id)
+
+    def get_outcomes(self, update_ids: Iterable[str]) -> dict[str, Outcome]:
+        """Return the outcomes by ID. Each record is read once."""
+        database, names, outcomes = self._get_database(), set(update_ids), {}
+        for version in {version for name in names for version in database.list_candidate_versions(name)}:
+            record = self._get_record(version)
+            for merged in record.merged:
+                if (name := merged.update_id) in names:
+                    outcomes[name] = Outcome(name, UpdateState.MERGED, merged.trainer, version, merged.weight)
+            for rejected in record.rejected:
+                if (name := rejected.update_id) in names:
+                    outcomes[name] = Outcome(
+                        name, UpdateState.REJECTED, rejected.trainer, version, None, rejected.reason
+                    )
+        return outcomes
+
+    def _get_record(self, version: int) -> VersionRecord:
+        for manifest, record in reversed(self._recent):
+            if manifest.version == version:
+                return record
+        for data in self.get_manifests(version, version):
+            if record_data := self._blobs.directory.read_blob(BlobKind.CHAIN, self._decode_manifest(data).record_hash):
+                return decode_object(record_data, VersionRecord)
+        raise UnavailableError(f"the record of version {version} awaits repair")
 
     def get_recent_versions(self, count: int) -> list[tuple[Manifest, VersionRecord]]:
         """Return up to `count` of the last RECENT_VERSION_COUNT versions, oldest first."""

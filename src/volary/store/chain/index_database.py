@@ -12,24 +12,30 @@ import msgspec
 from volary.protocol.chain import Manifest, VersionRecord
 from volary.protocol.encoding import compute_hash, decode_object
 from volary.protocol.errors import UnavailableError
-from volary.protocol.messages import Outcome, UpdateState
 
+_PRAGMAS = "PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL; PRAGMA journal_size_limit = 16777216;"
 _SCHEMA = """
-PRAGMA journal_mode = WAL;
-PRAGMA synchronous = NORMAL;
-PRAGMA journal_size_limit = 16777216;
-PRAGMA user_version = 1;
 CREATE TABLE IF NOT EXISTS versions (version INTEGER PRIMARY KEY, hash BLOB NOT NULL, manifest BLOB NOT NULL);
-CREATE TABLE IF NOT EXISTS outcomes (
-    update_id TEXT PRIMARY KEY, version INTEGER NOT NULL, trainer TEXT NOT NULL, weight REAL, reason TEXT
-) WITHOUT ROWID;
-CREATE TABLE IF NOT EXISTS unsorted_outcomes AS SELECT * FROM outcomes LIMIT 0;
+CREATE TABLE outcomes (id_prefix INTEGER, version INTEGER, PRIMARY KEY (id_prefix, version)) WITHOUT ROWID;
+CREATE TABLE unsorted_outcomes (id_prefix INTEGER, version INTEGER);
+PRAGMA user_version = 2;
 """
-_MAX_UNSORTED_ROW_COUNT = 2**25
+_MIGRATIONS = {
+    0: _SCHEMA,
+    1: f"""ALTER TABLE outcomes RENAME TO old_outcomes; {_SCHEMA}
+    INSERT OR IGNORE INTO outcomes SELECT get_id_prefix(update_id), version FROM old_outcomes;
+    DROP TABLE old_outcomes;""",
+}
+"""By the `user_version` that they start from."""
+_MAX_UNSORTED_ROW_COUNT = 2**27
 """Update IDs are random, so inserting them one by one writes a page per row. A catch-up sorts this many at a time,
-in about 4 GB of temporary files."""
+in about 2 GB of temporary files."""
 
 logger = logging.getLogger(__name__)
+
+
+def _get_id_prefix(update_id: str) -> int:
+    return int(update_id[:11], 16)
 
 
 class IndexDatabase:
@@ -45,7 +51,10 @@ class IndexDatabase:
         self._writer = sqlite3.connect(self._path, check_same_thread=False)
         self._reader = sqlite3.connect(self._path, check_same_thread=False)
         with self._detect_damage():
-            self._writer.executescript(_SCHEMA)
+            self._writer.executescript(_PRAGMAS)
+            self._writer.create_function("get_id_prefix", 1, _get_id_prefix)
+            if script := _MIGRATIONS.get(self._writer.execute("PRAGMA user_version").fetchone()[0]):
+                self._writer.executescript(f"BEGIN; {script} COMMIT;")
 
     def close(self) -> None:
         self._reader.close()
@@ -92,12 +101,10 @@ class IndexDatabase:
         manifests = self.get_manifests(version, version)
         return compute_hash(manifests[0]) if manifests else None
 
-    def get_outcome(self, update_id: str) -> Outcome | None:
-        query = "SELECT trainer, version, weight, reason FROM outcomes WHERE update_id = ?"
-        for trainer, version, weight, reason in self._select_rows(query, update_id):
-            state = UpdateState.MERGED if reason is None else UpdateState.REJECTED
-            return Outcome(update_id, state, trainer, version, weight, reason)
-        return None
+    def list_candidate_versions(self, update_id: str) -> list[int]:
+        """Return the versions whose record lists an ID that begins like `update_id`."""
+        query = "SELECT version FROM outcomes WHERE id_prefix = ?"
+        return [version for (version,) in self._select_rows(query, _get_id_prefix(update_id))]
 
     def delete_versions(self, first_version: int) -> None:
         """Drop versions that the store no longer has, which happens only after faults beyond a minority."""
@@ -111,16 +118,18 @@ class IndexDatabase:
             for data, record_data in versions:
                 record = decode_object(record_data, VersionRecord)
                 version, name = decode_object(data, Manifest).version, compute_hash(data).encode()
-                merged = [(update.update_id, update.trainer, update.weight, None) for update in record.merged]
-                rejected = [(update.update_id, update.trainer, None, update.reason) for update in record.rejected]
+                prefixes = [
+                    _get_id_prefix(item.update_id) for items in (record.merged, record.rejected) for item in items
+                ]
                 self._writer.execute("INSERT INTO versions VALUES (?, ?, ?)", (version, name, data))
                 # One statement per version: executemany would release and retake the GIL for every row.
                 self._writer.execute(
-                    "INSERT INTO unsorted_outcomes SELECT json_extract(value, '$[0]'), ?, json_extract(value, '$[1]'),"
-                    " json_extract(value, '$[2]'), json_extract(value, '$[3]') FROM json_each(?)",
-                    (version, msgspec.json.encode([*merged, *rejected]).decode()),
+                    "INSERT INTO unsorted_outcomes SELECT value, ? FROM json_each(?)",
+                    (version, msgspec.json.encode(prefixes).decode()),
                 )
             (row_count,) = self._writer.execute("SELECT coalesce(max(rowid), 0) FROM unsorted_outcomes").fetchone()
             if row_count >= (1 if is_last else _MAX_UNSORTED_ROW_COUNT):
-                self._writer.execute("INSERT INTO outcomes SELECT * FROM unsorted_outcomes ORDER BY update_id")
+                self._writer.execute(
+                    "INSERT OR IGNORE INTO outcomes SELECT * FROM unsorted_outcomes ORDER BY id_prefix"
+                )
                 self._writer.execute("DELETE FROM unsorted_outcomes")

@@ -38,12 +38,9 @@ class PayloadCollector:
         view = await self._ledger.refresh()
         await self._chain.catch_up()
         versions = {name: version for name, version in self._outcome_versions.items() if name in update_ids}
-        unreferenced_ids = set()
-        for update_id in update_ids - versions.keys() - view.pending.keys():
-            if (outcome := self._chain.get_outcome(update_id)) and outcome.version is not None:
-                versions[update_id] = outcome.version
-            else:
-                unreferenced_ids.add(update_id)
+        new_ids = update_ids - versions.keys() - view.pending.keys()
+        versions |= {name: outcome.version or 0 for name, outcome in self._chain.get_outcomes(new_ids).items()}
+        unreferenced_ids = new_ids - versions.keys()
         self._outcome_versions = versions
         last_expired_version = view.head.version - self._retained_version_count
         expired_ids = [name for name, version in versions.items() if version <= last_expired_version]
