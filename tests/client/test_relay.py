@@ -158,6 +158,21 @@ async def test_overdue_relay_that_delivers_first_is_kept(bank, monkeypatch):
     assert [peer.url for peer in second._rank_peers(name)] == [first_url]
 
 
+@pytest.mark.parametrize("is_shared", [False, True])
+async def test_outage_of_the_whole_bank_is_not_a_relay_failure(bank, is_shared):
+    name = bank.names[0]
+    first_url, second_url, _ = rank_candidates(bank.urls, name)
+
+    async def report_outage(*_):
+        await asyncio.sleep(0.6)
+        bank.clients[second_url].replicas.failure_count += is_shared
+        raise UnavailableError("no store replica served the request")
+
+    bank.relays[first_url].cache.get_blob = report_outage
+    await bank.fetch_chunk(name, [second_url])
+    assert len(bank.relays[second_url]._rank_peers(name)) == int(is_shared)
+
+
 async def test_relay_serves_only_current_trainers_of_its_bank_and_no_updates(bank):
     async def request_blob(member_id, kind):
         context = create_client_context(bank.cluster.consortium.credentials[member_id])

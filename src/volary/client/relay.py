@@ -43,6 +43,8 @@ MAX_LEASE_WAIT_SECONDS to the commit gap."""
 
 _INITIAL_PENALTY_SECONDS = 30.0
 _DEADLINE_CHECK_SECONDS = 0.25
+_PROGRESS_GRANULARITY = 2**15
+"""A relay sees its progress only in whole TLS records of 16 KiB, and a lost packet delays the next record too."""
 _MIN_CACHE_SIZE = 4 * 2**20
 _MAX_CHAIN_BLOB_SIZE = 8 * 2**20
 _LEASE_PATH = "/v1/upload-lease"
@@ -191,6 +193,7 @@ class Relay:
             return math.inf
         grace_seconds = GRACE_SECONDS * self._client.replicas.get_stall_timeout() / STALL_TIMEOUT_SECONDS
         due_time = min(source.progress_time, source.start_time + source.reported_size / self._get_min_rate())
+        grace_seconds += _PROGRESS_GRANULARITY / self._get_min_rate()
         return due_time + grace_seconds + self._credit_seconds.get(source.peer.url, 0.0)
 
     async def _fetch_from_source(self, source: _Source, kind: BlobKind, name: str, size: int) -> bytes | None:
@@ -199,14 +202,19 @@ class Relay:
             return await self.cache.get_blob(kind, name)
         path = f"/v1/blobs/{kind}/{name}" + (f"?{CACHED_ONLY_QUERY}" if source.is_cached_only else "")
         request = Request("GET", path, wait_seconds=HOLD_SECONDS, max_size=size)
+        store_failure_count = self._client.replicas.failure_count
         try:
             while isinstance(result := await self._send_request(source.peer.url, request), int):
                 if min(result, size) > source.reported_size:
                     source.reported_size, source.progress_time = min(result, size), time.monotonic()
             verify_blob(kind, name, result)
         except VolaryError as error:
-            is_miss = source.is_cached_only and isinstance(error, RefusalError) and error.reason is Reason.NOT_FOUND
-            if not is_miss or time.monotonic() - source.start_time > HOLD_SECONDS:
+            reason = error.reason if isinstance(error, RefusalError) else None
+            is_miss = source.is_cached_only and reason is Reason.NOT_FOUND
+            is_shared_outage = (
+                reason is Reason.UNAVAILABLE and self._client.replicas.failure_count > store_failure_count
+            )
+            if not is_shared_outage and (not is_miss or time.monotonic() - source.start_time > HOLD_SECONDS):
                 self._credit_seconds.pop(source.peer.url, None)
                 _record_failure(source.peer, error, source.start_time)
             return None
