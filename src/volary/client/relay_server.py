@@ -14,6 +14,7 @@ from aiohttp import web
 from volary.client.store_client import StoreClient
 from volary.concurrency import Notifier, cancel_tasks
 from volary.configuration import Credentials
+from volary.forks import close_on_fork
 from volary.identity.certificates import read_fingerprint, read_identity
 from volary.identity.tls import create_server_context
 from volary.protocol.blobs import BlobKind
@@ -150,17 +151,21 @@ class RelayServer:
 
     @contextlib.asynccontextmanager
     async def listen(self, credentials: Credentials, host: str, port: int) -> AsyncIterator[None]:
-        runner = web.ServerRunner(web.Server(self._handle_request, access_log=None), shutdown_timeout=0.1)
+        server = web.Server(self._handle_request, access_log=None)
+        runner = web.ServerRunner(server, shutdown_timeout=0.1)
         context = create_server_context(credentials, require_certificate=True)
         await runner.setup()
         try:
             try:
-                await web.TCPSite(runner, host, port, ssl_context=context).start()
+                listener = await asyncio.get_running_loop().create_server(server, host, port, ssl=context)
             except OSError as error:
                 raise InputError(f"relay.url: cannot listen on {host}:{port}: {error}") from error
-            yield
+            with contextlib.closing(listener), contextlib.ExitStack() as stack:
+                for listening_socket in listener.sockets:
+                    stack.enter_context(close_on_fork(listening_socket.fileno()))
+                yield
         finally:
-            for connection in runner.server.connections if runner.server else ():
+            for connection in server.connections:
                 if connection.transport is not None:
                     connection.transport.abort()
             await runner.cleanup()

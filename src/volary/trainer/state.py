@@ -1,5 +1,6 @@
 """The trainer's state directory. Each file is replaced atomically, so a crash leaves its old or its new content."""
 
+import contextlib
 import fcntl
 import logging
 import os
@@ -14,6 +15,7 @@ from volary.client.download import LocalModel, Position
 from volary.client.replica_list import ReplicaList
 from volary.codec.layout import FloatArray, Layout
 from volary.files import TEMPORARY_SUFFIX, create_directory, sync_directory, write_file_atomically
+from volary.forks import close_on_fork
 from volary.protocol.chain import Genesis
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
 from volary.protocol.errors import InputError, IntegrityError
@@ -109,19 +111,19 @@ class StateDirectory:
             self._lock_descriptor = os.open(path / "lock", os.O_CREAT | os.O_RDWR, 0o600)
         except OSError as error:
             raise InputError(f"state_directory {path}: {error}") from error
-        try:
+        with contextlib.ExitStack() as stack:
+            stack.callback(os.close, self._lock_descriptor)
+            # Closing alone does not unlock while a child that was just forked has yet to release its descriptor.
+            stack.callback(fcntl.flock, self._lock_descriptor, fcntl.LOCK_UN)
+            stack.enter_context(close_on_fork(self._lock_descriptor))
             self._acquire_lock()
             self.record = self._load_record(member_id)
             self.resume_version = _get_max_model_version(self.record)
             """An earlier process may have loaded this version, so no lower one may be loaded. None: unknown."""
-        except BaseException:
-            self.close()
-            raise
+            self._resources = stack.pop_all()
 
     def close(self) -> None:
-        """Unlock explicitly: forked data loader processes may still hold the descriptor."""
-        fcntl.flock(self._lock_descriptor, fcntl.LOCK_UN)
-        os.close(self._lock_descriptor)
+        self._resources.close()
 
     def save_record(self, record: TrainerRecord) -> None:
         if record != self.record:
