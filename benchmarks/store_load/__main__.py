@@ -30,7 +30,7 @@ from volary.limits import raise_descriptor_limit
 from volary.testbed.launch.linux import join_network_namespace
 from volary.testbed.network import enter_private_network
 
-CONNECT_SECONDS = 3
+CONNECT_SECONDS = 8
 
 
 def run_generator(options, shard, barrier, namespace_path):

@@ -9,6 +9,7 @@ import time
 
 from benchmarks.store_load.setup import TRAINERS_PER_BANK, create_payloads, get_trainer_id
 from volary.client.store_client import POLL_SECONDS, StoreClient
+from volary.codec.sparse import get_max_payload_size
 from volary.concurrency import cancel_tasks, map_concurrently
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest
@@ -17,6 +18,7 @@ from volary.protocol.errors import RefusalError
 from volary.protocol.messages import UpdateState
 from volary.protocol.update import UpdateHeader, compute_update_id
 from volary.testbed.checking.history import AckEvent, HistoryWriter, OutcomeEvent, ReadEvent, RefusalEvent, SubmitEvent
+from volary.trainer.sender import LARGE_UPDATE_SIZE
 
 CLIENT_TIMEOUT = 120
 RESOLVED_STATES = (UpdateState.MERGED, UpdateState.REJECTED)
@@ -111,17 +113,20 @@ async def generate_load(run, indices, options, history_path, wait_for_start):
 
     async with contextlib.AsyncExitStack() as stack:
         history = stack.enter_context(contextlib.closing(HistoryWriter(history_path)))
-        identities = []
+        identities, clients = [], []
         for index, payload in zip(indices, create_payloads(run.layout, indices), strict=True):
             client = StoreClient(run.get_client_config(get_trainer_id(index)), CLIENT_TIMEOUT)
             identities.append(Identity(index, await stack.enter_async_context(client), payload, history, add_idle))
             add_idle(identities[-1])
+            clients.append(client)
         await map_concurrently(Identity.connect, identities, concurrency=1)
         start_time = await asyncio.to_thread(wait_for_start)
         await map_concurrently(Identity.connect, identities, concurrency=4)
         gc.freeze()
         async with asyncio.TaskGroup() as group:
             loops = [group.create_task(identity.follow_head()) for identity in identities]
+            if get_max_payload_size(run.layout) >= LARGE_UPDATE_SIZE:
+                loops += [group.create_task(client.maintain_upload_path()) for client in clients]
             await asyncio.sleep(start_time - time.time())
             loops.append(group.create_task(submit_updates(group)))
             if options.reconnect_at is not None:

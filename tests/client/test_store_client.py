@@ -7,12 +7,13 @@ import numpy as np
 import pytest
 from aiohttp import web
 
-from tests.support.cluster import Cluster
+from tests.support.cluster import Cluster, wait_until
 from tests.support.proxy import Proxy
 from tests.support.trainers import SINGLE_UPDATE
-from volary.client import failover, hedging
+from volary.client import failover, hedging, upload_path
 from volary.client.store_client import ForkError, StoreClient
 from volary.codec.snapshot import compress_chunk
+from volary.concurrency import cancel_tasks
 from volary.configuration import ClientConfig
 from volary.identity.roster import compute_roster_hash
 from volary.identity.signatures import Signer
@@ -135,6 +136,18 @@ async def test_transfer_moves_from_a_slow_replica_to_a_fast_one(tmp_path, monkey
         else:
             assert compute_hash(await client.get_blob(BlobKind.CHUNK, name)) == name
         assert slow.byte_counts[direction] < len(payload) < fast.byte_counts[direction]
+
+
+@pytest.mark.parametrize(("max_request_seconds", "padding_size"), [(60, 2**19 - 2**14), (0, 2**14)])
+async def test_submit_uses_the_prepared_connection(cluster, monkeypatch, max_request_seconds, padding_size):
+    monkeypatch.setattr(upload_path, "_MAX_REQUEST_SECONDS", max_request_seconds)
+    [proxy] = await start_proxies(cluster, 1)
+    client = await connect_in_order(cluster, [proxy.url])
+    cluster.push_async_callback(cancel_tasks, [asyncio.create_task(client.maintain_upload_path())])
+    await wait_until(lambda: proxy.byte_counts["up"] and not client._upload_path._active_count)
+    assert padding_size < proxy.byte_counts["up"] < padding_size + 2**14
+    assert (await client.submit_update(*cluster.create_update(cluster.trainer_ids[0]))).sequence == 1
+    assert proxy.connection_count == 1
 
 
 async def test_peer_without_replica_role_receives_no_request(cluster):

@@ -18,6 +18,7 @@ NAME = "0" * 64
 ALL_ROLES = set(Role)
 ALLOWED_ROLES = {
     ("PUT", f"/v1/updates/{NAME}"): {Role.TRAINER},
+    ("POST", "/v1/warm-up"): {Role.TRAINER},
     ("GET", f"/v1/uploads/{NAME}"): {Role.TRAINER},
     ("GET", f"/v1/updates/{NAME}"): ALL_ROLES,
     ("GET", "/v1/head"): ALL_ROLES,

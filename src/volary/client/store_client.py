@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import itertools
 from collections.abc import Awaitable, Callable
-from typing import Self, TypeVar
+from typing import NoReturn, Self, TypeVar
 from urllib.parse import quote, urlencode
 
 import msgspec
@@ -12,6 +12,7 @@ import msgspec
 from volary.client.failover import ReplicaSet
 from volary.client.replica_list import ReplicaList
 from volary.client.transport import MIN_RESUMABLE_SIZE, Request, Transport
+from volary.client.upload_path import UploadPath
 from volary.codec.snapshot import decompress_chunk
 from volary.configuration import ClientConfig
 from volary.identity.certificates import REPLICA_DNS_NAME, read_fingerprint
@@ -84,6 +85,7 @@ class StoreClient:
         self._context = create_client_context(config.credentials)
         self._expiry = ExpiryMonitor(config.credentials.certificate)
         self._witnessed_failure_count = -1
+        self._upload_path: UploadPath | None = None
         self.replica_list = ReplicaList()
         self._head = self._verify_signed(self.witness.head, Head) if self.witness.head else None
 
@@ -93,6 +95,16 @@ class StoreClient:
 
     async def __aexit__(self, *exception_info: object) -> None:
         await self._transport.aclose()
+
+    async def maintain_upload_path(self) -> NoReturn:
+        """Until cancelled, keep a connection ready for `submit_update`. It saves round trips with large updates."""
+        transport = Transport(self._context, REPLICA_DNS_NAME, may_use_proxy=True)
+        self._upload_path = UploadPath(transport, self.replicas)
+        try:
+            await self._upload_path.maintain_connection()
+        finally:
+            self._upload_path = None
+            await transport.aclose()
 
     async def submit_update(self, header: UpdateHeader, payload: Buffer, is_retry: bool = False) -> Acknowledgement:
         """Upload an update; its signed acknowledgement is then `witness.acknowledgement`. Idempotent.
@@ -106,7 +118,7 @@ class StoreClient:
             query = SubmitQuery(header.sequence, header.base_version, header.payload_hash, size, offset, header.nonce)
             request = Request("PUT", f"/v1/updates/{update_id}?{_encode_query(query)}", memoryview(payload)[offset:])
             request.server_fingerprints = self.replica_list.fingerprints
-            return await self._transport.send_request(url, request, stall_timeout)
+            return await (self._upload_path or self._transport).send_request(url, request, stall_timeout)
 
         async def attempt(url: str, stall_timeout: float) -> Acknowledgement:
             nonlocal held_size

@@ -15,6 +15,7 @@ from volary.protocol.update import BufferEntry, Nonce
 from volary.protocol.version_ranges import VersionRanges
 
 MAX_POLL_SECONDS = 60.0
+MAX_WARM_UP_BYTES = 2**18
 MAX_MANIFESTS_PER_REQUEST = 1024
 
 

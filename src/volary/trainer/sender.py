@@ -35,6 +35,10 @@ class UpdateSender:
         self._recovered_update = shared.outbox
         self._has_large_updates = get_max_payload_size(layout) >= LARGE_UPDATE_SIZE
 
+    async def maintain_upload_path(self) -> None:
+        if self._has_large_updates:
+            await self._client.maintain_upload_path()
+
     async def run(self) -> None:
         while True:
             await self._shared.wait_until(lambda: self._shared.outbox)

@@ -134,7 +134,9 @@ class Session:
                 group.create_task(self._follower.run())
                 group.create_task(self._reporter.send_reports(shared))
                 await roster_confirmed.wait()
-                group.create_task(UpdateSender(shared, relay, self.model.layout, self._has_custom_encoder).run())
+                sender = UpdateSender(shared, relay, self.model.layout, self._has_custom_encoder)
+                group.create_task(sender.run())
+                group.create_task(sender.maintain_upload_path())
                 self._is_connected = True
                 shared.notify_change()
 

@@ -12,12 +12,14 @@ from volary.identity.signatures import Signer
 from volary.protocol.attribution import get_attribution_scope
 from volary.protocol.encoding import Hash
 from volary.protocol.messages import (
+    MAX_WARM_UP_BYTES,
     SubmitQuery,
     UploadProgress,
 )
 from volary.protocol.roster import Role
 from volary.protocol.update import UpdateHeader
 from volary.store.api.messages import (
+    create_empty_response,
     create_json_response,
     parse_fields,
 )
@@ -53,6 +55,7 @@ class UpdateApi:
             Route("PUT", "/v1/updates/{update_id}", self._submit_update, [Role.TRAINER]),
             Route("GET", "/v1/updates/{update_id}", self._get_outcome, ANY_ROLE),
             Route("GET", "/v1/uploads/{update_id}", self._get_upload_progress, [Role.TRAINER]),
+            Route("POST", "/v1/warm-up", self._discard_body, [Role.TRAINER], requires_ready=False),
         ]
 
     async def _submit_update(self, request: web.Request, caller: Identity) -> web.Response:
@@ -78,6 +81,10 @@ class UpdateApi:
         if receive_time is not None:
             self.metrics.acknowledgement_seconds.observe(time.monotonic() - receive_time)
         return create_json_response(self.signer.sign(acknowledgement))
+
+    async def _discard_body(self, request: web.Request, caller: Identity) -> web.Response:
+        await request.clone(client_max_size=MAX_WARM_UP_BYTES + 1).read()
+        return create_empty_response()
 
     async def _get_outcome(self, request: web.Request, caller: Identity) -> web.Response:
         update_id = parse_fields(request.match_info, _UpdatePath).update_id
