@@ -10,7 +10,7 @@ from hypothesis import strategies as st
 
 from volary.concurrency import cancel_tasks
 from volary.protocol.errors import Reason, RefusalError
-from volary.store.api.fair_queue import FairQueue
+from volary.store.api.fair_queue import ITERATION_SECONDS, FairQueue
 from volary.store.submit import save_limiter
 
 
@@ -18,7 +18,7 @@ from volary.store.submit import save_limiter
 @given(st.lists(st.integers(1, 10), min_size=2, max_size=5))
 def test_backlogged_accounts_differ_by_at_most_one_step(costs):
     async def run_steps():
-        queue, usages = FairQueue(1e9), [0] * len(costs)
+        queue, usages = FairQueue(1e9, quantum=1), [0] * len(costs)
 
         def run_step(index):
             queue.charge_account(str(index), costs[index])
@@ -27,17 +27,31 @@ def test_backlogged_accounts_differ_by_at_most_one_step(costs):
         for index in range(len(costs)):
             for _ in range(50 * (index + 1)):
                 queue.enqueue_step(str(index), functools.partial(run_step, index))
-        for step_count in range(1, 50):
-            previous_usage = sum(usages)
+        for _ in range(4):
             await asyncio.sleep(0)
-            assert sum(usages) - previous_usage in costs, f"iteration {step_count} did not run exactly one step"
+            assert sum(usages) > 0
             assert max(usages) - min(usages) <= max(costs)
 
     asyncio.run(run_steps())
 
 
+async def test_loop_runs_between_batches_and_light_accounts_finish_in_order():
+    queue, served = FairQueue(1, quantum=1, burst_seconds=1000), []
+
+    def run_step(key):
+        queue.charge_account(key, ITERATION_SECONDS / 4)
+        served.append(key)
+
+    for key in "abcdefgh" * 5:
+        queue.enqueue_step(key, functools.partial(run_step, key))
+    while (count := len(served)) < 40:
+        await asyncio.sleep(0)
+        assert 0 < len(served) - count <= 4
+    assert served == sorted(served)
+
+
 async def test_cancelled_waiters_use_none_of_the_rate():
-    queue = FairQueue(1000)
+    queue = FairQueue(1000, 1)
     for _ in range(10):
         queue.acquire_share("abandoning", 10**6).cancel()
     for _ in range(2):
@@ -58,7 +72,7 @@ async def test_metered_handler_is_cancelled_at_any_step(iteration_count):
             events.append("cleanup")
 
     async def run_request():
-        await FairQueue(1).run_metered("member", handle_request())
+        await FairQueue(1, 1).run_metered("member", handle_request())
 
     task = asyncio.create_task(run_request())
     for _ in range(iteration_count):
@@ -75,7 +89,7 @@ async def test_metered_handler_keeps_its_timeouts_and_result():
                 await asyncio.Future()
         return "response"
 
-    assert await FairQueue(1).run_metered("member", handle_request()) == "response"
+    assert await FairQueue(1, 1).run_metered("member", handle_request()) == "response"
 
 
 async def test_slow_saves_lower_the_limit_and_shed_uploads_until_the_queue_drains(monkeypatch):

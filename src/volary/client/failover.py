@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
 from volary.client.hedging import run_hedged
-from volary.client.transport import STALL_TIMEOUT_SECONDS, StallError
+from volary.client.transport import MIN_RESUMABLE_SIZE, STALL_TIMEOUT_SECONDS, StallError
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError, VolaryError
 from volary.retry import SYSTEM_RANDOM, Backoff, add_jitter, is_transient
 
@@ -16,8 +16,9 @@ T = TypeVar("T")
 MIN_HEDGE_DELAY_SECONDS = 3.0
 
 _MAX_HEDGE_DELAY_SECONDS = 15.0
-_TIMEOUT_HALF_LIFE_SECONDS = 15.0
+_TIMEOUT_HALF_LIFE_SECONDS = 30.0
 _DURATION_HALF_LIFE_SECONDS = 120.0
+_RESPONSE_TIME_MARGIN = 3
 _INITIAL_BUSY_DELAY_SECONDS = 0.2
 _MAX_PENALTY_SECONDS = 600.0
 _STALL_TIMEOUT_GROWTH = 1.5
@@ -156,13 +157,16 @@ class ReplicaSet:
         self, call: Callable[[Endpoint], Coroutine[Any, Any, T]], endpoint: Endpoint, alternatives: list[Endpoint]
     ) -> T:
         """Only a call that takes twice as long as the recent ones is hedged, so slow links and overload cause few."""
-        delay = max(MIN_HEDGE_DELAY_SECONDS, 2 * self._call_duration.get_value())
+        delay = max(MIN_HEDGE_DELAY_SECONDS, 2 * self._call_duration.get_value(), self._stall_timeout.get_value())
         finished = await run_hedged(call, endpoint, alternatives, delay)
         if finished.target is not endpoint:
             endpoint.slowness_end = time.monotonic() + add_jitter(_MAX_PENALTY_SECONDS)
         result = finished.task.result()
         if not finished.meter.is_held:
-            self._call_duration.add_sample(min(time.monotonic() - finished.start_time, _MAX_HEDGE_DELAY_SECONDS / 2))
+            seconds = time.monotonic() - finished.start_time
+            self._call_duration.add_sample(min(seconds, _MAX_HEDGE_DELAY_SECONDS / 2))
+            if finished.meter.get_size() < MIN_RESUMABLE_SIZE:  # So the time was the replica's, not the link's.
+                self._stall_timeout.add_sample(_RESPONSE_TIME_MARGIN * seconds)
         finished.target.record_success()
         return result
 

@@ -25,7 +25,9 @@ from volary.store.ledger.membership import Membership
 HEARTBEAT_INTERVAL = 0.4
 MAX_QUEUED_BYTES_PER_PEER = 32 * 2**20
 MAX_PUSH_BYTES = 2**20
-PUSH_CONCURRENCY = 12
+PUSH_CONCURRENCY = 4
+"""Low, so that small blobs form batches."""
+LARGE_PUSH_CONCURRENCY = 12
 """With three replicas left, each pushes 27 payloads a second, which take up to 0.4 s at a round trip of 30 ms."""
 
 _HEARTBEAT_SAMPLE_COUNT = 5
@@ -41,7 +43,7 @@ class Peers:
         self._membership = membership
         connector = aiohttp.TCPConnector(ssl=context, limit=0, keepalive_timeout=30)
         self._session = aiohttp.ClientSession(connector=connector, cookie_jar=aiohttp.DummyCookieJar())
-        self._push_queues: dict[tuple[str, bool], Batcher[Blob, bool]] = {}
+        self._push_queues: dict[tuple[str, bool, bool], Batcher[Blob, bool]] = {}
         self._health: dict[str, ReplicaHealth] = {}
         self._durations: dict[str, deque[float]] = defaultdict(
             lambda: deque([0.0] * _HEARTBEAT_SAMPLE_COUNT, _HEARTBEAT_SAMPLE_COUNT)
@@ -104,11 +106,11 @@ class Peers:
         if peer not in reachable_peers and len(reachable_peers) + 1 >= self._membership.majority_size:
             return None
         # Updates have their own queue, so that a backlog of submits cannot delay the commit that drains it.
-        key = (peer, blob.kind is BlobKind.UPDATE)
+        key = (peer, blob.kind is BlobKind.UPDATE, is_large := len(blob.data) >= MAX_PUSH_BYTES // 4)
         if key not in self._push_queues:
             self._push_queues[key] = Batcher(
                 lambda blobs: self._send_blobs(peer, blobs),
-                concurrency=PUSH_CONCURRENCY,
+                concurrency=LARGE_PUSH_CONCURRENCY if is_large else PUSH_CONCURRENCY,
                 max_batch_size=MAX_PUSH_BYTES,
                 get_size=lambda blob: len(blob.data),
             )

@@ -30,6 +30,8 @@ MAX_UNADMITTED_BYTES = 16 * 1024
 AUTHENTICATION_TIMEOUT = 10.0
 UNADMITTED_TIMEOUT = 2.0
 
+_QUANTUM_SECONDS = 0.005
+"""Enough for a handshake or a submit."""
 _ANONYMOUS_CPU_SHARE = 0.1
 _MEMBER_HANDSHAKE_CPU_SHARE = 0.5
 _HANDSHAKE_BURST_SECONDS = 1.0
@@ -51,8 +53,8 @@ class Connections:
     def __init__(self, context: ssl.SSLContext, membership: Membership, upload_bytes_per_second: float) -> None:
         self.context = context
         self.upload_bytes_per_second = upload_bytes_per_second
-        self.member_queue = FairQueue(1.0)
-        self.anonymous_queue = FairQueue(_ANONYMOUS_CPU_SHARE, _HANDSHAKE_BURST_SECONDS)
+        self.member_queue = FairQueue(1.0, _QUANTUM_SECONDS)
+        self.anonymous_queue = FairQueue(_ANONYMOUS_CPU_SHARE, _QUANTUM_SECONDS, _HANDSHAKE_BURST_SECONDS)
         self.handshakes: set[asyncio.Task[None]] = set()
         self._by_address: dict[str, list[Connection]] = {}
         self._by_member: dict[str, list[Connection]] = {}

@@ -23,7 +23,7 @@ class DownloadPacer:
     """Members alternate slice by slice, however many downloads each has. One that waits for its link uses no rate."""
 
     def __init__(self, bytes_per_second: float) -> None:
-        self._queue = FairQueue(bytes_per_second)
+        self._queue = FairQueue(bytes_per_second, _SLICE_SIZE)
         self._counts: Counter[str] = Counter()
         self._unsent_sizes: Counter[str] = Counter()
         self._total_count = 0

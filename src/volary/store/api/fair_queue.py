@@ -1,7 +1,7 @@
-"""Start-time fair queuing of one resource, such as CPU time or bandwidth, among accounts.
+"""Round-robin sharing of one resource, such as CPU time or bandwidth, among accounts.
 
-Invariant: a queue starts one step per iteration of the event loop. Commits, replication and etcd calls pass through
-no queue, so each of their steps waits for at most one step of each queue (journal/overload.md).
+Invariant: a queue starts a few milliseconds of steps per iteration of the event loop. Commits, replication and etcd
+calls pass through no queue, so their delay does not depend on the number of clients (journal/overload.md).
 """
 
 import asyncio
@@ -17,8 +17,8 @@ from typing import Any, TypeVar
 
 T = TypeVar("T")
 
-_IDLE_LEAD_SECONDS = 0.005
-"""An account that was idle precedes the backlogged ones until it has used this many seconds of the rate."""
+ITERATION_SECONDS = 0.004
+_MAX_BATCH_SIZE = 32
 _MAX_ACCOUNT_COUNT = 2**16
 _STEP_OVERHEAD_SECONDS = 50e-6
 """What the event loop and aiohttp spend on a step, outside its measurement."""
@@ -28,7 +28,9 @@ _MAX_STEP_SECONDS = 0.02
 
 @dataclass(slots=True)
 class _Account:
+    number: int
     usage: float = 0.0
+    """In quanta. The integer part is the round in which the account is served next."""
     steps: deque[Callable[[], None]] = field(default_factory=deque)
 
 
@@ -38,16 +40,23 @@ def measure_step_seconds(start_thread_time: float) -> float:
 
 
 class FairQueue:
-    """Serves the account with the least usage first, and all accounts together at `cost_per_second` at most."""
+    """Each account gets `quantum` per round, and all together `cost_per_second` at most.
 
-    def __init__(self, cost_per_second: float, burst_seconds: float = 0.02) -> None:
+    Within a round, accounts have a fixed order. If they alternated step by step, all requests of a burst would finish
+    together, after their clients' timeouts.
+    """
+
+    def __init__(self, cost_per_second: float, quantum: float, burst_seconds: float = 0.02) -> None:
+        self._quantum = quantum
         self._cost_per_second = cost_per_second
         self._burst_seconds = burst_seconds
         self._accounts: dict[str, _Account] = {}
-        self._backlog: list[tuple[float, int, _Account]] = []
-        """A heap of the accounts that have steps. An entry's usage is out of date if the account was charged since."""
-        self._entry_numbers = itertools.count()
-        self._served_usage = 0.0
+        self._backlog: list[tuple[int, int, _Account]] = []
+        """A heap of the accounts that have steps. An entry's round is out of date if the account was charged since."""
+        self._account_numbers = itertools.count()
+        self._round = 0
+        self._batch_size = 1
+        self._batch_seconds = 0.0
         self._next_time = 0.0
         self._dispatch_handle: asyncio.Handle | None = None
 
@@ -55,7 +64,7 @@ class FairQueue:
         """`step` calls `charge_account` itself. With `is_urgent` it precedes the other steps of its account."""
         account = self._get_account(key)
         if not account.steps:
-            account.usage = max(account.usage, self._served_usage - _IDLE_LEAD_SECONDS)
+            account.usage = max(account.usage, self._round - 1)  # An idle account precedes the backlogged ones.
             self._add_to_backlog(account)
         (account.steps.appendleft if is_urgent else account.steps.append)(step)
         if self._dispatch_handle is None:
@@ -64,7 +73,8 @@ class FairQueue:
     def charge_account(self, key: str, cost: float) -> None:
         """A negative `cost` is a refund."""
         seconds = cost / self._cost_per_second
-        self._get_account(key).usage += seconds
+        self._get_account(key).usage += cost / self._quantum
+        self._batch_seconds += max(0.0, seconds)
         self._next_time = max(self._next_time, time.monotonic() - self._burst_seconds) + seconds
 
     def acquire_share(self, key: str, cost: float = 0.0) -> asyncio.Future[None]:
@@ -111,11 +121,11 @@ class FairQueue:
         if key not in self._accounts:
             if len(self._accounts) >= _MAX_ACCOUNT_COUNT + len(self._backlog):
                 self._accounts = {name: account for name, account in self._accounts.items() if account.steps}
-            self._accounts[key] = _Account()
+            self._accounts[key] = _Account(next(self._account_numbers))
         return self._accounts[key]
 
     def _add_to_backlog(self, account: _Account) -> None:
-        heapq.heappush(self._backlog, (account.usage, next(self._entry_numbers), account))
+        heapq.heappush(self._backlog, (int(account.usage), account.number, account))
 
     def _dispatch_step(self) -> None:
         loop = asyncio.get_running_loop()
@@ -123,18 +133,24 @@ class FairQueue:
             # uvloop rounds a delay to milliseconds, and would poll for a shorter one.
             self._dispatch_handle = loop.call_later(delay + 0.001, self._dispatch_step)
             return
+        # The cost of a step is known only afterwards, so the last batch predicts the next.
+        growth = ITERATION_SECONDS / max(self._batch_seconds, ITERATION_SECONDS / 2)
+        max_size = min(max(1, int(growth * self._batch_size)), _MAX_BATCH_SIZE)
+        self._batch_size, self._batch_seconds = 0, 0.0
         try:
-            self._pop_step()()
+            while self._backlog and self._batch_size < max_size and self._batch_seconds < ITERATION_SECONDS:
+                self._batch_size += 1
+                self._pop_step()()
         finally:
             self._dispatch_handle = loop.call_soon(self._dispatch_step) if self._backlog else None
 
     def _pop_step(self) -> Callable[[], None]:
         while True:
-            usage, _, account = heapq.heappop(self._backlog)
-            if usage >= account.usage:
+            round_number, _, account = heapq.heappop(self._backlog)
+            if round_number >= int(account.usage):
                 break
             self._add_to_backlog(account)
-        self._served_usage = max(self._served_usage, usage)
+        self._round = max(self._round, round_number)
         step = account.steps.popleft()
         if account.steps:
             self._add_to_backlog(account)
