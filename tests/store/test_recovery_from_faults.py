@@ -195,7 +195,8 @@ async def test_index_of_release_0_5_0_is_migrated(tmp_path):
         await cluster.stop_replica(0)
         for statement in (
             "DROP TABLE outcomes",
-            "DROP TABLE unsorted_outcomes",
+            "DROP TABLE staged_outcomes",
+            "DROP TABLE staged_versions",
             "CREATE TABLE outcomes (update_id TEXT PRIMARY KEY, version, trainer, weight, reason) WITHOUT ROWID",
             f"INSERT INTO outcomes VALUES ('{update_id}', 1, '{expected.trainer}', 1.0, NULL)",
             "PRAGMA user_version = 1",

@@ -41,20 +41,19 @@ async def read_local_page(blobs: ReplicatedBlobs, manifest_hash: str, max_count:
     return await asyncio.to_thread(_collect_page, read_blob, manifest_hash, max_count)
 
 
-async def load_page(blobs: ReplicatedBlobs, peers: Peers, manifest_hash: str, max_count: int) -> Page:
-    """Return 1 to `max_count` versions that end at `manifest_hash`. Those that came from a peer are stored."""
-    page = await read_local_page(blobs, manifest_hash, max_count)
-    if not page and max_count >= _MIN_PACKED_VERSION_COUNT:
+async def load_page(blobs: ReplicatedBlobs, peers: Peers, manifest_hash: str, max_count: int) -> tuple[Page, bool]:
+    """Return 1 to `max_count` versions that end at `manifest_hash`, and whether the caller must still store them."""
+    if page := await read_local_page(blobs, manifest_hash, max_count):
+        return page, False
+    if max_count >= _MIN_PACKED_VERSION_COUNT:
         body = await peers.fetch_from_any(f"/v1/peer/history/{manifest_hash}/{max_count}")
         with contextlib.suppress(IntegrityError):
-            page = await asyncio.to_thread(_store_page, blobs, body, manifest_hash, max_count) if body else []
-    if not page:
-        data = await blobs.read_blob(BlobKind.CHAIN, manifest_hash)
-        page = [(data, await blobs.read_blob(BlobKind.CHAIN, decode_object(data, Manifest).record_hash))]
-    return page
+            if body and (page := await asyncio.to_thread(_verify_page, body, manifest_hash, max_count)):
+                return page, True
+    data = await blobs.read_blob(BlobKind.CHAIN, manifest_hash)
+    return [(data, await blobs.read_blob(BlobKind.CHAIN, decode_object(data, Manifest).record_hash))], False
 
 
-def _store_page(blobs: ReplicatedBlobs, body: bytes, manifest_hash: str, max_count: int) -> Page:
+def _verify_page(body: bytes, manifest_hash: str, max_count: int) -> Page:
     received = {compute_hash(data): data for version in decode_object(body, Page) for data in version}
-    blobs.directory.packs.write_pack(received.values())
     return _collect_page(received.get, manifest_hash, max_count)

@@ -6,6 +6,7 @@ blobs, so a damaged database is rebuilt, and queries raise UnavailableError unti
 
 import asyncio
 import functools
+import itertools
 from collections import deque
 from collections.abc import Callable, Iterable
 from pathlib import Path
@@ -121,40 +122,36 @@ class ChainIndex:
             await self._run_write(database.recreate)
         if self._hash == head.hash:
             return requests
-        first_version, pages = await self._fetch_new_versions(head.version, head.hash)
-        if database.get_hash(first_version) is not None:
-            await self._run_write(lambda: database.delete_versions(first_version))
-            self._recent.clear()
-        for manifest_hash, version_count in reversed(pages):
-            page = await self._load_whole_page(manifest_hash, version_count)
-            await self._run_write(functools.partial(database.insert_versions, page[::-1], manifest_hash == head.hash))
-        if not pages:
-            await self._run_write(lambda: database.insert_versions([], is_last=True))
+        await self._index_new_versions(head.version, head.hash)
         recent_version = self._recent[-1][0].version if self._recent else -1
         manifests = database.get_manifests(max(recent_version, head.version - RECENT_VERSION_COUNT) + 1, head.version)
         self._recent.extend(await map_concurrently(self._load_version, manifests))
         self._is_rebuilding, self._hash = False, head.hash
         return requests
 
-    async def _fetch_new_versions(self, version: int, manifest_hash: str | None) -> tuple[int, list[tuple[str, int]]]:
-        """Follow parent hashes from the head down to a version that is indexed, storing the blobs on the way.
-
-        Return the first version to index, and each page's last hash and version count, newest first.
-        """
-        pages = []
-        while manifest_hash is not None and self._database.get_hash(version) != manifest_hash:
-            max_count = max(1, version + 1 - self._database.count_versions())
-            page = await load_page(self._blobs, self._peers, manifest_hash, max_count)
-            pages.append((manifest_hash, len(page)))
-            version, manifest_hash = version - len(page), self._decode_manifest(page[-1][0]).parent
-        return version + 1, pages
-
-    async def _load_whole_page(self, manifest_hash: str | None, version_count: int) -> Page:
+    async def _index_new_versions(self, version: int, manifest_hash: str | None) -> None:
+        """Follow parent hashes from the head down to an indexed version. Each page is written while the next loads."""
+        database, is_first, needs_pack = self._database, True, False
         page: Page = []
-        while manifest_hash is not None and len(page) < version_count:
-            page += await load_page(self._blobs, self._peers, manifest_hash, version_count - len(page))
-            manifest_hash = self._decode_manifest(page[-1][0]).parent
-        return page
+        while manifest_hash is not None and database.get_hash(version) != manifest_hash:
+            max_count = max(1, version + 1 - database.count_versions())
+            loading = load_page(self._blobs, self._peers, manifest_hash, max_count)
+            if page:
+                write = functools.partial(self._write_page, page, needs_pack, is_first, is_last=False)
+                (page, needs_pack), _ = await asyncio.gather(loading, self._run_write(write))
+                is_first = False
+            else:
+                page, needs_pack = await loading
+            version, manifest_hash = version - len(page), self._decode_manifest(page[-1][0]).parent
+        if database.get_hash(version + 1) is not None:
+            await self._run_write(lambda: database.delete_versions(version + 1))
+            self._recent.clear()
+        await self._run_write(lambda: self._write_page(page, needs_pack, is_first, is_last=True))
+
+    def _write_page(self, page: Page, needs_pack: bool, is_first: bool, is_last: bool) -> None:
+        if needs_pack:
+            self._blobs.directory.packs.write_pack(itertools.chain.from_iterable(page))
+        self._database.stage_versions(page, is_first, is_last)
 
     def _decode_manifest(self, data: bytes) -> Manifest:
         manifest = decode_object(data, Manifest)
@@ -168,6 +165,8 @@ class ChainIndex:
         return manifest, decode_object(record, VersionRecord)
 
     async def _run_write(self, write: Callable[[], None]) -> None:
-        """A thread cannot be cancelled, so `close` waits for it before it closes the connection."""
+        """A thread cannot be cancelled, so the next write and `close` wait for it."""
+        if self._write_in_progress is not None and not self._write_in_progress.done():
+            await asyncio.wait([self._write_in_progress])
         self._write_in_progress = asyncio.ensure_future(asyncio.to_thread(write))
         await asyncio.shield(self._write_in_progress)

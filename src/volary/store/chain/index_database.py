@@ -17,7 +17,8 @@ _PRAGMAS = "PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL; PRAGMA journ
 _SCHEMA = """
 CREATE TABLE IF NOT EXISTS versions (version INTEGER PRIMARY KEY, hash BLOB NOT NULL, manifest BLOB NOT NULL);
 CREATE TABLE outcomes (id_prefix INTEGER, version INTEGER, PRIMARY KEY (id_prefix, version)) WITHOUT ROWID;
-CREATE TABLE unsorted_outcomes (id_prefix INTEGER, version INTEGER);
+CREATE TABLE staged_versions (version INTEGER PRIMARY KEY, hash BLOB NOT NULL, manifest BLOB NOT NULL);
+CREATE TABLE staged_outcomes (id_prefix INTEGER, version INTEGER);
 PRAGMA user_version = 2;
 """
 _MIGRATIONS = {
@@ -27,7 +28,7 @@ _MIGRATIONS = {
     DROP TABLE old_outcomes;""",
 }
 """By the `user_version` that they start from."""
-_MAX_UNSORTED_ROW_COUNT = 2**27
+_SORTED_ROW_COUNT = 2**27
 """Update IDs are random, so inserting them one by one writes a page per row. A catch-up sorts this many at a time,
 in about 2 GB of temporary files."""
 
@@ -109,27 +110,35 @@ class IndexDatabase:
     def delete_versions(self, first_version: int) -> None:
         """Drop versions that the store no longer has, which happens only after faults beyond a minority."""
         with self._detect_damage(), self._writer:
-            for table in ("versions", "outcomes", "unsorted_outcomes"):
+            for table in ("versions", "outcomes"):
                 self._writer.execute(f"DELETE FROM {table} WHERE version >= ?", (first_version,))
 
-    def insert_versions(self, versions: Sequence[tuple[bytes, bytes]], is_last: bool) -> None:
-        """Add (manifest, record) pairs. Their outcomes may stay invisible until a call with `is_last`."""
+    def stage_versions(self, versions: Sequence[tuple[bytes, bytes]], is_first: bool, is_last: bool) -> None:
+        """Add (manifest, record) pairs in any order. All since the call with `is_first` become visible at `is_last`."""
         with self._detect_damage(), self._writer:
+            if is_first:
+                self._writer.execute("DELETE FROM staged_versions")
+                self._writer.execute("DELETE FROM staged_outcomes")
             for data, record_data in versions:
                 record = decode_object(record_data, VersionRecord)
                 version, name = decode_object(data, Manifest).version, compute_hash(data).encode()
                 prefixes = [
                     _get_id_prefix(item.update_id) for items in (record.merged, record.rejected) for item in items
                 ]
-                self._writer.execute("INSERT INTO versions VALUES (?, ?, ?)", (version, name, data))
+                self._writer.execute("INSERT INTO staged_versions VALUES (?, ?, ?)", (version, name, data))
                 # One statement per version: executemany would release and retake the GIL for every row.
                 self._writer.execute(
-                    "INSERT INTO unsorted_outcomes SELECT value, ? FROM json_each(?)",
+                    "INSERT INTO staged_outcomes SELECT value, ? FROM json_each(?)",
                     (version, msgspec.json.encode(prefixes).decode()),
                 )
-            (row_count,) = self._writer.execute("SELECT coalesce(max(rowid), 0) FROM unsorted_outcomes").fetchone()
-            if row_count >= (1 if is_last else _MAX_UNSORTED_ROW_COUNT):
-                self._writer.execute(
-                    "INSERT OR IGNORE INTO outcomes SELECT * FROM unsorted_outcomes ORDER BY id_prefix"
-                )
-                self._writer.execute("DELETE FROM unsorted_outcomes")
+            if is_last:
+                self._publish_staged_rows()
+
+    def _publish_staged_rows(self) -> None:
+        self._writer.execute("INSERT INTO versions SELECT * FROM staged_versions")
+        (row_count,) = self._writer.execute("SELECT coalesce(max(rowid), 0) FROM staged_outcomes").fetchone()
+        for start in range(0, row_count, _SORTED_ROW_COUNT):
+            self._writer.execute(
+                "INSERT OR IGNORE INTO outcomes SELECT * FROM staged_outcomes WHERE rowid BETWEEN ? AND ? ORDER BY 1",
+                (start + 1, start + _SORTED_ROW_COUNT),
+            )
