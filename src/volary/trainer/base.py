@@ -57,6 +57,7 @@ class BaseTrainer(ABC):
 
         Call it before every batch: it costs microseconds unless there is a new version. The first call waits for the
         download, and later calls wait only if the download is more than S/2 versions behind the head.
+        After a restart, the first call accepts the last process's version if the head takes over 5 s to download.
         `discard_work` drops the unsubmitted work and the residual, which leaves exactly the global model.
         """
         status = self._get_status()

@@ -24,6 +24,8 @@ from volary.store.supervisor.settings import SupervisorSettings
 from volary.store.supervisor.wal import WriteAheadLog
 
 _START_TIMEOUT = 60.0
+_SETTINGS = SupervisorSettings(heartbeat_seconds=0.02, election_timeout=0.2)
+"""A single member needs no round trip to be elected."""
 
 
 async def create_single_member_cluster(
@@ -32,7 +34,7 @@ async def create_single_member_cluster(
     """Raise InputError, and leave `directory` as it is, if etcd cannot run on its log."""
     binary = find_binary(config)
     candidate_path = directory.path / "candidate"
-    options = build_options(config, credentials, SupervisorSettings(), candidate_path)
+    options = build_options(config, credentials, _SETTINGS, candidate_path)
     try:
         candidate = directory.copy_files(candidate_path)
         log = WriteAheadLog(candidate.wal_path)
