@@ -11,15 +11,13 @@ from volary.aggregation.evidence import LONG_TREND_ROUNDS, collect_evidence, com
 from volary.aggregation.interface import RuleInput, RuleOutput
 from volary.aggregation.kernels import DEFAULT_SKETCH_WIDTH, Sketches
 from volary.aggregation.merging import merge_updates
+from volary.aggregation.model_state import merge_model_state
+from volary.aggregation.momentum import apply_momentum
+from volary.aggregation.record_weights import compute_record_weights
 from volary.aggregation.similarity import Comparison
+from volary.aggregation.spectrum import flatten_spectra
 from volary.aggregation.state import RuleState, decode_state, encode_state, read_histories
-from volary.aggregation.step_size import (
-    INITIAL_GAIN,
-    SHORT_TREND_ROUNDS,
-    adjust_gain,
-    measure_agreement,
-    measure_persistence,
-)
+from volary.aggregation.step_size import MAX_LEARNING_RATE
 from volary.aggregation.trend import TREND_SEED, TREND_WIDTH, advance_trend, read_trend, sketch_delta
 from volary.aggregation.trust import Weighting, compute_prior_weights, compute_weights, record_evidence
 from volary.codec.sparse import encode_delta
@@ -32,7 +30,7 @@ class DefaultRule:
 
     def aggregate_updates(self, inputs: RuleInput) -> RuleOutput:
         batch, byzantine_count = inputs.batch, inputs.byzantine_count
-        state = decode_state(inputs.state, len(inputs.roster_trainers), INITIAL_GAIN)
+        state = decode_state(inputs.state, len(inputs.roster_trainers), MAX_LEARNING_RATE)
         histories = read_histories(state, inputs.trainers)
         arrivals = measure_arrivals(state, histories["clock"], byzantine_count)
         norm_credits = histories["norm_credit"].astype(np.float64)
@@ -53,18 +51,18 @@ class DefaultRule:
             evidence = record_evidence(histories, scores, arrivals, norms, state.coherence)
             weighting = compute_weights(histories, evidence.similarity, copy_factors, byzantine_count)
 
-        step_size = state.gain * arrivals.round_share
-        change = merge_updates(batch, bounds, weighting.weights, arrivals.masses, state.coherence)
-        change *= np.float32(step_size)
+        record_weights = compute_record_weights(inputs)
+        votes = weighting.weights * record_weights * arrivals.masses
+        change = merge_updates(batch, bounds, votes, arrivals.masses)
+        flatten_spectra(batch.layout, change)
+        lookahead = apply_momentum(batch.layout, change, inputs.parent_delta, MAX_LEARNING_RATE, arrivals.round_share)
+        merge_model_state(inputs, votes, change)
         delta = encode_delta(batch.layout, change, inputs.seal.delta_byte_budget)
 
-        direction = sketch_delta(batch.layout, delta, step_size)
-        if direction.rows.any():
-            votes = weighting.weights * arrivals.masses * arrivals.compute_influences(bounds.relative_norms)
-            persistence = measure_persistence(sketches, read_trend(state.short_trend, sketches), direction, votes)
-            state = adjust_gain(state, persistence, measure_agreement(comparison, votes), arrivals.round_share)
+        direction = sketch_delta(batch.layout, delta, arrivals.round_share)
         encoded_state = encode_state(_advance_state(state, arrivals, direction), histories, inputs.roster_trainers)
-        return RuleOutput(delta, weighting.weights, encoded_state, weighting.rejection_reasons)
+        scales = record_weights * bounds.scales.max(axis=1)
+        return RuleOutput(delta, weighting.weights, encoded_state, weighting.rejection_reasons, lookahead, scales)
 
 
 def _sketch_updates(inputs: RuleInput, bounds: Bounds) -> tuple[Comparison, Sketches]:
@@ -83,6 +81,5 @@ def _advance_state(state: RuleState, arrivals: Arrivals, direction: Sketches) ->
         state,
         clock=arrivals.clock,
         round_length=arrivals.round_length,
-        short_trend=advance_trend(state.short_trend, direction, arrivals.round_share, SHORT_TREND_ROUNDS),
         long_trend=advance_trend(state.long_trend, direction, arrivals.round_share, LONG_TREND_ROUNDS),
     )

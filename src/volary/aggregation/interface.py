@@ -29,6 +29,7 @@ class RuleInput:
     """`rule_state` of the parent's record."""
     record_counts: Mapping[str, int]
     """By trainer of the whole roster. A trainer without a declared count is absent."""
+    parent_delta: bytes
 
     @property
     def byzantine_count(self) -> int:
@@ -49,6 +50,10 @@ class RuleOutput:
     state: bytes
     rejection_reasons: Mapping[int, str] = field(default_factory=dict)
     """By index, for exactly the updates whose weight is 0."""
+    lookahead: float = 0.0
+    """Trainers work at the version plus this multiple of `delta`."""
+    scales: Table | None = None
+    """The factor of each update in the merge, besides its weight. None means 1."""
 
 
 class Rule(Protocol):

@@ -18,7 +18,7 @@ from volary.protocol.errors import InputError, Reason
 from volary.protocol.roster import Role, Roster
 from volary.protocol.update import BufferEntry
 
-RULE_VERSION = 5
+RULE_VERSION = 6
 """Rises with every release that changes the bytes of any step."""
 RULES: Mapping[str, Rule] = {
     "default": DefaultRule(),
@@ -44,6 +44,7 @@ class StepInput:
     payloads: Mapping[str, Buffer]
     """By update ID. Stale, revoked and unavailable updates need none."""
     record_salt: str | msgspec.UnsetType = msgspec.UNSET
+    parent_delta: bytes = b""
 
 
 @dataclass(frozen=True)
@@ -113,6 +114,7 @@ def _apply_rule(inputs: StepInput, rule: Rule, entries: Sequence[BufferEntry], b
         roster_trainers=list(inputs.roster.select_members(Role.TRAINER)),
         state=inputs.parent_record.rule_state,
         record_counts=inputs.roster.get_record_counts(),
+        parent_delta=inputs.parent_delta,
     )
     return rule.aggregate_updates(rule_input)
 

@@ -45,7 +45,7 @@ class SimulatedChain:
         }
         self.roster = Roster(0, None, settings.derive_parameters(), members)
         self._roster_hash = compute_hash(encode_object(self.roster))
-        self._record = VersionRecord()
+        self._record, self._delta = VersionRecord(), b""
         self._manifest = Manifest(0, None, compute_hash(b""), compute_hash(encode_object(self._record)))
 
     def commit_version(
@@ -61,8 +61,10 @@ class SimulatedChain:
             roster=self.roster,
             entries=[update.entry for update in updates],
             payloads={update.entry.update_id: update.payload for update in updates},
+            parent_delta=self._delta,
         )
         result = self._step_function(inputs)
+        self._delta = result.delta
         apply_delta(self._layout, self._model, result.delta)
         self._manifest = decode_object(result.manifest, Manifest)
         self._record = decode_object(result.record, VersionRecord)
