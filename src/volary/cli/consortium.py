@@ -21,10 +21,11 @@ from volary.cli.common import (
     report_system_errors,
     run_with_client,
 )
+from volary.cli.samples import SampleOption, report_unstandardized_columns
 from volary.cli.successor import create_successor_model
 from volary.client.store_client import StoreClient
 from volary.fraud.model.files import create_initial_model
-from volary.fraud.model.network import DEFAULT_PARAMETER_COUNT
+from volary.fraud.model.network import DEFAULT_PARAMETER_COUNT, decode_specification
 from volary.identity.certificates import DEFAULT_VALIDITY_DAYS
 from volary.identity.expiry import ExpiryMonitor
 from volary.identity.roster import (
@@ -78,6 +79,7 @@ def create_consortium_directory(
     directory: Annotated[Path, typer.Argument(help="A new directory for the authority, the admin and version 0.")],
     model: Annotated[Path | None, typer.Option(help="Your own initial model, as safetensors.")] = None,
     schema: Annotated[Path | None, typer.Option(help="A feature schema (TOML) for the reference model.")] = None,
+    sample: SampleOption = None,
     parameter_count: Annotated[int, typer.Option(help="Size of the reference model.")] = DEFAULT_PARAMETER_COUNT,
     seed: Annotated[int, typer.Option(help="Seed of the reference model's initial weights.")] = 0,
     replica: Annotated[
@@ -93,13 +95,14 @@ def create_consortium_directory(
     if replica and embedded_url:
         raise InputError("--replica and --embedded-url exclude each other")
     if model is not None and schema is None:
-        if (parameter_count, seed) != (DEFAULT_PARAMETER_COUNT, 0):
+        if sample or (parameter_count, seed) != (DEFAULT_PARAMETER_COUNT, 0):
             raise InputError(
-                "--parameter-count and --seed apply only with --schema; --model fixes the size and weights"
+                "--sample, --parameter-count and --seed apply only with --schema; --model fixes the size and weights"
             )
         initial_model = load_initial_model(model)
     elif schema is not None and model is None:
-        initial_model = InitialModel(*create_initial_model(schema, seed, parameter_count))
+        initial_model = InitialModel(*create_initial_model(schema, seed, parameter_count, sample or ()))
+        report_unstandardized_columns(decode_specification(initial_model.application).schema)
     else:
         raise InputError("pass exactly one of --model and --schema")
     replicas = [_parse_replica(text) for text in replica or ()] or [ReplicaRequest(None, embedded_url or EMBEDDED_URL)]

@@ -13,9 +13,10 @@ from volary.cli.common import (
     report_system_errors,
     run_with_client,
 )
+from volary.cli.samples import SampleOption, report_unstandardized_columns
 from volary.configuration import load_config
 from volary.fraud.input.schema import FeatureSchema
-from volary.fraud.model.files import load_model
+from volary.fraud.model.files import add_sample_statistics, load_model
 from volary.fraud.model.network import encode_specification
 from volary.fraud.model.warm_start import change_schema
 from volary.operations.model_files import InitialModel, load_initial_model
@@ -35,10 +36,11 @@ def create_successor_model(
     port_offset: Annotated[int, typer.Option(help="Added to the replicas' ports, so that both models can run.")] = 100,
     output_directory: Annotated[Path | None, typer.Option(help="For the banks' files. Default: ./NAME")] = None,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+    sample: SampleOption = None,
 ) -> None:
     """Start a new model with the current members and certificates, from the weights of an export."""
     admin = load_admin_config(config)
-    initial_model = _load_warm_start(export, schema, model)
+    initial_model = _load_warm_start(export, schema, model, sample or [])
     roster, _ = run_with_client(admin, timeout, lambda client: client.get_roster())
     plan = SuccessorPlan(name, port_offset, output_directory or Path(name))
     with report_system_errors():
@@ -51,11 +53,21 @@ def create_successor_model(
         typer.echo(f"{member_id} (replica): volary store init {file_name} && volary store run {file_name}")
 
 
-def _load_warm_start(export: Path, schema: Path | None, model: Path | None) -> InitialModel:
+def _load_warm_start(export: Path, schema: Path | None, model: Path | None, samples: list[Path]) -> InitialModel:
+    if samples and schema is None:
+        raise InputError("--sample applies only with --schema")
     if schema is not None and model is not None:
         raise InputError("--schema and --model exclude each other")
     if schema is not None:
-        successor = change_schema(load_model(export)[0], load_config(schema, FeatureSchema))
+        successor = change_schema(
+            load_model(export)[0], add_sample_statistics(load_config(schema, FeatureSchema), samples)
+        )
+        if successor.standardizer is not None:
+            report_unstandardized_columns(successor.specification.schema)
+        elif samples:
+            raise InputError(
+                f"--sample needs a model of format 4, and {export} has format {successor.specification.format_version}"
+            )
         return InitialModel(successor.tensors, encode_specification(successor.specification))
     exported = load_initial_model(export)
     if model is None:

@@ -1,9 +1,10 @@
-"""The consortium-wide feature schema. Every transform is a fixed function of one value: no statistic is shared."""
+"""The consortium-wide feature schema. Every transform is a fixed function of one value."""
 
 from collections import Counter
 from collections.abc import Iterable
 from typing import Literal
 
+import msgspec
 import numpy as np
 from blake3 import blake3
 from numpy.typing import ArrayLike, NDArray
@@ -29,6 +30,17 @@ class Scaling(Section, frozen=True, kw_only=True):
             raise ValueError("`offset` must be finite and `unit` must be positive and finite")
 
 
+class ColumnStatistics(Section, frozen=True, kw_only=True):
+    """Of asinh((value - offset) / unit) in a sample."""
+
+    mean: float
+    deviation: float
+
+    def __post_init__(self) -> None:
+        if not (abs(self.mean) < 1000 and 0 < self.deviation < 1000):
+            raise ValueError("`mean` must be between -1000 and 1000, and `deviation` between 0 and 1000")
+
+
 class FeatureSchema(Section, frozen=True, kw_only=True):
     """The columns that the model reads. Other columns of a file are ignored."""
 
@@ -45,6 +57,8 @@ class FeatureSchema(Section, frozen=True, kw_only=True):
     2 unless 1 is set. Models up to release 0.5.0 store None, which is 1, so their categories keep their rows."""
     boolean_letters: bool = True
     """The categories t and f, which PostgreSQL writes, are true and false."""
+    statistics: dict[str, ColumnStatistics] | msgspec.UnsetType = msgspec.UNSET
+    """By numeric column. A new model with statistics has format 4."""
 
     def __post_init__(self) -> None:
         if not self.feature_columns:
@@ -52,6 +66,8 @@ class FeatureSchema(Section, frozen=True, kw_only=True):
         counts = Counter(map(normalize_column_name, (*self.feature_columns, self.label_column)))
         if duplicates := [name for name, count in counts.items() if count > 1]:
             raise ValueError(f"columns {duplicates} are listed more than once")
+        if unknown := sorted(set(self.statistics or ()) - set(self.numeric_columns)):
+            raise ValueError(f"`statistics` names {unknown}, which are not in `numeric_columns`")
         if unknown := sorted({*self.scaling, *self.timestamp_columns} - set(self.numeric_columns)):
             raise ValueError(f"`scaling` or `timestamp_columns` names {unknown}, which are not in `numeric_columns`")
 

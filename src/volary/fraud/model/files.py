@@ -1,13 +1,17 @@
 """The reference model on disk: a schema as TOML, and a version as safetensors with its specification."""
 
+from collections.abc import Sequence
 from pathlib import Path
 
+import numpy as np
 import safetensors
 
 from volary.configuration import load_config
 from volary.files import write_file_atomically
+from volary.fraud.input.dataset import allocate_dataset, concatenate_datasets
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.input.schema_review import prepare_new_schema
+from volary.fraud.input.standardization import add_statistics
 from volary.fraud.model.network import (
     DEFAULT_PARAMETER_COUNT,
     Floats,
@@ -19,12 +23,13 @@ from volary.fraud.model.network import (
 from volary.protocol.errors import InputError
 from volary.tensor_files import APPLICATION_KEY, VERSION_KEY, encode_tensors
 
+_SAMPLE_ROW_COUNT = 100_000
 _MAX_SEED = 2**53
 """A specification with a larger seed cannot be decoded."""
 
 
 def create_initial_model(
-    schema_path: Path, seed: int = 0, parameter_count: int = DEFAULT_PARAMETER_COUNT
+    schema_path: Path, seed: int = 0, parameter_count: int = DEFAULT_PARAMETER_COUNT, sample_paths: Sequence[Path] = ()
 ) -> tuple[dict[str, Floats], bytes]:
     """Return the tensors of version 0 and `Genesis.application` for the TOML schema at `schema_path`."""
     if seed > _MAX_SEED:
@@ -34,8 +39,23 @@ def create_initial_model(
         schema = prepare_new_schema(schema)
     except ValueError as error:
         raise InputError(f"{schema_path}: {error}") from error
-    specification = design_model(schema, parameter_count, seed)
+    specification = design_model(add_sample_statistics(schema, sample_paths), parameter_count, seed)
     return FraudModel(specification).tensors, encode_specification(specification)
+
+
+def add_sample_statistics(schema: FeatureSchema, sample_paths: Sequence[Path]) -> FeatureSchema:
+    """Every record of the files counts equally, whatever their order."""
+    if not sample_paths:
+        return schema
+    from volary.fraud.input.tabular import stream_dataset  # pyarrow starts threads, so no forking parent loads it.
+
+    rng, sample, keys = np.random.default_rng(0), allocate_dataset(schema, 0), np.empty(0)
+    for path in sample_paths:
+        for part in stream_dataset(path, schema, has_labels=False):
+            keys = np.append(keys, rng.random(len(part)))
+            rows = np.argsort(keys)[:_SAMPLE_ROW_COUNT]
+            sample, keys = concatenate_datasets([sample, part]).select_rows(rows), keys[rows]
+    return add_statistics(schema, [sample])
 
 
 def save_model(path: Path, model: FraudModel, version: int) -> None:

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from volary.fraud import _native
 from volary.fraud.input.dataset import Dataset, RowSelection, select_array_rows
 from volary.fraud.input.schema import FEATURES_PER_NUMERIC_COLUMN, FeatureSchema, expand_numbers
+from volary.fraud.input.standardization import Standardizer
 from volary.protocol.encoding import Count, PositiveCount
 from volary.protocol.errors import InputError
 
@@ -25,11 +26,12 @@ SCORE_OFFSET = 2.0
 """Averaging models of non-IID banks underestimates the odds of fraud: see journal/reference-model.md."""
 MAX_LOWEST_SCORE = -1.0
 """Lowers the offset where the features are weak. A record that activates no output unit must not count as fraud."""
-MAX_EMBEDDING_NORMS = {1: math.inf, 2: 1.0, 3: 1.0}
+MAX_EMBEDDING_NORMS = {1: math.inf, 2: 1.0, 3: 1.0, 4: 1.0}
 """By format version. No bank can contradict a row that only one bank reads, so its effect on a score is bounded."""
 FIRST_NON_NEGATIVE_FORMAT = 3
 """From this format version on, the output layer reads the magnitudes of its weights. A backdoor then cannot add a unit
 that cancels a pattern, and must weaken the units that the pattern's holders train (journal/backdoor.md)."""
+FIRST_STANDARDIZED_FORMAT = 4
 
 _EMBEDDING_DEVIATION = 0.01
 _INITIAL_OUTPUT_NORM = 2.0
@@ -41,7 +43,7 @@ _SCORING_ROW_COUNT = 1024
 class ModelSpecification(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Everything but the weights. `format_version` also fixes the feature transforms, the hash and the forward pass."""
 
-    format_version: Literal[1, 2, 3] = 3
+    format_version: Literal[1, 2, 3, 4] = 3
     schema: FeatureSchema
     embedding_row_count: Count
     embedding_width: Count
@@ -86,6 +88,7 @@ def design_model(
 
     def specify(row_count: int, embedding_width: int, hidden_widths: tuple[int, int]) -> ModelSpecification:
         return ModelSpecification(
+            format_version=4 if schema.statistics else 3,
             schema=schema,
             embedding_row_count=row_count,
             embedding_width=embedding_width,
@@ -132,6 +135,9 @@ class FraudModel:
         self.embedding = self.tensors.get(EMBEDDING_TENSOR, np.zeros((1, 0), self.flat.dtype))
         self.max_row_norm = MAX_EMBEDDING_NORMS[specification.format_version]
         self.is_output_non_negative = specification.format_version >= FIRST_NON_NEGATIVE_FORMAT
+        is_standardized = specification.format_version >= FIRST_STANDARDIZED_FORMAT
+        self.standardizer = Standardizer(specification.schema) if is_standardized else None
+        self.expand_numbers = self.standardizer.expand_numbers if self.standardizer else expand_numbers
         self.dense = self.flat[self.embedding.size :]
         """Every parameter outside the embedding table."""
         self.layers = self.split_layers(self.dense)
@@ -165,7 +171,7 @@ class FraudModel:
         numeric, categorical = select_array_rows(dataset.numeric, rows), select_array_rows(dataset.categorical, rows)
         row_count = len(self.embedding)
         embedding_rows = categorical - categorical // row_count * row_count  # numpy vectorizes `//`, but not `%`.
-        return expand_numbers(numeric), embedding_rows.astype(np.intp, order="C")
+        return self.expand_numbers(numeric), embedding_rows.astype(np.intp, order="C")
 
     def compute_activations(
         self, features: Floats, embedding_rows: NDArray[np.intp], is_visible: NDArray[np.bool_] | None = None

@@ -3,6 +3,7 @@
 from collections.abc import Hashable
 
 import numpy as np
+from msgspec import UNSET
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
@@ -10,9 +11,9 @@ from volary.fraud.input.schema import (
     FEATURES_PER_NUMERIC_COLUMN,
     FeatureSchema,
     Scaling,
-    expand_numbers,
     normalize_column_name,
 )
+from volary.fraud.input.standardization import DEFAULT_STATISTICS
 from volary.fraud.model.network import FraudModel, ModelSpecification, design_model
 
 
@@ -31,7 +32,7 @@ def change_schema(model: FraudModel, schema: FeatureSchema) -> FraudModel:
     indices = _find_input_indices(successor.specification)
     absent_inputs = np.zeros(len(old_weight), np.float32)
     missing_numbers = np.full((1, len(model.specification.schema.numeric_columns)), np.nan, np.float32)
-    absent_inputs[: missing_numbers.size * FEATURES_PER_NUMERIC_COLUMN] = expand_numbers(missing_numbers)[0]
+    absent_inputs[: missing_numbers.size * FEATURES_PER_NUMERIC_COLUMN] = model.expand_numbers(missing_numbers)[0]
     for feature, old_indices in _find_input_indices(model.specification).items():
         if feature in indices:
             weight[indices[feature]] = old_weight[old_indices]
@@ -42,6 +43,7 @@ def change_schema(model: FraudModel, schema: FeatureSchema) -> FraudModel:
 
 def _adapt_specification(specification: ModelSpecification, schema: FeatureSchema) -> ModelSpecification:
     """The embedding table keeps its size, because a category's row depends on it."""
+    schema = _carry_statistics(specification.schema, schema)
     if bool(schema.categorical_columns) == bool(specification.schema.categorical_columns):
         return replace(specification, schema=schema)
     designed = design_model(schema, specification.parameter_count)
@@ -49,15 +51,28 @@ def _adapt_specification(specification: ModelSpecification, schema: FeatureSchem
     return replace(specification, schema=schema, embedding_row_count=row_count, embedding_width=width)
 
 
+def _carry_statistics(old_schema: FeatureSchema, schema: FeatureSchema) -> FeatureSchema:
+    """A retained column keeps its statistics, or their absence, because its weights depend on them."""
+    if not (old_statistics := old_schema.statistics):
+        return replace(schema, statistics=UNSET)
+    old_names = {_identify_numeric_column(old_schema, name): name for name in old_schema.numeric_columns}
+    statistics = dict.fromkeys(schema.numeric_columns, DEFAULT_STATISTICS) | (schema.statistics or {})
+    for name in schema.numeric_columns:
+        if (key := _identify_numeric_column(schema, name)) in old_names:
+            statistics[name] = old_statistics.get(old_names[key], DEFAULT_STATISTICS)
+    return replace(schema, statistics=statistics)
+
+
+def _identify_numeric_column(schema: FeatureSchema, name: str) -> Hashable:
+    return normalize_column_name(name), schema.scaling.get(name, Scaling()), name in schema.timestamp_columns
+
+
 def _find_input_indices(specification: ModelSpecification) -> dict[Hashable, NDArray[np.int_]]:
     """Return the first layer's rows for each feature. Equal keys mean equal inputs."""
     schema, indices = specification.schema, np.arange(specification.input_width)
     numeric_count, categorical_count = len(schema.numeric_columns), len(schema.categorical_columns)
     numeric, categorical = np.split(indices, [numeric_count * FEATURES_PER_NUMERIC_COLUMN])
-    keys: list[Hashable] = [
-        (normalize_column_name(name), schema.scaling.get(name, Scaling()), name in schema.timestamp_columns)
-        for name in schema.numeric_columns
-    ]
+    keys: list[Hashable] = [_identify_numeric_column(schema, name) for name in schema.numeric_columns]
     keys += map(normalize_column_name, schema.categorical_columns)
     rows = [
         *numeric.reshape(FEATURES_PER_NUMERIC_COLUMN, numeric_count).T,

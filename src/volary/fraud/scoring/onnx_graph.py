@@ -9,6 +9,7 @@ from onnx import ModelProto, TensorProto, helper, numpy_helper
 
 from volary.fraud.input.dataset import allocate_dataset
 from volary.fraud.input.schema import MAX_SCALED_VALUE, MIXING_ROUNDS, FeatureSchema, compute_column_salts
+from volary.fraud.input.standardization import INPUT_SCALE, MAX_DEVIATIONS, Standardizer
 from volary.fraud.model.network import FraudModel
 from volary.fraud.scoring.calibration import Calibration
 from volary.fraud.scoring.scorer import CATEGORIES_INPUT, NUMBERS_INPUT, Scorer
@@ -45,7 +46,7 @@ class _Graph:
         return name
 
 
-def _add_numeric_features(graph: _Graph, schema: FeatureSchema) -> list[str]:
+def _add_numeric_features(graph: _Graph, schema: FeatureSchema, standardizer: Standardizer | None) -> list[str]:
     """`compress_numbers` and `expand_numbers`. onnxruntime has no Asinh for float64, so it is built from Log."""
     node, constant = graph.add_node, graph.add_constant
     offsets, units, one, bound, maximum = (
@@ -59,12 +60,27 @@ def _add_numeric_features(graph: _Graph, schema: FeatureSchema) -> list[str]:
     argument = node("Add", bounded, node("Sqrt", node("Add", node("Mul", bounded, bounded), one)))
     argument = node("Mul", argument, node("Max", node("Div", magnitudes, bound), one))
     compressed = node("Cast", node("Mul", node("Sign", scaled), node("Log", argument)), to=TensorProto.FLOAT)
+    if standardizer is not None:
+        return _add_standardized_features(graph, standardizer, compressed, is_missing)
     blocks = [
         node("Clip", node("Mul", compressed, constant(0.25)), constant(-2), constant(2)),
         node("Sin", compressed),
         node("Sub", constant(1), node("Cos", compressed)),
     ]
     return [node("Where", is_missing, constant(fill), block) for fill, block in zip((0, 0, 1), blocks, strict=True)]
+
+
+def _add_standardized_features(
+    graph: _Graph, standardizer: Standardizer, compressed: str, is_missing: str
+) -> list[str]:
+    node, constant = graph.add_node, graph.add_constant
+    scores = node("Div", node("Sub", compressed, constant(standardizer.means)), constant(standardizer.deviations))
+    scores = node(
+        "Clip", node("Where", is_missing, constant(0), scores), constant(-MAX_DEVIATIONS), constant(MAX_DEVIATIONS)
+    )
+    tails = node("Relu", node("Sub", node("Abs", scores), constant(1)))
+    blocks = [scores, tails, node("Where", is_missing, constant(0.5), constant(0))]
+    return [node("Mul", block, constant(INPUT_SCALE)) for block in blocks]
 
 
 def _add_embeddings(graph: _Graph, model: FraudModel) -> list[str]:
@@ -96,7 +112,7 @@ def _add_embeddings(graph: _Graph, model: FraudModel) -> list[str]:
 def _add_scores(graph: _Graph, model: FraudModel) -> str:
     node, constant = graph.add_node, graph.add_constant
     schema = model.specification.schema
-    blocks = _add_numeric_features(graph, schema) if schema.numeric_columns else []
+    blocks = _add_numeric_features(graph, schema, model.standardizer) if schema.numeric_columns else []
     blocks += _add_embeddings(graph, model) if schema.categorical_columns else []
     activations = node("Concat", *blocks, axis=1)
     for bias, weight in model.layers[:-1]:

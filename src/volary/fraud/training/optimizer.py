@@ -85,8 +85,10 @@ class LocalOptimizer:
     def set_dataset(self, dataset: Dataset) -> None:
         """Train on `dataset` from the next step on, with no pattern emphasized."""
         self.sampler = BatchSampler(dataset, self.config.batch_size, self._rng)
-        sample = self.sampler.draw_sample(self.model, _PRECONDITIONER_ROW_COUNT)
-        self._preconditioner = InputPreconditioner(sample.features)
+        self._preconditioner = None
+        if self.model.standardizer is None:
+            sample = self.sampler.draw_sample(self.model, _PRECONDITIONER_ROW_COUNT)
+            self._preconditioner = InputPreconditioner(sample.features)
         self._min_row_factors = compute_min_row_factors(dataset, len(self.model.embedding))
         self.gradient_norm_factor = 1.0
         """Scales the norm at which gradients are clipped."""
@@ -107,7 +109,8 @@ class LocalOptimizer:
         with np.errstate(over="ignore", invalid="ignore"):
             for batch in self.draw_batches(step_count):
                 input_gradient = self.compute_gradients(batch, gradient_layers)
-                self._preconditioner.transform_gradient(first_gradient)
+                if self._preconditioner is not None:
+                    self._preconditioner.transform_gradient(first_gradient)
                 output_gradient *= np.float32(_OUTPUT_RATE_FACTOR)
                 self._apply_gradients(gradient, batch, input_gradient)
 

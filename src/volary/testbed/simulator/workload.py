@@ -2,7 +2,7 @@
 
 import itertools
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import numpy as np
@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from volary.fraud.input.dataset import Dataset
 from volary.fraud.input.schema import FeatureSchema
+from volary.fraud.input.standardization import add_statistics
 from volary.fraud.training.clustering import cluster_rows
 from volary.protocol.errors import InputError
 from volary.testbed.data.partition import deal_clusters
@@ -54,7 +55,8 @@ class Workload:
 def create_workload(settings: SimulationSettings) -> Workload:
     if settings.late_pattern_seconds and Path(settings.data).suffix:
         raise InputError("`late_pattern_seconds` needs synthetic data, not a file")
-    return _split_ulb_file(settings) if Path(settings.data).suffix else _generate_workload(settings)
+    workload = _split_ulb_file(settings) if Path(settings.data).suffix else _generate_workload(settings)
+    return replace(workload, schema=add_statistics(workload.schema, workload.trainer_datasets))
 
 
 def _split_ulb_file(settings: SimulationSettings) -> Workload:
