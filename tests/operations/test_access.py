@@ -47,6 +47,8 @@ ALLOWED_ROLES = {
     ("GET", "/metrics"): ALL_ROLES,
     ("GET", "/"): ALL_ROLES,
     ("GET", "/dashboard/page.js"): ALL_ROLES,
+    ("GET", "/dashboard/elements.js"): ALL_ROLES,
+    ("GET", "/dashboard/trainers.js"): ALL_ROLES,
     ("GET", "/dashboard/page.css"): ALL_ROLES,
     ("GET", "/v1/dashboard"): ALL_ROLES,
     ("POST", "/v1/peer/blobs"): {Role.REPLICA},
@@ -55,6 +57,7 @@ ALLOWED_ROLES = {
     ("POST", "/v1/peer/reads/update"): {Role.REPLICA},
     ("GET", f"/v1/peer/history/{NAME}/8"): {Role.REPLICA},
     ("GET", "/v1/peer/health"): {Role.REPLICA},
+    ("GET", "/v1/peer/contacts"): {Role.REPLICA},
     ("GET", "/v1/peer/roster"): {Role.REPLICA},
     ("POST", "/v1/peer/supervisor"): {Role.REPLICA},
 }

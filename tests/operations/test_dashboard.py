@@ -1,121 +1,218 @@
 """The dashboard in headless Chromium."""
 
-import asyncio
-import os
+import contextlib
 import re
-import shutil
-from pathlib import Path
+import time
 from types import SimpleNamespace
 
 import aiohttp
 import msgspec
 import pytest
+from msgspec.structs import replace
 
-from tests.support.cluster import Cluster
+from tests.support.browser import open_page, run_chromium
+from tests.support.cluster import Cluster, wait_until
+from tests.support.proxy import Proxy
+from volary.client.store_client import StoreClient
 from volary.operations.viewer import serve_viewer
 from volary.protocol.attribution import AttributionScope
 from volary.protocol.chain import Manifest, MergedUpdate, RejectedUpdate, Seal, VersionRecord
 from volary.protocol.errors import UnavailableError
+from volary.protocol.evaluation import Alarm, AlarmKind, EvaluationStatus, VersionQuality
+from volary.protocol.health import assess_health
 from volary.protocol.messages import ReplicaHealth, Status
-from volary.store.dashboard.routes import DashboardDocument
+from volary.protocol.monitoring import LastOutcome, TrainerList, TrainerState, TrainerSummary
+from volary.protocol.rejections import describe_rejection
+from volary.protocol.roster import Parameters
+from volary.store.dashboard.routes import create_document
 from volary.store.dashboard.summary import summarize_versions
 
 MARKUP = "<img src=x onerror=alert(1)>"
+HEALTH_LINE = "#severity, #summary"
 
 
-def create_version(version, time, merged=(), rejected=()):
-    seal = Seal(version, version, b"", 0, "", 2, 0, 8, "default", 1, time)
-    return Manifest(version, None, "", "", seal), VersionRecord(merged, rejected)
+@pytest.fixture(scope="module")
+def open_dashboard(tmp_path_factory):
+    @contextlib.asynccontextmanager
+    async def open_viewer(client):
+        async with serve_viewer(client, 0) as url, open_page(browser_url, url) as page:
+            yield page
+
+    with run_chromium(tmp_path_factory.mktemp("chromium")) as browser_url:
+        yield open_viewer
 
 
-VERSIONS = [
-    (Manifest(0, None, "", ""), VersionRecord()),
-    create_version(1, 100.0, (MergedUpdate("a", "north/a", 0, 1.0), MergedUpdate("b", "south/a", 0, 0.5))),
-    create_version(
-        2,
-        104.0,
-        (MergedUpdate("c", "north/a", 0, 1.0), MergedUpdate("d", "north/b", 1, 1.0)),
-        (RejectedUpdate("e", "south/a", 1, MARKUP),),
-    ),
-]
+def create_fixed_client(records=(), trainers=(), **status_fields):
+    """Return a client whose document has one version for each of `records`, 4 s apart."""
+    seals = [Seal(version, 0, b"", 0, "", 2, 0, 8, "default", 1, 4.0 * version) for version in range(1, 9)]
+    versions = list(zip([Manifest(seal.version, None, "", "", seal) for seal in seals], records, strict=False))
+    status = replace(Status("a/store", None, 1.0, 0, None, len(trainers), (), (), {}, "updates", ""), **status_fields)
+    status, chain = replace(status, health=assess_health(status)), summarize_versions(versions, AttributionScope())
+
+    async def get_dashboard():
+        return msgspec.json.encode(create_document(status, None, chain, TrainerList(10.0, 1, list(trainers))))
+
+    return SimpleNamespace(get_dashboard=get_dashboard)
 
 
-async def render_page(url, directory):
-    """Return the DOM after the page's first request, and leave a screenshot in `directory`."""
-    binary = shutil.which("chromium") or shutil.which(Path(__file__).parents[2] / ".tools/bin/chromium")
-    assert binary, "chromium is missing: run scripts/install-chromium.sh"
-    process = await asyncio.create_subprocess_exec(
-        binary,
-        *("--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking"),
-        *("--disable-component-update", "--disable-sync", "--no-proxy-server", "--enable-logging=stderr"),
-        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-        *(["--no-sandbox"] if os.geteuid() == 0 else []),
-        *("--virtual-time-budget=1000", "--window-size=1280,1000", f"--user-data-dir={directory}/profile"),
-        *(f"--screenshot={directory}/dashboard.png", "--dump-dom", url),
-        stdout=asyncio.subprocess.PIPE,
-        stderr=asyncio.subprocess.PIPE,
-    )
-    try:
-        page, log = await asyncio.wait_for(process.communicate(), 120)
-    finally:
-        if process.returncode is None:
-            process.kill()
-    assert process.returncode == 0, log.decode()
-    assert b":CONSOLE" not in log, log.decode()
-    return page.decode()
-
-
-def read_text(page, element_id):
-    return re.search(f'id="{element_id}"[^>]*>([^<]*)<', page)[1]
-
-
-def read_rows(page, table_id):
-    rows = re.findall("<tr>(.*?)</tr>", re.search(f'<tbody id="{table_id}">(.*?)</tbody>', page)[1])
-    return [[re.sub("<.*?>", "", cell) for cell in re.findall("<td>(.*?)</td>", row)] for row in rows]
-
-
-async def test_page_shows_a_running_store(tmp_path):
-    async with Cluster(tmp_path) as cluster:
+async def test_stall_names_the_silent_trainers_and_rates_fall(tmp_path, open_dashboard, monkeypatch):
+    trainer_ids = [f"bank{index // 3}/trainer{index % 3}" for index in range(30)]
+    parameters = Parameters(buffer_size=12, max_byzantine_count=0, rule="mean")
+    async with Cluster(tmp_path, trainer_ids=trainer_ids, parameters=parameters) as cluster:
+        clients = [await cluster.connect(trainer) for trainer in trainer_ids]
         await cluster.commit_versions(3)
-        async with serve_viewer(await cluster.connect(cluster.admin_id), 0) as url, aiohttp.ClientSession() as session:
-            page = await render_page(url, tmp_path)
-            async with session.get(url) as response:
-                assert "default-src 'none'" in response.headers["Content-Security-Policy"]
-            async with session.get(url.rsplit("/", 2)[0] + "/v1/dashboard") as response:
-                assert response.status == 404
-    assert (read_text(page, "head-version"), read_text(page, "buffer-fill")) == ("3", "0 / 3")
-    assert [row[1:3] for row in read_rows(page, "replicas")] == [["ready", "3"]]
-    assert {row[0]: int(row[1]) + int(row[2]) for row in read_rows(page, "banks")} == {f"bank{i}": 3 for i in range(3)}
+        for client in clients:
+            await client.poll_head(is_starving=False)
+        async with open_dashboard(await cluster.connect(cluster.admin_id)) as page:
+            await page.wait_for_text(HEALTH_LINE, r"Healthy \| 1 of 1 replicas ready; 30 of 30 trainers active")
+            assert await page.read_text("#head-version, #buffer-fill") == "3 | 0 / 12"
+            assert float(await page.read_text("#commit-rate")) > 0
+
+            clock = SimpleNamespace(monotonic=lambda: time.monotonic() + 70)
+            monkeypatch.setattr("volary.store.contacts.time", clock)
+            monkeypatch.setattr(cluster.replicas[0].pacing, "_get_time", clock.monotonic)
+            for trainer, client in zip(trainer_ids[:8], clients, strict=False):
+                await client.submit_update(*cluster.create_update(trainer, 4, 3))
+            await page.wait_for_text(
+                HEALTH_LINE, r"Critical \| no update merged for .*; 8 of 30 trainers active, 12 needed"
+            )
+            assert await page.read_text("#commit-rate, #merge-rate, #trainer-count") == "0.0 | 0.0 | 8 of 30"
+            assert ", ".join(trainer_ids[8:]) in await page.read_text("#problems")
+            rows = await page.read_rows("#trainers")
+            assert [row[:2] for row in rows[:22]] == [[trainer, "silent"] for trainer in trainer_ids[8:]]
+            assert ["bank9", "0 of 3", "0", "0", "-", "0.0%"] in await page.read_rows("#banks")
+
+        async with open_dashboard(clients[8]) as page:
+            await page.wait_for_text("#problems", "silent: bank2/trainer2; 21 inactive at other banks")
+            rows = await page.read_rows("#trainers")
+            assert len(rows) == 3 and all(re.match("Merged into version 3, .* weight 1$", row[6]) for row in rows)
+            assert set(re.findall(r"bank\d", await page.read_text("body"))) == {"bank2"}
 
 
-async def test_figures_are_exact_and_text_stays_text(tmp_path):
-    async def get_dashboard():
-        replicas = (ReplicaHealth(MARKUP, "", "unreachable"),)
-        status = Status(
-            MARKUP, None, None, 0, None, 3, replicas, (), {}, "quorum", MARKUP, mismatched_versions={MARKUP: ((2, 4),)}
-        )
-        return msgspec.json.encode(DashboardDocument(status, summarize_versions(VERSIONS, AttributionScope())))
+async def test_figures_of_hung_and_dead_replicas_look_stale(tmp_path, open_dashboard):
+    async with Cluster(tmp_path) as cluster, Proxy(cluster.urls[0]) as proxy:
+        await cluster.commit_versions()
+        config = replace(cluster.get_client_config(cluster.admin_id), replica_urls=(proxy.url,))
+        # With this timeout the viewer hangs too, so only the page's own timer can notice.
+        async with StoreClient(config, 300) as client, open_dashboard(client) as page:
+            await page.wait_for_text(HEALTH_LINE, "Healthy")
+            proxy.is_paused = True
+            await page.evaluate_script(
+                "const getTime = Date.now; Date.now = () => getTime() + 70000; scrollTo(0, 9999)"
+            )
+            await page.wait_for_text(HEALTH_LINE, r"No answer \| no replica has answered for \d\d s")
+            assert int((await page.wait_for_text("#age", r"Stale figures, (\d+) s old"))[1]) >= 70
+            assert await page.read_text("#commit-age, #commit-rate, #trainer-count") == "unknown | unknown | unknown"
+            assert [row[1] for row in await page.read_rows("#replicas")] == ["unknown (was ready)"]
+            assert set(await page.map_elements("main > *", "getComputedStyle(element).filter")) == {"grayscale(1)"}
+            assert await page.map_elements("#health", "[scrollY > 0, element.getBoundingClientRect().top]") == [
+                [True, 0]
+            ]
 
-    async with serve_viewer(SimpleNamespace(get_dashboard=get_dashboard), 0) as url:
-        page = await render_page(url, tmp_path)
-    escaped = MARKUP.replace("<", "&lt;").replace(">", "&gt;")
-    assert "<img" not in page and page.count(escaped) == 5
-    assert read_text(page, "alarms").endswith("2 to 4.")
-    assert (read_text(page, "commit-rate"), read_text(page, "merge-rate")) == ("15.0", "0.5")
-    assert re.findall(r'title="(staleness.*?)"', page) == ["staleness 0: 3", "staleness 1: 1"]
-    assert read_rows(page, "rejections") == [[escaped, "1", "100.0%"]]
-    assert read_rows(page, "banks") == [["south", "1", "1", "0.25", "14.3%"], ["north", "3", "0", "1.00", "85.7%"]]
+            proxy.is_paused, client.timeout = False, 0
+            await page.wait_for_text("#age", "From store0/replica")
+            assert await page.read_text(".stale") == ""
+            await proxy.kill()
+            await page.wait_for_text("#problems", "no store replica served the request")
+            assert await page.read_text("#severity, #commit-age") == "No answer | unknown"
 
 
-async def test_page_reports_an_unreachable_store(tmp_path):
-    async def get_dashboard():
-        raise UnavailableError("no replica answered")
+def isolate_replica(cluster, index, monkeypatch):
+    """Fail every call between the replica and its peers, and its reads of the ledger. Clients still reach it."""
 
-    async with serve_viewer(SimpleNamespace(get_dashboard=get_dashboard), 0) as url:
-        assert "no replica answered" in read_text(await render_page(url, tmp_path), "error")
+    async def fail_call(*arguments, **options):
+        raise UnavailableError("the network is partitioned")
+
+    def block_url(send_request):
+        return lambda url, *rest: (fail_call if url.startswith(cluster.urls[index]) else send_request)(url, *rest)
+
+    for replica in cluster.replicas.values():
+        monkeypatch.setattr(replica.peers, "_request", block_url(replica.peers._request))
+    monkeypatch.setattr(cluster.replicas[index].peers, "_request", fail_call)
+    monkeypatch.setattr(cluster.replicas[index].ledger, "refresh", fail_call)
 
 
-@pytest.mark.parametrize("count", [0, 1, 2])
-def test_rates_need_two_sealed_versions(count):
-    summary = summarize_versions(VERSIONS[:count], AttributionScope())
-    assert (summary.commits_per_minute, summary.merged_updates_per_second) == (None, None)
+async def test_page_fails_over_from_a_partitioned_or_hung_replica(tmp_path, open_dashboard, monkeypatch):
+    async with Cluster(tmp_path, replica_count=3) as cluster:
+        proxies = [await cluster.enter_async_context(Proxy(url)) for url in cluster.urls]
+        config = replace(cluster.get_client_config(cluster.admin_id), replica_urls=[proxy.url for proxy in proxies])
+        client = await cluster.enter_async_context(StoreClient(config, 0))
+        isolated, second, third = (config.replica_urls.index(item.url) for item in client.replicas.rank_endpoints())
+        isolate_replica(cluster, isolated, monkeypatch)
+        await wait_until(lambda: not cluster.replicas[isolated].publisher.is_ready)
+        await cluster.commit_versions()
+        proxies[second].is_paused = True
+        async with open_dashboard(client) as page:
+            await page.wait_for_text(HEALTH_LINE, rf"Warning \| .*store{isolated}/replica is unreachable")
+            await page.wait_for_text("#age, #head-version, #trainer-count", rf"From store{third}.* \| 1 \| 3 of 4")
+            assert (await client.get_status()).replica == cluster.replica_ids[third]
+
+            proxies[third].is_paused = True
+            await page.wait_for_text(HEALTH_LINE, rf"Critical \| store{isolated}/replica has no quorum")
+            assert int((await page.wait_for_text("#age", r"Stale figures, (\d+) s old"))[1]) >= 4
+            assert await page.read_text(".stale #head-version, #commit-age") == "0 | unknown"
+            assert "it cannot tell whether other replicas commit" in await page.read_text("#problems")
+
+
+async def test_filter_finds_one_of_1200_trainers(open_dashboard):
+    trainers = [
+        TrainerSummary(f"bank{index // 4}/t{index % 4}", TrainerState.ACTIVE, 1, False, LastOutcome(2, 8, 0.5, None))
+        for index in range(1200)
+    ]
+    trainers[1001] = replace(trainers[1001], last_outcome=LastOutcome(1, 4, 0.0, "stale"))
+    trainers[1199] = replace(trainers[1199], state=TrainerState.SILENT, seconds_since_contact=600)
+    async with open_dashboard(create_fixed_client(trainers=trainers)) as page:
+        await page.wait_for_text("#page-range", "1 to 30 of 1,200")
+        assert (await page.read_rows("#trainers"))[0][:3] == ["bank299/t3", "silent", "10 min ago"]
+        await page.map_elements("#next-page", "element.click()")
+        assert (await page.read_rows("#trainers"))[0][0] == "bank7/t1"
+        await page.set_value("#filter", "BANK250/")
+        assert [row[0] for row in await page.read_rows("#trainers")] == [f"bank250/t{index}" for index in range(4)]
+        assert [row[:2] for row in await page.read_rows("#banks")] == [["bank250", "4 of 4"]]
+        expected = ["bank250/t1", f"Rejected in version 1, 6 s ago: {describe_rejection('stale')}"]
+        for text, category in [("stale", "all"), ("", "rejected")]:
+            await page.set_value("#filter", text)
+            await page.set_value("#category", category)
+            assert [row[::6] for row in await page.read_rows("#trainers")] == [expected]
+
+
+async def test_figures_are_exact_and_text_stays_text(open_dashboard):
+    records = [
+        VersionRecord((MergedUpdate("a", "north/a", 0, 1.0), MergedUpdate("b", "south/a", 0, 0.5))),
+        VersionRecord(
+            (MergedUpdate("c", "north/a", 0, 1.0), MergedUpdate("d", f"north/{MARKUP}", 1, 1.0)),
+            (RejectedUpdate("e", "south/a", 1, MARKUP),),
+        ),
+    ]
+    qualities = (VersionQuality(1, 4.0, 0.625, 3), VersionQuality(2, 8.0, 0.25, 3))
+    client = create_fixed_client(
+        records,
+        [
+            TrainerSummary(name, TrainerState.ACTIVE, 0, False, None)
+            for name in ("north/a", f"north/{MARKUP}", "south/a")
+        ],
+        replicas=(ReplicaHealth(MARKUP, "", "unreachable"),),
+        mismatched_versions={MARKUP: ((2, 4),)},
+        evaluation=EvaluationStatus(qualities, qualities[0], (Alarm(AlarmKind.REGRESSION, 2, 8.0),)),
+    )
+    async with open_dashboard(client) as page:
+        await page.wait_for_text(HEALTH_LINE, "Critical.*versions 2 to 4; quality alarm: regression since version 2")
+        assert await page.map_elements("img", "1") == []
+        for selector in ("#summary", "#problems", "#replicas", "#trainers"):
+            assert MARKUP in await page.read_text(selector)
+        assert await page.map_elements("#staleness [title]", "element.title") == ["staleness 0: 3", "staleness 1: 1"]
+        titles = await page.map_elements("#quality [title]", "element.title")
+        assert titles == ["version 1: 0.625", "version 2: 0.250, alarm"]
+        assert await page.read_rows("#rejections") == [[MARKUP, "1", describe_rejection(MARKUP)]]
+        assert await page.read_rows("#banks") == [
+            ["south", "1 of 1", "1", "1", "0.25", "14.3%"],
+            ["north", "2 of 2", "3", "0", "1.00", "85.7%"],
+        ]
+
+
+async def test_viewer_serves_only_its_random_path():
+    async with serve_viewer(create_fixed_client(), 0) as url, aiohttp.ClientSession() as session:
+        async with session.get(url) as response:
+            assert "default-src 'none'" in response.headers["Content-Security-Policy"]
+        async with session.get(url.rsplit("/", 2)[0] + "/v1/dashboard") as response:
+            assert response.status == 404

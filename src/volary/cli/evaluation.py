@@ -4,21 +4,9 @@ import time
 
 from volary.evaluation.tracking import MIN_BANK_COUNT
 from volary.protocol.errors import VolaryError
-from volary.protocol.evaluation import AlarmKind, EvaluationStatus
 from volary.protocol.messages import Status
 
 _SHOWN_VERSION_COUNT = 6
-_ALARM_CAUSES = {
-    AlarmKind.REGRESSION: "AUPRC on the banks' holdouts has fallen",
-    AlarmKind.BACKDOOR: "a few feature values hide fraud that an earlier version detected",
-}
-
-
-def describe_alarms(evaluation: EvaluationStatus) -> list[tuple[str, str]]:
-    return [
-        ("ALARM", f"{alarm.kind} since version {alarm.version}: {_ALARM_CAUSES[alarm.kind]}")
-        for alarm in evaluation.active_alarms
-    ]
 
 
 def describe_quality(status: Status) -> dict[str, str]:
@@ -34,7 +22,7 @@ def describe_quality(status: Status) -> dict[str, str]:
 
 
 def find_best_version(status: Status) -> int:
-    if status.waiting_for in ("quorum", "catch_up"):
+    if not status.is_current:
         raise VolaryError(f"{status.replica} may not know the best version: {status.explanation}")
     if status.evaluation.best is None:
         raise VolaryError(f"no best version: {_explain_absence(status)}")

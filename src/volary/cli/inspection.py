@@ -14,21 +14,21 @@ from volary.cli.common import (
     NodeConfigArgument,
     TimeoutOption,
     print_json,
-    print_table,
     run_with_client,
 )
-from volary.cli.evaluation import describe_alarms, describe_quality
+from volary.cli.status_report import convert_trainers, print_status, print_trainers
 from volary.client.store_client import POLL_SECONDS, StoreClient
 from volary.operations.node_files import load_client_config
 from volary.operations.viewer import serve_viewer
 from volary.protocol.encoding import Hash
 from volary.protocol.errors import InputError
+from volary.protocol.health import MAX_COMMIT_GAP_SECONDS
 from volary.protocol.messages import Outcome, Status, UpdateState
-from volary.protocol.verification import describe_alarm
-from volary.protocol.version_ranges import format_ranges
+from volary.protocol.monitoring import TrainerList
+from volary.protocol.rejections import describe_rejection
+from volary.store.dashboard.routes import DashboardDocument
 
-STALL_SECONDS = 60
-"""The longest gap between commits that promise 5 allows."""
+STALL_SECONDS = MAX_COMMIT_GAP_SECONDS
 
 
 def register_commands(app: typer.Typer) -> None:
@@ -43,20 +43,24 @@ def show_status(
         int | None,
         typer.Option(min=0, help=f"First wait for this version. Exits with 1 after {STALL_SECONDS} s with no new one."),
     ] = None,
+    trainers: Annotated[bool, typer.Option("--trainers", help="List the trainers that this member may see.")] = False,
     json: JsonOption = False,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
-    """Show the head, the buffer's fill, replica health, and what the next version waits for."""
+    """Show the overall health, the head, active trainers, replicas, and what the next version waits for."""
 
-    async def get_status(client: StoreClient) -> tuple[bool, Status]:
+    async def print_report(client: StoreClient) -> bool:
         is_reached = wait_for_version is None or await _wait_for_version(client, wait_for_version)
-        return is_reached, await client.get_status()
+        status, trainer_list = await _fetch_trainers(client) if trainers else (await client.get_status(), None)
+        if json:
+            print_json(msgspec.structs.asdict(status) | convert_trainers(trainer_list))
+        else:
+            print_status(status)
+            if trainer_list is not None:
+                print_trainers(trainer_list)
+        return is_reached
 
-    is_reached, status = run_with_client(load_client_config(config), timeout, get_status)
-    if json:
-        print_json(status)
-    else:
-        _print_status(status)
+    is_reached = run_with_client(load_client_config(config), timeout, print_report)
     raise typer.Exit(int(not is_reached))
 
 
@@ -103,47 +107,9 @@ async def _wait_for_version(client: StoreClient, expected_version: int) -> bool:
     return version >= expected_version
 
 
-def _print_status(status: Status) -> None:
-    lines = {"Answered by": status.replica}
-    if (head := status.head) is not None:
-        age = "" if status.seconds_since_commit is None else f", {status.seconds_since_commit:.0f} s old"
-        lines["Head"] = f"version {head.version}, hash {head.hash[:16]}, epoch {head.epoch}{age}"
-    if (parameters := status.parameters) is not None:
-        lines["Buffer"] = f"{status.pending_count} of K = {parameters.buffer_size} updates"
-        lines["Roster"] = (
-            f"{status.trainer_count} trainers, f = {parameters.max_byzantine_count}, "
-            f"S = {parameters.max_staleness}, rule {parameters.rule}"
-        )
-    lines["Waiting for"] = f"{status.waiting_for}: {status.explanation}"
-    if status.unrecoverable_versions:
-        lines["UNRECOVERABLE"] = format_ranges(status.unrecoverable_versions)
-    lines["Under-replicated"] = ", ".join(
-        f"{format_ranges(copies.ranges)} ({copies.copy_count} of {len(status.replicas)} copies)"
-        for copies in status.under_replicated_versions
-    )
-    lines |= describe_quality(status)
-    lines["Pinned"] = ", ".join(map(str, status.pinned_versions))
-    lines["Bad proposals"] = ", ".join(f"{name} ({count})" for name, count in status.refused_proposals.items())
-    lines["Not verified"] = format_ranges(status.unverified_versions) if status.unverified_versions else ""
-    alarms = [("ALARM", describe_alarm(*alarm)) for alarm in status.mismatched_versions.items()]
-    for label, text in (*alarms, *describe_alarms(status.evaluation), *lines.items()):
-        if text:
-            typer.echo(f"{label:<14} {text}")
-    typer.echo()
-    rows: list[list[object]] = [
-        [
-            replica.member_id,
-            replica.url,
-            replica.state + (" (leader)" if replica.is_metadata_leader else ""),
-            replica.head_version,
-            None if replica.free_disk_bytes is None else f"{replica.free_disk_bytes / 1e9:.1f} GB",
-        ]
-        for replica in status.replicas
-    ]
-    print_table(["Replica", "URL", "State", "Head", "Free disk"], rows)
-    for replica in status.replicas:
-        if replica.etcd_error is not None:
-            typer.echo(f"\n{replica.member_id}: {replica.etcd_error}")
+async def _fetch_trainers(client: StoreClient) -> tuple[Status, TrainerList]:
+    document = msgspec.json.decode(await client.get_dashboard(), type=DashboardDocument)
+    return document.status, document.trainers
 
 
 def _describe_outcome(outcome: Outcome) -> str:
@@ -154,7 +120,10 @@ def _describe_outcome(outcome: Outcome) -> str:
         case UpdateState.MERGED:
             return f"merged into version {outcome.version} with weight {outcome.weight:.3g}, from {outcome.trainer}"
         case UpdateState.REJECTED:
-            return f"rejected in version {outcome.version} with reason {outcome.reason}, from {outcome.trainer}"
+            cause = describe_rejection(outcome.reason or "")
+            return (
+                f"rejected in version {outcome.version} with reason {outcome.reason}, from {outcome.trainer}: {cause}"
+            )
         case UpdateState.PENDING:
             remark = "; no reachable replica holds its payload" if outcome.is_payload_missing else ""
             return f"pending, from {outcome.trainer}{remark}"

@@ -1,5 +1,6 @@
 """Choice of a replica, and repetition of a request until some replica answers it."""
 
+import asyncio
 import math
 import time
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable
@@ -8,6 +9,7 @@ from typing import Any, TypeVar
 
 from volary.client.hedging import run_hedged
 from volary.client.transport import MIN_RESUMABLE_SIZE, STALL_TIMEOUT_SECONDS, StallError
+from volary.concurrency import cancel_tasks
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError, VolaryError
 from volary.retry import SYSTEM_RANDOM, Backoff, add_jitter, is_transient
 
@@ -23,6 +25,8 @@ _INITIAL_BUSY_DELAY_SECONDS = 0.2
 _MAX_PENALTY_SECONDS = 600.0
 _STALL_TIMEOUT_GROWTH = 1.5
 _MAX_STALL_TIMEOUT_SECONDS = 20.0
+_RACE_DELAY_SECONDS = 0.5
+_MAX_RACE_STALL_TIMEOUT_SECONDS = 8.0
 _REPLICA_SPECIFIC_REASONS = frozenset({Reason.NOT_FOUND, Reason.NOT_RETAINED, Reason.NOT_A_MEMBER})
 """A replica that lags may give these while another serves the request."""
 
@@ -149,6 +153,48 @@ class ReplicaSet:
                 backoff.reset()
             _raise_final_error(errors, len(endpoints), backoff.is_expired)
             await backoff.wait()
+
+    async def call_preferred(
+        self, attempt: Callable[[str, float], Awaitable[T]], get_rank: Callable[[T], float], timeout: float
+    ) -> T:
+        """Like `call_any`, for a read that outdated replicas answer too.
+
+        Returns the first result whose `get_rank` is 0. Failing that, returns the lowest-ranked one of all replicas.
+        """
+        backoff = Backoff(timeout)
+        while True:
+            results, errors = await self._race_endpoints(attempt, get_rank)
+            if results:
+                return min(results, key=get_rank)
+            if any(isinstance(error, StallError) for error in errors.values()):
+                stall_timeout = min(self.get_stall_timeout() * _STALL_TIMEOUT_GROWTH, _MAX_RACE_STALL_TIMEOUT_SECONDS)
+                self._stall_timeout.add_sample(stall_timeout)
+            _raise_final_error(errors, len(errors), backoff.is_expired)
+            await backoff.wait()
+
+    async def _race_endpoints(
+        self, attempt: Callable[[str, float], Awaitable[T]], get_rank: Callable[[T], float]
+    ) -> tuple[list[T], dict[str, VolaryError]]:
+        """Start the next attempt when one ends or after a short delay, so that stall timeouts overlap."""
+        results: list[T] = []
+        errors: dict[str, VolaryError] = {}
+
+        async def call_endpoint(endpoint: Endpoint) -> None:
+            try:
+                results.append(await attempt(endpoint.url, self.get_stall_timeout()))
+            except (UnavailableError, RefusalError, IntegrityError) as error:
+                errors[endpoint.url] = error
+
+        endpoints, running = self.rank_endpoints(), set[asyncio.Task[None]]()
+        try:
+            while (endpoints or running) and all(map(get_rank, results)):
+                if endpoints:
+                    running.add(asyncio.create_task(call_endpoint(endpoints.pop(0))))
+                done, running = await asyncio.wait(running, timeout=_RACE_DELAY_SECONDS, return_when="FIRST_COMPLETED")
+                await asyncio.gather(*done)
+        finally:
+            await cancel_tasks(running)
+        return results, errors
 
     def get_stall_timeout(self) -> float:
         return max(STALL_TIMEOUT_SECONDS, min(self._stall_timeout.get_value(), _MAX_STALL_TIMEOUT_SECONDS))

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import math
 from collections.abc import Awaitable, Callable
 from typing import NoReturn, Self, TypeVar
 from urllib.parse import quote, urlencode
@@ -61,6 +62,10 @@ class VerifiedHead(msgspec.Struct, frozen=True):
     head: Head
     manifest: Manifest
     response: HeadResponse
+
+
+class _StatusDocument(msgspec.Struct, frozen=True):
+    status: Status
 
 
 class StoreClient:
@@ -281,11 +286,12 @@ class StoreClient:
         await self._call(Request("POST", "/v1/recover", wait_seconds=_SLOW_CALL_SECONDS))
 
     async def get_status(self) -> Status:
-        return await self._call_json(Request("GET", "/v1/status", wait_seconds=1.0), Status)
+        """Return the status of a replica that has a quorum and has caught up, if any such replica answers."""
+        return (await self._query_status("/v1/status", lambda body: _decode_json(body, Status)))[0]
 
     async def get_dashboard(self) -> bytes:
-        """Return the JSON document behind the dashboard."""
-        return await self._call(Request("GET", "/v1/dashboard", wait_seconds=1.0))
+        """Return the JSON document behind the dashboard. The replica is chosen as in `get_status`."""
+        return (await self._query_status("/v1/dashboard", _decode_dashboard_status))[1]
 
     async def present_witness(self, witness: Witness | None = None) -> None:
         """Send `witness`, by default this client's own. The store halts if it has lost the head or the update."""
@@ -295,6 +301,13 @@ class StoreClient:
         return await self.replicas.call_any(
             lambda url, stall_timeout: self._transport.send_request(url, request, stall_timeout), self.timeout
         )
+
+    async def _query_status(self, path: str, decode_status: Callable[[bytes], Status]) -> tuple[Status, bytes]:
+        async def attempt(url: str, stall_timeout: float) -> tuple[Status, bytes]:
+            body = await self._transport.send_request(url, Request("GET", path, wait_seconds=1.0), stall_timeout)
+            return decode_status(body), body
+
+        return await self.replicas.call_preferred(attempt, lambda result: _rank_status(result[0]), self.timeout)
 
     async def _call_json(self, request: Request, response_type: type[T]) -> T:
         return _decode_json(await self._call(request), response_type)
@@ -364,6 +377,16 @@ class StoreClient:
         if not is_unchanged:
             self._head, self.witness = head, Witness(response.head, self.witness.acknowledgement)
         return VerifiedHead(head, manifest, response)
+
+
+def _decode_dashboard_status(body: bytes) -> Status:
+    if (status := _decode_json(body, _StatusDocument).status).health is None:
+        raise IntegrityError(f"{status.replica} runs a release before 0.6.0, whose dashboard data lacks the trainers")
+    return status
+
+
+def _rank_status(status: Status) -> float:
+    return 0.0 if status.is_current else status.age_seconds or math.inf
 
 
 def _check_successor(seen: Head, head: Head, manifest: Manifest) -> None:

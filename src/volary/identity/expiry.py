@@ -7,7 +7,7 @@ from pathlib import Path
 from volary.identity.pem import load_certificate
 from volary.protocol.errors import InputError
 
-_WARNING_PERIOD = timedelta(days=30)
+WARNING_PERIOD = timedelta(days=30)
 _WARNING_INTERVAL = timedelta(days=1)
 _REMEDY = "an admin runs `volary consortium extend` on it, and the node is restarted with the result"
 
@@ -35,6 +35,6 @@ class ExpiryMonitor:
         """Raise InputError once the certificate has expired. Warn once a day during its last 30 days."""
         if self.is_expired:
             raise InputError(f"{self._path}: the certificate expired on {self._expiry_time:%Y-%m-%d}; {_REMEDY}")
-        if (now := datetime.now(UTC)) >= max(self._next_warning_time, self._expiry_time - _WARNING_PERIOD):
+        if (now := datetime.now(UTC)) >= max(self._next_warning_time, self._expiry_time - WARNING_PERIOD):
             self._next_warning_time = now + _WARNING_INTERVAL
             logger.warning("%s: the certificate expires on %s; renew it", self._path, f"{self._expiry_time:%Y-%m-%d}")

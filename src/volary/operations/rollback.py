@@ -5,9 +5,9 @@ import asyncio
 from volary.aggregator.recomputation import fetch_manifest
 from volary.client.store_client import POLL_SECONDS, StoreClient, VerifiedHead
 from volary.protocol.errors import IntegrityError, UnavailableError
+from volary.protocol.health import MAX_COMMIT_GAP_SECONDS
 from volary.protocol.messages import RollbackRequest
 
-_MAX_COMMIT_GAP_SECONDS = 60.0
 _MAX_ARRIVAL_GAP_SECONDS = 10.0
 
 
@@ -20,7 +20,7 @@ async def roll_back(client: StoreClient, restored_version: int) -> int:
 async def commit_rollback(client: StoreClient, request: RollbackRequest) -> int:
     version = await client.request_rollback(request)
     try:
-        async with asyncio.timeout(_MAX_COMMIT_GAP_SECONDS):
+        async with asyncio.timeout(MAX_COMMIT_GAP_SECONDS):
             while (await client.poll_head(version - 1, POLL_SECONDS)).head.version < version:
                 continue
     except (TimeoutError, UnavailableError) as error:
@@ -35,7 +35,7 @@ async def commit_rollback(client: StoreClient, request: RollbackRequest) -> int:
 async def _wait_for_slow_buffer(client: StoreClient) -> VerifiedHead:
     """Let a buffer that slow trainers are filling commit first. Filling it twice would take over 60 s."""
     head = await client.poll_head()
-    if ((await client.get_status()).seconds_since_commit or 0.0) >= _MAX_COMMIT_GAP_SECONDS:
+    if ((await client.get_status()).seconds_since_commit or 0.0) >= MAX_COMMIT_GAP_SECONDS:
         return head
     while head.response.is_starving:
         previous, head = head, await client.poll_head(head.head.version, _MAX_ARRIVAL_GAP_SECONDS)

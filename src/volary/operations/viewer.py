@@ -23,7 +23,7 @@ async def serve_viewer(client: StoreClient, port: int) -> AsyncIterator[str]:
 
     app, prefix = web.Application(), f"/{secrets.token_urlsafe(16)}"
     add_page_routes(app, get_document, prefix)
-    runner = web.AppRunner(app, access_log=None, shutdown_timeout=1.0)
+    runner = web.AppRunner(app, access_log=None, handler_cancellation=True, shutdown_timeout=1.0)
     await runner.setup()
     try:
         await web.TCPSite(runner, "127.0.0.1", port).start()

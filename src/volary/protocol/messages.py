@@ -10,6 +10,7 @@ from volary.protocol.durability import Inventory, VersionCopies
 from volary.protocol.encoding import Count, Hash, PositiveCount
 from volary.protocol.errors import Reason
 from volary.protocol.evaluation import EvaluationStatus
+from volary.protocol.monitoring import ExpiringCertificates, Health, Rates, TrainerActivity
 from volary.protocol.roster import Parameters, Signed
 from volary.protocol.update import BufferEntry, Nonce
 from volary.protocol.version_ranges import VersionRanges
@@ -178,3 +179,16 @@ class Status(msgspec.Struct, frozen=True):
     unverified_versions: VersionRanges = ()
     """No member has reported a recomputation that equals them."""
     evaluation: EvaluationStatus = EvaluationStatus()
+    age_seconds: float | None = None
+    """Since the replica last read the ledger from a quorum. None if it has not since it started."""
+    rates: Rates | None = None
+    """None if the replica cannot know them; likewise `activity`."""
+    activity: TrainerActivity | None = None
+    expiring_certificates: ExpiringCertificates | None = None
+    health: Health | None = None
+    """None from release 0.5.0."""
+
+    @property
+    def is_current(self) -> bool:
+        """If not, another replica may know more."""
+        return self.waiting_for not in ("quorum", "catch_up")

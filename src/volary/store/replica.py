@@ -2,13 +2,15 @@
 
 from volary.codec.layout import Layout
 from volary.identity.genesis import read_genesis_directory, read_initial_roster
+from volary.identity.pem import load_certificate
 from volary.identity.signatures import Signer, Verifier
 from volary.identity.tls import create_client_context
 from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import compute_hash, encode_object
 from volary.protocol.errors import InputError
-from volary.protocol.messages import ReplicaHealth, Status
+from volary.protocol.messages import ReplicaHealth
 from volary.protocol.roster import Roster, decode_roster
+from volary.store.activity import ActivityTracker
 from volary.store.blobs.directory import BlobDirectory
 from volary.store.blobs.replication import ReplicatedBlobs
 from volary.store.chain.index import ChainIndex
@@ -21,6 +23,7 @@ from volary.store.commit.roster_changes import RosterChanges
 from volary.store.commit.scheduler import CommitScheduler
 from volary.store.commit.step_process import StepProcess
 from volary.store.config import StoreConfig
+from volary.store.contacts import Contacts
 from volary.store.evaluation import Evaluations
 from volary.store.ledger.membership import Membership
 from volary.store.ledger.transactions import Ledger
@@ -52,6 +55,7 @@ class Replica:
         self.genesis_data = encode_object(genesis)
         self._create_storage()
         self._create_services(Layout(genesis.tensor_shapes))
+        self._create_monitoring()
         self.free_disk_bytes = self.blobs.directory.get_free_bytes()
 
     def _create_storage(self) -> None:
@@ -101,10 +105,18 @@ class Replica:
         self.step_process = StepProcess(blobs.directory, config.step_thread_count)
         self.committer = Committer(ledger, chain, blobs, self.repair, self.pacing, self.step_process)
         self.scheduler = CommitScheduler(ledger, self.committer, self.list_replica_health)
+
+    def _create_monitoring(self) -> None:
+        self.contacts = Contacts(self.peers)
+        self.contacts.record_certificate(self.member_id, load_certificate(self.config.credentials.certificate))
+        self.activity = ActivityTracker(self.membership, self.ledger, self.chain, self.contacts)
         self.status_reporter = StatusReporter(
             member_id=self.member_id,
             membership=self.membership,
             ledger=self.ledger,
+            chain=self.chain,
+            contacts=self.contacts,
+            activity=self.activity,
             outcomes=self.outcomes,
             archive=self.archive,
             verifications=self.verifications,
@@ -158,6 +170,3 @@ class Replica:
     def list_replica_health(self) -> list[ReplicaHealth]:
         """This replica comes first."""
         return [self.get_health(), *map(self.peers.get_health, self.peers.list_peers())]
-
-    async def get_status(self) -> Status:
-        return self.status_reporter.get_status()

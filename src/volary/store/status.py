@@ -1,20 +1,33 @@
 """Describes a replica's state, and names what the next version is waiting for."""
 
+import math
+import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
+from volary.identity.expiry import WARNING_PERIOD
+from volary.protocol.attribution import AttributionScope
 from volary.protocol.durability import VersionCopies, VersionRange, count_copies
+from volary.protocol.health import MAX_COMMIT_GAP_SECONDS, assess_health
 from volary.protocol.messages import ReplicaHealth, Status
+from volary.protocol.monitoring import ExpiringCertificates, TrainerList
 from volary.protocol.roster import Role
+from volary.store.activity import ActivityTracker, compute_rates
+from volary.store.chain.index import RECENT_VERSION_COUNT, ChainIndex
 from volary.store.chain.outcomes import Outcomes
 from volary.store.chain.verifications import Verifications
 from volary.store.commit.committer import Committer
 from volary.store.commit.pacing import Pacing
 from volary.store.commit.publisher import Publisher
+from volary.store.contacts import Contacts
 from volary.store.ledger.membership import Membership
 from volary.store.ledger.transactions import Ledger
 from volary.store.retention.archive import Archive
 from volary.store.supervisor import EtcdSupervisor
+
+_ALL_BANKS = AttributionScope()
 
 
 @dataclass(frozen=True)
@@ -22,6 +35,9 @@ class StatusReporter:
     member_id: str
     membership: Membership
     ledger: Ledger
+    chain: ChainIndex
+    contacts: Contacts
+    activity: ActivityTracker
     outcomes: Outcomes
     archive: Archive
     verifications: Verifications
@@ -31,7 +47,26 @@ class StatusReporter:
     supervisor: EtcdSupervisor | None
     list_replica_health: Callable[[], list[ReplicaHealth]]
 
-    def get_status(self) -> Status:
+    def get_status(self, scope: AttributionScope = _ALL_BANKS) -> Status:
+        status = replace(self._describe_store(), expiring_certificates=self._find_expiring_certificates(scope))
+        if status.is_current:
+            versions = self.chain.get_recent_versions(RECENT_VERSION_COUNT)
+            rates = compute_rates(versions, self.pacing.get_seconds_since_commit())
+            status = replace(status, rates=rates, activity=self.activity.get_activity(scope, _is_starved(status)))
+        return replace(status, health=assess_health(status))
+
+    def list_trainers(self, scope: AttributionScope, status: Status) -> TrainerList:
+        return self.activity.list_trainers(scope, _is_starved(status))
+
+    def _find_expiring_certificates(self, scope: AttributionScope) -> ExpiringCertificates | None:
+        members, max_time = self.membership.roster.members, time.time() + WARNING_PERIOD.total_seconds()
+        times = self.contacts.get_expiry_times()
+        member_ids = sorted((key for key in times if key in members and times[key] < max_time), key=times.__getitem__)
+        visible_ids = tuple(key for key in member_ids if key in self.membership.replicas or scope.includes_trainer(key))
+        return ExpiringCertificates(len(member_ids), times[member_ids[0]], visible_ids) if member_ids else None
+
+    def _describe_store(self) -> Status:
+        age_seconds = time.monotonic() - self.ledger.refresh_time
         replicas = self.list_replica_health()
         publication, roster = self.publisher.publication, self.membership.roster
         trainer_count = len(roster.select_members(Role.TRAINER))
@@ -49,6 +84,7 @@ class StatusReporter:
             refused_proposals=dict(self.committer.refused_proposals),
             waiting_for=waiting_for,
             explanation=explanation,
+            age_seconds=age_seconds if math.isfinite(age_seconds) else None,
             evaluation=self.ledger.view.evaluation.get_status(),
             under_replicated_versions=under_replicated_versions,
             unrecoverable_versions=unrecoverable_versions,
@@ -115,3 +151,7 @@ class StatusReporter:
         elif self.pacing.is_starving:
             explanation += "; any trainer that is running is asked for its partial work"
         return "updates", explanation
+
+
+def _is_starved(status: Status) -> bool:
+    return status.waiting_for == "updates" and (status.seconds_since_commit or 0.0) > MAX_COMMIT_GAP_SECONDS

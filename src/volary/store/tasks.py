@@ -18,6 +18,7 @@ from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest, VersionRecord
 from volary.protocol.encoding import compute_hash, encode_object
 from volary.store.blobs.directory import Blob
+from volary.store.contacts import EXCHANGE_INTERVAL
 from volary.store.heap import TRIM_INTERVAL, trim_heap
 from volary.store.latency import LeaderPlacement
 from volary.store.peers import HEARTBEAT_INTERVAL
@@ -51,6 +52,8 @@ class ReplicaTasks:
             run_periodically(self._follow_ledger, 0.0),
             run_periodically(self._check_resources, 0.25),
             run_periodically(replica.peers.send_heartbeats, HEARTBEAT_INTERVAL),
+            run_periodically(self._when_ready(replica.contacts.fetch_contacts), EXCHANGE_INTERVAL),
+            run_periodically(replica.activity.follow_chain, 0.5),
             run_periodically(self._discover_roster, 1.0),
             run_periodically(trim_heap, TRIM_INTERVAL),
             run_periodically(ExpiryMonitor(replica.config.credentials.certificate).log_expiry, EXPIRY_INTERVAL),

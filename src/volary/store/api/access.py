@@ -9,6 +9,7 @@ from typing import cast
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
+from cryptography import x509
 
 from volary.identity.certificates import Identity, read_fingerprint, read_identity
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
@@ -18,6 +19,7 @@ from volary.store.api.connections import Connection
 from volary.store.api.messages import create_json_response
 from volary.store.api.routes import Route, check_role
 from volary.store.commit.publisher import Publisher
+from volary.store.contacts import Contacts
 from volary.store.ledger.membership import Membership
 from volary.store.ledger.transactions import Ledger
 from volary.store.metrics import Metrics
@@ -52,11 +54,14 @@ def _get_header_size(request: web.Request) -> int:
 
 
 class AccessControl:
-    def __init__(self, membership: Membership, ledger: Ledger, publisher: Publisher, metrics: Metrics) -> None:
+    def __init__(
+        self, membership: Membership, ledger: Ledger, publisher: Publisher, metrics: Metrics, contacts: Contacts
+    ) -> None:
         self._membership = membership
         self._ledger = ledger
         self._publisher = publisher
         self._metrics = metrics
+        self._contacts = contacts
 
     def get_identity(self, request: web.Request) -> Identity:
         caller = _get_connection(request).caller
@@ -119,4 +124,5 @@ class AccessControl:
         if not self._membership.has_certificate(caller.member_id, caller.role, fingerprint):
             raise RefusalError(Reason.NOT_A_MEMBER, f"the roster does not list this certificate of {caller.member_id}")
         connection.admit_member(caller, fingerprint)
+        self._contacts.record_certificate(caller.member_id, x509.load_der_x509_certificate(certificate))
         return caller

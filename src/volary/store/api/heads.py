@@ -21,6 +21,7 @@ from volary.store.api.routes import ANY_ROLE, Route
 from volary.store.chain.outcomes import Outcomes, WitnessChecker
 from volary.store.commit.pacing import Pacing
 from volary.store.commit.publisher import Publisher
+from volary.store.contacts import Contacts
 from volary.store.ledger.transactions import Ledger
 from volary.store.retention.archive import Archive
 from volary.store.retention.snapshots import Snapshots
@@ -35,6 +36,7 @@ class HeadApi:
     archive: Archive
     outcomes: Outcomes
     witnesses: WitnessChecker
+    contacts: Contacts
 
     def list_routes(self) -> list[Route]:
         return [
@@ -44,6 +46,8 @@ class HeadApi:
 
     async def _poll_head(self, request: web.Request, caller: Identity) -> web.Response:
         query = parse_fields(request.query, HeadQuery)
+        if query.is_starving is not None:  # A command that uses a trainer's certificate never sets it.
+            self.contacts.record_trainer(caller.member_id)
         publication = await self.publisher.wait_for_head(query)
         view = self.ledger.view
         outcome = self.outcomes.get_cached_outcome(query.update_id) if query.update_id else None

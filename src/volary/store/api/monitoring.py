@@ -1,12 +1,13 @@
 """Status and metrics. They work before the replica has caught up."""
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, generate_latest
 
 from volary.identity.certificates import Identity
+from volary.protocol.attribution import AttributionScope, get_attribution_scope
 from volary.protocol.messages import Status
 from volary.store.api.messages import (
     create_json_response,
@@ -16,7 +17,7 @@ from volary.store.api.routes import ANY_ROLE, Route
 
 @dataclass(kw_only=True)
 class MonitoringApi:
-    get_status: Callable[[], Awaitable[Status]]
+    get_status: Callable[[AttributionScope], Status]
     registry: CollectorRegistry
 
     def list_routes(self) -> list[Route]:
@@ -26,7 +27,7 @@ class MonitoringApi:
         ]
 
     async def _get_status(self, request: web.Request, caller: Identity) -> web.Response:
-        return create_json_response(await self.get_status())
+        return create_json_response(self.get_status(get_attribution_scope(caller.member_id, caller.role)))
 
     async def _get_metrics(self, request: web.Request, caller: Identity) -> web.Response:
         body = generate_latest(self.registry)

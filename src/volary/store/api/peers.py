@@ -19,6 +19,7 @@ from volary.store.blobs.directory import Blob
 from volary.store.blobs.replication import ReplicatedBlobs
 from volary.store.chain.history import read_local_page
 from volary.store.chain.index import ChainIndex
+from volary.store.contacts import Contacts
 from volary.store.ledger.membership import Membership
 from volary.store.retention.snapshots import Snapshots
 from volary.store.supervisor import EtcdSupervisor
@@ -48,6 +49,7 @@ class PeerApi:
     chain: ChainIndex
     snapshots: Snapshots
     membership: Membership
+    contacts: Contacts
     check_free_space: Callable[[], None]
     supervisor: EtcdSupervisor | None
     get_health: Callable[[], ReplicaHealth]
@@ -60,6 +62,7 @@ class PeerApi:
             ("GET", "history/{manifest_hash}/{version_count}", self._get_history),
             ("GET", "snapshots/{manifest_hash}/{version}", self._get_snapshot),
             ("GET", "health", self._get_health),
+            ("GET", "contacts", self._get_contacts),
             ("GET", "roster", self._get_roster),
             ("POST", "supervisor", self._call_supervisor),
         ]
@@ -115,6 +118,9 @@ class PeerApi:
 
     async def _get_health(self, request: web.Request, caller: Identity) -> web.Response:
         return create_json_response(self.get_health())
+
+    async def _get_contacts(self, request: web.Request, caller: Identity) -> web.Response:
+        return web.Response(body=self.contacts.encode_contacts())
 
     async def _get_roster(self, request: web.Request, caller: Identity) -> web.Response:
         return web.Response(body=self.membership.data)

@@ -25,6 +25,7 @@ from volary.store.api.messages import (
 )
 from volary.store.api.routes import ANY_ROLE, Route
 from volary.store.chain.outcomes import Outcomes
+from volary.store.contacts import Contacts
 from volary.store.ledger.membership import Membership
 from volary.store.metrics import Metrics
 from volary.store.submit.submission import Submissions
@@ -47,6 +48,7 @@ class UpdateApi:
     check_free_space: Callable[[], None]
     signer: Signer
     metrics: Metrics
+    contacts: Contacts
     bank_submits_per_second: int
     _submit_limiter: RateLimiter = field(default_factory=lambda: RateLimiter("submits"), init=False)
 
@@ -60,6 +62,7 @@ class UpdateApi:
 
     async def _submit_update(self, request: web.Request, caller: Identity) -> web.Response:
         trainer = caller.member_id
+        self.contacts.record_trainer(trainer)
         trainers_per_bank = self.membership.roster.parameters.max_trainers_per_bank
         submit_rate = max(MIN_SUBMITS_PER_SECOND, self.bank_submits_per_second / trainers_per_bank)
         self._submit_limiter.check_rate(trainer, submit_rate)

@@ -1,93 +1,99 @@
-// Every value from the store enters the page as a text node.
-"use strict";
+// Polls the store. The health line and the age are redrawn by a timer, so a request that hangs cannot freeze them.
+import {
+  createElement, createText, formatDuration, formatNumber, renderColumns, renderQuality, renderTable, setContent,
+} from "./elements.js";
+import { renderTrainers } from "./trainers.js";
 
 const POLL_INTERVAL_MS = 2000;
+const REDRAW_INTERVAL_MS = 500;
 const REQUEST_TIMEOUT_MS = 15000;
-const NORMAL_WAIT_REASONS = ["updates", "step"];
-const MAX_COMMIT_GAP_SECONDS = 60;
+const MAX_RESPONSE_AGE_SECONDS = 8;
+const SEVERITY_LABELS = { healthy: "Healthy", warning: "Warning", critical: "Critical" };
 
-function createElement(tag, properties, ...children) {
-  const element = Object.assign(document.createElement(tag), properties);
-  element.append(...children);
-  return element;
+let dashboard = null;
+let requestError = null;
+// Date.now() keeps running while the computer is suspended, unlike performance.now().
+let responseTime = Date.now();
+
+function renderHealth(label, { severity, summary, problems }) {
+  document.title = `${label} - Volary`;
+  document.getElementById("health").className = severity;
+  document.getElementById("problems").hidden = !problems.length;
+  setContent("severity", label);
+  setContent("summary", summary);
+  const createItem = ({ severity: className, title, detail }) =>
+    createElement("li", {}, createElement("strong", { className }, title), `: ${detail}`);
+  setContent("problems", ...problems.map(createItem));
 }
 
-function setContent(id, ...children) {
-  document.getElementById(id).replaceChildren(...children);
+function renderDisconnection(responseAge) {
+  const problems = [{ severity: "critical", title: "Last request", detail: requestError ?? "no response yet" }];
+  if (dashboard) problems.push({ severity: "muted", title: "Last known health", detail: dashboard.status.health.summary });
+  const summary = `no replica has answered for ${formatDuration(responseAge)}, so the store's health is unknown`;
+  renderHealth("No answer", { severity: "critical", summary, problems });
 }
 
-function formatNumber(value, digitCount = 0, unit = "") {
-  return value === null || value === undefined ? "-" : value.toFixed(digitCount) + unit;
-}
-
-function sumValues(values) {
-  return values.reduce((total, value) => total + value, 0);
-}
-
-function createGauge(value, text = formatNumber(100 * value, 1, "%")) {
-  return createElement("span", {}, createElement("progress", { value }), text);
-}
-
-function renderTable(id, rows) {
-  const createRow = (cells) => createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell)));
-  setContent(id, ...(rows.length ? rows : [["None"]]).map(createRow));
-}
-
-function renderColumns(id, columns, digitCount) {
-  if (!columns.length) return setContent(id, "No data yet");
-  const maximum = Math.max(...columns.map((column) => column.value));
-  const bars = columns.map(({ label, value }) => {
-    const bar = createElement("div", { title: `${label}: ${formatNumber(value, digitCount)}` });
-    bar.style.height = `${(100 * value) / (maximum || 1)}%`;
-    return bar;
-  });
-  const createCaption = (...texts) =>
-    createElement("div", { className: "caption" }, ...texts.map((text) => createElement("span", {}, text)));
-  setContent(
-    id,
-    createCaption(`maximum ${formatNumber(maximum, digitCount)}`),
-    createElement("div", { className: "columns" }, ...bars),
-    createCaption(columns[0].label, columns.at(-1).label),
-  );
-}
-
-function renderAlarms(rangesByMember) {
-  const formatRange = ([first, last]) => (first === last ? `${first}` : `${first} to ${last}`);
-  const alarms = Object.entries(rangesByMember).map(
-    ([member, ranges]) => `${member} reports that these versions are wrong: ${ranges.map(formatRange).join(", ")}.`,
-  );
-  Object.assign(document.getElementById("alarms"), { textContent: alarms.join(" "), hidden: !alarms.length });
-}
-
-function renderStatus(status) {
-  renderAlarms(status.mismatched_versions);
-  const explanation = document.getElementById("explanation");
-  const isOverdue = status.seconds_since_commit > MAX_COMMIT_GAP_SECONDS;
-  explanation.hidden = false;
-  explanation.textContent = `Waiting for ${status.waiting_for}: ${status.explanation}`;
-  explanation.classList.toggle("problem", isOverdue || !NORMAL_WAIT_REASONS.includes(status.waiting_for));
-  setContent("head-version", formatNumber(status.head?.version));
-  setContent("commit-age", formatNumber(status.seconds_since_commit, 0, " s"));
-  setContent("buffer-fill", `${status.pending_count} / ${formatNumber(status.parameters?.buffer_size)}`);
-  setContent("trainer-count", formatNumber(status.trainer_count));
+function renderReplicas(replicas, isDisconnected) {
+  const createState = (state) =>
+    isDisconnected
+      ? `unknown (was ${state})`
+      : createText({ ready: "healthy", starting: "warning", repairing: "warning" }[state] ?? "critical", state);
   renderTable(
     "replicas",
-    status.replicas.map((replica) => [
+    replicas.map((replica) => [
       replica.member_id + (replica.is_metadata_leader ? " (leader)" : ""),
-      createElement("span", { className: replica.state === "ready" ? "healthy" : "problem" }, replica.state),
-      formatNumber(replica.head_version),
-      replica.free_disk_bytes === null ? "-" : formatNumber(replica.free_disk_bytes / 1e9, 1, " GB"),
+      createState(replica.state),
+      replica.head_version ?? "-",
+      formatNumber((replica.free_disk_bytes ?? NaN) / 1e9, 1, " GB"),
     ]),
   );
 }
 
-function renderChain(chain) {
-  setContent("commit-rate", formatNumber(chain.commits_per_minute, 1));
-  setContent("merge-rate", formatNumber(chain.merged_updates_per_second, 1));
+function getProblemSeverity(code) {
+  return dashboard.status.health.problems.find((problem) => problem.code === code)?.severity ?? "";
+}
+
+// Figures that describe the present moment have no meaning once they are stale.
+function renderFigures(status, responseAge, isStale) {
+  const setFigure = (id, text, code) => setContent(id, isStale ? "unknown" : createText(getProblemSeverity(code), text));
+  const { rates, activity } = status;
+  setContent("head-version", status.head?.version ?? "-");
+  setContent("buffer-fill", `${formatNumber(status.pending_count)} / ${formatNumber(status.parameters?.buffer_size)}`);
+  setFigure("commit-age", formatDuration(status.seconds_since_commit + responseAge), "stalled");
+  setFigure("commit-rate", formatNumber(rates?.commits_per_minute, 1), "stalled");
+  setFigure("merge-rate", formatNumber(rates?.merged_updates_per_second, 1), "stalled");
+  const counts = activity && `${formatNumber(activity.active_count)} of ${formatNumber(status.trainer_count)}`;
+  setFigure("trainer-count", counts ?? "unknown", "too_few_trainers");
+}
+
+function renderStatus() {
+  const responseAge = Math.abs(Date.now() - responseTime) / 1000;
+  const isDisconnected = requestError !== null || responseAge > MAX_RESPONSE_AGE_SECONDS;
+  if (isDisconnected) renderDisconnection(responseAge);
+  if (!dashboard) return;
+  const { status } = dashboard;
+  if (!isDisconnected) renderHealth(SEVERITY_LABELS[status.health.severity], status.health);
+  const isStale = isDisconnected || !dashboard.is_current;
+  const main = Object.assign(document.querySelector("main"), { hidden: false });
+  main.classList.toggle("stale", isStale);
+  main.classList.toggle("disconnected", isDisconnected);
+  const age = status.age_seconds === null ? "of unknown age" : `${formatDuration(status.age_seconds + responseAge)} old`;
+  setContent("age", isStale ? createElement("strong", {}, `Stale figures, ${age}`) : `From ${status.replica}, ${age}`);
+  renderFigures(status, responseAge, isStale);
+  renderReplicas(status.replicas, isDisconnected);
+}
+
+function renderChain({ status, chain, reasons, trainers, is_current: isCurrent }) {
+  setContent("explanation", `Waiting for ${status.waiting_for}: ${status.explanation}`);
+  renderQuality("quality", status.evaluation, trainers.time);
   const intervals = chain.versions.slice(1).map(({ version, time }, index) => ({
     label: `version ${version}`,
     value: Math.max(0, time - chain.versions[index].time),
   }));
+  if (intervals.length && isCurrent) {
+    const className = getProblemSeverity("stalled");
+    intervals.push({ label: "since the last commit", value: status.seconds_since_commit, className });
+  }
   renderColumns("intervals", intervals, 1);
   const counts = new Map(chain.staleness_counts);
   const histogram = Array.from({ length: Math.max(-1, ...counts.keys()) + 1 }, (_, staleness) => ({
@@ -95,49 +101,22 @@ function renderChain(chain) {
     value: counts.get(staleness) ?? 0,
   }));
   renderColumns("staleness", histogram, 0);
-  const rejectedCount = sumValues(chain.rejection_counts.map(([, count]) => count));
-  renderTable(
-    "rejections",
-    chain.rejection_counts.map(([reason, count]) => [reason, count, createGauge(count / rejectedCount)]),
-  );
+  renderTable("rejections", chain.rejection_counts.map(([reason, count]) => [reason, formatNumber(count), reasons[reason]]));
 }
 
-function renderBanks(banksByName) {
-  const banks = Object.entries(banksByName).map(([name, bank]) => ({
-    ...bank,
-    name,
-    meanWeight: bank.weight_sum / (bank.merged_count + bank.rejected_count),
-  }));
-  const totalWeight = sumValues(banks.map((bank) => bank.weight_sum)) || 1;
-  banks.sort((first, second) => first.meanWeight - second.meanWeight || first.name.localeCompare(second.name));
-  renderTable(
-    "banks",
-    banks.map((bank) => [
-      bank.name,
-      bank.merged_count,
-      bank.rejected_count,
-      createGauge(bank.meanWeight, formatNumber(bank.meanWeight, 2)),
-      createGauge(bank.weight_sum / totalWeight),
-    ]),
-  );
-}
-
-async function refreshPage() {
-  const banner = document.getElementById("error");
+async function pollStore() {
   try {
     const response = await fetch("v1/dashboard", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-    if (!response.ok) throw new Error(`HTTP ${response.status} ${await response.text()}`);
-    const { status, chain } = await response.json();
-    setContent("source", `Replica ${status.replica}, last ${chain.versions.length} versions`);
-    renderStatus(status);
-    renderChain(chain);
-    renderBanks(chain.banks);
-    banner.hidden = true;
+    if (!response.ok) throw new Error(`HTTP ${response.status}, ${await response.text()}`);
+    [dashboard, responseTime, requestError] = [await response.json(), Date.now(), null];
+    renderChain(dashboard);
+    renderTrainers(dashboard);
   } catch (error) {
-    banner.textContent = `The figures are out of date. The last request failed: ${error.message}`;
-    banner.hidden = false;
+    requestError = error.message;
   }
-  setTimeout(refreshPage, POLL_INTERVAL_MS);
+  setTimeout(pollStore, POLL_INTERVAL_MS);
+  renderStatus();
 }
 
-refreshPage();
+setInterval(renderStatus, REDRAW_INTERVAL_MS);
+pollStore();

@@ -1,18 +1,19 @@
 """HTTP routes of the dashboard. The application that they are added to authenticates the caller."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable
 from importlib import resources
-from typing import Protocol
 
 import msgspec
 from aiohttp import web
 
 from volary.identity.certificates import Identity
 from volary.protocol.attribution import AttributionScope, get_attribution_scope
-from volary.protocol.chain import Manifest, VersionRecord
 from volary.protocol.messages import Head, Status
+from volary.protocol.monitoring import TrainerList
+from volary.protocol.rejections import describe_rejection
 from volary.store.dashboard.summary import ChainSummary, summarize_versions
+from volary.store.status import StatusReporter
 
 SUMMARY_VERSION_COUNT = 64
 DOCUMENT_PATH = "/v1/dashboard"
@@ -20,6 +21,8 @@ DOCUMENT_PATH = "/v1/dashboard"
 _ASSETS = {
     "/": ("index.html", "text/html"),
     "/dashboard/page.js": ("page.js", "text/javascript"),
+    "/dashboard/elements.js": ("elements.js", "text/javascript"),
+    "/dashboard/trainers.js": ("trainers.js", "text/javascript"),
     "/dashboard/page.css": ("page.css", "text/css"),
 }
 _HEADERS = {
@@ -33,38 +36,41 @@ _HEADERS = {
 }
 
 
-class ChainView(Protocol):
-    def get_recent_versions(self, count: int, /) -> Sequence[tuple[Manifest, VersionRecord]]: ...
-
-
-class ReplicaView(Protocol):
-    @property
-    def chain(self) -> ChainView: ...
-
-    async def get_status(self) -> Status: ...
-
-
 class DashboardDocument(msgspec.Struct, frozen=True):
     status: Status
+    is_current: bool
+    bank: str | None
+    """The only bank that `chain` and `trainers` cover. None: every bank."""
     chain: ChainSummary
+    trainers: TrainerList
+    reasons: dict[str, str]
+    """The description of each rejection reason in this document."""
+
+
+def create_document(status: Status, bank: str | None, chain: ChainSummary, trainers: TrainerList) -> DashboardDocument:
+    reasons = {trainer.last_outcome.reason for trainer in trainers.trainers if trainer.last_outcome}
+    reasons.update(reason for reason, _ in chain.rejection_counts)
+    descriptions = {reason: describe_rejection(reason) for reason in reasons if reason is not None}
+    return DashboardDocument(status, status.is_current, bank, chain, trainers, descriptions)
 
 
 def add_dashboard_routes(
-    app: web.Application, replica: ReplicaView, get_identity: Callable[[web.Request], Identity]
+    app: web.Application, reporter: StatusReporter, get_identity: Callable[[web.Request], Identity]
 ) -> None:
-    """Serve the page of `replica`. The summary is computed once per head and scope, however many browsers poll."""
+    """Serve a replica's page. The summary is computed once per head and scope, however many browsers poll."""
     summaries: dict[AttributionScope, tuple[Head | None, ChainSummary]] = {}
     lock = asyncio.Lock()
 
     async def get_document(request: web.Request) -> bytes:
         caller = get_identity(request)
         scope = get_attribution_scope(caller.member_id, caller.role)
-        status = await replica.get_status()
+        status = reporter.get_status(scope)
+        trainers = reporter.list_trainers(scope, status)
         async with lock:
             if scope not in summaries or summaries[scope][0] != status.head:
-                versions = replica.chain.get_recent_versions(SUMMARY_VERSION_COUNT)
+                versions = reporter.chain.get_recent_versions(SUMMARY_VERSION_COUNT)
                 summaries[scope] = status.head, await asyncio.to_thread(summarize_versions, versions, scope)
-            return msgspec.json.encode(DashboardDocument(status, summaries[scope][1]))
+            return msgspec.json.encode(create_document(status, scope.bank, summaries[scope][1], trainers))
 
     add_page_routes(app, get_document)
 

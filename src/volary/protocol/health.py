@@ -1,0 +1,131 @@
+"""Derives the overall health from a status. `volary status`, the dashboard and the metrics all show this result."""
+
+from collections.abc import Iterator, Sequence
+from datetime import UTC, datetime
+
+from volary.protocol.evaluation import AlarmKind
+from volary.protocol.messages import Status
+from volary.protocol.monitoring import Health, Problem, ProblemCode, Severity
+from volary.protocol.verification import describe_alarm
+from volary.protocol.version_ranges import format_ranges, merge_ranges
+
+MAX_COMMIT_GAP_SECONDS = 60
+"""The longest gap between commits that promise 5 allows."""
+
+_MAX_NAME_COUNT = 24
+_OUTAGE_TITLES = {
+    "recovery": "the store is halted",
+    "quorum": "{replica} has no quorum",
+    "catch_up": "{replica} has not caught up",
+    "disk_space": "the store refuses updates",
+}
+_REPLICA_STATES = {
+    "unreachable": "is unreachable",
+    "starting": "is starting",
+    "repairing": "is fetching data that it lacks",
+    "no_quorum": "has no quorum",
+    "disk_full": "has a full disk",
+    "lagging": "cannot index the newest version",
+}
+_QUALITY_ALARM_CAUSES = {
+    AlarmKind.REGRESSION: "AUPRC on the banks' holdouts has fallen",
+    AlarmKind.BACKDOOR: "a few feature values hide fraud that an earlier version detected",
+}
+
+
+def assess_health(status: Status) -> Health:
+    problems = [*_find_outage(status), *_find_alarms(status), *_find_replica_problems(status)]
+    if status.is_current:
+        problems += [*_find_progress_problems(status), *_find_missing_copies(status)]
+    problems += _find_expiring_certificates(status)
+    if problems:
+        problems.sort(key=lambda problem: -problem.severity.level)
+        return Health(problems[0].severity, "; ".join(problem.title for problem in problems), tuple(problems))
+    summary = f"{len(status.replicas)} of {len(status.replicas)} replicas ready"
+    if status.activity is not None:
+        summary += f"; {status.activity.active_count:,} of {status.trainer_count:,} trainers active"
+    return Health(Severity.HEALTHY, summary, ())
+
+
+def describe_inactive_trainers(status: Status) -> str:
+    if (activity := status.activity) is None:
+        return ""
+    groups = {"silent": activity.silent_trainers, "connected but sending no update": activity.idle_trainers}
+    parts = [f"{label}: {_format_names(names, len(names))}" for label, names in groups.items() if names]
+    if hidden_count := status.trainer_count - activity.active_count - sum(map(len, groups.values())):
+        parts.append(f"{hidden_count:,} inactive at other banks, whose names an admin can see")
+    return "; ".join(parts)
+
+
+def format_duration(seconds: float) -> str:
+    for unit, unit_seconds in (("d", 86400), ("h", 3600), ("min", 60)):
+        if seconds >= 2 * unit_seconds:
+            return f"{seconds // unit_seconds:.0f} {unit}"
+    return f"{max(0, int(seconds))} s"
+
+
+def _format_names(names: Sequence[str], total_count: int) -> str:
+    shown = names[:_MAX_NAME_COUNT]
+    return ", ".join(shown) + (f" and {total_count - len(shown):,} more" if total_count > len(shown) else "")
+
+
+def _find_outage(status: Status) -> Iterator[Problem]:
+    if title := _OUTAGE_TITLES.get(status.waiting_for):
+        caveat = "" if status.is_current else "; it cannot tell whether other replicas commit"
+        title = title.format(replica=status.replica)
+        yield Problem(ProblemCode.OUTAGE, Severity.CRITICAL, title, status.explanation + caveat)
+
+
+def _find_alarms(status: Status) -> Iterator[Problem]:
+    for member_id, versions in status.mismatched_versions.items():
+        detail = "either that member or the store is wrong; run `volary audit` as another aggregator or replica"
+        yield Problem(ProblemCode.MISMATCH, Severity.CRITICAL, describe_alarm(member_id, versions), detail)
+    best = status.evaluation.best
+    remedy = f"; `volary rollback --best` restores version {best.version}" if best else ""
+    for alarm in status.evaluation.active_alarms:
+        title = f"quality alarm: {alarm.kind} since version {alarm.version}"
+        yield Problem(ProblemCode.QUALITY, Severity.CRITICAL, title, _QUALITY_ALARM_CAUSES[alarm.kind] + remedy)
+
+
+def _find_replica_problems(status: Status) -> Iterator[Problem]:
+    ready_count, count = sum(replica.state == "ready" for replica in status.replicas), len(status.replicas)
+    for replica in status.replicas:
+        if replica.state != "ready" and (status.is_current or replica.member_id != status.replica):
+            title = f"{replica.member_id} {_REPLICA_STATES.get(replica.state, f'is {replica.state}')}"
+            detail = replica.etcd_error or f"{ready_count} of {count} replicas ready; commits need {count // 2 + 1}"
+            yield Problem(ProblemCode.REPLICA_NOT_READY, Severity.WARNING, title, detail)
+
+
+def _find_progress_problems(status: Status) -> Iterator[Problem]:
+    if (age := status.seconds_since_commit or 0.0) > MAX_COMMIT_GAP_SECONDS:
+        title = f"no update merged for {format_duration(age)}"
+        yield Problem(ProblemCode.STALLED, Severity.CRITICAL, title, status.explanation)
+    if status.activity is None or status.parameters is None:
+        return
+    active_count, buffer_size = status.activity.active_count, status.parameters.buffer_size
+    if active_count < max(buffer_size, status.trainer_count / 2):
+        severity = Severity.CRITICAL if active_count < buffer_size else Severity.WARNING
+        title = f"{active_count:,} of {status.trainer_count:,} trainers active, {buffer_size:,} needed"
+        yield Problem(
+            ProblemCode.TOO_FEW_TRAINERS, severity, title, describe_inactive_trainers(status) or status.explanation
+        )
+
+
+def _find_missing_copies(status: Status) -> Iterator[Problem]:
+    if status.unrecoverable_versions:
+        detail = f"no replica holds {format_ranges(status.unrecoverable_versions)}"
+        yield Problem(ProblemCode.UNRECOVERABLE, Severity.CRITICAL, "versions are unrecoverable", detail)
+    if all_copies := status.under_replicated_versions:
+        min_count, replica_count = min(copies.copy_count for copies in all_copies), len(status.replicas)
+        severity = Severity.WARNING if 2 * min_count > replica_count else Severity.CRITICAL
+        versions = format_ranges(merge_ranges((copies.first, copies.last) for copies in all_copies))
+        detail = f"as few as {min_count} of {replica_count} replicas are known to hold {versions}"
+        yield Problem(ProblemCode.UNDER_REPLICATED, severity, "versions are under-replicated", detail)
+
+
+def _find_expiring_certificates(status: Status) -> Iterator[Problem]:
+    if (expiring := status.expiring_certificates) is not None:
+        title = f"a certificate's validity ends on {datetime.fromtimestamp(expiring.first_expiry_time, UTC):%Y-%m-%d}"
+        names = _format_names(expiring.member_ids, expiring.count) if expiring.member_ids else "members of other banks"
+        detail = f"an admin must run `volary consortium extend` for {names}"
+        yield Problem(ProblemCode.CERTIFICATE_EXPIRY, Severity.WARNING, title, detail)

@@ -1,0 +1,104 @@
+"""Health and activity, as the status, the dashboard and the metrics report them."""
+
+from enum import StrEnum
+
+import msgspec
+
+
+class Severity(StrEnum):
+    """In ascending order."""
+
+    HEALTHY = "healthy"
+    WARNING = "warning"
+    CRITICAL = "critical"
+
+    @property
+    def level(self) -> int:
+        return list(Severity).index(self)
+
+
+class ProblemCode(StrEnum):
+    OUTAGE = "outage"
+    STALLED = "stalled"
+    TOO_FEW_TRAINERS = "too_few_trainers"
+    REPLICA_NOT_READY = "replica_not_ready"
+    UNRECOVERABLE = "unrecoverable"
+    UNDER_REPLICATED = "under_replicated"
+    MISMATCH = "mismatch"
+    QUALITY = "quality"
+    CERTIFICATE_EXPIRY = "certificate_expiry"
+
+
+class Problem(msgspec.Struct, frozen=True):
+    code: str
+    """A `ProblemCode`, or one that a later release added."""
+    severity: Severity
+    title: str
+    detail: str
+
+
+class Health(msgspec.Struct, frozen=True):
+    severity: Severity
+    summary: str
+    problems: tuple[Problem, ...]
+    """The most severe first."""
+
+
+class Rates(msgspec.Struct, frozen=True):
+    """Over the last minute. Versions that merged nothing do not count."""
+
+    commits_per_minute: float
+    merged_updates_per_second: float
+
+
+class TrainerActivity(msgspec.Struct, frozen=True):
+    active_count: int
+    """Of every bank."""
+    silent_trainers: tuple[str, ...]
+    """Only those that the caller may attribute; likewise `idle_trainers`."""
+    idle_trainers: tuple[str, ...]
+
+
+class ExpiringCertificates(msgspec.Struct, frozen=True):
+    """Members whose most recently presented certificate has expired, or will within 30 days."""
+
+    count: int
+    first_expiry_time: float
+    member_ids: tuple[str, ...]
+    """Replicas, and the members that the caller may attribute, in the order of expiry."""
+
+
+class TrainerState(StrEnum):
+    ACTIVE = "active"
+    SILENT = "silent"
+    """It has not polled or submitted at any replica for 30 s."""
+    IDLE = "idle"
+    """It polls, but sends no update although commits have stalled for lack of updates."""
+    UNKNOWN = "unknown"
+    """It may be connected to a replica that has not shared its contacts."""
+
+
+class LastOutcome(msgspec.Struct, frozen=True, array_like=True):
+    version: int
+    time: int
+    weight: float
+    reason: str | None
+    """None if the update was merged."""
+
+
+class TrainerSummary(msgspec.Struct, frozen=True, array_like=True):
+    """An array, since a browser receives one per trainer at every poll."""
+
+    member_id: str
+    state: TrainerState
+    seconds_since_contact: int | None
+    has_pending_update: bool
+    last_outcome: LastOutcome | None
+
+
+class TrainerList(msgspec.Struct, frozen=True):
+    time: float
+    """Unix time at the replica."""
+    first_version: int
+    """The replica does not look for a trainer's last outcome before this version."""
+    trainers: list[TrainerSummary]

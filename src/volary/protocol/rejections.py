@@ -1,0 +1,19 @@
+"""Rejection reasons in words, for the command line and the dashboard."""
+
+REJECTION_DESCRIPTIONS = {
+    "stale": "its base version was more than S versions old",
+    "revoked": "its trainer was removed from the roster",
+    "rolled_back": "an admin rolled the model back while it was pending",
+    "buffer_discarded": "stale updates kept the buffer below K, so the store emptied it",
+    "payload_unavailable": "every replica had lost its payload",
+    "payload_malformed": "its payload could not be decoded",
+    "opposed": "its trainer's updates point against those of the others",
+    "drifting": "its trainer keeps moving the model in a direction that the others do not share",
+    "colluding": "it was too similar to other trainers' updates",
+    "distant": "it was too far from the other updates",
+}
+
+
+def describe_rejection(reason: str) -> str:
+    """A record may hold a reason of a custom rule or of another release."""
+    return REJECTION_DESCRIPTIONS.get(reason, f"the aggregation rule gave the reason {reason}")

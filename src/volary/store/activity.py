@@ -1,0 +1,88 @@
+"""Which trainers are working, what became of their last updates, and how fast versions commit."""
+
+import time
+from collections.abc import Sequence
+
+from volary.protocol.attribution import AttributionScope
+from volary.protocol.chain import Manifest, VersionRecord
+from volary.protocol.health import MAX_COMMIT_GAP_SECONDS
+from volary.protocol.monitoring import LastOutcome, Rates, TrainerActivity, TrainerList, TrainerState, TrainerSummary
+from volary.protocol.roster import Role
+from volary.store.chain.index import RECENT_VERSION_COUNT, ChainIndex
+from volary.store.contacts import Contacts
+from volary.store.ledger.membership import Membership
+from volary.store.ledger.transactions import Ledger
+
+SILENCE_SECONDS = 30.0
+"""A running trainer polls every few seconds, however long its local work takes."""
+RATE_WINDOW_SECONDS = 60.0
+
+
+def compute_rates(versions: Sequence[tuple[Manifest, VersionRecord]], seconds_since_commit: float) -> Rates:
+    """The window ends now, so the rates fall during a stall. It is shorter if `versions` span less than a minute."""
+    seals = [(manifest.seal.time, len(record.merged)) for manifest, record in versions if manifest.seal]
+    merges = [(seal_time, count) for seal_time, count in seals[1:] if count]
+    if not merges:
+        return Rates(0.0, 0.0)
+    now = merges[-1][0] + seconds_since_commit
+    duration = min(RATE_WINDOW_SECONDS, max(1.0, now - seals[0][0]))
+    counts = [count for seal_time, count in merges if now - seal_time < RATE_WINDOW_SECONDS]
+    return Rates(60 * len(counts) / duration, sum(counts) / duration)
+
+
+class ActivityTracker:
+    def __init__(self, membership: Membership, ledger: Ledger, chain: ChainIndex, contacts: Contacts) -> None:
+        self._membership = membership
+        self._ledger = ledger
+        self._chain = chain
+        self._contacts = contacts
+        self._last_outcomes: dict[str, LastOutcome] = {}
+        self._first_version, self._last_version = 1, 0
+
+    async def follow_chain(self) -> None:
+        """Call periodically: a slow trainer's last outcome is older than the chain's recent versions."""
+        self._read_new_versions()
+
+    def list_trainers(self, scope: AttributionScope, is_starved: bool) -> TrainerList:
+        """`is_starved`: commits have stalled for lack of updates, so a working trainer has a pending one."""
+        self._read_new_versions()
+        ages, now = self._contacts.get_trainer_ages(), time.time()
+        absent_state = TrainerState.SILENT if self._contacts.is_complete else TrainerState.UNKNOWN
+        pending_trainers = {entry.update.trainer for entry in self._ledger.view.pending.values()}
+
+        def summarize_trainer(member_id: str) -> TrainerSummary:
+            age, outcome = ages.get(member_id), self._last_outcomes.get(member_id)
+            is_pending, state = member_id in pending_trainers, TrainerState.ACTIVE
+            if age is None or age > SILENCE_SECONDS:
+                state = absent_state
+            elif is_starved and not is_pending and (outcome is None or now - outcome.time > MAX_COMMIT_GAP_SECONDS):
+                state = TrainerState.IDLE
+            return TrainerSummary(member_id, state, None if age is None else int(age), is_pending, outcome)
+
+        member_ids = filter(scope.includes_trainer, self._membership.roster.select_members(Role.TRAINER))
+        return TrainerList(now, self._first_version, list(map(summarize_trainer, sorted(member_ids))))
+
+    def get_activity(self, scope: AttributionScope, is_starved: bool) -> TrainerActivity | None:
+        """Return None if the state of any trainer is unknown."""
+        by_state: dict[TrainerState, list[str]] = {state: [] for state in TrainerState}
+        for trainer in self.list_trainers(AttributionScope(), is_starved).trainers:
+            by_state[trainer.state].append(trainer.member_id)
+        if by_state[TrainerState.UNKNOWN]:
+            return None
+        return TrainerActivity(
+            active_count=len(by_state[TrainerState.ACTIVE]),
+            silent_trainers=tuple(filter(scope.includes_trainer, by_state[TrainerState.SILENT])),
+            idle_trainers=tuple(filter(scope.includes_trainer, by_state[TrainerState.IDLE])),
+        )
+
+    def _read_new_versions(self) -> None:
+        for manifest, record in self._chain.get_recent_versions(RECENT_VERSION_COUNT):
+            if manifest.seal is None or (version := manifest.version) <= self._last_version:
+                continue
+            if version > self._last_version + 1:
+                self._first_version, self._last_outcomes = version, {}
+            self._last_version, seal_time = version, int(manifest.seal.time)
+            for merged in record.merged:
+                self._last_outcomes[merged.trainer] = LastOutcome(version, seal_time, merged.weight, None)
+            for rejected in record.rejected:
+                self._last_outcomes[rejected.trainer] = LastOutcome(version, seal_time, 0.0, rejected.reason)

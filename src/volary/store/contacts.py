@@ -1,0 +1,81 @@
+"""When each trainer last reached any replica, and when each member's certificate expires.
+
+Replicas keep this in memory and copy it from each other. They exchange ages, so their clocks need not agree.
+"""
+
+import asyncio
+import contextlib
+import math
+import time
+from typing import NamedTuple
+
+import msgspec
+from cryptography import x509
+
+from volary.protocol.encoding import decode_object, encode_object
+from volary.protocol.errors import IntegrityError, UnavailableError
+from volary.store.peers import Peers
+
+EXCHANGE_INTERVAL = 3.0
+_MAX_EXCHANGE_AGE_SECONDS = 15.0
+
+
+class _Handshake(NamedTuple):
+    time: float
+    certificate_expiry_time: float
+
+
+class _SharedContacts(msgspec.Struct, frozen=True):
+    trainer_ages: dict[str, float]
+    handshakes: dict[str, tuple[float, float]]
+    """By member: the age of its last handshake, and the expiry of the certificate that it presented."""
+
+
+class Contacts:
+    def __init__(self, peers: Peers) -> None:
+        self._peers = peers
+        self._trainer_times: dict[str, float] = {}
+        self._handshakes: dict[str, _Handshake] = {}
+        self._exchange_times: dict[str, float] = {}
+
+    def record_trainer(self, member_id: str) -> None:
+        self._trainer_times[member_id] = time.monotonic()
+
+    def record_certificate(self, member_id: str, certificate: x509.Certificate) -> None:
+        self._handshakes[member_id] = _Handshake(time.monotonic(), certificate.not_valid_after_utc.timestamp())
+
+    def get_trainer_ages(self) -> dict[str, float]:
+        now = time.monotonic()
+        return {member_id: now - contact_time for member_id, contact_time in self._trainer_times.items()}
+
+    def get_expiry_times(self) -> dict[str, float]:
+        return {member_id: handshake.certificate_expiry_time for member_id, handshake in self._handshakes.items()}
+
+    @property
+    def is_complete(self) -> bool:
+        """Every reachable peer has recently shared its contacts. Release 0.5.0 never does."""
+        min_time = time.monotonic() - _MAX_EXCHANGE_AGE_SECONDS
+        return all(self._exchange_times.get(peer, -math.inf) > min_time for peer in self._peers.list_reachable_peers())
+
+    def encode_contacts(self) -> bytes:
+        now = time.monotonic()
+        handshakes = {key: (now - value.time, value.certificate_expiry_time) for key, value in self._handshakes.items()}
+        return encode_object(_SharedContacts(self.get_trainer_ages(), handshakes))
+
+    async def fetch_contacts(self) -> None:
+        await asyncio.gather(*map(self._fetch_from_peer, self._peers.list_reachable_peers()))
+
+    async def _fetch_from_peer(self, peer: str) -> None:
+        # Ages count back from the request's start. From its end, every exchange would make a contact more recent.
+        start_time = time.monotonic()
+        with contextlib.suppress(UnavailableError, IntegrityError):
+            if body := await self._peers.fetch_resource(peer, "/v1/peer/contacts"):
+                self._merge_contacts(decode_object(body, _SharedContacts), start_time)
+                self._exchange_times[peer] = start_time
+
+    def _merge_contacts(self, shared: _SharedContacts, start_time: float) -> None:
+        for member_id, age in shared.trainer_ages.items():
+            self._trainer_times[member_id] = max(start_time - age, self._trainer_times.get(member_id, -math.inf))
+        for member_id, (age, expiry_time) in shared.handshakes.items():
+            if (known := self._handshakes.get(member_id)) is None or known.time < start_time - age:
+                self._handshakes[member_id] = _Handshake(start_time - age, expiry_time)

@@ -1,0 +1,93 @@
+// Formatting, tables and charts. Every value from the store enters the page as a text node.
+
+export function createElement(tag, properties, ...children) {
+  const element = Object.assign(document.createElement(tag), properties);
+  element.append(...children);
+  return element;
+}
+
+export function createText(className, text) {
+  return createElement("span", { className }, text);
+}
+
+// Keeps unchanged nodes, so that a selection or a tooltip outlasts a poll.
+function updateChildren(parent, children) {
+  children.forEach((child, index) => {
+    const current = parent.childNodes[index];
+    if (!current) parent.append(child);
+    else if (current.cloneNode().isEqualNode(child.cloneNode())) updateChildren(current, [...child.childNodes]);
+    else current.replaceWith(child);
+  });
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
+}
+
+export function setContent(id, ...children) {
+  updateChildren(document.getElementById(id), [...createElement("div", {}, ...children).childNodes]);
+}
+
+export function formatNumber(value, digitCount = 0, unit = "") {
+  if (!Number.isFinite(value)) return "-";
+  return (digitCount ? value.toFixed(digitCount) : Math.round(value).toLocaleString("en-US")) + unit;
+}
+
+export function formatDuration(seconds) {
+  const units = [["d", 86400], ["h", 3600], ["min", 60]];
+  const [unit, unitSeconds] = units.find(([, length]) => seconds >= 2 * length) ?? ["s", 1];
+  return `${Math.max(0, Math.floor(seconds / unitSeconds))} ${unit}`;
+}
+
+export function renderTable(id, rows) {
+  const createRow = (cells) => createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell)));
+  setContent(id, ...(rows.length ? rows : [["None"]]).map(createRow));
+}
+
+function createCaption(...texts) {
+  return createElement("div", { className: "caption" }, ...texts.map((text) => createElement("span", {}, text)));
+}
+
+function applyStyle(element, style) {
+  Object.assign(element.style, style);
+  return element;
+}
+
+export function renderColumns(id, columns, digitCount) {
+  if (!columns.length) return setContent(id, "No data yet");
+  const maximum = Math.max(...columns.map((column) => column.value));
+  const bars = columns.map(({ label, value, className = "" }) =>
+    applyStyle(createElement("div", { className, title: `${label}: ${formatNumber(value, digitCount)}` }), {
+      height: `${(100 * value) / (maximum || 1)}%`,
+    }),
+  );
+  setContent(
+    id,
+    createCaption(`maximum ${formatNumber(maximum, digitCount)}`),
+    createElement("div", { className: "columns" }, ...bars),
+    createCaption(columns[0].label, columns.at(-1).label),
+  );
+}
+
+export function renderQuality(id, { versions, best, alarms }, now) {
+  if (!versions.length) return setContent(id, "No version has been evaluated yet");
+  const [first, last] = [versions[0], versions.at(-1)];
+  const tenths = versions.map(({ auprc }) => Math.min(9, Math.floor(10 * auprc)));
+  const [minimum, maximum] = [Math.min(...tenths) / 10, (Math.max(...tenths) + 1) / 10];
+  const points = versions.map(({ version, auprc }) => {
+    const hasAlarm = alarms.some((alarm) => alarm.version <= version && version < (alarm.end_version ?? Infinity));
+    const className = hasAlarm ? "critical" : version === best?.version ? "healthy" : "";
+    const title = `version ${version}: ${formatNumber(auprc, 3)}${hasAlarm ? ", alarm" : ""}`;
+    return applyStyle(createElement("div", { className, title }), {
+      left: `${(100 * (version - first.version)) / (last.version - first.version || 1)}%`,
+      bottom: `${(100 * (auprc - minimum)) / (maximum - minimum)}%`,
+    });
+  });
+  const createTick = (value, bottom) => applyStyle(createText("caption", formatNumber(value, 1)), { bottom });
+  setContent(
+    id,
+    createCaption(
+      `Newest ${formatNumber(last.auprc, 3)}, from ${last.reporter_count} trainers, ${formatDuration(now - last.time)} ago`,
+      best ? createText("healthy", `Best ${formatNumber(best.auprc, 3)}, version ${best.version}`) : "",
+    ),
+    createElement("div", { className: "points" }, createTick(minimum, "0"), createTick(maximum, "100%"), ...points),
+    createCaption(`version ${first.version}`, `version ${last.version}`),
+  );
+}

@@ -1,0 +1,122 @@
+// The tables of trainers and banks, with their filter. Rows that need attention come first.
+import { createElement, createText, formatDuration, formatNumber, renderTable, setContent } from "./elements.js";
+
+const PAGE_SIZE = 30;
+const STATE_SEVERITIES = { active: "healthy", silent: "critical", idle: "warning", unknown: "muted" };
+const CATEGORIES = {
+  all: ["All", () => true],
+  inactive: ["Not active", (trainer) => trainer.isInactive],
+  rejected: ["Last update rejected", (trainer) => Boolean(trainer.reason)],
+  active: ["Active", (trainer) => trainer.state === "active"],
+};
+const compareNames = new Intl.Collator("en", { numeric: true }).compare;
+const [filter, category, previousPage, nextPage] = ["filter", "category", "previous-page", "next-page"].map((id) =>
+  document.getElementById(id),
+);
+
+let trainers = [];
+let banks = [];
+let pageIndex = 0;
+
+function getMeanWeight(row) {
+  return row.weightSum / (row.mergedCount + row.rejectedCount);
+}
+
+// Weights are compared in steps of 0.25, so that rows do not change places at every version.
+function compareRows(first, second) {
+  const getRank = (row) => (Number.isNaN(getMeanWeight(row)) ? 4 : Math.round(4 * getMeanWeight(row)));
+  return second.isInactive - first.isInactive || getRank(first) - getRank(second) || compareNames(first.name, second.name);
+}
+
+function sumField(rows, field) {
+  return rows.reduce((total, row) => total + row[field], 0);
+}
+
+function decodeTrainer([name, state, contactAge, isPending, outcome], { trainers: list, chain, reasons }) {
+  const [version, time, weight, reason] = outcome ?? [];
+  const [mergedCount, rejectedCount, weightSum] = chain.trainer_totals[name] ?? [0, 0, 0];
+  let outcomeText = list.first_version > 1 ? `None since version ${list.first_version}` : "None";
+  if (outcome) {
+    const location = `version ${version}, ${formatDuration(list.time - time)} ago`;
+    outcomeText = reason
+      ? `Rejected in ${location}: ${reasons[reason]}`
+      : `Merged into ${location}, with weight ${Number(weight.toPrecision(2))}`;
+  }
+  const isInactive = state === "silent" || state === "idle";
+  const searchText = `${name} ${state} ${reason ? `rejected ${reason} ${reasons[reason]}` : ""}`.toLowerCase();
+  const totals = { mergedCount, rejectedCount, weightSum };
+  return { name, bank: name.split("/")[0], state, isInactive, contactAge, isPending, reason, outcomeText, searchText, ...totals };
+}
+
+function summarizeBank([name, members]) {
+  return {
+    name,
+    trainerCount: members.length,
+    activeCount: members.filter((trainer) => trainer.state === "active").length,
+    isInactive: members.every((trainer) => trainer.isInactive),
+    mergedCount: sumField(members, "mergedCount"),
+    rejectedCount: sumField(members, "rejectedCount"),
+    weightSum: sumField(members, "weightSum"),
+  };
+}
+
+function createTotalCells(row) {
+  const value = getMeanWeight(row);
+  const gauge = Number.isNaN(value) ? [] : [createElement("progress", { value })];
+  const counts = [row.mergedCount, row.rejectedCount].map((count) => formatNumber(count));
+  return [...counts, createElement("span", {}, ...gauge, formatNumber(value, 2))];
+}
+
+function createTrainerCells(trainer) {
+  return [
+    trainer.name,
+    createText(STATE_SEVERITIES[trainer.state], trainer.state + (trainer.isPending ? ", update pending" : "")),
+    trainer.contactAge === null ? "not seen" : `${formatDuration(trainer.contactAge)} ago`,
+    ...createTotalCells(trainer),
+    createText(trainer.reason ? "critical" : "", trainer.outcomeText),
+  ];
+}
+
+function renderBanks(names) {
+  const totalWeight = sumField(banks, "weightSum");
+  const createCells = (bank) => [
+    bank.name,
+    createText(bank.isInactive ? "critical" : "", `${bank.activeCount} of ${bank.trainerCount}`),
+    ...createTotalCells(bank),
+    banks.length > 1 ? formatNumber((100 * bank.weightSum) / totalWeight, 1, "%") : "-",
+  ];
+  renderTable("banks", banks.filter((bank) => names.has(bank.name)).map(createCells));
+}
+
+function showPage(index) {
+  const terms = filter.value.toLowerCase().split(/\s+/);
+  const found = trainers.filter((trainer) => terms.every((term) => trainer.searchText.includes(term)));
+  for (const option of category.options) {
+    const [label, isIncluded] = CATEGORIES[option.value];
+    option.label = `${label} (${formatNumber(found.filter(isIncluded).length)})`;
+  }
+  const matches = found.filter(CATEGORIES[category.value][1]);
+  pageIndex = Math.max(0, Math.min(index, Math.ceil(matches.length / PAGE_SIZE) - 1));
+  const [start, end] = [pageIndex * PAGE_SIZE, Math.min((pageIndex + 1) * PAGE_SIZE, matches.length)];
+  previousPage.disabled = start === 0;
+  nextPage.disabled = end === matches.length;
+  setContent("page-range", end ? `${formatNumber(start + 1)} to ${formatNumber(end)} of ${formatNumber(matches.length)}` : "");
+  renderTable("trainers", matches.slice(start, end).map(createTrainerCells));
+  renderBanks(new Set(matches.map((trainer) => trainer.bank)));
+}
+
+export function renderTrainers(dashboard) {
+  trainers = dashboard.trainers.trainers.map((fields) => decodeTrainer(fields, dashboard)).sort(compareRows);
+  banks = [...Map.groupBy(trainers, (trainer) => trainer.bank)].map(summarizeBank).sort(compareRows);
+  setContent("trainer-heading", dashboard.bank === null ? "Trainers" : `Trainers of ${dashboard.bank}`);
+  setContent(
+    "window",
+    `Counts, mean weights, rejections and staleness cover the last ${dashboard.chain.versions.length} versions`,
+    dashboard.bank === null ? "." : " and only your bank. An admin sees every bank.",
+  );
+  showPage(pageIndex);
+}
+
+for (const control of [filter, category]) control.addEventListener("input", () => showPage(0));
+previousPage.addEventListener("click", () => showPage(pageIndex - 1));
+nextPage.addEventListener("click", () => showPage(pageIndex + 1));
