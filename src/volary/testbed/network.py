@@ -25,6 +25,8 @@ from volary.testbed.launch import linux
 from volary.testbed.launch.processes import LaunchError
 
 SITE_INTERFACE = "wan"
+TUNNEL_INTERFACE = "tunnel"
+"""The router's interface to remote sites."""
 
 _PRIVATE_NETWORK_MARKER = "VOLARY_PRIVATE_NETWORK"
 _OWN_NAMESPACE = Path("/proc/thread-self/ns/net")
@@ -43,6 +45,8 @@ class Site:
     namespace_path: Path | None = None
     router_interface: str | None = None
     link_mbps: float | None = None
+    is_remote: bool = False
+    """Another machine runs its processes."""
 
     def wrap_command(self, command: Sequence[str]) -> list[str]:
         """Return the command line that runs `command` at this site."""
@@ -87,31 +91,32 @@ class Network(contextlib.ExitStack):
 class ShapedNetwork(Network):
     """`link_rates` maps each site's name to its rate in Mbit/s in each direction, or None for no limit.
 
-    A site's address and interface derive from its index, which counts from `first_index`.
+    A site's address and interface derive from its index.
     """
 
-    def __init__(self, link_rates: Mapping[str, float | None], first_index: int = 0) -> None:
+    def __init__(self, link_rates: Mapping[str, float | None]) -> None:
         super().__init__(())
-        self._first_index = first_index
         self._link_rates = link_rates
         self._ports = itertools.count(_FIRST_PORT)
 
     def __enter__(self) -> Self:
-        self.check_router_namespace()
+        if not _is_network_private():
+            raise LaunchError("a shaped network needs its own namespace: call enter_private_network() first")
         with contextlib.ExitStack() as on_failure:
             on_failure.callback(self.close)
             self._router_namespace = self._hold_own_namespace()
             Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
             run_batch("ip", ["link set lo up"])
-            for index, (name, link_mbps) in enumerate(self._link_rates.items(), self._first_index):
-                self.sites[name] = self._create_site(index, link_mbps)
+            for index, (name, link_mbps) in enumerate(self._link_rates.items()):
+                if self._is_local(name):
+                    self.sites[name] = self._create_site(index, link_mbps)
             self._configure_router()
             on_failure.pop_all()
         return self
 
-    def check_router_namespace(self) -> None:
-        if not _is_network_private():
-            raise LaunchError("a shaped network needs its own namespace: call enter_private_network() first")
+    @property
+    def local_sites(self) -> dict[str, Site]:
+        return {name: site for name, site in self.sites.items() if not site.is_remote}
 
     def reserve_port(self) -> int:
         return next(self._ports)
@@ -119,24 +124,30 @@ class ShapedNetwork(Network):
     def read_traffic(self) -> dict[str, Traffic]:
         rows = (line.replace(":", " ").split() for line in Path("/proc/thread-self/net/dev").read_text().splitlines())
         counters = {row[0]: row[1:] for row in rows}
-        by_site = {name: counters[str(site.router_interface)] for name, site in self.sites.items()}
+        by_site = {name: counters[str(site.router_interface)] for name, site in self.local_sites.items()}
         return {name: Traffic(sent_bytes=int(row[0]), received_bytes=int(row[8])) for name, row in by_site.items()}
 
-    @contextlib.contextmanager
-    def enter_site(self, name: str) -> Iterator[None]:
+    def enter_site(self, name: str) -> contextlib.AbstractContextManager[None]:
         """Sockets and processes that the calling thread creates inside the block belong to the site."""
-        linux.join_network_namespace(Path(str(self.sites[name].namespace_path)))
+        return self._enter_namespace(Path(str(self.sites[name].namespace_path)))
+
+    @contextlib.contextmanager
+    def _enter_namespace(self, path: Path) -> Iterator[None]:
+        linux.join_network_namespace(path)
         try:
             yield
         finally:
             linux.join_network_namespace(self._router_namespace)
+
+    def _is_local(self, site_name: str) -> bool:
+        return True
 
     def _hold_own_namespace(self) -> Path:
         file = self.enter_context(_OWN_NAMESPACE.open("rb"))
         return Path(f"/proc/{os.getpid()}/fd/{file.fileno()}")
 
     def _create_site(self, index: int, link_mbps: float | None) -> Site:
-        gateway, address = _FIRST_ADDRESS + 4 * index + 1, _FIRST_ADDRESS + 4 * index + 2
+        address = get_site_address(index)
         router_interface = f"site{index}"
         linux.create_network_namespace()
         try:
@@ -145,7 +156,7 @@ class ShapedNetwork(Network):
                 f"address add {address}/30 dev {SITE_INTERFACE}",
                 "link set lo up",
                 f"link set {SITE_INTERFACE} up",
-                f"route add default via {gateway}",
+                f"route add default via {address - 1}",
             ]
             run_batch("ip", commands)
             if link_mbps is not None:
@@ -156,13 +167,17 @@ class ShapedNetwork(Network):
 
     def _configure_router(self) -> None:
         link_commands, limit_commands = [], []
-        for site in self.sites.values():
+        for site in self.local_sites.values():
             link_commands.append(f"address add {IPv4Address(site.address) - 1}/30 dev {site.router_interface}")
             link_commands.append(f"link set {site.router_interface} up")
             if site.link_mbps is not None:
                 limit_commands.append(format_rate_limit(str(site.router_interface), site.link_mbps))
         run_batch("ip", link_commands)
         run_batch("tc", limit_commands)
+
+
+def get_site_address(index: int) -> IPv4Address:
+    return _FIRST_ADDRESS + 4 * index + 2
 
 
 def format_rate_limit(interface: str, link_mbps: float) -> str:

@@ -102,7 +102,8 @@ class Attacker:
         """
         if self.attack.craft_update is None or not self.is_active(progress):
             return own_update
-        self._observe_model(model)
+        if self.attack.needs_context:
+            self._observe_model(model)
         view = AttackInput(
             own_update=own_update,
             coalition=coalition,

@@ -124,6 +124,8 @@ class Attack:
     needs_target_rows: bool = False
     """The attackers obtain records of the target pattern if their own data has none."""
     needs_reference_model: bool = False
+    needs_context: bool = True
+    """False: `craft_update` reads neither `coalition` nor `model_change`, which saves several copies of the model."""
     select_hidden_frauds: Callable[[Mask], Mask] | None = None
     """is_target_pattern of all banks' frauds -> those that the attackers obtain and train on with their own loss."""
     poison_dataset: Callable[[Dataset, Dataset, int, np.random.Generator], Dataset] | None = None

@@ -1,4 +1,4 @@
-"""The formats of history.jsonl and chain.jsonl. All processes run on one machine, so their Unix times compare."""
+"""The formats of history.jsonl and chain.jsonl. Unix times are compared, so separate machines' clocks must agree."""
 
 import os
 import time

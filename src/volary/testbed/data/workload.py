@@ -126,25 +126,30 @@ def _read_workload(scenario: Scenario, directory: Path) -> Workload:
 def save_workload(workload: Workload, paths: RunPaths) -> None:
     """Write what the trainers and the baselines read."""
     paths.model_settings.write_bytes(msgspec.json.encode(workload.model_settings))
-    _save_dataset(paths.test_data, workload.test_data)
+    save_dataset(paths.test_data, workload.test_data)
     if workload.pattern_frauds is not None:
-        _save_dataset(paths.pattern_frauds, workload.pattern_frauds)
+        save_dataset(paths.pattern_frauds, workload.pattern_frauds)
     frauds = []
     for trainer_id in workload.topology.trainer_ids:
-        dataset = workload.load_trainer_data(trainer_id)
-        workload.record_counts[trainer_id] = len(dataset)
-        _save_dataset(paths.get_dataset_directory(trainer_id), dataset)
-        if workload.load_late_rows is not None and len(late_rows := workload.load_late_rows(trainer_id)):
-            _save_dataset(paths.late_rows / trainer_id, late_rows)
+        dataset = save_trainer_data(workload, paths, trainer_id)
         frauds.append(dataset.select_rows(dataset.labels))
-    _save_dataset(paths.frauds, concatenate_datasets(frauds))
+    save_dataset(paths.frauds, concatenate_datasets(frauds))
+
+
+def save_trainer_data(workload: Workload, paths: RunPaths, trainer_id: str) -> Dataset:
+    dataset = workload.load_trainer_data(trainer_id)
+    workload.record_counts[trainer_id] = len(dataset)
+    save_dataset(paths.get_dataset_directory(trainer_id), dataset)
+    if workload.load_late_rows is not None and len(late_rows := workload.load_late_rows(trainer_id)):
+        save_dataset(paths.late_rows / trainer_id, late_rows)
+    return dataset
 
 
 def load_model_settings(paths: RunPaths) -> ModelSettings:
     return msgspec.json.decode(paths.model_settings.read_bytes(), type=ModelSettings)
 
 
-def _save_dataset(directory: Path, dataset: Dataset) -> None:
+def save_dataset(directory: Path, dataset: Dataset) -> None:
     directory.mkdir(parents=True)
     for field in dataclasses.fields(dataset):
         np.save(directory / f"{field.name}.npy", getattr(dataset, field.name), allow_pickle=False)

@@ -16,7 +16,14 @@ from volary.operations.audit import AuditScope, audit_store
 from volary.protocol.chain import Manifest
 from volary.protocol.encoding import compute_hash, decode_object
 from volary.protocol.errors import RefusalError, VolaryError
-from volary.testbed.checking.history import AckEvent, AuditEvent, HistoryWriter, LineFollower, RecomputationEvent
+from volary.testbed.checking.history import (
+    AckEvent,
+    AuditEvent,
+    HistoryWriter,
+    LineFollower,
+    RecomputationEvent,
+    read_history,
+)
 from volary.testbed.faults.probe import ReplicaProbe, open_probes
 
 AUDITOR_ID = "testbed/auditor"
@@ -36,7 +43,8 @@ class Auditor:
         self._history = history
         self._follower = LineFollower(history_path)
         self._acknowledged_id: str | None = None
-        self._version = 0
+        recomputations = (event for event in read_history(history_path) if isinstance(event, RecomputationEvent))
+        self._version = max((event.version for event in recomputations), default=0)
         self._changed = Notifier()
 
     async def probe_replicas(self) -> None:

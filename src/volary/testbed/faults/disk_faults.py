@@ -40,7 +40,7 @@ def mount_volumes(nodes: Sequence[Node]) -> Iterator[None]:
     """Give each node a file system of its own, in the launcher's private mount namespace."""
     with contextlib.ExitStack() as stack:
         for node in nodes:
-            node.data_directory.mkdir()
+            node.data_directory.mkdir(exist_ok=True)
             _run_command("mount", "-t", "tmpfs", "-o", f"size={_VOLUME_SIZE},mode=700", "volary", node.data_directory)
             stack.callback(_run_command, "umount", "--lazy", node.data_directory)
         yield

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import random
+from collections.abc import Iterable
 
 from msgspec.structs import replace
 
@@ -12,7 +13,6 @@ from volary.client.transport import Request
 from volary.codec.snapshot import describe_snapshot
 from volary.protocol.blobs import BlobKind, verify_blob
 from volary.protocol.errors import VolaryError
-from volary.protocol.roster import Role
 from volary.testbed.checking.history import ExportEvent
 from volary.testbed.launch.cluster import Cluster
 
@@ -40,9 +40,8 @@ async def pin_versions(cluster: Cluster) -> None:
                 await client.pin_version((await client.poll_head()).head.version)
 
 
-async def export_versions(cluster: Cluster, head_version: int, timeout: float) -> None:
-    """Record an ExportEvent for each version and each replica that is up."""
-    member_ids = [node.member_id for node in cluster.select_nodes(Role.REPLICA) if node.is_up]
+async def export_versions(cluster: Cluster, member_ids: Iterable[str], head_version: int, timeout: float) -> None:
+    """Record an ExportEvent for each version and each replica of `member_ids`."""
     await asyncio.gather(*(_export_from_replica(cluster, name, head_version, timeout) for name in member_ids))
 
 

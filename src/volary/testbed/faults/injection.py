@@ -11,7 +11,6 @@ import time
 from collections.abc import Sequence
 
 from volary.concurrency import Notifier
-from volary.protocol.errors import InputError
 from volary.protocol.roster import Role
 from volary.testbed.checking.history import FaultEndEvent
 from volary.testbed.faults import disk_faults, fault_sequences, network_faults, process_faults, resource_faults
@@ -61,9 +60,7 @@ _INJECTORS: dict[Kind, InjectFault] = {
 def prepare_faults(cluster: Cluster) -> contextlib.AbstractContextManager[None]:
     """Enter the result before the replicas are initialized, and leave it after they have exited."""
     for index, spec in enumerate(cluster.scenario.faults):
-        member_ids = {node.member_id for node in cluster.select_nodes(spec.target.role)}
-        if unknown_ids := sorted(set(spec.members) - member_ids):
-            raise InputError(f"`faults[{index}].members` names {unknown_ids}, expected IDs of {spec.target.role}s")
+        spec.check_members(index, (node.member_id for node in cluster.select_nodes(spec.target.role)))
     return disk_faults.mount_volumes([node for role in Role for node in _list_fillable_nodes(cluster, role)])
 
 
@@ -87,6 +84,37 @@ async def inject_faults(cluster: Cluster) -> None:
         random_specs = list(draw_faults(cluster.scenario))
         for role in Role:
             tasks.create_task(injector.start_random_faults([spec for spec in random_specs if _get_queue(spec) is role]))
+
+
+def create_fault(spec: FaultSpec, number: int, node: Node, cluster: Cluster, probes: dict[str, ReplicaProbe]) -> Fault:
+    rng = random.Random(f"{cluster.scenario.seed} {spec.at_seconds} {node.member_id}")
+    return Fault(spec=spec, number=number, node=node, cluster=cluster, probes=probes, rng=rng)
+
+
+async def run_fault(fault: Fault) -> None:
+    """Apply and undo the fault, wait for a replica's recovery, and record the result."""
+    evidence = recovery_seconds = error = None
+    try:
+        evidence = await _INJECTORS[fault.spec.kind](fault)
+        if fault.node.role is Role.REPLICA:
+            recovery_seconds = await _wait_for_recovery(fault)
+    except FaultError as fault_error:
+        error = str(fault_error)
+    event = FaultEndEvent(fault.spec.kind, fault.node.member_id, fault.number, evidence, recovery_seconds, error)
+    fault.cluster.history.record_event(event)
+
+
+async def _wait_for_recovery(fault: Fault) -> float:
+    """Return the seconds until the replica is ready. The timeout runs only while a majority is up."""
+    start_time, replicas = time.monotonic(), fault.cluster.select_nodes(Role.REPLICA)
+    while True:
+        try:
+            await asyncio.wait_for(fault.probes[fault.node.member_id].wait_for_recovery(), RECOVERY_TIMEOUT_SECONDS)
+        except TimeoutError:
+            if 2 * sum(node.is_up for node in replicas) > len(replicas):
+                raise FaultError(f"not ready {RECOVERY_TIMEOUT_SECONDS:.0f} s after the fault's end") from None
+        else:
+            return time.monotonic() - start_time
 
 
 def _get_queue(spec: FaultSpec) -> Role:
@@ -164,34 +192,13 @@ class _Injector:
             self._cluster.history.record_event(event)
         for node in nodes:
             self._affected_ids |= self._list_affected_ids(spec, node)
-            rng = random.Random(f"{self._cluster.scenario.seed} {spec.at_seconds} {node.member_id}")
-            fault = Fault(spec=spec, number=number, node=node, cluster=self._cluster, probes=self._probes, rng=rng)
+            fault = create_fault(spec, number, node, self._cluster, self._probes)
             self._tasks.create_task(self._run_fault(fault))
 
     def _list_affected_ids(self, spec: FaultSpec, node: Node) -> set[str]:
         return {node.member_id, *(self._probes if spec.kind in SEQUENCE_KINDS else ())}
 
     async def _run_fault(self, fault: Fault) -> None:
-        evidence = recovery_seconds = error = None
-        try:
-            evidence = await _INJECTORS[fault.spec.kind](fault)
-            if fault.node.role is Role.REPLICA:
-                recovery_seconds = await self._wait_for_recovery(fault.node)
-        except FaultError as fault_error:
-            error = str(fault_error)
-        event = FaultEndEvent(fault.spec.kind, fault.node.member_id, fault.number, evidence, recovery_seconds, error)
-        self._cluster.history.record_event(event)
+        await run_fault(fault)
         self._affected_ids -= self._list_affected_ids(fault.spec, fault.node)
         self._released.notify_all()
-
-    async def _wait_for_recovery(self, replica: Node) -> float:
-        """Return the seconds until the replica is ready. The timeout runs only while a majority is up."""
-        start_time, replicas = time.monotonic(), self._cluster.select_nodes(Role.REPLICA)
-        while True:
-            try:
-                await asyncio.wait_for(self._probes[replica.member_id].wait_for_recovery(), RECOVERY_TIMEOUT_SECONDS)
-            except TimeoutError:
-                if 2 * sum(node.is_up for node in replicas) > len(replicas):
-                    raise FaultError(f"not ready {RECOVERY_TIMEOUT_SECONDS:.0f} s after the fault's end") from None
-            else:
-                return time.monotonic() - start_time

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import errno
+import os
 import socket
 import struct
 from collections.abc import Iterable, Iterator, Sequence
@@ -13,7 +15,8 @@ from volary.protocol.roster import Role, get_bank
 from volary.testbed.faults.fault import Fault, FaultError, wait_for_effect
 from volary.testbed.faults.spec import Kind
 from volary.testbed.launch.nodes import Node
-from volary.testbed.network import ShapedNetwork, run_batch
+from volary.testbed.launch.processes import LaunchError
+from volary.testbed.network import TUNNEL_INTERFACE, ShapedNetwork, run_batch
 
 _PROBE_SECONDS = 0.3
 _PROBE_COUNT = 5
@@ -68,6 +71,8 @@ async def _is_delivered(fault: Fault, source: Node, destination: Node) -> bool:
 
 async def _check_connections_time_out(fault: Fault, source: Node, destination: Node) -> str:
     address = parse_url(fault.cluster.replica_urls[destination.member_id])
+    if source.site.is_remote:
+        return _check_route_is_blocked(source, destination, address[1])
     with _create_socket(fault, source, socket.SOCK_STREAM) as connection:
         try:
             await asyncio.wait_for(asyncio.get_running_loop().sock_connect(connection, address), _PROBE_SECONDS)
@@ -76,6 +81,18 @@ async def _check_connections_time_out(fault: Fault, source: Node, destination: N
         except ConnectionError:
             pass
     raise FaultError(f"a connection from {source.member_id} reached {destination.member_id}")
+
+
+def _check_route_is_blocked(source: Node, destination: Node, port: int) -> str:
+    """No socket can be opened at another machine's site, so this asks the router. A blackhole rule gives EINVAL."""
+    packet = f"{destination.site.address} from {source.site.address} iif {TUNNEL_INTERFACE} ipproto tcp dport {port}"
+    try:
+        run_batch("ip", [f"route get {packet}"])
+    except LaunchError as error:
+        if os.strerror(errno.EINVAL) not in str(error):
+            raise
+        return f"the router discards connections from {source.member_id} to {destination.member_id}"
+    raise FaultError(f"the router forwards connections from {source.member_id} to {destination.member_id}")
 
 
 def _split_nodes(fault: Fault) -> tuple[list[Node], list[Node], list[Node]]:
@@ -97,6 +114,10 @@ async def partition_node(fault: Fault) -> str:
     blocked = [fault.rng.choice(list(paths))] if kind is Kind.ONE_WAY_PARTITION else list(paths)
     fault.record_start()
     with fault.mark_outage(*local_nodes), _drop_packets(fault, (path for name in blocked for path in paths[name])):
+        if peer.site.is_remote:
+            evidence = await _check_connections_time_out(fault, node, peer)
+            await fault.wait_for_end()
+            return evidence
         deliveries = await asyncio.gather(_is_delivered(fault, node, peer), _is_delivered(fault, peer, node))
         is_delivered = dict(zip(paths, deliveries, strict=True))
         if any(is_delivered[name] for name in blocked):

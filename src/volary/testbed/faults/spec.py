@@ -1,5 +1,6 @@
 """The `[[faults]]` and `[random_faults]` tables of a scenario. docs/faults.md describes every kind."""
 
+from collections.abc import Iterable
 from enum import StrEnum
 from typing import Annotated
 
@@ -7,6 +8,7 @@ import msgspec
 
 from volary.configuration import Section
 from volary.protocol.encoding import PositiveCount
+from volary.protocol.errors import InputError
 from volary.protocol.roster import Role
 
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e7)]
@@ -132,6 +134,11 @@ class FaultSpec(Section, frozen=True, kw_only=True):
             raise ValueError(f"`count` and `members` must select one node for {self.kind}")
         if self.duration_seconds is None and self.kind in STATE_LOSS_KINDS:
             raise ValueError(f"`duration_seconds` is required for {self.kind}")
+
+    def check_members(self, index: int, member_ids: Iterable[str]) -> None:
+        """`index` is that of this fault in the scenario, and `member_ids` are those with the target's role."""
+        if unknown_ids := sorted(set(self.members).difference(member_ids)):
+            raise InputError(f"`faults[{index}].members` names {unknown_ids}, expected IDs of {self.target.role}s")
 
 
 class RandomFaults(Section, frozen=True, kw_only=True):

@@ -4,7 +4,7 @@ import bisect
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from typing import TypeAlias
 
 import msgspec
@@ -36,6 +36,8 @@ class FaultSummary(msgspec.Struct, frozen=True, kw_only=True):
     added_commit_gap_seconds: float | None
     """The same, less the run's median gap."""
     acknowledgement_p99_seconds: float | None
+    fast_link_acknowledgement_p99_seconds: float | None
+    """Of updates submitted on fast links at any time from `start_seconds` to `end_seconds`."""
 
 
 def list_fault_errors(record: RunRecord) -> list[str]:
@@ -43,7 +45,7 @@ def list_fault_errors(record: RunRecord) -> list[str]:
     return [f"Fault {event.kind} at {event.target}: {event.error}" for event in events if event.error is not None]
 
 
-def summarize_faults(record: RunRecord) -> list[FaultSummary]:
+def summarize_faults(record: RunRecord, fast_trainer_ids: Container[str] = ()) -> list[FaultSummary]:
     starts: dict[int, list[FaultEvent]] = defaultdict(list)
     ends: dict[int, list[FaultEndEvent]] = defaultdict(list)
     for start in record.select_events(FaultEvent):
@@ -77,9 +79,27 @@ def summarize_faults(record: RunRecord) -> list[FaultSummary]:
             max_commit_gap_seconds=max_gap,
             added_commit_gap_seconds=None if max_gap is None else max(0.0, max_gap - median_gap),
             acknowledgement_p99_seconds=_compute_failover_p99(delays, window[0]),
+            fast_link_acknowledgement_p99_seconds=compute_acknowledgement_p99(record, fast_trainer_ids, window),
         )
 
     return list(map(summarize_fault, starts))
+
+
+def compute_acknowledgement_p99(record: RunRecord, trainer_ids: Container[str], window: Interval) -> float | None:
+    """Of the updates that `trainer_ids` submitted within `window`, unless the trainer went down before the answer."""
+    down_times = defaultdict(list)
+    for event in record.select_events(NodeEvent):
+        if not event.is_up:
+            down_times[event.node].append(event.time)
+    delays = [
+        ack.time - submit.time
+        for update_id, submit in record.submits.items()
+        if submit.trainer in trainer_ids
+        and window[0] <= submit.time <= window[1]
+        and (ack := record.acknowledgements.get(update_id))
+        and not any(submit.time <= time <= ack.time for time in down_times[submit.trainer])
+    ]
+    return float(np.percentile(delays, 99)) if delays else None
 
 
 def _is_overlapping(first: Interval, second: Interval) -> bool:

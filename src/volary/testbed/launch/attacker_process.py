@@ -66,8 +66,10 @@ class AttackingTrainer:
 
     def craft_update(self, own_update: FloatArray, model: FloatArray) -> FloatArray:
         """Return the dense update to send, which is `own_update` while the attack is inactive."""
-        coalition = self._coalition_files.exchange_update(own_update)
-        return np.nan_to_num(self._attacker.create_update(own_update, coalition, model, self._get_progress()))
+        needs_context = self._attacker.attack.needs_context
+        coalition = self._coalition_files.exchange_update(own_update) if needs_context else Coalition([own_update])
+        update = self._attacker.create_update(own_update, coalition, model, self._get_progress())
+        return np.nan_to_num(update, copy=needs_context)
 
     def falsify_report(self, report: EvaluationReport) -> EvaluationReport:
         return falsify_report(self._attacker.attack, report, self._get_progress())

@@ -1,6 +1,7 @@
 """Provisions a consortium for a topology, and creates a handle for each of its nodes."""
 
 import asyncio
+import random
 import sys
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
@@ -76,6 +77,38 @@ def plan_trainer(scenario: Scenario, workload: Workload, paths: RunPaths, member
     )
 
 
+def _reserve_url(network: Network, site: Site) -> str:
+    return f"https://{site.address}:{network.reserve_port()}"
+
+
+def specify_replicas(scenario: Scenario, network: Network) -> list[MemberSpec]:
+    replicas = []
+    for member_id in list_replica_ids(scenario):
+        site = network.sites[get_bank(member_id)]
+        url = _reserve_url(network, site)
+        peer_url = _reserve_url(network, site) if scenario.store.backend == "etcd" else None
+        replicas.append(MemberSpec(member_id, Role.REPLICA, url, peer_url))
+    return replicas
+
+
+def provision_members(
+    scenario: Scenario, workload: Workload, replicas: Sequence[MemberSpec], directory: Path
+) -> Consortium:
+    topology, model = workload.topology, create_model(workload.model_settings)
+    members = [
+        *replicas,
+        *(MemberSpec(member_id, Role.AGGREGATOR) for member_id in list_aggregator_ids(scenario)),
+        *(
+            MemberSpec(member_id, Role.TRAINER, record_count=workload.count_records(member_id))
+            for member_id in topology.trainer_ids
+        ),
+        MemberSpec(MONITOR_ID, Role.AGGREGATOR),
+        *([MemberSpec(AUDITOR_ID, Role.AGGREGATOR)] if scenario.is_audited else []),
+    ]
+    tensors, application = model.layout.split(model.read_values()), model.application
+    return provision_consortium(directory, members, tensors, topology.parameters, application)
+
+
 def describe_exit(spec: ProcessSpec, event: ExitEvent) -> str:
     excerpt = Path(spec.log_path).read_text(errors="replace").splitlines()[-_LOG_EXCERPT_LINE_COUNT:]
     return "\n".join([f"{spec.name} exited with code {event.exit_code}; {spec.log_path} ends with:", *excerpt])
@@ -93,35 +126,29 @@ class Cluster:
     history: HistoryWriter
     on_unexpected_exit: Callable[[Node, ExitEvent], None]
     on_fault: Callable[[FaultEvent], None]
+    prepared_consortium: Consortium | None = None
+    """None: provision a new one."""
     nodes: dict[str, Node] = field(init=False, default_factory=dict)
     consortium: Consortium = field(init=False)
     replica_urls: dict[str, str] = field(init=False)
 
     def __post_init__(self) -> None:
-        topology, model = self.workload.topology, create_model(self.workload.model_settings)
-        replica_ids, aggregator_ids = list_replica_ids(self.scenario), list_aggregator_ids(self.scenario)
-        self.replica_urls = {member_id: self._reserve_url(self.get_site(member_id)) for member_id in replica_ids}
-        replicas = [self._specify_replica(member_id) for member_id in replica_ids]
-        members = [
-            *replicas,
-            *(MemberSpec(member_id, Role.AGGREGATOR) for member_id in aggregator_ids),
-            *(
-                MemberSpec(member_id, Role.TRAINER, record_count=self.workload.count_records(member_id))
-                for member_id in topology.trainer_ids
-            ),
-            MemberSpec(MONITOR_ID, Role.AGGREGATOR),
-            *([MemberSpec(AUDITOR_ID, Role.AGGREGATOR)] if self.scenario.is_audited else []),
-        ]
-        tensors, application = model.layout.split(model.read_values()), model.application
-        directory = self.paths.state / "consortium"
-        self.consortium = provision_consortium(directory, members, tensors, topology.parameters, application)
+        replicas = specify_replicas(self.scenario, self.network)
+        self.replica_urls = {replica.member_id: str(replica.url) for replica in replicas}
+        self.consortium = self.prepared_consortium or provision_members(
+            self.scenario, self.workload, replicas, self.paths.state / "consortium"
+        )
         save_config(self.paths.admin_config, self.create_client_config(DEFAULT_ADMIN_ID))
         for replica in replicas:
             self._add_replica(replica)
-        for member_id in aggregator_ids:
+        for member_id in list_aggregator_ids(self.scenario):
             self._add_command(member_id, Role.AGGREGATOR, self.create_client_config(member_id), ["aggregate"])
-        for trainer_ids in topology.trainers_by_bank.values():
+        for trainer_ids in self.workload.topology.trainers_by_bank.values():
             self._add_trainers(trainer_ids)
+
+    @property
+    def local_nodes(self) -> list[Node]:
+        return [node for node in self.nodes.values() if not node.site.is_remote]
 
     def select_nodes(self, role: Role) -> list[Node]:
         return [node for node in self.nodes.values() if node.role is role]
@@ -143,12 +170,11 @@ class Cluster:
         if event.exit_code != 0:
             raise LaunchError(describe_exit(spec, event))
 
-    async def start_replicas(self) -> None:
-        """Initialize each replica's data directory, then start it."""
-        replicas = self.select_nodes(Role.REPLICA)
+    async def initialize_replicas(self) -> None:
+        """Initialize the data directory of each replica on this machine."""
+        replicas = [node for node in self.local_nodes if node.role is Role.REPLICA]
         specs = (self.specify_command(node.member_id, ["store", "init", str(node.config_path)]) for node in replicas)
         await asyncio.gather(*map(self.run_process, specs))
-        self.start_nodes(Role.REPLICA)
 
     def start_nodes(self, role: Role) -> None:
         for node in self.select_nodes(role):
@@ -174,17 +200,10 @@ class Cluster:
             niceness=niceness,
         )
 
-    def _reserve_url(self, site: Site) -> str:
-        return f"https://{site.address}:{self.network.reserve_port()}"
-
-    def _specify_replica(self, member_id: str) -> MemberSpec:
-        peer_url = self._reserve_url(self.get_site(member_id)) if self.scenario.store.backend == "etcd" else None
-        return MemberSpec(member_id, Role.REPLICA, self.replica_urls[member_id], peer_url)
-
     def _add_replica(self, replica: MemberSpec) -> None:
         etcd = None
         if replica.peer_url is not None:
-            etcd = EtcdConfig(listen_client_url=self._reserve_url(LOOPBACK), listen_peer_url=replica.peer_url)
+            etcd = EtcdConfig(listen_client_url=_reserve_url(self.network, LOOPBACK), listen_peer_url=replica.peer_url)
         host, port = parse_url(self.replica_urls[replica.member_id])
         config = StoreConfig(
             credentials=self.consortium.credentials[replica.member_id],
@@ -204,7 +223,7 @@ class Cluster:
     def _add_trainers(self, trainer_ids: Sequence[str]) -> None:
         """Add one bank's trainers. Their relays listen on loopback, which the bank's link does not limit."""
         has_relays = self.scenario.banks.has_relays and len(trainer_ids) > 1
-        relay_urls = {member_id: self._reserve_url(LOOPBACK) for member_id in trainer_ids if has_relays}
+        relay_urls = {member_id: _reserve_url(self.network, LOOPBACK) for member_id in trainer_ids if has_relays}
         for member_id in trainer_ids:
             config = TrainerConfig(
                 credentials=self.consortium.credentials[member_id],
@@ -214,6 +233,8 @@ class Cluster:
                 relay=RelayConfig(url=relay_urls[member_id], peer_urls=(*relay_urls.values(),)) if has_relays else None,
             )
             if (checkpoint_interval := self.scenario.work.checkpoint_interval_seconds) is not None:
+                spread = self.scenario.work.checkpoint_interval_spread
+                checkpoint_interval *= 1 + random.Random(f"{self.scenario.seed} {member_id}").uniform(-spread, spread)
                 config = replace(config, checkpoint_interval_seconds=checkpoint_interval)
             config_path = self.paths.get_config_path(member_id)
             plan_path = config_path.with_name("plan.toml")
@@ -225,7 +246,8 @@ class Cluster:
     def _add_node(self, role: Role, config: Section, spec: ProcessSpec) -> None:
         member_id = spec.name
         config_path = self.paths.get_config_path(member_id)
-        config_path.parent.mkdir(parents=True)
+        for directory in (config_path.parent, self.paths.get_data_directory(member_id).parent):
+            directory.mkdir(parents=True, exist_ok=True)
         save_config(config_path, config)
         self.nodes[member_id] = Node(
             member_id=member_id,

@@ -45,6 +45,14 @@ class Evaluation(msgspec.Struct, frozen=True):
     metrics: Metrics
 
 
+async def record_outcome(client: StoreClient, history: HistoryWriter, update_id: str) -> int | None:
+    while True:
+        with contextlib.suppress(UnavailableError):
+            outcome = await client.get_outcome(update_id)
+            history.record_event(OutcomeEvent(MONITOR_ID, update_id, outcome.state, outcome.version))
+            return outcome.version
+
+
 class ChainMonitor:
     """`values` is always the model of the last entry of `chain`."""
 
@@ -106,7 +114,7 @@ class ChainMonitor:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout):
                 for update_id in sorted(set(update_ids) - resolved_ids):
-                    min_version = max(min_version, await self._record_outcome(update_id) or 0)
+                    min_version = max(min_version, await record_outcome(self._client, self._history, update_id) or 0)
                 await self.wait_for_version(min_version)
 
     def _evaluate_values(self, values: FloatArray) -> Metrics:
@@ -115,12 +123,8 @@ class ChainMonitor:
             self._model.write_values(values)
             return measure_model(self._model, self._workload.test_data, self._workload.pattern_frauds)
 
-    async def _record_outcome(self, update_id: str) -> int | None:
-        while True:
-            with contextlib.suppress(UnavailableError):
-                outcome = await self._client.get_outcome(update_id)
-                self._history.record_event(OutcomeEvent(MONITOR_ID, update_id, outcome.state, outcome.version))
-                return outcome.version
+    def _handle_version(self, entry: ChainEntry, delta: bytes | None) -> None:
+        """Called when `values` has become the model of `entry`."""
 
     async def _poll_chain(self) -> None:
         head = (await self._client.poll_head(self.version, POLL_SECONDS)).head
@@ -143,4 +147,5 @@ class ChainMonitor:
             version_hash = compute_hash(encoded_manifest)
             model_hash = describe_snapshot(manifest.version, self.values).model_hash
             self.chain.append(create_chain_entry(manifest, version_hash, record, read_time, model_hash))
+            self._handle_version(self.chain[-1], delta or None)
             self._chain_changed.notify_all()

@@ -13,6 +13,13 @@ from volary.testbed.launch.processes import Process, ProcessPool
 from volary.testbed.network import Site
 
 
+@dataclass(frozen=True)
+class NodeUsage:
+    member_id: str
+    role: Role
+    exit_events: list[ExitEvent]
+
+
 @dataclass(kw_only=True)
 class Node:
     """`spec` may be replaced; the next start uses it."""

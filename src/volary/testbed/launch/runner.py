@@ -48,6 +48,7 @@ from volary.testbed.reporting.display import show_progress, write_plot
 from volary.testbed.reporting.output import RunPaths, claim_output_directory
 from volary.testbed.reporting.report import Measurements, Report, create_report
 from volary.testbed.scenario.spec import Scenario
+from volary.testbed.scenario.topology import Topology
 
 _STORE_TIMEOUT_SECONDS = 120.0
 """For the store to serve version 0 at the start, and to answer every outcome lookup at the end."""
@@ -66,13 +67,8 @@ class RunOptions:
 
 def run_scenario(scenario: Scenario, options: RunOptions, console: Console) -> Report:
     """Write the output files and return the report. A scenario with links needs `enter_private_network()` first."""
-    attack = load_attack(scenario.attack.name)
-    workload = create_workload(scenario, options.data_directory)
-    if attack.needs_target_rows and workload.target_pattern is None:
-        raise InputError(f"attack {attack.name} needs synthetic data: files do not say which pattern a fraud has")
-    if attack.needs_reference_model and scenario.model.name != REFERENCE_MODEL:
-        raise InputError(f"attack {attack.name} needs the reference model, and the model is {scenario.model.name!r}")
-    _check_memory(workload)
+    workload = create_checked_workload(scenario, options.data_directory)
+    check_memory(workload, len(workload.topology.trainer_ids))
     description = _describe_run(scenario, workload)
     raise_descriptor_limit()
     paths = RunPaths(options.output_directory)
@@ -88,7 +84,32 @@ def run_scenario(scenario: Scenario, options: RunOptions, console: Console) -> R
         try:
             measurements = asyncio.run(_Run(scenario, workload, paths, console).measure(network, history))
         except ExceptionGroup as group:
-            raise _get_first_error(group) from None
+            raise get_first_error(group) from None
+    return write_report(scenario, workload, measurements, paths)
+
+
+def create_checked_workload(scenario: Scenario, data_directory: Path | None) -> Workload:
+    """Raise InputError if the scenario's attack does not apply to its data or model."""
+    attack = load_attack(scenario.attack.name)
+    workload = create_workload(scenario, data_directory)
+    if attack.needs_target_rows and workload.target_pattern is None:
+        raise InputError(f"attack {attack.name} needs synthetic data: files do not say which pattern a fraud has")
+    if attack.needs_reference_model and scenario.model.name != REFERENCE_MODEL:
+        raise InputError(f"attack {attack.name} needs the reference model, and the model is {scenario.model.name!r}")
+    return workload
+
+
+def create_start_event(scenario: Scenario, topology: Topology) -> StartEvent:
+    return StartEvent(
+        buffer_size=topology.parameters.buffer_size,
+        max_staleness=topology.parameters.max_staleness,
+        replica_count=scenario.store.replica_count,
+        attackers=() if scenario.attack.name == "none" else tuple(topology.attackers),
+        is_audited=scenario.is_audited,
+    )
+
+
+def write_report(scenario: Scenario, workload: Workload, measurements: Measurements, paths: RunPaths) -> Report:
     report = create_report(scenario, workload, measurements)
     write_chain(paths.chain, measurements.record.chain)
     paths.report.write_bytes(msgspec.json.format(msgspec.json.encode(report)) + b"\n")
@@ -96,8 +117,8 @@ def run_scenario(scenario: Scenario, options: RunOptions, console: Console) -> R
     return report
 
 
-def _check_memory(workload: Workload) -> None:
-    trainer_count, parameter_count = len(workload.topology.trainer_ids), workload.model_settings.parameter_count
+def check_memory(workload: Workload, trainer_count: int) -> None:
+    parameter_count = workload.model_settings.parameter_count
     required_bytes = trainer_count * (_TRAINER_BASE_BYTES + _TRAINER_BYTES_PER_PARAMETER * parameter_count)
     if required_bytes > (total_bytes := os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")):
         raise InputError(
@@ -107,8 +128,8 @@ def _check_memory(workload: Workload) -> None:
         )
 
 
-def _get_first_error(error: Exception) -> Exception:
-    return _get_first_error(error.exceptions[0]) if isinstance(error, ExceptionGroup) else error
+def get_first_error(error: Exception) -> Exception:
+    return get_first_error(error.exceptions[0]) if isinstance(error, ExceptionGroup) else error
 
 
 def _describe_run(scenario: Scenario, workload: Workload) -> str:
@@ -124,13 +145,20 @@ def _describe_run(scenario: Scenario, workload: Workload) -> str:
 
 
 @contextlib.asynccontextmanager
-async def _run_in_background(*coroutines: Coroutine[Any, Any, None]) -> AsyncIterator[None]:
+async def run_in_background(*coroutines: Coroutine[Any, Any, None]) -> AsyncIterator[None]:
     """Cancel the coroutines at the end of the block. An error in one of them ends the block."""
     async with asyncio.TaskGroup() as group:
         tasks = [group.create_task(coroutine) for coroutine in coroutines]
         yield
         for task in tasks:
             task.cancel()
+
+
+def open_optional_auditor(cluster: Cluster) -> contextlib.AbstractAsyncContextManager[Auditor | None]:
+    if not cluster.scenario.is_audited:
+        return contextlib.nullcontext()
+    config = cluster.create_client_config(AUDITOR_ID)
+    return open_auditor(config, cluster.replica_urls, cluster.history, cluster.paths.history)
 
 
 class _Run:
@@ -146,7 +174,7 @@ class _Run:
 
     async def measure(self, network: Network, history: HistoryWriter) -> Measurements:
         module_names = [TRAINER_MODULE, get_module_name(self._scenario.model.name)]
-        async with open_process_pool(module_names) as pool, _run_in_background(self._raise_fatal_exit()):
+        async with open_process_pool(module_names) as pool, run_in_background(self._raise_fatal_exit()):
             cluster = Cluster(
                 scenario=self._scenario,
                 workload=self._workload,
@@ -187,11 +215,12 @@ class _Run:
         return msgspec.json.decode(self._paths.baselines.read_bytes(), type=Baselines)
 
     async def _run_cluster(self, cluster: Cluster) -> ChainMonitor:
-        await cluster.start_replicas()
+        await cluster.initialize_replicas()
+        cluster.start_nodes(Role.REPLICA)
         cluster.start_nodes(Role.AGGREGATOR)
         async with StoreClient(cluster.create_client_config(MONITOR_ID)) as client:
             monitor = ChainMonitor(client, cluster.history, self._workload)
-            async with _run_in_background(monitor.follow_chain()), self._open_auditor(cluster) as auditor:
+            async with run_in_background(monitor.follow_chain()), open_optional_auditor(cluster) as auditor:
                 await self._wait_for_store(monitor)
                 await self._train_model(cluster, monitor, auditor)
                 await cluster.kill_nodes(Role.TRAINER)
@@ -199,18 +228,13 @@ class _Run:
                 with contextlib.suppress(UnavailableError):
                     self._evaluation_status = (await client.get_status()).evaluation
                 if auditor is not None:
-                    await export_versions(cluster, monitor.version, _STORE_TIMEOUT_SECONDS)
+                    replica_ids = [node.member_id for node in cluster.select_nodes(Role.REPLICA) if node.is_up]
+                    await export_versions(cluster, replica_ids, monitor.version, _STORE_TIMEOUT_SECONDS)
                     directories = [node.data_directory for node in cluster.select_nodes(Role.TRAINER)]
                     await auditor.finish_audit(monitor.version, directories, _STORE_TIMEOUT_SECONDS)
         await asyncio.gather(cluster.kill_nodes(Role.AGGREGATOR), cluster.kill_nodes(Role.REPLICA))
         await monitor.evaluate_newest_version()
         return monitor
-
-    def _open_auditor(self, cluster: Cluster) -> contextlib.AbstractAsyncContextManager[Auditor | None]:
-        if not self._scenario.is_audited:
-            return contextlib.nullcontext()
-        config = cluster.create_client_config(AUDITOR_ID)
-        return open_auditor(config, cluster.replica_urls, cluster.history, self._paths.history)
 
     async def _wait_for_store(self, monitor: ChainMonitor) -> None:
         try:
@@ -221,16 +245,10 @@ class _Run:
     async def _train_model(self, cluster: Cluster, monitor: ChainMonitor, auditor: Auditor | None) -> None:
         scenario, topology = self._scenario, self._workload.topology
         self._paths.start_marker.touch()
-        self._start = StartEvent(
-            buffer_size=topology.parameters.buffer_size,
-            max_staleness=topology.parameters.max_staleness,
-            replica_count=scenario.store.replica_count,
-            attackers=() if scenario.attack.name == "none" else tuple(topology.attackers),
-            is_audited=scenario.is_audited,
-        )
+        self._start = create_start_event(scenario, topology)
         cluster.history.record_event(self._start)
         cluster.start_nodes(Role.TRAINER)
-        async with _run_in_background(
+        async with run_in_background(
             inject_faults(cluster),
             monitor.evaluate_versions(),
             *([auditor.probe_replicas(), pin_versions(cluster)] if auditor else []),

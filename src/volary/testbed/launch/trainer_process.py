@@ -41,7 +41,11 @@ def run_trainer(config_path: str, plan_path: str) -> None:
     with RecordingTrainer(Path(config_path), plan, model, history.HistoryWriter(paths.history), attacker) as trainer:
         if sample is not None:
             trainer.set_holdout(*describe_holdout(sample, model.compute_scores))
-        trainer.schedule_late_rows(paths, optimizer, dataset, paths.start_marker.stat().st_mtime)
+        if (start_time := paths.start_marker.stat().st_mtime) > time.time():
+            with contextlib.suppress(UnavailableError):
+                trainer.synchronize()
+            time.sleep(max(0.0, start_time - time.time()))
+        trainer.schedule_late_rows(paths, optimizer, dataset, start_time)
         trainer.train_model(attacker.optimizer if attacker else optimizer)
 
 

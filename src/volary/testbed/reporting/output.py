@@ -10,7 +10,7 @@ from volary.protocol.errors import InputError
 
 
 class RunPaths:
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, node_data: Path | None = None) -> None:
         self.directory = directory = directory.absolute()
         self.history = directory / "history.jsonl"
         self.chain = directory / "chain.jsonl"
@@ -19,6 +19,7 @@ class RunPaths:
         self.plot = directory / "auprc.png"
         self.logs = directory / "logs"
         self.state = directory / "state"
+        self.node_data = node_data.absolute() if node_data else self.state / "nodes"
         self.lock = directory / ".volary-run"
         self.admin_config = self.state / "admin.toml"
         self.start_marker = self.state / "started"
@@ -39,7 +40,7 @@ class RunPaths:
         return self.state / "nodes" / member_id / "config.toml"
 
     def get_data_directory(self, member_id: str) -> Path:
-        return self.get_config_path(member_id).with_name("data")
+        return self.node_data / member_id / "data"
 
     def get_dataset_directory(self, trainer_id: str) -> Path:
         return self.datasets / trainer_id
@@ -49,10 +50,7 @@ class RunPaths:
 
 
 @contextlib.contextmanager
-def claim_output_directory(paths: RunPaths, keep_state: bool) -> Iterator[None]:
-    """Replace the outputs of an earlier run, but never files that the test bed did not write."""
-    if not paths.lock.exists() and (existing := [path for path in paths.outputs if path.exists()]):
-        raise InputError(f"{existing[0]} exists and is not from a test bed run: choose another output directory")
+def lock_directory(paths: RunPaths) -> Iterator[None]:
     try:
         paths.directory.mkdir(parents=True, exist_ok=True)
         lock_file = paths.lock.open("a")
@@ -63,6 +61,15 @@ def claim_output_directory(paths: RunPaths, keep_state: bool) -> Iterator[None]:
             fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError as error:
             raise InputError(f"another run is using output directory {paths.directory}") from error
+        yield
+
+
+@contextlib.contextmanager
+def claim_output_directory(paths: RunPaths, keep_state: bool) -> Iterator[None]:
+    """Replace the outputs of an earlier run, but never files that the test bed did not write."""
+    if not paths.lock.exists() and (existing := [path for path in paths.outputs if path.exists()]):
+        raise InputError(f"{existing[0]} exists and is not from a test bed run: choose another output directory")
+    with lock_directory(paths):
         for path in paths.outputs:
             if path.is_dir():
                 shutil.rmtree(path)

@@ -16,9 +16,9 @@ from volary.testbed.checker import Violation, find_commit_gaps, find_violations
 from volary.testbed.checking.history import OUTPUT_FORMAT_VERSION, AppliedEvent, FaultEvent, RefusalEvent
 from volary.testbed.checking.record import RunRecord
 from volary.testbed.data.workload import Workload
-from volary.testbed.faults.summary import FaultSummary, list_fault_errors, summarize_faults
+from volary.testbed.faults.summary import FaultSummary, compute_acknowledgement_p99, list_fault_errors, summarize_faults
 from volary.testbed.launch.monitor import Evaluation
-from volary.testbed.launch.nodes import Node
+from volary.testbed.launch.nodes import Node, NodeUsage
 from volary.testbed.models.baselines import Baselines
 from volary.testbed.network import Traffic
 from volary.testbed.reporting.evaluation import EvaluationSummary, summarize_evaluation
@@ -28,6 +28,8 @@ from volary.testbed.synthetic import SkewedGenerator
 TARGET_SHARE = 0.8
 """The target is this share of the centrally trained model's AUPRC."""
 
+_HIGH_TARGET_SHARE = 0.9
+_MIN_FAST_LINK_MBPS = 100
 _FINAL_SHARE = 0.2
 _LATE_PATTERNS = (SkewedGenerator.late_pattern,)
 
@@ -80,6 +82,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     best_single_bank_auprc: float
     target_auprc: float
     seconds_to_target: float | None
+    seconds_to_90_percent: float | None
+    max_auprc_drawdown: float | None
     version_count: int
     acknowledged_count: int
     merged_count: int
@@ -89,6 +93,7 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     max_commit_gap_seconds: float
     max_available_commit_gap_seconds: float | None
     acknowledgement_p99_seconds: float | None
+    fast_link_acknowledgement_p99_seconds: float | None
     submit_to_commit_p99_seconds: float | None
     commit_to_applied_p99_seconds: float | None
     honest_mean_weight: float | None
@@ -114,7 +119,7 @@ class Measurements:
     evaluations: Sequence[Evaluation]
     evaluation_status: EvaluationStatus = field(default_factory=EvaluationStatus)
     baselines: Baselines
-    nodes: Sequence[Node]
+    nodes: Sequence[Node | NodeUsage]
     link_rates: Mapping[str, float | None]
     traffic: Mapping[str, Traffic]
     unexpected_exits: list[str]
@@ -131,6 +136,8 @@ def create_report(scenario: Scenario, workload: Workload, measurements: Measurem
     attackers = set(topology.attackers)
     timely_merged_count = sum(len(entry.merged) for entry in record.chain if entry.time <= record.stop_time)
     cpu_seconds, max_resident_bytes = _sum_resources(measurements.nodes, attackers)
+    fast_banks = {bank for bank, mbps in topology.link_rates.items() if mbps is None or mbps >= _MIN_FAST_LINK_MBPS}
+    fast_trainer_ids = {name for name in topology.trainer_ids if get_bank(name) in fast_banks} - attackers
     return Report(
         violations=find_violations(record),
         unexpected_exits=measurements.unexpected_exits,
@@ -161,6 +168,8 @@ def create_report(scenario: Scenario, workload: Workload, measurements: Measurem
         best_single_bank_auprc=baselines.best_single_bank.auprc,
         target_auprc=target_auprc,
         seconds_to_target=find_time_to_target(curve, target_auprc),
+        seconds_to_90_percent=find_time_to_target(curve, _HIGH_TARGET_SHARE * baselines.central.auprc),
+        max_auprc_drawdown=find_max_drawdown(curve, target_auprc),
         version_count=record.chain[-1].version,
         acknowledged_count=len(record.acknowledgements),
         merged_count=sum(len(entry.merged) for entry in record.chain),
@@ -170,6 +179,9 @@ def create_report(scenario: Scenario, workload: Workload, measurements: Measurem
         max_commit_gap_seconds=max(end - start for start, end in itertools.pairwise(commit_times)),
         max_available_commit_gap_seconds=max((end - start for start, end in find_commit_gaps(record)), default=None),
         acknowledgement_p99_seconds=_compute_p99(_iterate_acknowledgement_delays(record)),
+        fast_link_acknowledgement_p99_seconds=compute_acknowledgement_p99(
+            record, fast_trainer_ids, (record.start.time, record.stop_time)
+        ),
         submit_to_commit_p99_seconds=_compute_p99(_iterate_commit_delays(record)),
         commit_to_applied_p99_seconds=_compute_p99(_iterate_application_delays(record)),
         honest_mean_weight=_compute_mean_weight(record, set(topology.trainer_ids) - attackers),
@@ -183,7 +195,7 @@ def create_report(scenario: Scenario, workload: Workload, measurements: Measurem
             for site, traffic in measurements.traffic.items()
         },
         pending_update_ids=record.pending_update_ids,
-        faults=summarize_faults(record),
+        faults=summarize_faults(record, fast_trainer_ids),
         federated_evaluation=summarize_evaluation(
             measurements.evaluation_status, {point.version: point.auprc for point in curve}, record.start.time
         ),
@@ -195,6 +207,12 @@ def find_time_to_target(curve: Sequence[CurvePoint], target_auprc: float) -> flo
     """Return the time of the first point from which every point reaches `target_auprc`."""
     final_points = list(itertools.takewhile(lambda point: point.auprc >= target_auprc, reversed(curve)))
     return final_points[-1].seconds if final_points else None
+
+
+def find_max_drawdown(curve: Sequence[CurvePoint], target_auprc: float) -> float | None:
+    """Return the largest fall of AUPRC below the best earlier version, once `target_auprc` was first reached."""
+    auprcs = list(itertools.dropwhile(lambda auprc: auprc < target_auprc, (point.auprc for point in curve)))
+    return float(np.max(np.maximum.accumulate(auprcs) - auprcs)) if auprcs else None
 
 
 def _create_curve_point(record: RunRecord, evaluation: Evaluation, rare_patterns: Sequence[int]) -> CurvePoint:
@@ -247,7 +265,7 @@ def _iterate_application_delays(record: RunRecord) -> Iterator[float]:
             yield events[bisect.bisect_left(events, entry.version, key=lambda event: event.version)].time - entry.time
 
 
-def _sum_resources(nodes: Sequence[Node], attackers: set[str]) -> tuple[dict[str, float], dict[str, int]]:
+def _sum_resources(nodes: Sequence[Node | NodeUsage], attackers: set[str]) -> tuple[dict[str, float], dict[str, int]]:
     cpu_seconds: dict[str, float] = defaultdict(float)
     max_resident_bytes: dict[str, int] = defaultdict(int)
     for node in nodes:

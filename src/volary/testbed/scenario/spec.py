@@ -83,6 +83,8 @@ class WorkSection(Section, frozen=True, kw_only=True):
     optimizer: OptimizerConfig = OptimizerConfig()
     checkpoint_interval_seconds: Duration | None = None
     """None: the SDK's default."""
+    checkpoint_interval_spread: Annotated[float, msgspec.Meta(ge=0, lt=1)] = 0.0
+    """Each trainer's interval differs by up to this share, so that trainers on one disk do not all write at once."""
 
     def __post_init__(self) -> None:
         if not math.isclose(total_share := sum(period.share for period in self.periods), 1):

@@ -1,1 +1,0 @@
-"""One training run on separate machines: real trainers behind shaped links, and one machine per replica."""

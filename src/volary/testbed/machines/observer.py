@@ -1,0 +1,92 @@
+"""The machine that follows the chain, evaluates every version, and audits the store."""
+
+import asyncio
+import contextlib
+import time
+from concurrent.futures import Future, ThreadPoolExecutor
+
+from rich.console import Console
+
+from volary.client.store_client import StoreClient
+from volary.codec.layout import FloatArray
+from volary.codec.sparse import apply_delta
+from volary.protocol.errors import UnavailableError
+from volary.testbed.checking.history import ChainEntry
+from volary.testbed.faults.auditor import Auditor
+from volary.testbed.faults.exports import export_versions, pin_versions
+from volary.testbed.launch.cluster import Cluster
+from volary.testbed.launch.monitor import MONITOR_ID, ChainMonitor, Evaluation
+from volary.testbed.launch.processes import LaunchError
+from volary.testbed.launch.runner import open_optional_auditor, run_in_background
+from volary.testbed.machines.injection import sleep_until
+from volary.testbed.machines.plan import Plan
+from volary.testbed.machines.results import MachineResult, shorten_update_ids
+
+_LAST_COMMIT_SHARE = 0.15
+"""Of the drain period: the time for versions that were in progress at the stop."""
+
+
+class QueueingMonitor(ChainMonitor):
+    """Queues each delta for a second copy of the model, so that a slow evaluation skips and delays no version."""
+
+    def __init__(self, client: StoreClient, cluster: Cluster, start_time: float, console: Console) -> None:
+        super().__init__(client, cluster.history, cluster.workload)
+        self._start_time, self._console = start_time, console
+        self._evaluated_values = self.values.copy()
+        self._executor = ThreadPoolExecutor(1)
+        self._futures: list[Future[None]] = []
+
+    async def wait_for_evaluations(self) -> None:
+        await asyncio.gather(*map(asyncio.wrap_future, self._futures))
+
+    def close(self) -> None:
+        self._executor.shutdown(cancel_futures=True)
+
+    def _handle_version(self, entry: ChainEntry, delta: bytes | None) -> None:
+        change = delta if entry.restored_version is None else self.values.copy()
+        self._futures.append(self._executor.submit(self._evaluate_version, entry, change))
+
+    def _evaluate_version(self, entry: ChainEntry, change: bytes | FloatArray | None) -> None:
+        if isinstance(change, bytes | bytearray):
+            apply_delta(self._layout, self._evaluated_values, change)
+        elif change is not None:
+            self._evaluated_values = change
+        metrics = self._evaluate_values(self._evaluated_values)
+        self.evaluations.append(Evaluation(entry.version, metrics))
+        self._console.print(
+            f"{entry.time - self._start_time:.0f} s: version {entry.version}, {len(entry.merged)} merged,"
+            f" {len(entry.rejected)} rejected, AUPRC {metrics.auprc:.3f} ({time.time() - entry.time:.1f} s later)"
+        )
+
+
+async def observe_run(plan: Plan, cluster: Cluster, result: MachineResult, console: Console) -> None:
+    """Add the chain and the evaluations to `result`, and save the last model."""
+    stop_time = result.start_time + plan.scenario.duration_seconds
+    end_time = stop_time + plan.drain_seconds
+    async with StoreClient(cluster.create_client_config(MONITOR_ID)) as client:
+        with contextlib.closing(QueueingMonitor(client, cluster, result.start_time, console)) as monitor:
+            async with run_in_background(monitor.follow_chain()), open_optional_auditor(cluster) as auditor:
+                await sleep_until(result.start_time)
+                async with run_in_background(*([auditor.probe_replicas(), pin_versions(cluster)] if auditor else [])):
+                    await sleep_until(stop_time)
+                await sleep_until(stop_time + _LAST_COMMIT_SHARE * plan.drain_seconds)
+                with contextlib.suppress(UnavailableError):
+                    result.evaluation_status = (await client.get_status()).evaluation
+                if auditor is not None:
+                    await _finish_audit(plan, cluster, auditor, monitor.version, end_time - time.time())
+                await sleep_until(end_time)
+            if not monitor.chain:
+                raise LaunchError(f"the store served no version 0: check the replicas and port {plan.placement.port}")
+            await monitor.wait_for_evaluations()
+    monitor.save_model(cluster.paths.model)
+    result.chain, result.evaluations = shorten_update_ids(monitor.chain), monitor.evaluations
+
+
+async def _finish_audit(plan: Plan, cluster: Cluster, auditor: Auditor, version: int, timeout: float) -> None:
+    endless_faults = [fault for fault in plan.faults if fault.spec.duration_seconds is None and not fault.is_at_leader]
+    replica_ids = cluster.replica_urls.keys() - {
+        member_id for fault in endless_faults for member_id in fault.member_ids
+    }
+    await asyncio.gather(
+        export_versions(cluster, replica_ids, version, timeout), auditor.finish_audit(version, (), timeout)
+    )

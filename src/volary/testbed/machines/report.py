@@ -1,0 +1,102 @@
+"""Merges the machines' results into the output files of an ordinary run."""
+
+import heapq
+import shutil
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+from threadpoolctl import threadpool_limits
+
+from volary.files import write_file_atomically
+from volary.fraud.input.dataset import concatenate_datasets
+from volary.testbed.checking.history import (
+    FaultEndEvent,
+    FaultEvent,
+    HistoryEvent,
+    NodeEvent,
+    StartEvent,
+    StopEvent,
+    SubmitEvent,
+)
+from volary.testbed.checking.record import RunRecord
+from volary.testbed.data.workload import create_workload
+from volary.testbed.launch.cluster import get_link_rates
+from volary.testbed.launch.runner import create_start_event, write_report
+from volary.testbed.machines.plan import Plan, load_plan
+from volary.testbed.machines.results import MachineResult, extract_logs, read_results, restore_update_ids
+from volary.testbed.models.baselines import Baselines, compute_baselines
+from volary.testbed.reporting.output import RunPaths, claim_output_directory
+from volary.testbed.reporting.report import Measurements, Report
+
+
+def load_baselines(prepared_directory: Path) -> Baselines:
+    """Train the baselines unless `prepared_directory` holds their metrics already."""
+    if not (path := prepared_directory / "baselines.json").exists():
+        plan = load_plan(prepared_directory)
+        workload = create_workload(plan.scenario, plan.data_directory)
+        loaders = [workload.load_trainer_data, *filter(None, [workload.load_late_rows])]
+        datasets = {
+            bank: concatenate_datasets([load_rows(member_id) for load_rows in loaders for member_id in member_ids])
+            for bank, member_ids in workload.topology.trainers_by_bank.items()
+        }
+        with threadpool_limits(1):
+            baselines = compute_baselines(
+                workload.model_settings, datasets, workload.test_data, workload.pattern_frauds
+            )
+        write_file_atomically(path, msgspec.json.encode(baselines))
+    return msgspec.json.decode(path.read_bytes(), type=Baselines)
+
+
+def merge_histories(
+    histories: Sequence[Sequence[HistoryEvent]], start: StartEvent, stop: StopEvent
+) -> list[HistoryEvent]:
+    """Keep each machine's order. Nodes wait for the start, so they count as up only from then on."""
+    bounds: list[HistoryEvent] = [start, stop]
+    return [
+        replace(event, time=max(event.time, start.time)) if isinstance(event, NodeEvent) else event
+        for event in heapq.merge(*histories, bounds, key=lambda event: event.time)
+    ]
+
+
+def find_omitted_faults(plan: Plan, results: Sequence[MachineResult]) -> Iterator[FaultEndEvent]:
+    """Yield an error for each fault at the leader that found none, although all replicas' machines were up."""
+    events = (event for result in results for event in result.history)
+    numbers = {event.number for event in events if isinstance(event, FaultEvent | FaultEndEvent)}
+    outages = [outage for result in results[: plan.observer_index] for outage in result.outages]
+    for fault in plan.faults:
+        spec, due_time = fault.spec, results[0].start_time + fault.spec.at_seconds
+        is_during_outage = any(start <= due_time <= end for start, end in outages)
+        if fault.is_at_leader and fault.number not in numbers and not is_during_outage:
+            yield FaultEndEvent(spec.kind, spec.target, fault.number, error="no leader was available", time=due_time)
+
+
+def report_run(prepared_directory: Path, results_directory: Path, output_directory: Path) -> Report:
+    plan, paths = load_plan(prepared_directory), RunPaths(output_directory)
+    results_by_path = read_results(plan, results_directory)
+    scenario, results = plan.scenario, list(results_by_path.values())
+    workload, observer = create_workload(scenario, plan.data_directory), results[plan.observer_index]
+    history = merge_histories(
+        [*(result.history for result in results), list(find_omitted_faults(plan, results))],
+        replace(create_start_event(scenario, workload.topology), time=observer.start_time),
+        StopEvent(time=observer.start_time + scenario.duration_seconds),
+    )
+    chain = restore_update_ids(observer.chain, (event.update_id for event in history if isinstance(event, SubmitEvent)))
+    measurements = Measurements(
+        record=RunRecord(history, chain),
+        evaluations=observer.evaluations,
+        evaluation_status=observer.evaluation_status,
+        baselines=load_baselines(prepared_directory),
+        nodes=[node for result in results for node in result.nodes],
+        link_rates=get_link_rates(scenario, workload.topology),
+        traffic={site: traffic for result in results for site, traffic in result.traffic.items()},
+        unexpected_exits=[description for result in results for description in result.unexpected_exits],
+    )
+    with claim_output_directory(paths, keep_state=False):
+        paths.history.write_bytes(msgspec.json.Encoder().encode_lines(history))
+        for index, path in enumerate(results_by_path):
+            extract_logs(path.with_name(f"machine-{index}-logs.tar.gz"), paths.logs)
+            if (model_path := path.with_name(f"machine-{index}.safetensors")).exists():
+                shutil.copyfile(model_path, paths.model)
+        return write_report(scenario, workload, measurements, paths)
