@@ -11,6 +11,7 @@ import numpy as np
 
 from volary.fraud.input.dataset import Dataset, concatenate_datasets
 from volary.fraud.input.schema import FeatureSchema
+from volary.fraud.input.standardization import add_statistics
 from volary.protocol.errors import InputError
 from volary.protocol.roster import get_bank
 from volary.testbed.data.patterns import generate_late_rows, generate_pattern_frauds
@@ -82,14 +83,19 @@ def _generate_workload(scenario: Scenario) -> Workload:
         bank = get_bank(trainer_id)
         return banks.index(bank), topology.trainers_by_bank[bank].index(trainer_id)
 
+    def load_trainer_data(trainer_id: str) -> Dataset:
+        return generator.generate_trainer_data(*find_indices(trainer_id))
+
+    schema = add_statistics(generator.schema, map(load_trainer_data, topology.trainer_ids))
+
     def load_late_rows(trainer_id: str) -> Dataset:
         return generate_late_rows(generator, *find_indices(trainer_id))
 
     return Workload(
         topology=topology,
-        model_settings=_create_model_settings(scenario, generator.schema),
+        model_settings=_create_model_settings(scenario, schema),
         test_data=generator.generate_test_data(scenario.data.test_record_count),
-        load_trainer_data=lambda trainer_id: generator.generate_trainer_data(*find_indices(trainer_id)),
+        load_trainer_data=load_trainer_data,
         load_late_rows=load_late_rows if scenario.data.late_pattern_seconds else None,
         pattern_frauds=generate_pattern_frauds(generator) if isinstance(generator, SkewedGenerator) else None,
         rare_patterns=generator.rare_patterns,
@@ -117,7 +123,7 @@ def _read_workload(scenario: Scenario, directory: Path) -> Workload:
 
     return Workload(
         topology=create_topology(scenario, list(paths)),
-        model_settings=_create_model_settings(scenario, schema),
+        model_settings=_create_model_settings(scenario, add_statistics(schema, map(read_trainer_data, paths))),
         test_data=read_dataset(directory / TEST_FILE_NAME, schema),
         load_trainer_data=read_trainer_data,
     )
