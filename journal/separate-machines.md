@@ -8,7 +8,7 @@ power loss. `volary testbed machines` replaces it, and runs the test bed's own c
 |---|---|---|
 | Reaching other machines | Masquerading in the machine's own namespace. It needs `nft`, survives SIGKILL, and hides the site addresses that network faults select on | One VXLAN device in the private router. The kernel removes it with the last process |
 | Choosing a fault's nodes | A controller, which would be a service that runs remote commands | `prepare` draws them. For a fault at the leader, each replica's machine asks its own replica 2 s earlier; asking at the fault's time could also find the successor |
-| The curve | The monitor's sampling. A skipped version can hide a fall below the target. At 50M with 400,000 test rows, one evaluation took about 8 s on a busy machine | Deltas, about 1 MB each, queue for a second copy of the model |
+| The curve | The monitor's sampling. A skipped version can hide a fall below the target. At 50M with 400,000 test rows, one evaluation took about 8 s on a busy machine | Deltas, about 1 MB each, queue for four copies of the model, which alternate. One copy fell 25 s behind in nine versions |
 | Knowing that a machine was down | Writing every event with fsync, which would add the disk's delay to measured latencies | The launcher touches and syncs the history twice a second. A restart dates the outage from that time |
 | Size of the chain | Full update IDs: 40,000 take 1.3 MB after any compression, of 1.7 MB for each of 36 machines | 64-bit prefixes, which the report expands from the trainers' submits |
 | An attacker's memory at 50M | A second, in-place implementation of `sign_flip` | `Attack.needs_context`, which skips the coalition file and the previous model |

@@ -57,7 +57,9 @@ def test_run_on_three_machines_resumes_after_a_kill_and_leaves_no_link(tmp_path)
     report = msgspec.json.decode((directory / "report.json").read_bytes(), type=Report)
     assert report.merged_count > 0
     assert [fault.kind for fault in report.faults] == ["partition", "machine_outage"]
-    assert [point.version for point in report.curve] == [row["version"] for row in read_lines(directory / "chain.jsonl")]
+    assert [point.version for point in report.curve] == [
+        row["version"] for row in read_lines(directory / "chain.jsonl")
+    ]
     assert all(link.sent_bytes > 0 for link in report.links.values()) and len(report.links) == 4
     assert (directory / "model.safetensors").exists() and len(list((directory / "logs").iterdir())) == 7
 
@@ -98,7 +100,9 @@ def test_planned_disk_faults_spare_a_majority(replica_count):
 
 
 def test_only_submitted_update_ids_are_restored():
-    chain = [ChainEntry(1, "hash", "parent", 0, (MergedEntry("a" * 64, "bank/trainer", 0, 1),), deferred_ids=("b" * 64,))]
+    chain = [
+        ChainEntry(1, "hash", "parent", 0, (MergedEntry("a" * 64, "bank/trainer", 0, 1),), deferred_ids=("b" * 64,))
+    ]
     assert restore_update_ids(shorten_update_ids(chain), ["a" * 64, "b" * 64]) == chain
     assert restore_update_ids(shorten_update_ids(chain), [])[0].merged[0].update_id == "a" * 16
 

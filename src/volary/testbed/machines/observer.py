@@ -10,8 +10,10 @@ from rich.console import Console
 from volary.client.store_client import StoreClient
 from volary.codec.layout import FloatArray
 from volary.codec.sparse import apply_delta
+from volary.fraud.evaluation.metrics import Metrics
 from volary.protocol.errors import UnavailableError
 from volary.testbed.checking.history import ChainEntry
+from volary.testbed.data.workload import Workload
 from volary.testbed.faults.auditor import Auditor
 from volary.testbed.faults.exports import export_versions, pin_versions
 from volary.testbed.launch.cluster import Cluster
@@ -21,37 +23,59 @@ from volary.testbed.launch.runner import open_optional_auditor, run_in_backgroun
 from volary.testbed.machines.injection import sleep_until
 from volary.testbed.machines.plan import Plan
 from volary.testbed.machines.results import MachineResult, shorten_update_ids
+from volary.testbed.models import create_model
+from volary.testbed.models.metrics import measure_model
 
+_EVALUATOR_COUNT = 4
 _LAST_COMMIT_SHARE = 0.15
 """Of the drain period: the time for versions that were in progress at the stop."""
 
 
+class _Evaluator:
+    """A copy of the model, which only its own thread uses."""
+
+    def __init__(self, workload: Workload) -> None:
+        self.executor = ThreadPoolExecutor(1)
+        self._workload, self._model = workload, create_model(workload.model_settings)
+        self._values = self._model.read_values()
+
+    def apply_change(self, delta: bytes | None, restored_values: FloatArray | None) -> None:
+        if restored_values is not None:
+            self._values[:] = restored_values
+        elif delta:
+            apply_delta(self._model.layout, self._values, delta)
+
+    def compute_metrics(self) -> Metrics:
+        self._model.write_values(self._values)
+        return measure_model(self._model, self._workload.test_data, self._workload.pattern_frauds)
+
+
 class QueueingMonitor(ChainMonitor):
-    """Queues each delta for a second copy of the model, so that a slow evaluation skips and delays no version."""
+    """Queues each delta for evaluators, which alternate. A slow evaluation skips no version and changes no time."""
 
     def __init__(self, client: StoreClient, cluster: Cluster, start_time: float, console: Console) -> None:
         super().__init__(client, cluster.history, cluster.workload)
         self._start_time, self._console = start_time, console
-        self._evaluated_values = self.values.copy()
-        self._executor = ThreadPoolExecutor(1)
+        self._evaluators = [_Evaluator(cluster.workload) for _ in range(_EVALUATOR_COUNT)]
         self._futures: list[Future[None]] = []
 
     async def wait_for_evaluations(self) -> None:
         await asyncio.gather(*map(asyncio.wrap_future, self._futures))
+        self.evaluations.sort(key=lambda evaluation: evaluation.version)
 
     def close(self) -> None:
-        self._executor.shutdown(cancel_futures=True)
+        for evaluator in self._evaluators:
+            evaluator.executor.shutdown(wait=False, cancel_futures=True)
 
     def _handle_version(self, entry: ChainEntry, delta: bytes | None) -> None:
-        change = delta if entry.restored_version is None else self.values.copy()
-        self._futures.append(self._executor.submit(self._evaluate_version, entry, change))
+        restored_values = None if entry.restored_version is None else self.values.copy()
+        for evaluator in self._evaluators:
+            self._futures.append(evaluator.executor.submit(evaluator.apply_change, delta, restored_values))
+        evaluator = self._evaluators[entry.version % _EVALUATOR_COUNT]
+        self._futures.append(evaluator.executor.submit(self._evaluate_version, entry, evaluator))
 
-    def _evaluate_version(self, entry: ChainEntry, change: bytes | FloatArray | None) -> None:
-        if isinstance(change, bytes | bytearray):
-            apply_delta(self._layout, self._evaluated_values, change)
-        elif change is not None:
-            self._evaluated_values = change
-        metrics = self._evaluate_values(self._evaluated_values)
+    def _evaluate_version(self, entry: ChainEntry, evaluator: _Evaluator) -> None:
+        metrics = evaluator.compute_metrics()
         self.evaluations.append(Evaluation(entry.version, metrics))
         self._console.print(
             f"{entry.time - self._start_time:.0f} s: version {entry.version}, {len(entry.merged)} merged,"
