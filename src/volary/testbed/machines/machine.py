@@ -20,7 +20,7 @@ from volary.protocol.errors import InputError
 from volary.protocol.messages import UpdateState
 from volary.protocol.roster import Role
 from volary.testbed.checking.history import AckEvent, FaultEvent, HistoryWriter, OutcomeEvent, read_history
-from volary.testbed.data.workload import Workload, create_workload
+from volary.testbed.data.workload import Workload
 from volary.testbed.launch.cluster import TRAINER_MODULE, Cluster, describe_exit, get_link_rates
 from volary.testbed.launch.monitor import record_outcome
 from volary.testbed.launch.nodes import Node, NodeUsage
@@ -95,7 +95,7 @@ class Machine:
 
     def _run_network(self, history: HistoryWriter) -> None:
         plan, paths, index = self._plan, self._paths, self._options.machine_index
-        workload = create_workload(plan.scenario, plan.data_directory)
+        workload = plan.load_workload()
         check_memory(workload, list(map(plan.get_machine_index, workload.topology.trainer_ids)).count(index))
         raise_descriptor_limit()
         if not self._is_restart:

@@ -14,7 +14,7 @@ from volary.fraud.input.dataset import concatenate_datasets
 from volary.identity.provisioning import Consortium
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Role, get_bank
-from volary.testbed.data.workload import Workload, save_dataset, save_trainer_data
+from volary.testbed.data.workload import Workload, create_workload, save_dataset, save_trainer_data
 from volary.testbed.launch.cluster import (
     get_link_rates,
     list_aggregator_ids,
@@ -25,7 +25,7 @@ from volary.testbed.launch.cluster import (
 from volary.testbed.launch.runner import create_checked_workload
 from volary.testbed.machines.overlay import OverlayNetwork, Placement
 from volary.testbed.machines.schedule import PlannedFault, plan_faults
-from volary.testbed.models import create_model
+from volary.testbed.models import ModelSettings, create_model
 from volary.testbed.reporting.output import RunPaths
 from volary.testbed.scenario.spec import Scenario
 from volary.testbed.scenario.topology import Topology
@@ -48,6 +48,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
     plan_id: str
     scenario: Scenario
+    model_settings: ModelSettings
+    """Its schema has statistics, which another processor might round differently."""
     data_directory: Path | None
     drain_seconds: float
     """The store runs this long after the trainers' stop, for outcome lookups and the audit."""
@@ -58,6 +60,10 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def observer_index(self) -> int:
         return self.scenario.store.replica_count
+
+    def load_workload(self) -> Workload:
+        workload = create_workload(self.scenario, self.data_directory)
+        return dataclasses.replace(workload, model_settings=self.model_settings)
 
     def get_machine_index(self, member_id: str) -> int:
         return self.placement.machine_by_site[get_bank(member_id)]
@@ -103,6 +109,7 @@ def prepare_plan(scenario: Scenario, directory: Path, options: PlanOptions) -> P
     plan = Plan(
         plan_id=secrets.token_hex(4),
         scenario=scenario,
+        model_settings=workload.model_settings,
         data_directory=options.data_directory and options.data_directory.absolute(),
         drain_seconds=options.drain_seconds,
         placement=placement,

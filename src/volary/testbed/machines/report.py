@@ -21,7 +21,6 @@ from volary.testbed.checking.history import (
     SubmitEvent,
 )
 from volary.testbed.checking.record import RunRecord
-from volary.testbed.data.workload import create_workload
 from volary.testbed.launch.cluster import get_link_rates
 from volary.testbed.launch.runner import create_start_event, write_report
 from volary.testbed.machines.plan import Plan, load_plan
@@ -35,7 +34,7 @@ def load_baselines(prepared_directory: Path) -> Baselines:
     """Train the baselines unless `prepared_directory` holds their metrics already."""
     if not (path := prepared_directory / "baselines.json").exists():
         plan = load_plan(prepared_directory)
-        workload = create_workload(plan.scenario, plan.data_directory)
+        workload = plan.load_workload()
         loaders = [workload.load_trainer_data, *filter(None, [workload.load_late_rows])]
         datasets = {
             bank: concatenate_datasets([load_rows(member_id) for load_rows in loaders for member_id in member_ids])
@@ -76,7 +75,7 @@ def report_run(prepared_directory: Path, results_directory: Path, output_directo
     plan, paths = load_plan(prepared_directory), RunPaths(output_directory)
     results_by_path = read_results(plan, results_directory)
     scenario, results = plan.scenario, list(results_by_path.values())
-    workload, observer = create_workload(scenario, plan.data_directory), results[plan.observer_index]
+    workload, observer = plan.load_workload(), results[plan.observer_index]
     history = merge_histories(
         [*(result.history for result in results), list(find_omitted_faults(plan, results))],
         replace(create_start_event(scenario, workload.topology), time=observer.start_time),
