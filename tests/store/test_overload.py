@@ -10,7 +10,7 @@ from hypothesis import strategies as st
 
 from volary.concurrency import cancel_tasks
 from volary.protocol.errors import Reason, RefusalError
-from volary.store.api.fair_queue import ITERATION_SECONDS, FairQueue
+from volary.store.api.fair_queue import QUANTA_PER_ITERATION, FairQueue
 from volary.store.submit import save_limiter
 
 
@@ -24,10 +24,11 @@ def test_backlogged_accounts_differ_by_at_most_one_step(costs):
             queue.charge_account(str(index), costs[index])
             usages[index] += costs[index]
 
+        queue.charge_account("earlier", QUANTA_PER_ITERATION)
         for index in range(len(costs)):
             for _ in range(50 * (index + 1)):
                 queue.enqueue_step(str(index), functools.partial(run_step, index))
-        for _ in range(4):
+        for _ in range(12):
             await asyncio.sleep(0)
             assert sum(usages) > 0
             assert max(usages) - min(usages) <= max(costs)
@@ -39,19 +40,21 @@ async def test_loop_runs_between_batches_and_light_accounts_finish_in_order():
     queue, served = FairQueue(1, quantum=1, burst_seconds=1000), []
 
     def run_step(key):
-        queue.charge_account(key, ITERATION_SECONDS / 4)
+        queue.charge_account(key, 1 / 8)
         served.append(key)
 
+    queue.charge_account("earlier", QUANTA_PER_ITERATION)
     for key in "abcdefgh" * 5:
         queue.enqueue_step(key, functools.partial(run_step, key))
     while (count := len(served)) < 40:
         await asyncio.sleep(0)
-        assert 0 < len(served) - count <= 4
+        assert 0 < len(served) - count <= 8 * QUANTA_PER_ITERATION
     assert served == sorted(served)
 
 
 async def test_cancelled_waiters_use_none_of_the_rate():
-    queue = FairQueue(1000, 1)
+    queue = FairQueue(1000, 10)
+    queue.charge_account("earlier", 100)
     for _ in range(10):
         queue.acquire_share("abandoning", 10**6).cancel()
     for _ in range(2):

@@ -15,7 +15,7 @@ from volary.retry import SYSTEM_RANDOM, Backoff, add_jitter, is_transient
 
 T = TypeVar("T")
 
-MIN_HEDGE_DELAY_SECONDS = 3.0
+MIN_HEDGE_DELAY_SECONDS = 2.5
 
 _MAX_HEDGE_DELAY_SECONDS = 15.0
 _TIMEOUT_HALF_LIFE_SECONDS = 30.0
@@ -203,7 +203,7 @@ class ReplicaSet:
         self, call: Callable[[Endpoint], Coroutine[Any, Any, T]], endpoint: Endpoint, alternatives: list[Endpoint]
     ) -> T:
         """Only a call that takes twice as long as the recent ones is hedged, so slow links and overload cause few."""
-        delay = max(MIN_HEDGE_DELAY_SECONDS, 2 * self._call_duration.get_value(), self._stall_timeout.get_value())
+        delay = max(MIN_HEDGE_DELAY_SECONDS, 2 * self._call_duration.get_value())
         finished = await run_hedged(call, endpoint, alternatives, delay)
         if finished.target is not endpoint:
             endpoint.slowness_end = time.monotonic() + add_jitter(_MAX_PENALTY_SECONDS)

@@ -16,6 +16,10 @@ Target = TypeVar("Target")
 T = TypeVar("T")
 
 TRIAL_SECONDS = 1.5
+_SAMPLE_COUNT = 4
+_MIN_SAMPLE_BYTES = 1024
+_IDLE_SAMPLE_WEIGHT = 0.2
+"""A call that waits is probably queued at an overloaded store, where a second call would add to the load."""
 _MIN_SPEEDUP = 4
 _MIN_TRIAL_BYTES = 32 * 1024
 """More than a handshake, so a small call changes replicas only by finishing."""
@@ -46,6 +50,15 @@ class Attempt(Generic[Target, T]):
         context.run(current_meter.set, self.meter)
         self.task = asyncio.create_task(call(target), context=context)
 
+    async def wait_until_overdue(self, seconds: float) -> None:
+        """Return when the task is done or has transferred bytes for `seconds`."""
+        interval, size = seconds / _SAMPLE_COUNT, self.meter.get_size()
+        sample_weight = 0.0
+        while sample_weight < _SAMPLE_COUNT and not self.task.done():
+            await asyncio.wait([self.task], timeout=None if self.meter.is_held else interval)
+            previous_size, size = size, self.meter.get_size()
+            sample_weight += 1 if size - previous_size >= _MIN_SAMPLE_BYTES else _IDLE_SAMPLE_WEIGHT
+
 
 async def run_hedged(
     call: Callable[[Target], Coroutine[Any, Any, T]], target: Target, alternatives: Sequence[Target], delay: float
@@ -54,10 +67,10 @@ async def run_hedged(
     attempts = [Attempt(call, target)]
     try:
         for alternative in itertools.cycle(alternatives):
-            await asyncio.wait([attempts[0].task], timeout=delay)
+            await attempts[0].wait_until_overdue(delay)
             if attempts[0].task.done():
                 return attempts[0]
-            if not attempts[0].meter.is_held and alternative is not attempts[0].target:
+            if alternative is not attempts[0].target:
                 attempts.append(Attempt(call, alternative))
                 if await _run_trial(*attempts):
                     attempts.reverse()

@@ -143,13 +143,14 @@ class Connection(asyncio.Protocol):
 
     def admit_request(self, header_size: int, body_size: int) -> None:
         """Allow the bytes of one request of a member, some of which were already read."""
-        if self._readable_size <= 0:
-            self._enqueue_read()
+        was_blocked = self._readable_size <= 0
         if self._readable_size < math.inf:
             self._readable_size = min(self._readable_size + header_size, MAX_UNADMITTED_BYTES) + body_size
         self.socket.read_size = max(MIN_READ_SIZE, min(body_size, MAX_READ_SIZE))
         if self._readable_size > 0:
             self._set_deadline(None)
+            if was_blocked:
+                self._enqueue_read()
 
     def abort(self) -> None:
         self._connections.remove_connection(self)

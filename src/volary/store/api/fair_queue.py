@@ -1,7 +1,7 @@
 """Round-robin sharing of one resource, such as CPU time or bandwidth, among accounts.
 
-Invariant: a queue starts a few milliseconds of steps per iteration of the event loop. Commits, replication and etcd
-calls pass through no queue, so their delay does not depend on the number of clients (journal/overload.md).
+Invariant: a queue starts about QUANTA_PER_ITERATION of work per iteration of the event loop. Commits, replication and
+etcd calls pass through no queue, so their delay does not depend on the number of clients (journal/overload.md).
 """
 
 import asyncio
@@ -17,8 +17,9 @@ from typing import Any, TypeVar
 
 T = TypeVar("T")
 
-ITERATION_SECONDS = 0.004
-_MAX_BATCH_SIZE = 32
+QUANTA_PER_ITERATION = 4
+_MAX_STEPS_PER_ITERATION = 64
+"""Bounds the steps that are charged only after their task has resumed."""
 _MAX_ACCOUNT_COUNT = 2**16
 _STEP_OVERHEAD_SECONDS = 50e-6
 """What the event loop and aiohttp spend on a step, outside its measurement."""
@@ -55,26 +56,30 @@ class FairQueue:
         """A heap of the accounts that have steps. An entry's round is out of date if the account was charged since."""
         self._account_numbers = itertools.count()
         self._round = 0
-        self._batch_size = 1
-        self._batch_seconds = 0.0
+        self._iteration_usage = 0.0
         self._next_time = 0.0
         self._dispatch_handle: asyncio.Handle | None = None
 
     def enqueue_step(self, key: str, step: Callable[[], None], is_urgent: bool = False) -> None:
-        """`step` calls `charge_account` itself. With `is_urgent` it precedes the other steps of its account."""
+        """`step` calls `charge_account` itself. With `is_urgent` it precedes the other steps of its account.
+
+        It runs before this call returns if nothing is queued and the rate allows it.
+        """
+        if self._dispatch_handle is None:
+            self._dispatch_handle = asyncio.get_running_loop().call_soon(self._dispatch_steps)
         account = self._get_account(key)
         if not account.steps:
             account.usage = max(account.usage, self._round - 1)  # An idle account precedes the backlogged ones.
             self._add_to_backlog(account)
         (account.steps.appendleft if is_urgent else account.steps.append)(step)
-        if self._dispatch_handle is None:
-            self._dispatch_handle = asyncio.get_running_loop().call_soon(self._dispatch_step)
+        if len(self._backlog) == len(account.steps) == 1 and self._has_capacity():
+            self._pop_step()()
 
     def charge_account(self, key: str, cost: float) -> None:
         """A negative `cost` is a refund."""
         seconds = cost / self._cost_per_second
         self._get_account(key).usage += cost / self._quantum
-        self._batch_seconds += max(0.0, seconds)
+        self._iteration_usage += max(0.0, cost / self._quantum)
         self._next_time = max(self._next_time, time.monotonic() - self._burst_seconds) + seconds
 
     def acquire_share(self, key: str, cost: float = 0.0) -> asyncio.Future[None]:
@@ -127,22 +132,25 @@ class FairQueue:
     def _add_to_backlog(self, account: _Account) -> None:
         heapq.heappush(self._backlog, (int(account.usage), account.number, account))
 
-    def _dispatch_step(self) -> None:
+    def _has_capacity(self) -> bool:
+        return self._iteration_usage < QUANTA_PER_ITERATION and time.monotonic() >= self._next_time
+
+    def _dispatch_steps(self) -> None:
         loop = asyncio.get_running_loop()
-        if (delay := self._next_time - time.monotonic()) > 0:
-            # uvloop rounds a delay to milliseconds, and would poll for a shorter one.
-            self._dispatch_handle = loop.call_later(delay + 0.001, self._dispatch_step)
-            return
-        # The cost of a step is known only afterwards, so the last batch predicts the next.
-        growth = ITERATION_SECONDS / max(self._batch_seconds, ITERATION_SECONDS / 2)
-        max_size = min(max(1, int(growth * self._batch_size)), _MAX_BATCH_SIZE)
-        self._batch_size, self._batch_seconds = 0, 0.0
+        self._iteration_usage = max(0.0, self._iteration_usage - QUANTA_PER_ITERATION)
         try:
-            while self._backlog and self._batch_size < max_size and self._batch_seconds < ITERATION_SECONDS:
-                self._batch_size += 1
+            for _ in range(_MAX_STEPS_PER_ITERATION):
+                if not (self._backlog and self._has_capacity()):
+                    break
                 self._pop_step()()
         finally:
-            self._dispatch_handle = loop.call_soon(self._dispatch_step) if self._backlog else None
+            if not self._backlog:
+                self._dispatch_handle = None
+            elif (delay := self._next_time - time.monotonic()) > 0:
+                # uvloop rounds a delay to milliseconds, and would poll for a shorter one.
+                self._dispatch_handle = loop.call_later(delay + 0.001, self._dispatch_steps)
+            else:
+                self._dispatch_handle = loop.call_soon(self._dispatch_steps)
 
     def _pop_step(self) -> Callable[[], None]:
         while True:

@@ -41,10 +41,10 @@ class MeteredSocket(asyncio.BufferedProtocol):
             if (tls := self.transport.get_protocol()) is not self and not self.transport.is_closing():
                 self._tls = cast(asyncio.BufferedProtocol, tls)
                 self.transport.set_protocol(self)
-                self._on_read()
+                loop.call_soon(self._on_read)
 
         loop = asyncio.get_running_loop()
-        # `start_tls` replaces the transport's protocol before it first suspends, and resumes reading after this call.
+        # `start_tls` sets the TLS protocol before it first suspends, and starts it after this call.
         loop.call_soon(insert_below_tls)
         return await loop.start_tls(self.transport, protocol, context, server_side=True)
 
