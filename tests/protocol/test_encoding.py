@@ -1,3 +1,4 @@
+import msgspec
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -29,6 +30,15 @@ def test_envelope_round_trips_and_detects_every_bit_flip(trainer, sequence, base
 def test_arbitrary_bytes_are_not_a_manifest(data):
     with pytest.raises(IntegrityError):
         decode_object(b"\x01" + data, Manifest)
+
+
+def test_manifest_without_lookahead_keeps_its_bytes():
+    names = ("version", "parent", "genesis_hash", "record_hash", "seal", "delta_hash", "delta_size")
+    earlier_type = msgspec.defstruct("Manifest", names)
+    earlier = earlier_type(0, None, "0" * 64, "1" * 64, None, None, 0)
+    manifest = decode_object(encode_object(earlier), Manifest)
+    assert encode_object(manifest) == encode_object(earlier)
+    assert decode_object(encode_object(msgspec.structs.replace(manifest, lookahead=3.0)), earlier_type) == earlier
 
 
 def test_unknown_format_version_is_refused():

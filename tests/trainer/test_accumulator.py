@@ -1,8 +1,11 @@
+from unittest import mock
+
 import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from volary.client.download import ScaledDelta
 from volary.codec.layout import Layout
 from volary.codec.sparse import apply_delta, encode_delta, encode_with_feedback
 from volary.trainer import accumulator as accumulator_module
@@ -101,3 +104,33 @@ def test_interruption_never_turns_the_model_into_work(error_type, expected_work)
     with pytest.raises(error_type), accumulator.collect_work(model, 0.9):
         raise error_type
     assert (accumulator.extract_residual() == expected_work).all()
+
+
+@settings(max_examples=40, derandomize=True, deadline=None, database=None)
+@given(
+    st.lists(st.tuples(st.booleans(), st.integers(0, 3), st.sampled_from([0, 1.5, 3])), min_size=1, max_size=6),
+    st.sampled_from([0, 10**6]),
+    st.sampled_from([("f2", 0.1), ("f4", 1e-4)]),
+)
+def test_lookahead_is_replaced_skips_state_tensors_and_is_never_work(steps, max_base_copy_size, precision):
+    layout, rng = Layout([("weight", (30, 20)), ("running_mean", (20,))]), np.random.default_rng(0)
+    dtype, tolerance = precision
+    flat, is_trained = np.zeros(layout.size, dtype), np.arange(layout.size) < 600
+    with mock.patch.object(accumulator_module, "MAX_BASE_COPY_SIZE", max_base_copy_size):
+        accumulator = WorkAccumulator(layout, ArrayParameters(layout.split(flat)))
+    model, work = rng.standard_normal(layout.size, np.float32), np.zeros(layout.size)
+    delta = encode_delta(layout, rng.standard_normal(layout.size), 400)
+    accumulator.load_model(model, ScaledDelta(delta, 2))
+    for is_training, delta_count, factor in steps:
+        if is_training:
+            work -= flat
+            flat[:600] += 0.25
+            work += flat
+        deltas = [encode_delta(layout, rng.standard_normal(layout.size), 400) for _ in range(delta_count)]
+        for delta in deltas:
+            apply_delta(layout, model, delta)
+        apply_delta(layout, change := np.zeros_like(model), delta)
+        assert accumulator.rebase_work(model, deltas, ScaledDelta(delta, factor))
+        np.testing.assert_allclose(flat, model + factor * change * is_trained + work, rtol=0, atol=tolerance)
+        assert accumulator.has_work() == work.any()
+    np.testing.assert_allclose(accumulator.extract_residual(), work, rtol=0, atol=1e-4 * work.any())

@@ -78,6 +78,7 @@ def run_step(inputs: StepInput, thread_count: int = 1, rule: Rule | None = None)
         seal=inputs.seal,
         delta_hash=compute_hash(output.delta),
         delta_size=len(output.delta),
+        lookahead=float(output.lookahead) or msgspec.UNSET,
     )
     return StepResult(encode_object(manifest), record, output.delta)
 

@@ -6,7 +6,7 @@ import threading
 from collections import Counter, deque
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from dataclasses import dataclass
-from typing import TypeAlias
+from typing import NamedTuple, TypeAlias
 
 import numpy as np
 
@@ -43,6 +43,19 @@ class Position:
     hash: str
 
 
+class ScaledDelta(NamedTuple):
+    delta: bytes
+    factor: float
+
+
+NO_LOOKAHEAD = ScaledDelta(b"", 0.0)
+
+
+def create_lookahead(manifest: Manifest, delta: bytes) -> ScaledDelta:
+    """Return the offset from the version of `manifest` to the point at which trainers work."""
+    return ScaledDelta(delta, manifest.lookahead) if manifest.lookahead else NO_LOOKAHEAD
+
+
 class LocalModel:
     """A flat model. With `position` None it is no version, but its chunks may still match a snapshot's.
 
@@ -54,6 +67,8 @@ class LocalModel:
         self.layout = Layout(genesis.tensor_shapes)
         self.values = np.zeros(self.layout.size, np.float32) if values is None else values
         self.position = position
+        self.lookahead: ScaledDelta | None = None
+        """Of `position`. None if it is unknown, since a snapshot or checkpoint holds no delta."""
         self.recent_deltas: list[bytes] | None = None
         """Set it to [] to record the deltas from then on. It becomes None above a quarter of the model's size."""
         self.on_version: Callable[[int, bytes | None], None] = lambda version, delta: None
@@ -65,20 +80,20 @@ class LocalModel:
             self.position = self.recent_deltas = None
             split_chunks(self.values)[index][:] = data
 
-    def advance_position(self, position: Position, delta: bytes) -> None:
+    def advance_position(self, position: Position, delta: bytes, lookahead: ScaledDelta) -> None:
         with self.lock:
             apply_delta(self.layout, self.values, delta)
-            self.position = position
+            self.lookahead, self.position = lookahead, position
             if self.recent_deltas is not None:
                 self.recent_deltas.append(delta)
                 if sum(map(len, self.recent_deltas)) > self.values.nbytes // 4:
                     self.recent_deltas = None
         self.on_version(position.version, delta)
 
-    def set_position(self, position: Position) -> None:
+    def set_position(self, position: Position, lookahead: ScaledDelta | None) -> None:
         """Record that the values are those of `position`."""
         with self.lock:
-            self.position = position
+            self.lookahead, self.position = lookahead, position
         self.on_version(position.version, None)
 
     def apply_rollback(self, position: Position, rollback: Rollback) -> None:
@@ -87,7 +102,7 @@ class LocalModel:
             raise IntegrityError(
                 f"version {position.version} does not have the parameters of version {rollback.version}"
             )
-        self.set_position(position)
+        self.set_position(position, NO_LOOKAHEAD)
 
 
 @dataclass(frozen=True, slots=True)
@@ -237,9 +252,9 @@ def _apply_version(model: LocalModel, position: Position, manifest: Manifest, de
     if manifest.rollback:
         model.apply_rollback(position, manifest.rollback)
     elif delta is None:
-        model.set_position(position)
+        model.set_position(position, None if manifest.lookahead else NO_LOOKAHEAD)
     else:
-        model.advance_position(position, delta)
+        model.advance_position(position, delta, create_lookahead(manifest, delta))
 
 
 async def _prefetch_blobs(blobs: Sequence[tuple[BlobKind, str, int]], fetch_blob: FetchBlob) -> AsyncGenerator[bytes]:

@@ -109,6 +109,8 @@ class Manifest(msgspec.Struct, frozen=True):
     seal: Seal | None = None
     delta_hash: Hash | None = None
     delta_size: int = 0
+    lookahead: float | msgspec.UnsetType = msgspec.UNSET
+    """Trainers work at this version plus `lookahead` times its delta. 0 is unset, and so is not encoded."""
 
     @property
     def rollback(self) -> Rollback | None:

@@ -1,17 +1,20 @@
 """Error feedback: the local work that no update has carried yet. No I/O.
 
-One vector holds `residual - base`, where `base` is the parameters as they were last loaded. Adding the current
-parameters gives residual plus new work, so a large model needs no copy of the base.
+One vector holds `residual - base`, where `base` is the parameters as they were last loaded, lookahead included. Adding
+the current parameters gives residual plus new work, so a large model needs no copy of the base.
 """
 
 import contextlib
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import TypeAlias
 
 import numpy as np
 from blake3 import blake3
+from numpy.typing import NDArray
 
+from volary.client.download import NO_LOOKAHEAD, ScaledDelta
 from volary.codec.layout import FloatArray, Layout
 from volary.codec.sparse import apply_delta, decode_sparse, encode_with_feedback
 from volary.protocol.errors import InputError
@@ -37,6 +40,9 @@ class UpdateDraft:
 Encoder: TypeAlias = Callable[[UpdateDraft], tuple[bytes, int]]
 """Returns the payload and its base version."""
 
+_SparseChange: TypeAlias = tuple[NDArray[np.intp], FloatArray]
+"""Flat indices within one tensor, and the values to add."""
+
 
 def encode_draft(draft: UpdateDraft) -> tuple[bytes, int]:
     return encode_with_feedback(draft.layout, draft.values), draft.base_version
@@ -53,6 +59,8 @@ class WorkAccumulator:
         """Of each tensor as it was loaded, smallest tensor first. None once work was detected."""
         self._has_base = False
         self._is_intact = True
+        self.lookahead = NO_LOOKAHEAD
+        """The offset that the parameters include."""
 
     @property
     def needs_deltas(self) -> bool:
@@ -72,7 +80,9 @@ class WorkAccumulator:
                 self._untrained_hashes = None
         return self.has_detected_work
 
-    def rebase_work(self, model: FloatArray, deltas: Sequence[bytes] | None) -> bool:
+    def rebase_work(
+        self, model: FloatArray, deltas: Sequence[bytes] | None, lookahead: ScaledDelta = NO_LOOKAHEAD
+    ) -> bool:
         """Add the change of the global model to the parameters, which keep their work. Return whether that was done."""
         if not (self._has_base and self._is_intact) or (self._base is None and deltas is None):
             return False
@@ -80,11 +90,13 @@ class WorkAccumulator:
         had_work, self._is_intact = self.has_work(), False
         with np.errstate(all="ignore"):
             if self._base is not None:
+                offsets = self._split_changes([(lookahead, 0.0)])
                 for name, model_tensor in self._layout.split(model).items():
-                    self._rebase_tensor(name, self._base[name], model_tensor)
+                    self._rebase_tensor(name, self._base[name], model_tensor, offsets[name])
             else:
-                for delta in deltas or ():
-                    self._add_delta(delta)
+                for name, changes in self._split_changes(self._list_changes(deltas or (), lookahead)).items():
+                    self._add_changes(name, changes)
+        self.lookahead = lookahead
         self._untrained_hashes = None if had_work else self._hash_parameters()
         self._is_intact = True
         return True
@@ -104,10 +116,12 @@ class WorkAccumulator:
             raise
         self._load_model(model, decay)
 
-    def load_model(self, model: FloatArray) -> None:
-        """Move the work in the parameters to the residual, and load `model` into them."""
+    def load_model(self, model: FloatArray, lookahead: ScaledDelta = NO_LOOKAHEAD) -> None:
+        """Move the work in the parameters to the residual, and load `model` plus `lookahead` into them."""
         self._add_parameters()
         self._load_model(model, 1.0)
+        if lookahead is not NO_LOOKAHEAD:
+            self.rebase_work(model, (), lookahead)
 
     def discard_work(self) -> None:
         """Forget the residual and the work in the parameters. The next call loads a model."""
@@ -145,30 +159,61 @@ class WorkAccumulator:
             tensor -= (loaded := self._parameters.read_tensor(name))
             if self._base is not None:
                 self._base[name][...] = loaded
+        if model is not None:
+            self.lookahead = NO_LOOKAHEAD
         self._untrained_hashes = self._hash_parameters()
         self._has_base = self._is_intact = True
 
-    def _rebase_tensor(self, name: str, base: FloatArray, model_tensor: FloatArray) -> None:
+    def _rebase_tensor(
+        self, name: str, base: FloatArray, model_tensor: FloatArray, offsets: Sequence[_SparseChange]
+    ) -> None:
         current = self._parameters.read_tensor(name)
         work = current - base
         self._tensors[name] += current
-        self._parameters.write_tensor(name, np.add(model_tensor, work, out=base))
+        np.add(model_tensor, work, out=base)
+        for indices, values in offsets:
+            base.put(indices, base.take(indices) + values)
+        self._parameters.write_tensor(name, base)
         self._tensors[name] -= (loaded := self._parameters.read_tensor(name))
         np.subtract(loaded, work, out=base)
 
-    def _add_delta(self, delta: bytes) -> None:
-        indices, values = decode_sparse(self._layout, delta)
-        bounds = np.searchsorted(indices, np.array(self._layout.offsets, indices.dtype))
-        for (name, tensor), offset, start, stop in zip(
-            self._tensors.items(), self._layout.offsets, bounds, bounds[1:], strict=False
-        ):
-            if start < stop:
-                changed = np.subtract(indices[start:stop], offset, dtype=np.intp)
-                current = self._parameters.read_tensor(name)
-                previous = current.take(changed)
-                current.put(changed, previous + values[start:stop])
-                self._parameters.write_tensor(name, current)
-                tensor.put(changed, tensor.take(changed) + previous - self._parameters.read_tensor(name).take(changed))
+    def _list_changes(self, deltas: Sequence[bytes], lookahead: ScaledDelta) -> list[tuple[ScaledDelta, float]]:
+        """Return the argument of `_split_changes` that applies `deltas` and replaces the current lookahead."""
+        counts = Counter(deltas)
+        factors: defaultdict[bytes, float] = defaultdict(float, counts)
+        factors[self.lookahead.delta] -= self.lookahead.factor
+        factors[lookahead.delta] += lookahead.factor
+        return [(ScaledDelta(delta, factor), counts[delta]) for delta, factor in factors.items()]
+
+    def _split_changes(self, deltas: Sequence[tuple[ScaledDelta, float]]) -> dict[str, list[_SparseChange]]:
+        """Decode `deltas` by tensor. Each comes with a second factor, which applies to the state tensors."""
+        layout = self._layout
+        changes: dict[str, list[_SparseChange]] = {name: [] for name in layout.names}
+        for (delta, trained_factor), state_factor in deltas:
+            indices, values = decode_sparse(layout, delta)
+            bounds = np.searchsorted(indices, np.array(layout.offsets, indices.dtype))
+            factors = np.where(layout.is_state, state_factor, trained_factor).astype(np.float32)
+            for index in np.flatnonzero((np.diff(bounds) > 0) & (factors != 0)):
+                part = slice(bounds[index], bounds[index + 1])
+                tensor_indices = np.subtract(indices[part], layout.offsets[index], dtype=np.intp)
+                changes[layout.names[index]].append((tensor_indices, values[part] * factors[index]))
+        return changes
+
+    def _add_changes(self, name: str, changes: Sequence[_SparseChange]) -> None:
+        if not changes:
+            return
+        tensor, current = self._tensors[name], self._parameters.read_tensor(name)
+
+        def replace_values(indices: NDArray[np.intp], values: FloatArray) -> None:
+            tensor.put(indices, tensor.take(indices) + current.take(indices) - values)
+            current.put(indices, values)
+
+        for indices, values in changes:
+            replace_values(indices, current.take(indices) + values)
+        self._parameters.write_tensor(name, current)
+        if not np.may_share_memory(current, rounded := self._parameters.read_tensor(name)):
+            for indices, _ in changes:
+                replace_values(indices, rounded.take(indices))
 
     def _hash_parameters(self) -> dict[str, bytes]:
         names = sorted(self._tensors, key=lambda name: self._tensors[name].size)

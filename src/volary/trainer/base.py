@@ -6,7 +6,7 @@ from collections import deque
 from collections.abc import Callable
 from typing import NamedTuple, Protocol
 
-from volary.client.download import Position
+from volary.client.download import NO_LOOKAHEAD, Position, ScaledDelta
 from volary.codec.layout import FloatArray, Layout
 from volary.protocol.errors import InputError, VolaryError
 from volary.protocol.messages import Outcome
@@ -30,6 +30,7 @@ class ModelCopy(Protocol):
     layout: Layout
     values: FloatArray
     position: Position | None
+    lookahead: ScaledDelta | None
     recent_deltas: list[bytes] | None
     lock: threading.Lock
 
@@ -55,8 +56,9 @@ class BaseTrainer(ABC):
     def synchronize(self, discard_work: bool = False) -> int:
         """Move the parameters, with their unsubmitted work, onto the newest downloaded version; return its number.
 
-        Call it before every batch: it costs microseconds unless there is a new version. The first call waits for the
-        download, and later calls wait only if the download is more than S/2 versions behind the head.
+        The parameters also receive the version's lookahead, a multiple of its delta that never counts as work.
+        Call it before every batch: it costs microseconds except after a new version or a submit. The first call waits
+        for the download, and later calls wait only if the download is more than S/2 versions behind the head.
         After a restart, the first call accepts the last process's version if the head takes over 5 s to download.
         `discard_work` drops the unsubmitted work and the residual, which leaves exactly the global model.
         """
@@ -65,7 +67,8 @@ class BaseTrainer(ABC):
             self._accumulator.discard_work()
             self._version, self._has_deferred_work = None, False
             return self._load_version(status.head_version)
-        return self._load_version(self._select_first_version(status.head_version) if self._version is None else 0)
+        min_version = self._select_first_version(status.head_version) if self._version is None else 0
+        return self._load_version(min_version, has_lookahead=True)
 
     def should_submit(self) -> bool:
         """Return whether to submit now, however little work there is. Cheap enough to call after every batch.
@@ -165,7 +168,7 @@ class BaseTrainer(ABC):
         self._base_version = 0
         self._has_deferred_work = False
 
-    def _load_version(self, min_version: int, is_exact: bool = False) -> int:
+    def _load_version(self, min_version: int, is_exact: bool = False, has_lookahead: bool = False) -> int:
         """Wait for a model of at least `min_version` that is at most S/2 behind the head, and rebase onto it.
 
         With `is_exact`, or if the deltas since the last call are gone, the work moves to the residual instead.
@@ -177,20 +180,28 @@ class BaseTrainer(ABC):
             status, position = self._get_status(), model.position
             max_lag = max(1, status.max_staleness // 2)
             required_version = max(min_version, status.head_version - max_lag, status.rollback_version)
-            return position is not None and position.version >= required_version
+            if position is None or position.version < required_version:
+                return False
+            # `_select_first_version` has decided how long the first call waits for the lookahead.
+            return not has_lookahead or model.lookahead is not None or self._version in (None, position.version)
+
+        def get_lookahead() -> ScaledDelta:
+            return (model.lookahead or NO_LOOKAHEAD) if has_lookahead else NO_LOOKAHEAD
 
         while True:
             self._wait_until(is_model_usable)
             rollback_version = self._get_status().rollback_version
             is_exact |= rollback_version > self._rollback_version
-            if not is_exact and (position := model.position) is not None and position.version == self._version:
+            is_loaded = not is_exact and get_lookahead() is self._accumulator.lookahead
+            if is_loaded and (position := model.position) is not None and position.version == self._version:
                 return position.version
             with model.lock:
                 if model.position is not None and model.position.version >= max(min_version, rollback_version):
                     if rollback_version > self._rollback_version:
                         self._discard_undone_work(rollback_version)
-                    if is_exact or not self._accumulator.rebase_work(model.values, model.recent_deltas):
-                        self._accumulator.load_model(model.values)
+                    lookahead = get_lookahead()
+                    if is_exact or not self._accumulator.rebase_work(model.values, model.recent_deltas, lookahead):
+                        self._accumulator.load_model(model.values, lookahead)
                     self._record_version(model.position.version)
                     return model.position.version
 

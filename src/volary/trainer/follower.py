@@ -6,11 +6,12 @@ import functools
 import logging
 import time
 
-from volary.client.download import LocalModel, find_undoing_rollback, follow_route, plan_route
+from volary.client.download import LocalModel, create_lookahead, find_undoing_rollback, follow_route, plan_route
 from volary.client.progress import show_progress
 from volary.client.relay import Relay
 from volary.client.store_client import POLL_SECONDS, VerifiedHead
 from volary.protocol.blobs import BlobKind
+from volary.protocol.chain import Manifest
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError, VolaryError
 from volary.protocol.roster import Parameters
 from volary.retry import add_jitter
@@ -149,16 +150,27 @@ class ModelFollower:
             self._checkpoint_time, self._has_unsaved_changes = time.monotonic(), False
 
     def _is_behind(self) -> bool:
-        return self._model.position is None or self._model.position.hash != self._shared.head.head.hash
+        position = self._model.position
+        return position is None or position.hash != self._shared.head.head.hash or self._model.lookahead is None
 
     async def _advance_model(self) -> None:
         try:
             await self._restore_from_history(head := self._shared.head)
             if self._model.position is None or self._model.position.hash != head.head.hash:
                 await self._download_head(head)
+            if self._model.lookahead is None:
+                await self._download_lookahead(head.manifest)
             await self._delete_expired_history()
         except RefusalError as error:
             raise _convert_missing_blob(error) from error
+
+    async def _download_lookahead(self, manifest: Manifest) -> None:
+        """The model is at the version of `manifest`."""
+        delta = b""
+        if manifest.lookahead and manifest.delta_hash and manifest.delta_size:
+            delta = await self._fetch_blob(BlobKind.DELTA, manifest.delta_hash, manifest.delta_size)
+        self._model.lookahead = create_lookahead(manifest, delta)
+        self._shared.notify_change()
 
     async def _restore_from_history(self, head: VerifiedHead) -> None:
         if self._history is None or self._model.position is None:

@@ -177,9 +177,11 @@ class Trainer(BaseTrainer):
         model, resume_version = self._session.model, self._session.shared.directory.resume_version
 
         def has_head() -> bool:
-            return (position := model.position) is not None and position.version >= head_version
+            position = model.position
+            return position is not None and position.version >= head_version and model.lookahead is not None
 
-        if resume_version is None or self._wait_until(has_head, RESUME_TIMEOUT_SECONDS):
+        timeout = None if resume_version is None else RESUME_TIMEOUT_SECONDS
+        if self._wait_until(has_head, timeout) or resume_version is None:
             return head_version
         return min(resume_version, head_version)
 

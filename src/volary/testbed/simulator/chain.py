@@ -3,11 +3,12 @@
 import pkgutil
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from typing import TypeAlias
+from typing import NamedTuple, TypeAlias
 
 import numpy as np
 
 from volary.aggregation.step import RULE_VERSION, StepInput, StepResult
+from volary.client.download import NO_LOOKAHEAD, ScaledDelta, create_lookahead
 from volary.codec.layout import FloatArray, Layout
 from volary.codec.sparse import apply_delta
 from volary.protocol.chain import Manifest, Seal, VersionRecord
@@ -24,6 +25,12 @@ StepFunction: TypeAlias = Callable[[StepInput], StepResult]
 class BufferedUpdate:
     entry: BufferEntry
     payload: bytes
+
+
+class CommittedVersion(NamedTuple):
+    record: VersionRecord
+    delta: bytes
+    lookahead: ScaledDelta = NO_LOOKAHEAD
 
 
 class SimulatedChain:
@@ -48,10 +55,7 @@ class SimulatedChain:
         self._record, self._delta = VersionRecord(), b""
         self._manifest = Manifest(0, None, compute_hash(b""), compute_hash(encode_object(self._record)))
 
-    def commit_version(
-        self, version: int, seal_time: float, updates: Sequence[BufferedUpdate]
-    ) -> tuple[VersionRecord, bytes]:
-        """Return the record and the delta."""
+    def commit_version(self, version: int, seal_time: float, updates: Sequence[BufferedUpdate]) -> CommittedVersion:
         inputs = StepInput(
             layout=self._layout,
             parent_hash=compute_hash(encode_object(self._manifest)),
@@ -68,7 +72,7 @@ class SimulatedChain:
         apply_delta(self._layout, self._model, result.delta)
         self._manifest = decode_object(result.manifest, Manifest)
         self._record = decode_object(result.record, VersionRecord)
-        return self._record, result.delta
+        return CommittedVersion(self._record, result.delta, create_lookahead(self._manifest, result.delta))
 
     def _create_seal(self, version: int, seal_time: float) -> Seal:
         parameters = self.roster.parameters

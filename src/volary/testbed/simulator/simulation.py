@@ -15,7 +15,7 @@ from volary.protocol.chain import VersionRecord
 from volary.testbed.models import create_model
 from volary.testbed.simulator.attackers import SimulatedAttackers
 from volary.testbed.simulator.central import evaluate_central_model
-from volary.testbed.simulator.chain import BufferedUpdate, SimulatedChain, StepFunction
+from volary.testbed.simulator.chain import BufferedUpdate, CommittedVersion, SimulatedChain, StepFunction
 from volary.testbed.simulator.clock import VirtualClock
 from volary.testbed.simulator.results import WINDOWS, Checkpoint, CheckpointEvaluator, SimulationResult
 from volary.testbed.simulator.schedule import build_schedule
@@ -101,18 +101,16 @@ class _Simulation:
             self._add_checkpoint()
         return self._curve
 
-    def _commit_version(
-        self, version: int, seal_time: float, updates: Sequence[BufferedUpdate]
-    ) -> tuple[VersionRecord, bytes]:
+    def _commit_version(self, version: int, seal_time: float, updates: Sequence[BufferedUpdate]) -> CommittedVersion:
         progress = seal_time / self._settings.duration_seconds
         updates = self._attackers.poison_buffer(updates, version - 1, self._head_values, progress)
-        record, delta = self._chain.commit_version(version, seal_time, updates)
-        self.log.add_record(record)
-        self._attackers.observe_weights(_collect_weights(record))
+        committed = self._chain.commit_version(version, seal_time, updates)
+        self.log.add_record(committed.record)
+        self._attackers.observe_weights(_collect_weights(committed.record))
         previous_time, self._version, self._seal_time = self._seal_time, version, seal_time
         if _is_checkpoint_due(self._settings, previous_time, seal_time):
             self._add_checkpoint()
-        return record, delta
+        return committed
 
     def _add_checkpoint(self) -> None:
         self._model.write_values(self._head_values)

@@ -9,7 +9,7 @@ from typing import TypeAlias
 
 import numpy as np
 
-from volary.client.download import Position
+from volary.client.download import NO_LOOKAHEAD, Position, ScaledDelta
 from volary.codec.layout import FloatArray, Layout
 from volary.codec.sparse import apply_delta
 from volary.protocol.admission import get_rejection_reason
@@ -18,7 +18,7 @@ from volary.protocol.messages import Outcome, UpdateState
 from volary.protocol.roster import Roster
 from volary.protocol.update import BufferEntry
 from volary.store.commit.pacing import ArrivalForecast
-from volary.testbed.simulator.chain import BufferedUpdate
+from volary.testbed.simulator.chain import BufferedUpdate, CommittedVersion
 from volary.testbed.simulator.clock import VirtualClock, VirtualCondition
 from volary.trainer.base import StoreStatus
 from volary.trainer.sender import RESTORED_REJECTIONS
@@ -27,8 +27,8 @@ from volary.trainer.starvation import compute_max_delay
 POLL_SECONDS = 0.1
 STEP_SECONDS = 1.0
 
-CommitFunction: TypeAlias = Callable[[int, float, Sequence[BufferedUpdate]], tuple[VersionRecord, bytes]]
-"""(version, seal time, buffer) -> (record, delta)."""
+CommitFunction: TypeAlias = Callable[[int, float, Sequence[BufferedUpdate]], CommittedVersion]
+"""Receives the version, the seal time and the buffer."""
 
 
 @dataclass
@@ -37,6 +37,7 @@ class SimulatedModelCopy:
     values: FloatArray
     """Shared by the trainers that have equal transfer times."""
     position: Position | None
+    lookahead: ScaledDelta | None = NO_LOOKAHEAD
     recent_deltas: list[bytes] | None = None
     lock: threading.Lock = field(default_factory=threading.Lock)
 
@@ -102,9 +103,9 @@ class SimulatedStore:
             for connection in self._connections.values():
                 connection.status = connection.status._replace(is_work_requested=False)
             self._clock.sleep(STEP_SECONDS)
-            record, delta = commit_version(self._sealed_version, seal_time, updates)
+            record, delta, lookahead = commit_version(self._sealed_version, seal_time, updates)
             self._report_outcomes(updates, record)
-            self._publish_version(delta)
+            self._publish_version(delta, lookahead)
 
     def _wait_for_buffer(self) -> None:
         buffer_size, commit_time = self._roster.parameters.buffer_size, self._clock.now
@@ -138,18 +139,20 @@ class SimulatedStore:
             if reason in RESTORED_REJECTIONS:
                 connection.unmerged_payloads.append(update.payload)
 
-    def _publish_version(self, delta: bytes) -> None:
+    def _publish_version(self, delta: bytes, lookahead: ScaledDelta) -> None:
         position = Position(0, self._sealed_version, "")
         for transfer_seconds, link in self._links.items():
-            self._clock.call_later(transfer_seconds, partial(self._deliver_delta, link, position, delta))
+            self._clock.call_later(transfer_seconds, partial(self._deliver_delta, link, position, delta, lookahead))
         for connection in self._connections.values():
             connection.status = connection.status._replace(head_version=position.version)
             connection.condition.notify_change()
 
-    def _deliver_delta(self, link: Sequence[Connection], position: Position, delta: bytes) -> None:
+    def _deliver_delta(
+        self, link: Sequence[Connection], position: Position, delta: bytes, lookahead: ScaledDelta
+    ) -> None:
         apply_delta(self._layout, link[0].model.values, delta)
         for connection in link:
-            connection.model.position = position
+            connection.model.position, connection.model.lookahead = position, lookahead
             if connection.model.recent_deltas is not None:
                 connection.model.recent_deltas.append(delta)
             connection.condition.notify_change()
