@@ -11,10 +11,11 @@ from volary.aggregation.default_rule import DefaultRule
 from volary.aggregation.interface import Rule, RuleInput, RuleOutput
 from volary.aggregation.kernels import UpdateBatch
 from volary.codec.layout import Layout
+from volary.codec.sparse import count_entries
 from volary.protocol.admission import get_sealed_rejection_reason
 from volary.protocol.chain import Manifest, MergedUpdate, RejectedUpdate, Seal, VersionRecord, encode_rollback_delta
 from volary.protocol.encoding import Buffer, compute_hash, encode_object
-from volary.protocol.errors import InputError, Reason
+from volary.protocol.errors import InputError, Reason, RefusalError
 from volary.protocol.roster import Role, Roster
 from volary.protocol.update import BufferEntry
 
@@ -115,9 +116,18 @@ def _apply_rule(inputs: StepInput, rule: Rule, entries: Sequence[BufferEntry], b
         roster_trainers=list(inputs.roster.select_members(Role.TRAINER)),
         state=inputs.parent_record.rule_state,
         record_counts=inputs.roster.get_record_counts(),
-        parent_delta=inputs.parent_delta,
+        parent_delta=_read_parent_delta(inputs),
     )
     return rule.aggregate_updates(rule_input)
+
+
+def _read_parent_delta(inputs: StepInput) -> bytes:
+    """Only a wrong version has a malformed delta. An audit must still be able to recompute its child."""
+    try:
+        count_entries(inputs.layout, inputs.parent_delta)
+    except RefusalError:
+        return b""
+    return inputs.parent_delta
 
 
 def _create_record(

@@ -65,7 +65,7 @@ async def fetch_manifest(client: StoreClient, version: int) -> Manifest:
 
 
 async def recompute_manifest(client: StoreClient, manifest: Manifest, thread_count: int = 4) -> bytes:
-    """Raise RefusalError `not_retained` if a payload is deleted, or this release lacks the rule's version."""
+    """Raise RefusalError `not_retained` if an input is deleted, or this release lacks the rule's version."""
     seal = manifest.seal
     if seal is None or manifest.parent is None:
         raise IntegrityError(f"version {manifest.version} has no seal or no parent")
@@ -77,8 +77,9 @@ async def recompute_manifest(client: StoreClient, manifest: Manifest, thread_cou
         try:
             return await read_remote_blobs(client, kind, names)
         except RefusalError as error:
-            if kind is BlobKind.UPDATE and error.reason is Reason.NOT_FOUND:
-                raise RefusalError(Reason.NOT_RETAINED, "the store no longer has every payload") from error
+            if kind is not BlobKind.CHAIN and error.reason is Reason.NOT_FOUND:
+                description = "every payload" if kind is BlobKind.UPDATE else "the parent's delta"
+                raise RefusalError(Reason.NOT_RETAINED, f"the store no longer has {description}") from error
             raise
 
     record = decode_object(await client.get_blob(BlobKind.CHAIN, manifest.record_hash), VersionRecord)

@@ -47,8 +47,17 @@ async def compute_version(buffer: SealedBuffer, read_blobs: BlobReader, thread_c
         entries=buffer.entries,
         payloads={name: payload for name, (_, payload) in updates.items()},
         record_salt=compute_hash(encode_object([parent_record.salt or "", headers])),
+        parent_delta=await _read_parent_delta(parent, read_blobs) if update_ids else b"",
     )
     return await asyncio.to_thread(run_step, inputs, thread_count)
+
+
+async def _read_parent_delta(parent: Manifest, read_blobs: BlobReader) -> bytes:
+    """Return b"" for version 0, a rollback and a version of another rule version."""
+    if parent.seal is None or parent.seal.rule_version != RULE_VERSION or parent.rollback or not parent.delta_size:
+        return b""
+    (delta,) = await read_blobs(BlobKind.DELTA, [parent.delta_hash or ""])
+    return bytes(delta)
 
 
 def _check_entries(buffer: SealedBuffer, headers: dict[str, UpdateHeader]) -> None:

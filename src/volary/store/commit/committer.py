@@ -26,8 +26,8 @@ from volary.store.commit.step_process import StepProcess
 from volary.store.ledger.transactions import Ledger
 from volary.store.submit.payload_repair import PayloadRepair
 
-_MAX_STEP_ATTEMPTS = 4
-"""An attempt can find corrupt blobs in each of the step's three rounds of reads."""
+_MAX_STEP_ATTEMPTS = 5
+"""An attempt can find corrupt blobs in each of the step's four rounds of reads."""
 
 logger = logging.getLogger(__name__)
 
@@ -110,12 +110,13 @@ class Committer:
                 self._computed = (buffer, response.result)
                 return response.result
             for kind, name in response.missing_blobs:
-                if kind is BlobKind.CHAIN:
-                    # The step process reads no packs.
-                    await self._blobs.store_locally(Blob(kind, name, memoryview(await self._read_chain_blob(name))))
-                else:
+                if kind is BlobKind.UPDATE:
                     # A local read drops a corrupt payload from the index, and the next attempt fetches it.
                     await self._blobs.read_locally(kind, name)
+                else:
+                    # The step process reads neither packs nor the cache of deltas.
+                    data = await self._blobs.read_blob(kind, name)
+                    await self._blobs.store_locally(Blob(kind, name, memoryview(data)))
         raise UnavailableError(f"the inputs of version {buffer.seal.version} cannot be kept on the local disk")
 
     async def _read_chain_blob(self, name: str) -> bytes:

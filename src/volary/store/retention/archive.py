@@ -92,8 +92,12 @@ class Archive:
         return missing_versions
 
     async def repair_deltas(self) -> None:
-        names = self._chain.collect_delta_hashes(self.get_plan().list_delta_ranges())
+        """A delta that only audits need may be gone from every replica, which is no error."""
+        plan = self.get_plan()
+        names = self._chain.collect_delta_hashes(plan.list_delta_ranges())
         await self._blobs.repair_blobs(BlobKind.DELTA, names)
+        if parent_names := self._chain.collect_delta_hashes([plan.get_parent_range()]) - names:
+            await self._blobs.fetch_missing(BlobKind.DELTA, parent_names)
 
     async def apply_retention(self) -> None:
         """A failed repair is raised last: after a full disk, the deletions make room."""

@@ -35,6 +35,7 @@ class ArchiveCollector:
             expired_versions = {version for version in expired_versions if not first <= version <= last}
             expired_deltas -= self._chain.collect_delta_hashes([(max(first, last - len(local_deltas)) + 1, last)])
         await snapshots.delete_snapshots(expired_versions)
+        expired_deltas -= self._chain.collect_delta_hashes([plan.get_parent_range()])
         await self._delete_deltas(expired_deltas, plan.head_version)
         # Until then, a chunk that no snapshot names may belong to a copy in progress or to a damaged description.
         if snapshots.by_version.keys() >= set(plan.list_snapshot_versions()):

@@ -51,3 +51,7 @@ class RetentionPlan:
 
     def list_delta_ranges(self) -> list[VersionRange]:
         return [(first + 1, last) for first, last in self.list_version_ranges()]
+
+    def get_parent_range(self) -> VersionRange:
+        """Return the parents of the versions that an audit can recompute. Their deltas are inputs of those steps."""
+        return max(1, self.head_version - self.config.update_versions), self.head_version
