@@ -17,6 +17,7 @@ from volary.store.api.updates import UpdateApi
 from volary.store.api.verifications import VerificationApi
 from volary.store.commit.rollbacks import Rollbacks
 from volary.store.dashboard import add_dashboard_routes
+from volary.store.latency import select_slow_replicas
 from volary.store.metrics import Metrics
 from volary.store.replica import Replica
 
@@ -46,6 +47,7 @@ def _create_route_groups(replica: Replica, metrics: Metrics) -> list[RouteGroup]
             signer=replica.signer,
             contacts=replica.contacts,
             metrics=metrics,
+            is_slow=lambda: replica.member_id in select_slow_replicas(replica.list_replica_health()),
             bank_submits_per_second=replica.config.bank_submits_per_second,
         ),
         HeadApi(

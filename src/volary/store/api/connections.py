@@ -15,9 +15,9 @@ from collections.abc import AsyncIterator, Callable
 
 from volary.concurrency import cancel_tasks
 from volary.identity.certificates import Identity
-from volary.protocol.errors import InputError
 from volary.protocol.roster import Role
 from volary.store.api.fair_queue import FairQueue, measure_step_seconds
+from volary.store.api.listener import accept_connections
 from volary.store.api.metered_socket import MAX_READ_SIZE, MIN_READ_SIZE, MeteredSocket
 from volary.store.ledger.membership import Membership
 
@@ -37,7 +37,6 @@ _MEMBER_HANDSHAKE_CPU_SHARE = 0.5
 _HANDSHAKE_BURST_SECONDS = 1.0
 _NORMAL_HANDSHAKE_SECONDS = 1.0
 _MAX_UNSENT_BYTES = 128 * 1024
-_LISTEN_BACKLOG = 4096
 _TCP_ESTABLISHED = b"\x01"
 """`tcpi_state`, the first field of Linux's `struct tcp_info`."""
 
@@ -65,15 +64,9 @@ class Connections:
     async def listen(self, create_handler: Callable[[], asyncio.Protocol], host: str, port: int) -> AsyncIterator[None]:
         """`create_handler` returns the HTTP protocol of one connection. All are closed when the block ends."""
         try:
-            server = await asyncio.get_running_loop().create_server(
-                lambda: Connection(self, create_handler).socket, host, port, backlog=_LISTEN_BACKLOG
-            )
-        except OSError as error:
-            raise InputError(f"cannot listen on {host}:{port}: {error}") from error
-        try:
-            yield
+            async with accept_connections(lambda: Connection(self, create_handler).socket, host, port):
+                yield
         finally:
-            server.close()
             for connection in self._list_connections():
                 connection.abort()
             await cancel_tasks(self.handshakes)

@@ -11,6 +11,7 @@ from volary.identity.certificates import Identity
 from volary.identity.signatures import Signer
 from volary.protocol.attribution import get_attribution_scope
 from volary.protocol.encoding import Hash
+from volary.protocol.errors import Reason, RefusalError, UnavailableError
 from volary.protocol.messages import (
     MAX_WARM_UP_BYTES,
     SubmitQuery,
@@ -49,6 +50,7 @@ class UpdateApi:
     signer: Signer
     metrics: Metrics
     contacts: Contacts
+    is_slow: Callable[[], bool]
     bank_submits_per_second: int
     _submit_limiter: RateLimiter = field(default_factory=lambda: RateLimiter("submits"), init=False)
 
@@ -80,7 +82,13 @@ class UpdateApi:
             return payload
 
         header = UpdateHeader(trainer, query.sequence, query.base_version, query.payload_hash, query.nonce)
-        acknowledgement = await self.submissions.submit_update(update_id, header, query, receive_payload)
+        try:
+            acknowledgement = await self.submissions.submit_update(update_id, header, query, receive_payload)
+        except RefusalError as error:
+            # A client waits at a busy replica, which is right only if the others are no faster.
+            if error.reason is Reason.RATE_LIMITED and self.is_slow():
+                raise UnavailableError(f"this replica is slower than the others: {error.message}") from error
+            raise
         if receive_time is not None:
             self.metrics.acknowledgement_seconds.observe(time.monotonic() - receive_time)
         return create_json_response(self.signer.sign(acknowledgement))
