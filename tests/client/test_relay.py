@@ -22,6 +22,7 @@ from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import CHUNK_VALUE_COUNT, rank_candidates
 from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
+from volary.trainer.delta_cache import DeltaCache
 
 CHUNK_SIZE = 4 * CHUNK_VALUE_COUNT
 COMPRESSED_CHUNK_SIZE = len(compress_chunk(np.random.default_rng(0).standard_normal(CHUNK_VALUE_COUNT, "f4").tobytes()))
@@ -88,6 +89,14 @@ async def test_chunk_that_a_lower_ranked_trainer_downloads_is_shared(bank, is_in
     await bank.fetch_chunk(name, bank.urls)
     await download
     assert bank.count_downloaded_chunks() == 1
+
+
+async def test_delta_on_the_disk_of_a_peer_is_not_downloaded(bank, tmp_path):
+    name = compute_hash(data := b"absent from the store")
+    first, _, last = (bank.relays[url] for url in rank_candidates(bank.urls, name))
+    last.cache.saved_deltas, first.is_catching_up = DeltaCache(tmp_path / "deltas"), True
+    last.cache.saved_deltas.save_delta(name, data)
+    assert await first.fetch_blob(BlobKind.DELTA, name, len(data)) == data
 
 
 async def test_slow_link_is_not_a_relay_failure(bank, monkeypatch):

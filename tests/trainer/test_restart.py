@@ -98,7 +98,7 @@ def test_restarted_trainer_resumes_behind_the_head_unless_its_directory_is_old(c
 
 def test_crash_during_a_catch_up_resumes_at_no_lower_version(cluster, monkeypatch, tmp_path):
     monkeypatch.setattr("volary.trainer.trainer.RESUME_TIMEOUT_SECONDS", 0)
-    monkeypatch.setattr("volary.trainer.follower._CATCH_UP_SECONDS", 0)
+    monkeypatch.setattr("volary.trainer.follower._SHORT_ROUTE_SECONDS", 0)
     with RecordedTrainer(cluster, 1) as trainer:
         trainer.synchronize()
     withheld_name = cluster.call(cluster.commit_versions(2)).manifest.delta_hash

@@ -7,6 +7,7 @@ import time
 from collections import OrderedDict
 from collections.abc import AsyncIterator
 from dataclasses import dataclass
+from typing import Protocol
 
 import msgspec
 from aiohttp import web
@@ -43,6 +44,13 @@ class _Download:
     abandon_timer: asyncio.TimerHandle | None = None
 
 
+class SavedDeltas(Protocol):
+    names: set[str]
+
+    def load_delta(self, name: str) -> bytes | None:
+        """Block, and return the verified delta or None."""
+
+
 class BlobCache:
     """Downloads each blob from the store once, however many callers wait, and keeps the most recently used."""
 
@@ -51,13 +59,15 @@ class BlobCache:
         self.size = 0
         self.bytes_per_second = float("inf")
         """The throughput of the last large download."""
+        self.saved_deltas: SavedDeltas | None = None
+        """Those on this trainer's disk, which outlast a restart."""
         self._client = client
         self._blobs: OrderedDict[tuple[BlobKind, str], bytes] = OrderedDict()
         self._downloads: dict[tuple[BlobKind, str], _Download] = {}
 
     def has_blob(self, kind: BlobKind, name: str) -> bool:
         """Return whether the blob is cached or its download is in progress."""
-        return (kind, name) in self._blobs or (kind, name) in self._downloads
+        return (kind, name) in self._blobs or (kind, name) in self._downloads or self._is_saved(kind, name)
 
     async def get_blob(self, kind: BlobKind, name: str, timeout: float | None = None) -> bytes:
         """After `timeout` raise RefusalError(`rate_limited`) with the bytes received; the download continues."""
@@ -84,6 +94,9 @@ class BlobCache:
     async def aclose(self) -> None:
         await cancel_tasks(download.task for download in self._downloads.values())
 
+    def _is_saved(self, kind: BlobKind, name: str) -> bool:
+        return kind is BlobKind.DELTA and self.saved_deltas is not None and name in self.saved_deltas.names
+
     def _start_download(self, kind: BlobKind, name: str) -> _Download:
         def remove_download(task: asyncio.Task[bytes]) -> None:
             del self._downloads[kind, name]
@@ -96,8 +109,10 @@ class BlobCache:
         return self._downloads.setdefault((kind, name), _Download(task, received))
 
     async def _download_blob(self, kind: BlobKind, name: str, received: bytearray) -> bytes:
-        start_time = time.monotonic()
-        data = await self._client.get_blob(kind, name, received)
+        start_time, data = time.monotonic(), None
+        if self.saved_deltas is not None and self._is_saved(kind, name):
+            data = await asyncio.to_thread(self.saved_deltas.load_delta, name)
+        data = data or await self._client.get_blob(kind, name, received)
         if len(received) >= _MIN_RATE_SAMPLE_SIZE:
             self.bytes_per_second = len(received) / max(time.monotonic() - start_time, 1e-3)
         self._blobs[kind, name] = data

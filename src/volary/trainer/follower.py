@@ -26,8 +26,10 @@ logger = logging.getLogger(__name__)
 ROSTER_CONFIRMATION_SECONDS = 600.0
 
 _STARVATION_HEAD_AGE_SECONDS = 8.0
-_CATCH_UP_SECONDS = 30.0
-"""A route longer than this at `downlink_bytes_per_second` is a catch-up. No single delta is."""
+_CATCH_UP_SECONDS = 15.0
+"""A route of several blobs that takes longer than this at `downlink_bytes_per_second` is a catch-up."""
+_SHORT_ROUTE_SECONDS = 5.0
+"""A shorter route saves `max_model_version` once, not before every version."""
 _POLL_RESPONSE_SIZE = 2200
 _MAX_POLL_INTERVAL_SECONDS = 10.0
 _MIN_HISTORY_SECONDS = 40.0
@@ -51,20 +53,25 @@ async def follow_head(shared: SharedState, follower: "ModelFollower") -> None:
         update_id = update.update_id if update else None
         return await shared.client.poll_head(head.head.version, timeout, head.response.is_starving, update_id)
 
+    def is_download_current() -> bool:
+        return not shared.is_model_requested or follower.model_version >= shared.head.head.version - 1
+
     while True:
         head = await shared.call_store("poll", poll_head)
         if head.head != shared.head.head:
             change_time = time.monotonic()
-            await shared.save_record()
+            next_version = min(follower.model_version + 1, head.head.version)
+            await shared.save_record(max_model_version=follower.raise_max_version(next_version))
             shared.emit_event(ReadEvent(head.head.version, head.head.hash, head.head.epoch))
         shared.head = head
         shared.notify_change()
-        if follower.is_catching_up:
-            await asyncio.sleep(_compute_poll_interval(head.response.parameters))
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_compute_poll_interval(head.response.parameters)):
+                await shared.wait_until(is_download_current)
 
 
 def _compute_poll_interval(parameters: Parameters) -> float:
-    """Return the interval at which a bank's polls take a tenth of `downlink_bytes_per_second`."""
+    """Return the interval at which a bank polls while it is behind: a tenth of `downlink_bytes_per_second`."""
     polled_size = parameters.max_trainers_per_bank * _POLL_RESPONSE_SIZE
     return min(10 * polled_size / parameters.downlink_bytes_per_second, _MAX_POLL_INTERVAL_SECONDS)
 
@@ -110,20 +117,31 @@ class ModelFollower:
         checkpoint_interval: float,
         reporter: HoldoutReporter,
     ) -> None:
-        self.is_catching_up = False
         self._shared = shared
         self._relay = relay
         self._model = model
         self._file = file
         self._reporter = reporter
         self._deltas = delta_cache.DeltaCache(shared.directory.path / "deltas")
+        if relay is not None:
+            relay.cache.saved_deltas = self._deltas
         self._checkpoint_interval = checkpoint_interval
         self._checkpoint_time = time.monotonic()
         self._has_unsaved_changes = False
         self._applied_version = -1
         resume_version = shared.directory.resume_version
-        self._resume_version = shared.head.head.version if resume_version is None else resume_version
+        self._max_version = shared.head.head.version if resume_version is None else resume_version
         self._history: model_history.ModelHistory | None = None
+
+    @property
+    def model_version(self) -> int:
+        """-1 while the model is no version."""
+        return -1 if (position := self._model.position) is None else position.version
+
+    def raise_max_version(self, version: int) -> int:
+        """Return the `max_model_version` to save, which is at least `version` and never decreases."""
+        self._max_version = max(self._max_version, version)
+        return self._max_version
 
     def keep_history(self, version_count: int) -> None:
         downlink_rate = self._shared.head.response.parameters.downlink_bytes_per_second
@@ -176,6 +194,7 @@ class ModelFollower:
         if self._history is None or self._model.position is None:
             return
         if rollback := await find_undoing_rollback(self._shared.client, head, self._model.position.version):
+            await self._save_max_version(head.head.version)
             await asyncio.to_thread(self._history.restore_version, *rollback)
             self._record_change()
 
@@ -201,10 +220,11 @@ class ModelFollower:
         route = await plan_route(self._shared.client, self._model, head, head.head.version, fetch_cached_chunk)
         total_size = route.size
         due_version = self._reporter.select_version([manifest for _, manifest in route.steps])
-        self.is_catching_up = total_size > _CATCH_UP_SECONDS * head.response.parameters.downlink_bytes_per_second
+        seconds = total_size / head.response.parameters.downlink_bytes_per_second
         if self._relay is not None:
-            self._relay.is_catching_up = self.is_catching_up
-        await self._save_max_version((route.start or route.steps[0])[0].version)
+            self._relay.is_catching_up = seconds > _CATCH_UP_SECONDS and len(route.chunks) + len(route.steps) > 1
+        first_version = (route.start or route.steps[0])[0].version
+        await self._save_max_version(head.head.version if seconds < _SHORT_ROUTE_SECONDS else first_version)
         with show_progress(f"Downloading version {head.head.version}") as report_progress:
             async with contextlib.aclosing(follow_route(self._model, route, self._fetch_blob)) as transferred_sizes:
                 async for transferred_size in transferred_sizes:
@@ -215,15 +235,14 @@ class ModelFollower:
                             await asyncio.to_thread(self._reporter.copy_version, version, self._model.values)
                     if time.monotonic() - self._checkpoint_time >= self._checkpoint_interval:
                         await asyncio.to_thread(self.save_checkpoint)
-        self.is_catching_up = False
         if route.chunks:
             await asyncio.to_thread(self.save_checkpoint)
 
-    async def _save_max_version(self, next_version: int) -> None:
-        """During a catch-up, record a version before it is applied, so that a restart need not wait for the head."""
-        version = max(next_version, self._applied_version, self._resume_version) if self.is_catching_up else None
-        if version != self._shared.directory.record.max_model_version:
-            await self._shared.save_record(max_model_version=version)
+    async def _save_max_version(self, version: int) -> None:
+        """Call it before `version` is applied. A restart then resumes there, and need not wait for the head."""
+        saved_version = self._shared.directory.record.max_model_version
+        if saved_version is None or saved_version < version:
+            await self._shared.save_record(max_model_version=self.raise_max_version(version))
 
     async def _fetch_blob(self, kind: BlobKind, name: str, size: int) -> bytes:
         if name in self._deltas.names and (cached := await asyncio.to_thread(self._deltas.load_delta, name)):
