@@ -70,7 +70,7 @@ class UpdateBatch:
         self.layout = layout
         self.update_count = len(payloads)
         self._payloads = tuple(payload if _has_valid_header(layout, payload) else b"" for payload in payloads)
-        self._thread_count = thread_count
+        self.thread_count = thread_count
         self._shape = (self.update_count, len(layout.names))
         self._positions = np.zeros((self.update_count, layout.block_count), np.uint32)
         self.is_valid = np.zeros(self.update_count, np.bool_)
@@ -150,12 +150,12 @@ class UpdateBatch:
         """Call `kernel` on disjoint ranges of `item_count` updates or blocks."""
         layout = self.layout
         batch = (layout.block_offsets, layout.block_tensors, len(layout.names), self._payloads, self._positions)
-        if self._thread_count == 1:
+        if self.thread_count == 1:
             kernel((*batch, 0, item_count), *arguments)
             return
-        stride = max(1, item_count // (_TASKS_PER_THREAD * self._thread_count))
+        stride = max(1, item_count // (_TASKS_PER_THREAD * self.thread_count))
         ranges = [(start, min(start + stride, item_count)) for start in range(0, item_count, stride)]
-        with ThreadPoolExecutor(self._thread_count) as executor:
+        with ThreadPoolExecutor(self.thread_count) as executor:
             for future in [executor.submit(kernel, (*batch, *item_range), *arguments) for item_range in ranges]:
                 future.result()
 

@@ -15,6 +15,7 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
+from threadpoolctl import threadpool_limits
 
 from volary.aggregation.step import StepResult
 from volary.aggregator.worker import compute_version
@@ -143,4 +144,5 @@ if __name__ == "__main__":
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGPIPE, signal.SIG_DFL)
     configure_logging()
+    threadpool_limits(1)
     _serve_steps(Path(sys.argv[1]), int(sys.argv[2]))
