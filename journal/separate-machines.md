@@ -14,3 +14,8 @@ power loss. `volary testbed machines` replaces it, and runs the test bed's own c
 | An attacker's memory at 50M | A second, in-place implementation of `sign_flip` | `Attack.needs_context`, which skips the coalition file and the previous model |
 
 The store starts before the trainers and is idle until then, so the first version may consist of partial work.
+
+A rehearsal with 10 trainers of 50M parameters showed that federated evaluation, which the benchmark lacked, does not
+fit 40 trainers in 32 GiB. A trainer has 0.72 GB resident without a holdout. With one it peaks at 1.52 GB, and all
+trainers peak on the same version. `scenarios/full_size.toml` therefore turns it off. An attacker has 0.79 GB, and up to
+1.4 GB while it encodes.
