@@ -7,7 +7,7 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from volary.protocol.encoding import decode_object, encode_object
+from volary.protocol.encoding import decode_object
 
 HISTORY_TYPE = np.dtype(
     [
@@ -44,21 +44,23 @@ class RuleState(msgspec.Struct, frozen=True):
     """Updates that the rule has processed."""
     round_length: float
     """Updates between two updates of a typical trainer. Every time constant of the rule is in rounds."""
-    gain: float
-    """Step size per round."""
-    oscillation: float = 0.0
+    learning_rate: float = 0.0
+    """The server learning rate. The states of rule versions up to 5 lack it, and `elapsed_rounds`."""
+    elapsed_rounds: float = 0.0
     coherence: float = 0.2
     """Moving average of the mean cosine between two updates of a buffer."""
-    short_trend: Trend = Trend()
-    """For the step size."""
     long_trend: Trend = Trend()
     """For the drift score."""
     histories: bytes = b""
     """Rows of HISTORY_TYPE, ordered by key."""
 
 
-def decode_state(data: bytes, trainer_count: int, initial_gain: float) -> RuleState:
-    return decode_object(data, RuleState) if data else RuleState(0, float(trainer_count), initial_gain)
+def decode_state(data: bytes, trainer_count: int, initial_learning_rate: float) -> RuleState:
+    state = decode_object(data, RuleState) if data else RuleState(0, float(trainer_count))
+    if state.learning_rate:
+        return state
+    elapsed_rounds = state.clock / state.round_length
+    return msgspec.structs.replace(state, learning_rate=initial_learning_rate, elapsed_rounds=elapsed_rounds)
 
 
 def read_histories(state: RuleState, trainers: Sequence[str]) -> NDArray[np.void]:
@@ -71,12 +73,12 @@ def read_histories(state: RuleState, trainers: Sequence[str]) -> NDArray[np.void
     return histories
 
 
-def encode_state(state: RuleState, histories: NDArray[np.void], roster_trainers: Sequence[str]) -> bytes:
-    """Encode `state` with `histories` in place of their earlier rows, and without the rows of revoked trainers."""
+def write_histories(state: RuleState, histories: NDArray[np.void], roster_trainers: Sequence[str]) -> RuleState:
+    """Return `state` with `histories` in place of their earlier rows, and without the rows of revoked trainers."""
     rows = np.concatenate([histories, np.frombuffer(state.histories, HISTORY_TYPE)])
     keys, first_indices = np.unique(rows["key"], return_index=True)
     retained = rows[first_indices[np.isin(keys, _compute_keys(roster_trainers))]]
-    return encode_object(msgspec.structs.replace(state, histories=retained.tobytes()))
+    return msgspec.structs.replace(state, histories=retained.tobytes())
 
 
 def _compute_keys(trainers: Sequence[str]) -> NDArray[np.uint64]:
