@@ -1,5 +1,6 @@
 import dataclasses
 from pathlib import Path
+from unittest import mock
 
 import msgspec
 import numpy as np
@@ -10,7 +11,7 @@ from hypothesis import strategies as st
 from tests.support.codec_reference import LAYOUT, generate_payload, generate_values, mutate_payload
 from tests.support.steps import StepChain, name_trainers
 from volary.aggregation.interface import MAX_VOTER_COUNT
-from volary.aggregation.step import RULE_NAMES, RULE_VERSION, run_step
+from volary.aggregation.step import RULE_NAMES, RULE_VERSION, RULES, run_step
 from volary.codec.layout import Layout
 from volary.codec.sparse import encode_update
 from volary.protocol.chain import Manifest, VersionRecord
@@ -97,6 +98,7 @@ def test_manifest_names_its_parent_record_and_delta():
         seal=inputs.seal,
         delta_hash=compute_hash(result.delta),
         delta_size=len(result.delta),
+        lookahead=mock.ANY,
     )
     assert 0 < len(result.delta) <= inputs.seal.delta_byte_budget
 
@@ -120,6 +122,14 @@ def test_inadmissible_updates_get_a_reason_and_change_nothing(rule):
         ("10", "payload_malformed"),
         ("11", "stale"),
     ]
+
+
+def test_staleness_counts_from_the_rebased_version_between_base_and_parent():
+    inputs = run_chain("mean", 5).create_input(create_payloads(range(4)), dict.fromkeys(range(4), 3))
+    rule = mock.Mock(wraps=RULES["mean"])
+    run_step(dataclasses.replace(inputs, rebased_versions={"1": 1, "2": 4, "3": 2**53}), rule=rule)
+    (rule_input,) = rule.aggregate_updates.call_args.args
+    assert (rule_input.staleness.tolist(), rule_input.base_staleness.tolist()) == ([3, 3, 1, 0], [3] * 4)
 
 
 @pytest.mark.parametrize("payloads", [{}, {3: b"malformed"}])

@@ -16,7 +16,8 @@ seeded = settings(derandomize=True, deadline=None)
 @seeded
 @given(st.text(max_size=64), st.integers(1, 2**53), st.integers(0, 2**53), st.binary(max_size=64), st.data())
 def test_envelope_round_trips_and_detects_every_bit_flip(trainer, sequence, base_version, payload, data):
-    header = UpdateHeader(trainer, sequence, base_version, compute_hash(payload))
+    nonce, rebased_version = data.draw(st.sampled_from(["", "a" * 32])), data.draw(st.sampled_from([0, base_version]))
+    header = UpdateHeader(trainer, sequence, base_version, compute_hash(payload), nonce, rebased_version)
     envelope = bytearray(encode_envelope(header, payload))
     assert decode_envelope(envelope) == (header, payload)
     verify_blob(BlobKind.UPDATE, compute_update_id(header), envelope)

@@ -18,6 +18,7 @@ from tests.support.trainers import (
 )
 from volary.codec.sparse import decode_sparse
 from volary.configuration import save_config
+from volary.protocol.blobs import BlobKind
 from volary.protocol.errors import Reason
 from volary.protocol.messages import UpdateState
 from volary.protocol.roster import Parameters
@@ -53,6 +54,13 @@ def submit_work(trainer, index=0, amount=0.5):
     trainer.synchronize()
     trainer.flat[index] += amount
     return trainer.submit()
+
+
+def check_only_new_work_is_merged(trainer):
+    before = trainer.flat.copy()
+    submit_work(trainer)
+    assert trainer.flush().state is UpdateState.MERGED
+    assert (trainer.flat - before)[:2] == pytest.approx([0.5, 0], abs=0.02)
 
 
 def test_update_is_merged_and_loaded(cluster, caplog):
@@ -109,7 +117,9 @@ def test_work_is_rebased_and_declares_its_oldest_base(tmp_path, monkeypatch, max
         poll_until(lambda: trainer.synchronize() == 3)
         np.testing.assert_allclose(trainer.flat - cluster.call(download_model(cluster)), 0.5, atol=1e-5)
         trainer.submit()
-        assert trainer.wait_for_events(SubmitEvent)[0].base_version == 1
+        envelope = cluster.call(cluster.replicas[0].blobs.read_blob(BlobKind.UPDATE, trainer.flush().update_id))
+        header, _ = decode_envelope(envelope)
+        assert (header.base_version, header.rebased_version) == (1, 3)
 
 
 @use_parameters(TWO_UPDATES)
@@ -133,7 +143,7 @@ def test_starvation_delay_grows_with_the_spare_trainers():
 
 
 @use_parameters(Parameters(buffer_size=1, max_byzantine_count=0, max_staleness=4, rule="mean"))
-def test_signal_precedes_staleness_limit_and_stale_work_is_kept(cluster, monkeypatch):
+def test_signal_precedes_staleness_limit_and_stale_work_is_discarded(cluster, monkeypatch):
     monkeypatch.setattr(pacing, "STARVATION_START_SECONDS", 600.0)
     with RecordedTrainer(cluster, 1) as trainer:
         trainer.synchronize()
@@ -144,14 +154,31 @@ def test_signal_precedes_staleness_limit_and_stale_work_is_kept(cluster, monkeyp
         cluster.call(cluster.commit_versions(3))
         poll_until(lambda: trainer.synchronize() == 5)
         assert trainer.submit() is None
-        before = trainer.flat.copy()
-        trainer.submit()
-        assert trainer.flush().state is UpdateState.MERGED
-        assert np.argmax(trainer.flat - before) == 1
+        check_only_new_work_is_merged(trainer)
+
+
+@use_parameters(Parameters(buffer_size=1, max_byzantine_count=0, max_staleness=4, rule="mean"))
+@pytest.mark.parametrize("version_count", [1, 5])
+def test_work_in_the_residual_keeps_its_base_across_a_flush_and_a_restart(cluster, version_count):
+    with RecordedTrainer(cluster, 1) as trainer:
+        trainer.synchronize()
+        trainer.flat[1] += 0.5
+        cluster.call(cluster.commit_versions())
+        poll_until(lambda: trainer.flush() is None and trainer.version == 1)
+    if version_count > 1:
+        cluster.call(cluster.commit_versions(version_count - 1))
+    with trainer:
+        assert trainer.synchronize() == version_count
+        if version_count > 4:
+            check_only_new_work_is_merged(trainer)
+        else:
+            trainer.submit()
+            assert trainer.flush().state is UpdateState.MERGED
+            assert (trainer.select_events(SubmitEvent)[0].base_version, trainer.flat[1] > 0.3) == (0, True)
 
 
 @use_parameters(Parameters(buffer_size=1, max_byzantine_count=0, max_staleness=1, rule="mean"))
-def test_stale_refusal_returns_work_to_residual(cluster):
+def test_work_that_was_refused_as_stale_is_not_sent_again(cluster):
     proxy = cluster.call(cluster.enter_async_context(Proxy(cluster.urls[0])))
     with RecordedTrainer(cluster, 1, replica_urls=(proxy.url,)) as trainer:
         trainer.synchronize()
@@ -162,10 +189,7 @@ def test_stale_refusal_returns_work_to_residual(cluster):
         proxy.is_paused = False
         assert trainer.wait_for_events(RefusalEvent) == [RefusalEvent(refused_id, Reason.TOO_STALE)]
         poll_until(lambda: trainer.flush() is None and trainer.version == 3)
-        before = trainer.flat.copy()
-        trainer.submit()
-        assert trainer.flush().state is UpdateState.MERGED
-        assert np.argmax(trainer.flat - before) == 1
+        check_only_new_work_is_merged(trainer)
 
 
 @use_parameters(TWO_UPDATES)

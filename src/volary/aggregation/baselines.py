@@ -98,7 +98,7 @@ class TrimmedMeanRule:
 
 
 def _discount_staleness(inputs: RuleInput) -> Table:
-    return 1 / np.sqrt(1 + inputs.staleness)
+    return 1 / np.sqrt(1 + inputs.base_staleness)
 
 
 def _encode_sum(inputs: RuleInput, weights: Table, factor: float) -> bytes:

@@ -1,7 +1,7 @@
 """The step: a pure, total and bit-exact function from a sealed buffer to the next version."""
 
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import msgspec
 import numpy as np
@@ -46,6 +46,8 @@ class StepInput:
     """By update ID. Stale, revoked and unavailable updates need none."""
     record_salt: str | msgspec.UnsetType = msgspec.UNSET
     parent_delta: bytes = b""
+    rebased_versions: Mapping[str, int] = field(default_factory=dict)
+    """`UpdateHeader.rebased_version` by update ID."""
 
 
 @dataclass(frozen=True)
@@ -107,11 +109,14 @@ def _apply_rule(inputs: StepInput, rule: Rule, entries: Sequence[BufferEntry], b
     if not entries:
         delta = encode_rollback_delta(inputs.seal.version) if inputs.seal.rollback else b""
         return RuleOutput(delta, np.zeros(0), inputs.parent_record.rule_state)
+    base_versions = np.array([entry.base_version for entry in entries], np.float64)
+    rebased_versions = np.array([inputs.rebased_versions.get(entry.update_id, 0) for entry in entries], np.float64)
     rule_input = RuleInput(
         batch=batch,
         payloads=[inputs.payloads[entry.update_id] for entry in entries],
         trainers=[entry.trainer for entry in entries],
-        staleness=np.array([inputs.parent.version - entry.base_version for entry in entries], np.float64),
+        staleness=inputs.parent.version - np.clip(rebased_versions, base_versions, inputs.parent.version),
+        base_staleness=inputs.parent.version - base_versions,
         seal=inputs.seal,
         roster_trainers=list(inputs.roster.select_members(Role.TRAINER)),
         state=inputs.parent_record.rule_state,

@@ -48,6 +48,7 @@ async def compute_version(buffer: SealedBuffer, read_blobs: BlobReader, thread_c
         payloads={name: payload for name, (_, payload) in updates.items()},
         record_salt=compute_hash(encode_object([parent_record.salt or "", headers])),
         parent_delta=await _read_parent_delta(parent, read_blobs) if update_ids else b"",
+        rebased_versions={name: header.rebased_version for name, header in headers.items()},
     )
     return await asyncio.to_thread(run_step, inputs, thread_count)
 

@@ -120,7 +120,15 @@ class StoreClient:
         attempt_numbers, held_size = itertools.count(int(is_retry)), 0
 
         async def upload(url: str, stall_timeout: float, offset: int) -> bytes:
-            query = SubmitQuery(header.sequence, header.base_version, header.payload_hash, size, offset, header.nonce)
+            query = SubmitQuery(
+                header.sequence,
+                header.base_version,
+                header.payload_hash,
+                size,
+                offset,
+                header.nonce,
+                header.rebased_version,
+            )
             request = Request("PUT", f"/v1/updates/{update_id}?{_encode_query(query)}", memoryview(payload)[offset:])
             request.server_fingerprints = self.replica_list.fingerprints
             return await (self._upload_path or self._transport).send_request(url, request, stall_timeout)

@@ -37,6 +37,7 @@ class SubmitQuery(msgspec.Struct, frozen=True):
     payload_size: Count
     offset: Count = 0
     nonce: Nonce = ""
+    rebased_version: Count = 0
 
 
 class UploadProgress(msgspec.Struct, frozen=True):

@@ -20,6 +20,8 @@ class UpdateHeader(msgspec.Struct, frozen=True, array_like=True):
     payload_hash: Hash
     nonce: Nonce = ""
     """Random. Without it, whoever can guess the payload can find the trainer from the update's ID."""
+    rebased_version: Count = 0
+    """The version that the work was last moved onto. A lower value than `base_version` stands for `base_version`."""
 
 
 class BufferEntry(msgspec.Struct, frozen=True, array_like=True):
@@ -31,8 +33,11 @@ class BufferEntry(msgspec.Struct, frozen=True, array_like=True):
 
 
 def _encode_header(header: UpdateHeader) -> bytes:
-    """An empty `nonce` is omitted."""
-    return encode_object(header if header.nonce else msgspec.structs.astuple(header)[:-1])
+    """Trailing fields at their defaults are omitted, as in the releases that lacked them."""
+    *fields, nonce, rebased_version = msgspec.structs.astuple(header)
+    if rebased_version:
+        return encode_object(header)
+    return encode_object([*fields, nonce] if nonce else fields)
 
 
 def compute_update_id(header: UpdateHeader) -> str:

@@ -55,10 +55,12 @@ class WorkAccumulator:
         self._values = np.zeros(layout.size, np.float32) if residual is None else residual
         self._tensors = layout.split(self._values)
         self._base = layout.split(np.zeros(layout.size, np.float32)) if layout.size <= MAX_BASE_COPY_SIZE else None
-        self._untrained_hashes: dict[str, bytes] | None = None
+        self._untrained_hashes: dict[str, bytes] | None = {}
         """Of each tensor as it was loaded, smallest tensor first. None once work was detected."""
         self._has_base = False
         self._is_intact = True
+        self.has_work_in_residual = False
+        """Whether the residual holds more than what the last update omitted."""
         self.lookahead = NO_LOOKAHEAD
         """The offset that the parameters include."""
 
@@ -112,12 +114,15 @@ class WorkAccumulator:
         try:
             yield self._values
         except Exception:
+            self.has_work_in_residual = True
             self._load_model(None, 1.0)
             raise
+        self.has_work_in_residual = False
         self._load_model(model, decay)
 
     def load_model(self, model: FloatArray, lookahead: ScaledDelta = NO_LOOKAHEAD) -> None:
         """Move the work in the parameters to the residual, and load `model` plus `lookahead` into them."""
+        self.has_work_in_residual |= self.has_work()
         self._add_parameters()
         self._load_model(model, 1.0)
         if lookahead is not NO_LOOKAHEAD:
@@ -127,10 +132,12 @@ class WorkAccumulator:
         """Forget the residual and the work in the parameters. The next call loads a model."""
         self._values.fill(0)
         self._has_base, self._is_intact = False, True
+        self._untrained_hashes, self.has_work_in_residual = {}, False
 
     def restore_payload(self, payload: bytes) -> None:
         """Add an update that was not merged to the residual."""
         apply_delta(self._layout, self._values, payload)
+        self.has_work_in_residual = True
 
     def extract_residual(self) -> FloatArray:
         """Return residual plus new work, for a later accumulator. This one must not be used afterwards."""

@@ -1,5 +1,6 @@
 """The SDK's calls, with no I/O or clock. `Trainer` connects them to a store, and the simulator to a virtual one."""
 
+import logging
 import threading
 from abc import ABC, abstractmethod
 from collections import deque
@@ -13,6 +14,13 @@ from volary.protocol.messages import Outcome
 from volary.trainer.accumulator import RESIDUAL_DECAY, Encoder, UpdateDraft, WorkAccumulator, encode_draft
 from volary.trainer.parameters import ParameterAdapter
 
+logger = logging.getLogger(__name__)
+
+
+class UnmergedPayload(NamedTuple):
+    base_version: int
+    payload: bytes
+
 
 class StoreStatus(NamedTuple):
     """What one trainer knows of the store."""
@@ -22,6 +30,11 @@ class StoreStatus(NamedTuple):
     is_work_requested: bool
     last_outcome: Outcome | None
     rollback_version: int = 0
+
+    @property
+    def submit_staleness(self) -> int:
+        """The staleness at which work must be submitted, so that it arrives within S."""
+        return max(1, self.max_staleness - max(2, self.max_staleness // 4))
 
 
 class ModelCopy(Protocol):
@@ -82,8 +95,7 @@ class BaseTrainer(ABC):
             return False
         if status.rollback_version > self._rollback_version:
             return True
-        staleness_limit = max(1, status.max_staleness - max(2, status.max_staleness // 4))
-        if status.is_work_requested or status.head_version - self._base_version >= staleness_limit:
+        if status.is_work_requested or status.head_version - self._base_version >= status.submit_staleness:
             return True
         position, outcome = self._model.position, status.last_outcome
         outcome_version = (outcome.version or 0) if outcome else 0
@@ -96,9 +108,9 @@ class BaseTrainer(ABC):
     def submit(self) -> str | None:
         """Queue the local work as an update, load the newest version, and return the update's ID.
 
-        Returns None, and keeps the work, in two cases. While the previous update is pending the submit is deferred:
-        the parameters are unchanged, and training continues from them. Work that is already too stale moves to the
-        residual and is sent with the next update. After a rollback it returns None and discards the work.
+        While the previous update is pending, the submit is deferred: it returns None, the parameters are unchanged, and
+        training continues from them. It also returns None, but discards the work, if that began over S versions ago or
+        before a rollback.
         """
         is_pending, status = self.has_pending_update, self._get_status()
         if self._version is None:
@@ -106,16 +118,16 @@ class BaseTrainer(ABC):
         self._has_deferred_work = is_pending
         if is_pending:
             return None
-        self._restore_unmerged_work()
-        is_undone = status.rollback_version > self._rollback_version
-        if is_undone or status.head_version - self._base_version > status.max_staleness:
+        if status.rollback_version > self._rollback_version or self._discard_stale_work(status):
             self._load_version(self._base_version + 1, is_exact=True)
             return None
+        self._restore_unmerged_work(status.head_version - min(status.submit_staleness, status.max_staleness))
+        work_base_version, rebased_version = self._base_version, self._version
         payload, base_version = self._encode_work(status)
         try:
-            update_id = self._queue_update(base_version, payload)
+            update_id = self._queue_update(base_version, rebased_version, payload)
         except VolaryError:
-            self._accumulator.restore_payload(payload)
+            self._unmerged_payloads.append(UnmergedPayload(work_base_version, payload))
             raise
         self._load_version(0)
         return update_id
@@ -139,7 +151,7 @@ class BaseTrainer(ABC):
 
     @property
     @abstractmethod
-    def _unmerged_payloads(self) -> deque[bytes]:
+    def _unmerged_payloads(self) -> deque[UnmergedPayload]:
         """Updates that return to the residual."""
 
     @abstractmethod
@@ -153,19 +165,26 @@ class BaseTrainer(ABC):
         """Return False after `timeout` seconds. With `needs_store`, a long outage raises UnavailableError."""
 
     @abstractmethod
-    def _queue_update(self, base_version: int, payload: bytes) -> str:
+    def _queue_update(self, base_version: int, rebased_version: int, payload: bytes) -> str:
         """Return the update's ID, or raise VolaryError if nothing was queued."""
 
     def _select_first_version(self, head_version: int) -> int:
         """Return the lowest version that the first `synchronize` accepts."""
         return head_version
 
-    def _start_work(self, layout: Layout, residual: FloatArray | None = None, rollback_version: int = 0) -> None:
-        """`rollback_version` is the newest rollback before the work in `residual`."""
+    def _start_work(
+        self,
+        layout: Layout,
+        residual: FloatArray | None = None,
+        rollback_version: int = 0,
+        base_version: int | None = None,
+    ) -> None:
+        """The work in `residual`, if there is any, began on `base_version` and after `rollback_version`."""
         self._rollback_version = rollback_version
         self._accumulator = WorkAccumulator(layout, self._parameters, residual)
+        self._accumulator.has_work_in_residual = base_version is not None
         self._version = None
-        self._base_version = 0
+        self._base_version = base_version or 0
         self._has_deferred_work = False
 
     def _load_version(self, min_version: int, is_exact: bool = False, has_lookahead: bool = False) -> int:
@@ -199,6 +218,8 @@ class BaseTrainer(ABC):
                 if model.position is not None and model.position.version >= max(min_version, rollback_version):
                     if rollback_version > self._rollback_version:
                         self._discard_undone_work(rollback_version)
+                    if self._accumulator.has_work_in_residual and not self._accumulator.has_work():
+                        self._discard_stale_work(self._get_status())
                     lookahead = get_lookahead()
                     if is_exact or not self._accumulator.rebase_work(model.values, model.recent_deltas, lookahead):
                         self._accumulator.load_model(model.values, lookahead)
@@ -210,11 +231,20 @@ class BaseTrainer(ABC):
         self._unmerged_payloads.clear()
         self._rollback_version, self._has_deferred_work = rollback_version, False
 
+    def _discard_stale_work(self, status: StoreStatus) -> bool:
+        """Return whether the work is too stale. The residual, which is older, is discarded with it."""
+        is_stale = status.head_version - self._base_version > status.max_staleness
+        if is_stale:
+            message = "discarding the work since version %d: the head is %d and max_staleness is %d"
+            logger.warning(message, self._base_version, status.head_version, status.max_staleness)
+            self._accumulator.discard_work()
+        return is_stale
+
     def _record_version(self, version: int) -> None:
         """Note that the parameters are on `version`. Work keeps the version on which it began as its base."""
         self._version = version
         self._model.recent_deltas = [] if self._accumulator.needs_deltas else None
-        if not self._accumulator.has_detected_work:
+        if not (self._accumulator.has_detected_work or self._accumulator.has_work_in_residual):
             self._base_version = version
 
     def _encode_work(self, status: StoreStatus) -> tuple[bytes, int]:
@@ -228,6 +258,10 @@ class BaseTrainer(ABC):
                 self._record_version(version)
         return encoded
 
-    def _restore_unmerged_work(self) -> None:
+    def _restore_unmerged_work(self, min_base_version: int = 0) -> None:
+        """Restored work keeps its base. Older work is dropped, since it would make the next update too stale."""
         while self._unmerged_payloads:
-            self._accumulator.restore_payload(self._unmerged_payloads.popleft())
+            base_version, payload = self._unmerged_payloads.popleft()
+            if base_version >= min_base_version:
+                self._accumulator.restore_payload(payload)
+                self._base_version = min(self._base_version, base_version)

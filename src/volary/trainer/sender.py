@@ -9,6 +9,7 @@ from volary.codec.layout import Layout
 from volary.codec.sparse import get_max_payload_size
 from volary.protocol.errors import Reason, RefusalError
 from volary.protocol.messages import Outcome, UpdateState
+from volary.trainer.base import UnmergedPayload
 from volary.trainer.events import AcknowledgementEvent, OutcomeEvent, RefusalEvent, SubmitEvent
 from volary.trainer.shared import SharedState
 from volary.trainer.state import Update, create_update
@@ -22,8 +23,8 @@ _BASE_REASONS = frozenset({Reason.TOO_STALE, Reason.FUTURE_BASE})
 _PAYLOAD_REASONS = frozenset(
     {Reason.PAYLOAD_MALFORMED, Reason.PAYLOAD_TOO_LARGE, Reason.PAYLOAD_NOT_FINITE, Reason.LAYOUT_MISMATCH}
 )
-RESTORED_REJECTIONS = frozenset({"stale", "payload_unavailable", "buffer_discarded"})
-"""Rejections that say nothing against the work itself."""
+RESTORED_REJECTIONS = frozenset({"payload_unavailable", "buffer_discarded"})
+"""Rejections that say nothing against the work or its age."""
 
 
 class UpdateSender:
@@ -104,7 +105,7 @@ class UpdateSender:
         elif error.reason in (Reason.UPDATE_PENDING, Reason.SEQUENCE_MISMATCH):
             await shared.wait_until(lambda: shared.head.head.version > head_version)
         elif error.reason in _BASE_REASONS:
-            self._clear_outbox(update, is_work_restored=True)
+            self._clear_outbox(update, is_work_restored=error.reason is Reason.FUTURE_BASE)
         elif error.reason in _PAYLOAD_REASONS:
             self._clear_outbox(update, is_work_restored=False)
             if not self._has_custom_encoder:
@@ -114,7 +115,9 @@ class UpdateSender:
 
     async def _replace_header(self, update: Update, sequence: int, has_nonce: bool) -> None:
         shared, header = self._shared, update.header
-        replacement = create_update(header.trainer, sequence, header.base_version, update.payload, has_nonce)
+        replacement = create_update(
+            header.trainer, sequence, header.base_version, header.rebased_version, update.payload, has_nonce
+        )
         await asyncio.to_thread(shared.directory.save_outbox, replacement)
         shared.outbox, shared.is_outbox_acknowledged = replacement, False
 
@@ -163,7 +166,7 @@ class UpdateSender:
         shared.last_outcome = outcome
         is_undone = update.header.base_version < shared.head.response.rollback_version
         if is_work_restored and not is_undone and not self._has_custom_encoder:
-            shared.unmerged_payloads.append(update.payload)
+            shared.unmerged_payloads.append(UnmergedPayload(update.header.base_version, update.payload))
         shared.is_outbox_acknowledged = False
         shared.outbox = None
         shared.notify_change()

@@ -14,6 +14,7 @@ from volary.client.store_client import StoreClient, VerifiedHead
 from volary.protocol.errors import UnavailableError
 from volary.protocol.messages import Outcome
 from volary.retry import retry_operation
+from volary.trainer.base import UnmergedPayload
 from volary.trainer.events import Event, Observer
 from volary.trainer.state import StateDirectory, Update
 
@@ -35,7 +36,7 @@ class SharedState:
         self.is_outbox_acknowledged = False
         self.last_outcome: Outcome | None = None
         self.last_sequence = 0
-        self.unmerged_payloads: deque[bytes] = deque()
+        self.unmerged_payloads: deque[UnmergedPayload] = deque()
         """Work that returns to the residual at the user's next call."""
         self.is_model_requested = False
         self.is_work_requested = False

@@ -55,9 +55,14 @@ class Update:
     payload: bytes
 
 
-def create_update(trainer: str, sequence: int, base_version: int, payload: bytes, has_nonce: bool = True) -> Update:
+def create_update(
+    trainer: str, sequence: int, base_version: int, rebased_version: int, payload: bytes, has_nonce: bool = True
+) -> Update:
+    """Without `has_nonce`, the header has only the fields that release 0.5.0 knows."""
     nonce = secrets.token_hex(16) if has_nonce else ""
-    header = UpdateHeader(trainer, sequence, base_version, compute_hash(payload), nonce)
+    header = UpdateHeader(
+        trainer, sequence, base_version, compute_hash(payload), nonce, rebased_version if has_nonce else 0
+    )
     return Update(compute_update_id(header), header, payload)
 
 
@@ -65,6 +70,7 @@ class _VectorHeader(msgspec.Struct, frozen=True):
     values_hash: str
     position: Position | None
     rollback_version: int = 0
+    base_version: int | None = None
 
 
 class VectorFile:
@@ -77,6 +83,8 @@ class VectorFile:
         self._bytes = self._buffer.data.cast("B")
         self.rollback_version = 0
         """For a residual: the newest rollback before its work."""
+        self.base_version: int | None = None
+        """For a residual: the version on which its work began. Releases up to 0.5.0 did not save it."""
 
     def load_values(self) -> _VectorHeader | None:
         """Return None, and leave zeros, if the file is absent or damaged: its content can be recomputed."""
@@ -92,11 +100,12 @@ class VectorFile:
             logger.warning("ignoring the damaged file %s: %s", self.path, error)
             self.values.fill(0)
             return None
-        self.rollback_version = header.rollback_version
+        self.rollback_version, self.base_version = header.rollback_version, header.base_version
         return header
 
     def save_values(self, position: Position | None = None) -> None:
-        header = encode_object(_VectorHeader(compute_hash(self._bytes[_HEADER_SIZE:]), position, self.rollback_version))
+        values_hash = compute_hash(self._bytes[_HEADER_SIZE:])
+        header = encode_object(_VectorHeader(values_hash, position, self.rollback_version, self.base_version))
         self._bytes[: 1 + len(header)] = bytes([len(header)]) + header
         write_file_atomically(self.path, self._bytes)
 
@@ -179,6 +188,10 @@ class StateDirectory:
         if file.load_values() is not None:
             file.path.unlink()
             sync_directory(self.path)
+            if self.resume_version is None:
+                # The directory is an old copy, so a later process may have sent this work.
+                return VectorFile(file.path, size)
+            file.base_version = self.resume_version if file.base_version is None else file.base_version
         return file
 
     def _acquire_lock(self) -> None:

@@ -17,7 +17,7 @@ from volary.protocol.chain import Genesis
 from volary.protocol.errors import InputError, VolaryError
 from volary.protocol.roster import Role
 from volary.trainer.accumulator import Encoder
-from volary.trainer.base import BaseTrainer, ModelCopy, StoreStatus
+from volary.trainer.base import BaseTrainer, ModelCopy, StoreStatus, UnmergedPayload
 from volary.trainer.config import TrainerConfig
 from volary.trainer.evaluation import HoldoutReporter
 from volary.trainer.events import Observer
@@ -70,8 +70,8 @@ class Trainer(BaseTrainer):
             session = Session(self.config, directory, self._observer, self._encoder is not None, self._reporter)
             session.start(self._parameters)
             stack.callback(session.stop)
-            self._residual_file = directory.take_residual(session.model.layout.size)
-            self._start_work(session.model.layout, self._residual_file.values, self._residual_file.rollback_version)
+            self._residual_file = file = directory.take_residual(session.model.layout.size)
+            self._start_work(session.model.layout, file.values, file.rollback_version, file.base_version)
             self._open_session, self._resources = session, stack.pop_all()
         return self
 
@@ -146,7 +146,7 @@ class Trainer(BaseTrainer):
         return self._session.model
 
     @property
-    def _unmerged_payloads(self) -> deque[bytes]:
+    def _unmerged_payloads(self) -> deque[UnmergedPayload]:
         return self._session.shared.unmerged_payloads
 
     def _get_status(self) -> StoreStatus:
@@ -185,9 +185,9 @@ class Trainer(BaseTrainer):
             return head_version
         return min(resume_version, head_version)
 
-    def _queue_update(self, base_version: int, payload: bytes) -> str:
+    def _queue_update(self, base_version: int, rebased_version: int, payload: bytes) -> str:
         shared = self._session.shared
-        update = create_update(self.member_id, shared.last_sequence + 1, base_version, payload)
+        update = create_update(self.member_id, shared.last_sequence + 1, base_version, rebased_version, payload)
         try:
             shared.directory.save_outbox(update)
         except OSError as error:
@@ -201,6 +201,7 @@ class Trainer(BaseTrainer):
             self._restore_unmerged_work()
             if self._accumulator.extract_residual().any():
                 self._residual_file.rollback_version = self._rollback_version
+                self._residual_file.base_version = self._base_version
                 self._residual_file.save_values()
         except (InputError, OSError) as error:
             logger.warning("unsent local work is not saved: %s", error)

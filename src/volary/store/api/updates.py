@@ -81,7 +81,9 @@ class UpdateApi:
             self.metrics.received_bytes.inc(len(payload))
             return payload
 
-        header = UpdateHeader(trainer, query.sequence, query.base_version, query.payload_hash, query.nonce)
+        header = UpdateHeader(
+            trainer, query.sequence, query.base_version, query.payload_hash, query.nonce, query.rebased_version
+        )
         try:
             acknowledgement = await self.submissions.submit_update(update_id, header, query, receive_payload)
         except RefusalError as error:

@@ -67,7 +67,9 @@ class SimulatedAttackers:
             values = attacker.create_update(self._own_updates[entry.trainer], coalition, model, progress)
             base_version = attacker.claim_base_version(entry.base_version, head_version, self._max_staleness, progress)
             payload = encode_update(self._layout, np.nan_to_num(values))
-            return BufferedUpdate(msgspec.structs.replace(entry, base_version=base_version), payload)
+            return BufferedUpdate(
+                msgspec.structs.replace(entry, base_version=base_version), payload, update.rebased_version
+            )
 
         return [poison_update(update) for update in updates if update.entry.trainer not in self._removed_ids]
 

@@ -25,6 +25,7 @@ StepFunction: TypeAlias = Callable[[StepInput], StepResult]
 class BufferedUpdate:
     entry: BufferEntry
     payload: bytes
+    rebased_version: int = 0
 
 
 class CommittedVersion(NamedTuple):
@@ -66,6 +67,7 @@ class SimulatedChain:
             entries=[update.entry for update in updates],
             payloads={update.entry.update_id: update.payload for update in updates},
             parent_delta=self._delta,
+            rebased_versions={update.entry.update_id: update.rebased_version for update in updates},
         )
         result = self._step_function(inputs)
         self._delta = result.delta

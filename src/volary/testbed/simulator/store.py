@@ -20,7 +20,7 @@ from volary.protocol.update import BufferEntry
 from volary.store.commit.pacing import ArrivalForecast
 from volary.testbed.simulator.chain import BufferedUpdate, CommittedVersion
 from volary.testbed.simulator.clock import VirtualClock, VirtualCondition
-from volary.trainer.base import StoreStatus
+from volary.trainer.base import StoreStatus, UnmergedPayload
 from volary.trainer.sender import RESTORED_REJECTIONS
 from volary.trainer.starvation import compute_max_delay
 
@@ -54,12 +54,12 @@ class Connection:
     status: StoreStatus
     sequence: int = 0
     has_pending_update: bool = False
-    unmerged_payloads: deque[bytes] = field(default_factory=deque)
+    unmerged_payloads: deque[UnmergedPayload] = field(default_factory=deque)
 
-    def send_update(self, base_version: int, payload: bytes) -> str:
+    def send_update(self, base_version: int, rebased_version: int, payload: bytes) -> str:
         self.sequence, self.has_pending_update = self.sequence + 1, True
         entry = BufferEntry(f"{self.trainer_id}-{self.sequence}", self.trainer_id, base_version)
-        self.store.receive_update(BufferedUpdate(entry, payload), self.transfer_seconds)
+        self.store.receive_update(BufferedUpdate(entry, payload, rebased_version), self.transfer_seconds)
         return entry.update_id
 
 
@@ -137,7 +137,7 @@ class SimulatedStore:
             outcome = Outcome(update.entry.update_id, state, version=self._sealed_version, weight=weight, reason=reason)
             connection.status, connection.has_pending_update = connection.status._replace(last_outcome=outcome), False
             if reason in RESTORED_REJECTIONS:
-                connection.unmerged_payloads.append(update.payload)
+                connection.unmerged_payloads.append(UnmergedPayload(update.entry.base_version, update.payload))
 
     def _publish_version(self, delta: bytes, lookahead: ScaledDelta) -> None:
         position = Position(0, self._sealed_version, "")

@@ -18,7 +18,7 @@ from volary.testbed.simulator.schedule import TrainerTiming
 from volary.testbed.simulator.settings import SimulationSettings
 from volary.testbed.simulator.store import Connection
 from volary.trainer.accumulator import Encoder
-from volary.trainer.base import BaseTrainer, ModelCopy, StoreStatus
+from volary.trainer.base import BaseTrainer, ModelCopy, StoreStatus, UnmergedPayload
 from volary.trainer.parameters import ParameterAdapter
 
 ARRIVAL_CHANGE_PROGRESS = 0.25
@@ -72,7 +72,7 @@ class SimulatedTrainer(BaseTrainer):
         return self._connection.model
 
     @property
-    def _unmerged_payloads(self) -> deque[bytes]:
+    def _unmerged_payloads(self) -> deque[UnmergedPayload]:
         return self._connection.unmerged_payloads
 
     def _get_status(self) -> StoreStatus:
@@ -83,8 +83,8 @@ class SimulatedTrainer(BaseTrainer):
     ) -> bool:
         return self._connection.condition.wait_until(predicate, timeout and self._clock.convert_timeout(timeout))
 
-    def _queue_update(self, base_version: int, payload: bytes) -> str:
-        return self._connection.send_update(base_version, payload)
+    def _queue_update(self, base_version: int, rebased_version: int, payload: bytes) -> str:
+        return self._connection.send_update(base_version, rebased_version, payload)
 
 
 @dataclass
