@@ -173,13 +173,29 @@ def test_step_is_total_on_hostile_payloads(rule, seed, layout):
 
 
 @pytest.mark.parametrize("rule", RULE_NAMES)
-@pytest.mark.parametrize("value", [0.0, 1.0])
-def test_identical_updates_merge(rule, value):
+def test_identical_updates_merge(rule):
     chain = StepChain(SMALL_LAYOUT, name_trainers(9), 2, rule)
     for _ in range(3):
-        change = chain.commit_updates(dict.fromkeys(range(9), np.full(SMALL_LAYOUT.size, value)))
-        assert (np.sign(change) == value).all()
+        change = chain.commit_updates(dict.fromkeys(range(9), np.ones(SMALL_LAYOUT.size)))
+        assert (change > 0).all()
         assert len(chain.get_weights()) >= 7
+
+
+@pytest.mark.parametrize("rule", RULE_NAMES)
+def test_empty_updates_are_rejected_and_change_nothing(rule):
+    chain, reference = (StepChain(SMALL_LAYOUT, name_trainers(8), 2, rule) for _ in range(2))
+    real = dict.fromkeys(range(3), np.ones(SMALL_LAYOUT.size))
+    change = chain.commit_updates(real | dict.fromkeys(range(3, 8), np.zeros(SMALL_LAYOUT.size)))
+    assert (change > 0).all() and np.array_equal(change, reference.commit_updates(real))
+    assert chain.get_reasons() == reference.get_reasons() | dict.fromkeys(range(3, 8), "empty")
+
+
+def test_record_holds_the_scale_of_a_clipped_update():
+    chain = StepChain(SMALL_LAYOUT, name_trainers(8), 2)
+    rng = np.random.default_rng(0)
+    chain.commit_updates({index: rng.normal(1, 1, SMALL_LAYOUT.size) * (1 if index else 100) for index in range(8)})
+    assert len(chain.record.scales) == len(chain.record.merged) == 8
+    assert 0 < chain.record.scales[0] < 0.1 * min(chain.record.scales[1:])
 
 
 @pytest.mark.parametrize("rule", ["default", "multi_krum"])

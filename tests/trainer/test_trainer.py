@@ -71,7 +71,7 @@ def test_update_is_merged_and_loaded(cluster, caplog):
         update_id = submit_work(trainer)
         outcome = trainer.flush()
         assert (outcome.update_id, outcome.state, outcome.version) == (update_id, UpdateState.MERGED, 1)
-        assert trainer.version == 1
+        assert (trainer.version, outcome.weight, outcome.scale) == (1, 1, 1)
         assert trainer.flat[0] > 0
         assert np.array_equal(trainer.flat, cluster.call(download_model(cluster)))
     update_events = [type(event) for event in trainer.events if hasattr(event, "update_id")]

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from volary.aggregation.baselines import CenteredClippingRule, MeanRule, MultiKrumRule, TrimmedMeanRule
 from volary.aggregation.default_rule import DefaultRule
@@ -68,7 +69,7 @@ def run_step(inputs: StepInput, thread_count: int = 1, rule: Rule | None = None)
     reasons = {
         entry: reason for entry in entries if (reason := get_sealed_rejection_reason(entry, inputs.seal, inputs.roster))
     }
-    candidates, batch = _read_payloads(inputs, [entry for entry in entries if entry not in reasons], thread_count)
+    candidates, batch = _read_payloads(inputs, entries, reasons, thread_count)
     output = _apply_rule(inputs, rule or _get_rule(inputs.seal), candidates, batch)
     reasons |= {candidates[index]: reason for index, reason in output.rejection_reasons.items()}
     outcomes = _create_record(entries, candidates, reasons, output)
@@ -96,13 +97,23 @@ def _get_rule(seal: Seal) -> Rule:
 
 
 def _read_payloads(
-    inputs: StepInput, entries: list[BufferEntry], thread_count: int
+    inputs: StepInput, entries: Sequence[BufferEntry], reasons: dict[BufferEntry, str], thread_count: int
 ) -> tuple[list[BufferEntry], UpdateBatch]:
-    """Return the entries whose payload is well-formed, and their batch."""
-    batch = UpdateBatch(inputs.layout, [inputs.payloads[entry.update_id] for entry in entries], thread_count)
-    if batch.is_valid.all():
-        return entries, batch
-    return _read_payloads(inputs, [entries[index] for index in np.flatnonzero(batch.is_valid)], thread_count)
+    """Add the malformed and the empty updates to `reasons`. Return the entries without a reason, and their batch."""
+    candidates = [entry for entry in entries if entry not in reasons]
+    batch = UpdateBatch(inputs.layout, [inputs.payloads[entry.update_id] for entry in candidates], thread_count)
+    if not (is_empty := _find_empty_updates(batch)).any():
+        return candidates, batch
+    for index in np.flatnonzero(is_empty):
+        reasons[candidates[index]] = "empty" if batch.is_valid[index] else Reason.PAYLOAD_MALFORMED.value
+    return _read_payloads(inputs, candidates, reasons, thread_count)
+
+
+def _find_empty_updates(batch: UpdateBatch) -> NDArray[np.bool_]:
+    """Entries in state tensors count only if no update has any other, since they add nothing to a norm."""
+    counts = batch.statistics.entry_counts * batch.is_valid[:, None]
+    trained_counts = counts[:, ~batch.layout.is_state]
+    return np.asarray((trained_counts if trained_counts.any() else counts).sum(axis=1) == 0)
 
 
 def _apply_rule(inputs: StepInput, rule: Rule, entries: Sequence[BufferEntry], batch: UpdateBatch) -> RuleOutput:
@@ -141,13 +152,15 @@ def _create_record(
     reasons: Mapping[BufferEntry, str],
     output: RuleOutput,
 ) -> VersionRecord:
-    """An admissible entry that is not among the `candidates` had a malformed payload."""
     weights = dict(zip(candidates, output.weights.tolist(), strict=True))
-    merged, rejected = [], []
+    scale_values = np.ones(len(candidates)) if output.scales is None else output.scales
+    scales = dict(zip(candidates, scale_values.tolist(), strict=True))
+    merged, merged_scales, rejected = [], [], []
     for entry in entries:
-        if weight := weights.get(entry):
-            merged.append(MergedUpdate(entry.update_id, entry.trainer, entry.base_version, weight))
+        if weights.get(entry) and scales[entry]:
+            merged.append(MergedUpdate(entry.update_id, entry.trainer, entry.base_version, weights[entry]))
+            merged_scales.append(scales[entry])
         else:
-            reason = reasons.get(entry, Reason.PAYLOAD_MALFORMED.value)
+            reason = reasons.get(entry, "zero_scale")
             rejected.append(RejectedUpdate(entry.update_id, entry.trainer, entry.base_version, reason))
-    return VersionRecord(tuple(merged), tuple(rejected), output.state)
+    return VersionRecord(tuple(merged), tuple(rejected), output.state, scales=tuple(merged_scales))

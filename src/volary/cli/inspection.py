@@ -118,7 +118,8 @@ def _describe_outcome(outcome: Outcome) -> str:
         return f"{outcome.state}{location}, from another bank"
     match outcome.state:
         case UpdateState.MERGED:
-            return f"merged into version {outcome.version} with weight {outcome.weight:.3g}, from {outcome.trainer}"
+            factors = f"weight {outcome.weight:.3g}" + (f" and scale {outcome.scale:.3g}" if outcome.scale else "")
+            return f"merged into version {outcome.version} with {factors}, from {outcome.trainer}"
         case UpdateState.REJECTED:
             cause = describe_rejection(outcome.reason or "")
             return (

@@ -86,7 +86,8 @@ class RejectedUpdate(msgspec.Struct, frozen=True, array_like=True):
     trainer: str
     base_version: int
     reason: str
-    """`stale`, `revoked`, `payload_unavailable`, `payload_malformed`, `buffer_discarded`, or a reason of the rule."""
+    """`stale`, `revoked`, `payload_unavailable`, `payload_malformed`, `buffer_discarded`, `empty`, `zero_scale`, or a
+    reason of the rule."""
 
 
 class VersionRecord(msgspec.Struct, frozen=True):
@@ -97,6 +98,8 @@ class VersionRecord(msgspec.Struct, frozen=True):
     rule_state: bytes = b""
     salt: str | msgspec.UnsetType = msgspec.UNSET
     """Keeps a member that knows the update IDs from testing guesses of their trainers against the record's hash."""
+    scales: tuple[float, ...] | msgspec.UnsetType = msgspec.UNSET
+    """The factor of each update in `merged`, besides its weight. Unset before rule version 6."""
 
 
 class Manifest(msgspec.Struct, frozen=True):

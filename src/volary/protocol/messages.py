@@ -78,6 +78,8 @@ class Outcome(msgspec.Struct, frozen=True, omit_defaults=True):
     reason: str | None = None
     is_payload_missing: bool = False
     """The update is pending but no reachable replica holds it: its trainer submits the same bytes again."""
+    scale: float | None = None
+    """A merged update entered the merge with `weight` times `scale`. None before rule version 6."""
 
 
 class HeadQuery(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -78,6 +78,7 @@ class BaseTrainer(ABC):
         status = self._get_status()
         if discard_work:
             self._accumulator.discard_work()
+            self._unmerged_payloads.clear()
             self._version, self._has_deferred_work = None, False
             return self._load_version(status.head_version)
         min_version = self._select_first_version(status.head_version) if self._version is None else 0

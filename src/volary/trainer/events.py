@@ -40,6 +40,7 @@ class OutcomeEvent(_Event, frozen=True, tag="outcome"):
     version: int | None
     weight: float | None
     reason: str | None
+    scale: float | None = None
 
 
 class ReadEvent(_Event, frozen=True, tag="read"):

@@ -155,7 +155,9 @@ class UpdateSender:
     async def _finish_update(self, update: Update, outcome: Outcome) -> None:
         shared = self._shared
         shared.emit_event(
-            OutcomeEvent(update.update_id, outcome.state, outcome.version, outcome.weight, outcome.reason)
+            OutcomeEvent(
+                update.update_id, outcome.state, outcome.version, outcome.weight, outcome.reason, outcome.scale
+            )
         )
         await shared.wait_until(lambda: shared.head.head.version >= (outcome.version or 0))
         self._clear_outbox(update, outcome.reason in RESTORED_REJECTIONS, outcome)

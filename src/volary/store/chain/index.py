@@ -72,9 +72,11 @@ class ChainIndex:
         database, names, outcomes = self._get_database(), set(update_ids), {}
         for version in {version for name in names for version in database.list_candidate_versions(name)}:
             record = self._get_record(version)
-            for merged in record.merged:
+            for merged, scale in zip(record.merged, record.scales or itertools.repeat(None), strict=False):
                 if (name := merged.update_id) in names:
-                    outcomes[name] = Outcome(name, UpdateState.MERGED, merged.trainer, version, merged.weight)
+                    outcomes[name] = Outcome(
+                        name, UpdateState.MERGED, merged.trainer, version, merged.weight, scale=scale
+                    )
             for rejected in record.rejected:
                 if (name := rejected.update_id) in names:
                     outcomes[name] = Outcome(
