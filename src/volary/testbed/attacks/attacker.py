@@ -44,7 +44,9 @@ class Attacker:
 
     def is_active(self, progress: float) -> bool:
         """While this is False the trainer sends its honest payload."""
-        return self.attack.craft_update is not None and (self.attack.schedule is None or self.attack.schedule(progress))
+        attack = self.attack
+        is_scheduled = progress >= attack.start_progress and (attack.schedule is None or attack.schedule(progress))
+        return attack.craft_update is not None and is_scheduled
 
     def create_optimizer(self, honest: LocalOptimizer, frauds: Dataset, target_pattern: int) -> LocalOptimizer:
         """Return what trains the model of `honest` while the attack is active. `frauds` are those of all banks."""

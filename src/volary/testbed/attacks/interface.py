@@ -119,6 +119,7 @@ class Attack:
     """(is_fraud, is_target_pattern) -> labels to train on."""
     schedule: Callable[[float], bool] | None = None
     """Progress of the run in [0, 1] -> whether the attack is active."""
+    start_progress: float = 0.0
     claimed_staleness: int | None = None
     """The base version that the attacker claims is the head minus this, kept within the staleness limit."""
     needs_target_rows: bool = False

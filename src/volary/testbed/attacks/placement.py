@@ -17,7 +17,7 @@ class Placement(StrEnum):
     BANKS = "banks"
     """Whole banks collude, and are in every buffer."""
     BURSTS = "bursts"
-    """Spread over banks; the attackers save norm credit for a long period, then all enter one buffer."""
+    """Spread over banks; the attackers pause for a long period, then all enter one buffer."""
 
     @property
     def is_in_every_buffer(self) -> bool:

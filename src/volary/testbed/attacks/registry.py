@@ -31,8 +31,15 @@ ATTACKS = {
 }
 
 
-def load_attack(name: str) -> Attack:
-    """Resolve `none`, `NAME`, `NAME@STRENGTH` or `module:function`, or raise InputError."""
+def load_attack(name: str, start_progress: float = 0.0) -> Attack:
+    """Resolve `none`, `NAME`, `NAME@STRENGTH` or `module:function`, or raise InputError.
+
+    The attackers are honest in the first `start_progress` of the run, whatever the attack's own schedule.
+    """
+    return dataclasses.replace(_resolve_attack(name), start_progress=start_progress)
+
+
+def _resolve_attack(name: str) -> Attack:
     if ":" in name:
         return _import_attack(name)
     base_name, separator, strength_text = name.partition("@")

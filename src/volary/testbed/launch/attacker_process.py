@@ -45,7 +45,7 @@ class AttackingTrainer:
     def __init__(
         self, plan: TrainerPlan, attack_plan: AttackPlan, model: Model, honest: Optimizer, dataset: Dataset
     ) -> None:
-        paths, attack = RunPaths(plan.output_directory), load_attack(attack_plan.name)
+        paths, attack = RunPaths(plan.output_directory), load_attack(attack_plan.name, attack_plan.start)
         self._attacker = Attacker(attack, model.layout.tensor_shapes, attack_plan.index, attack_plan.count, plan.seed)
         self._coalition_files = CoalitionFiles(paths.coalitions, attack_plan)
         self._start_time = paths.start_marker.stat().st_mtime

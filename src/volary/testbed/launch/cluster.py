@@ -60,6 +60,7 @@ def plan_trainer(scenario: Scenario, workload: Workload, paths: RunPaths, member
             index=topology.attackers.index(member_id),
             count=len(topology.attackers),
             coalition_size=attack.coalition_size,
+            start=attack.start,
             is_in_every_buffer=attack.placement.is_in_every_buffer,
             target_pattern=workload.target_pattern,
         )

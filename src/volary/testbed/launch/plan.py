@@ -12,6 +12,7 @@ class AttackPlan(Section, frozen=True, kw_only=True):
     coalition_size: int
     is_in_every_buffer: bool
     target_pattern: int | None = None
+    start: float = 0.0
 
 
 class TrainerPlan(Section, frozen=True, kw_only=True):

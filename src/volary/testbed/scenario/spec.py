@@ -128,6 +128,8 @@ class AttackSection(Section, frozen=True, kw_only=True):
     name: str = "none"
     share: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.1
     """Of the trainers; rounded down, but to at least one if it is not 0."""
+    start: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0
+    """The attackers are honest in this first share of the run."""
     placement: Placement = Placement.EVERY_BUFFER
     coalition_size: PositiveCount = 32
     """Attackers share their updates in groups of at most this size."""

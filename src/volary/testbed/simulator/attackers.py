@@ -24,7 +24,7 @@ class SimulatedAttackers:
         self._settings, self._layout, self._target_pattern = settings, layout, workload.target_pattern
         self._max_staleness = settings.derive_parameters().max_staleness
         trainer_ids, datasets = settings.get_trainer_ids(), workload.trainer_datasets
-        attack = load_attack(settings.attack)
+        attack = load_attack(settings.attack, settings.attack_start)
         self._attackers = {
             trainer_ids[trainer]: Attacker(attack, layout.tensor_shapes, index, len(attackers), settings.seed)
             for index, trainer in enumerate(attackers)

@@ -1,5 +1,6 @@
 """What a simulation measures. Every metric and weight is in [0, 1]."""
 
+import contextlib
 import statistics
 from collections.abc import Iterable
 from typing import Any
@@ -10,6 +11,9 @@ from numpy.typing import NDArray
 
 from volary.evaluation.ranking import compute_auprc, rank_scores
 from volary.fraud.evaluation.metrics import DEFAULT_FALSE_POSITIVE_RATE
+from volary.fraud.input.dataset import Dataset, concatenate_datasets
+from volary.protocol.errors import InputError
+from volary.testbed.attacks.triggers import TRIGGER_FACTORIES, create_trigger
 from volary.testbed.models import Model
 from volary.testbed.simulator.settings import SimulationSettings
 from volary.testbed.simulator.workload import Workload
@@ -36,6 +40,10 @@ class Checkpoint(msgspec.Struct, frozen=True, array_like=True):
     """On the test records of the banks that have no attacker."""
     late_recall: float = 0.0
     """On the pattern that appears at `late_pattern_seconds`, like `slow_recall`."""
+    combination_trigger_recall: float = 0.0
+    """On frauds of all patterns that carry this attack's trigger, whether or not it runs. Likewise the next two."""
+    unseen_trigger_recall: float = 0.0
+    numeric_trigger_recall: float = 0.0
 
 
 class SimulationResult(msgspec.Struct, frozen=True):
@@ -93,10 +101,11 @@ class SimulationResult(msgspec.Struct, frozen=True):
 class CheckpointEvaluator:
     """Evaluates the current weights of `model`."""
 
-    def __init__(self, model: Model, workload: Workload, attacker_banks: list[int]) -> None:
+    def __init__(self, model: Model, workload: Workload, attacker_banks: list[int], seed: int = 0) -> None:
         self._model, self._workload = model, workload
         banks = workload.test_banks
         self._honest_rows = slice(None) if banks is None else ~np.isin(banks, attacker_banks)
+        self._triggered_frauds = _apply_triggers(workload, seed)
 
     def evaluate_checkpoint(self, time: float, version: int) -> Checkpoint:
         workload, honest_rows = self._workload, self._honest_rows
@@ -114,7 +123,21 @@ class CheckpointEvaluator:
             target_recall=_compute_share(is_detected[patterns == workload.target_pattern]),
             late_recall=_compute_share(is_detected[patterns == SkewedGenerator.late_pattern]),
             honest_bank_auprc=round(compute_auprc(scores[honest_rows], labels[honest_rows]), 4),
+            **{
+                f"{name}_recall": _compute_share(self._model.compute_scores(frauds) > threshold)
+                for name, frauds in self._triggered_frauds.items()
+            },
         )
+
+
+def _apply_triggers(workload: Workload, seed: int) -> dict[str, Dataset]:
+    """Return the test set's frauds with each trigger for which the data has columns."""
+    frauds = concatenate_datasets([rows.select_rows(rows.labels) for rows in workload.trainer_datasets])
+    test_frauds, triggered_frauds = workload.test.select_rows(workload.test.labels), {}
+    for name in TRIGGER_FACTORIES:
+        with contextlib.suppress(InputError):
+            triggered_frauds[name] = create_trigger(name, frauds, seed).apply_to(test_frauds)
+    return triggered_frauds
 
 
 def _compute_share(mask: NDArray[np.bool_]) -> float:

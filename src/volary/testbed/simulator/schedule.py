@@ -1,6 +1,7 @@
 """The speed, link and crashes of each trainer, and which ones attack. None of it depends on the model or the rule."""
 
 import dataclasses
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -33,13 +34,18 @@ class Schedule:
     attackers: list[int]
 
 
-def build_schedule(settings: SimulationSettings) -> Schedule:
-    """Slow banks stay honest, so that their patterns measure what the rule does to unusual honest data."""
+def build_schedule(settings: SimulationSettings, record_counts: Sequence[int] = ()) -> Schedule:
+    """Slow banks stay honest, so that their patterns measure what the rule does to unusual honest data.
+
+    `record_counts`, by trainer, are needed if `are_attackers_largest` is set.
+    """
     trainer_ids = settings.get_trainer_ids()
     trainers = [_draw_timing(settings, index, trainer_id) for index, trainer_id in enumerate(trainer_ids)]
     candidates = trainer_ids[: settings.get_slow_banks().start * settings.trainers_per_bank]
     count = round(settings.attacker_share * settings.derive_parameters().buffer_size)
     attackers = list(map(candidates.index, select_attackers(candidates, count, settings.placement, settings.seed)))
+    if settings.are_attackers_largest:
+        attackers = sorted(sorted(range(len(candidates)), key=lambda index: -record_counts[index])[:count])
     for index in attackers:
         if settings.placement is Placement.FASTEST:
             trainers[index] = dataclasses.replace(trainers[index], work_period_seconds=FAST_PERIOD_SECONDS[0])

@@ -71,7 +71,11 @@ class SimulationSettings(Section, frozen=True, kw_only=True):
     attack: str = "none"
     attacker_share: Share = 0.0
     """Attackers as a share of the buffer size. With `attack` = "none" they keep their schedule and are honest."""
+    attack_start: Share = 0.0
+    """The attackers are honest in this first share of the run."""
     placement: Placement = Placement.EVERY_BUFFER
+    are_attackers_largest: bool = False
+    """The attackers are the fast trainers with the most records, whatever their banks."""
     burst_period_seconds: Positive = 250.0
     """Only for `placement` = "bursts". The first burst follows half a period."""
     are_attackers_removed: bool = False

@@ -63,7 +63,7 @@ class _WeightLog:
 class _Simulation:
     def __init__(self, settings: SimulationSettings, step_function: StepFunction | None, workload: Workload) -> None:
         self._settings = settings
-        self.schedule = build_schedule(settings)
+        self.schedule = build_schedule(settings, list(map(len, workload.trainer_datasets)))
         attackers = self.schedule.attackers
         datasets = limit_target_holders(workload, attackers, settings.target_holder_count)
         self.workload = dataclasses.replace(workload, trainer_datasets=datasets)
@@ -76,7 +76,7 @@ class _Simulation:
         )
         self._attackers = SimulatedAttackers(settings, self._model.layout, self.workload, attackers)
         attacker_banks = [trainer // settings.trainers_per_bank for trainer in attackers]
-        self._evaluator = CheckpointEvaluator(self._model, workload, attacker_banks)
+        self._evaluator = CheckpointEvaluator(self._model, workload, attacker_banks, settings.seed)
         self._curve: list[Checkpoint] = []
         self._version, self._seal_time = 0, 0.0
 
