@@ -3,7 +3,7 @@ import pytest
 
 from tests.support.codec_reference import decode_dense
 from tests.support.steps import StepChain, name_trainers
-from volary.aggregation import baselines
+from volary.aggregation import coordinates
 from volary.codec.layout import Layout
 from volary.codec.sparse import encode_update
 
@@ -41,7 +41,7 @@ REFERENCES = {
 
 @pytest.mark.parametrize("rule", REFERENCES)
 def test_rule_matches_its_dense_definition(rule, monkeypatch):
-    monkeypatch.setattr(baselines, "_MAX_DENSE_VALUE_COUNT", 50 * UPDATE_COUNT)
+    monkeypatch.setattr(coordinates, "_MAX_DENSE_VALUE_COUNT", 50 * UPDATE_COUNT)
     rng = np.random.default_rng(0)
     values = (1 + rng.standard_normal((UPDATE_COUNT, LAYOUT.size))) * (rng.random((UPDATE_COUNT, LAYOUT.size)) < 0.4)
     values[:BYZANTINE_COUNT] *= -10

@@ -134,3 +134,20 @@ def test_lookahead_is_replaced_skips_state_tensors_and_is_never_work(steps, max_
         np.testing.assert_allclose(flat, model + factor * change * is_trained + work, rtol=0, atol=tolerance)
         assert accumulator.has_work() == work.any()
     np.testing.assert_allclose(accumulator.extract_residual(), work, rtol=0, atol=1e-4 * work.any())
+
+
+@pytest.mark.parametrize("max_base_copy_size", [0, 10**6])
+def test_state_tensors_rebase_as_values_and_leave_no_residual(monkeypatch, max_base_copy_size):
+    monkeypatch.setattr(accumulator_module, "MAX_BASE_COPY_SIZE", max_base_copy_size)
+    layout, flat = Layout([("weight", (1,)), ("running_mean", (2,))]), np.zeros(3, np.float32)
+    accumulator = WorkAccumulator(layout, ArrayParameters(layout.split(flat)))
+    accumulator.load_model(model := flat.copy())
+    flat[:2] = 8
+    for _ in range(2):
+        apply_delta(layout, model, delta := encode_delta(layout, np.ones(3), 100))
+        assert accumulator.rebase_work(model, [delta])
+    assert flat.tolist() == [10, 8, 2]
+    with accumulator.collect_work(model + 1) as values:
+        assert values.tolist() == [8, 5, 0]
+    accumulator.restore_payload(delta)
+    assert accumulator.extract_residual().tolist() == [9, 0, 0]

@@ -3,17 +3,15 @@
 from dataclasses import dataclass
 
 import numpy as np
-from numpy.typing import NDArray
 
 from volary.aggregation.arithmetic import compute_median, divide_or_zero, sum_in_order
 from volary.aggregation.bounds import compute_norms
+from volary.aggregation.coordinates import gather_coordinates
 from volary.aggregation.interface import RuleInput, RuleOutput
 from volary.aggregation.kernels import Table
-from volary.codec.sparse import decode_sparse, encode_delta
+from volary.codec.sparse import encode_delta
 
 DISTANT = "distant"
-
-_MAX_DENSE_VALUE_COUNT = 2**25
 
 
 @dataclass(frozen=True)
@@ -84,14 +82,9 @@ class TrimmedMeanRule:
 
     def aggregate_updates(self, inputs: RuleInput) -> RuleOutput:
         layout, byzantine_count, weights = inputs.batch.layout, inputs.byzantine_count, _discount_staleness(inputs)
-        contributor_counts = np.zeros(layout.size, np.int32)
-        for payload in inputs.payloads:
-            contributor_counts[decode_sparse(layout, payload)[0]] += 1
-        candidates = np.flatnonzero(contributor_counts > byzantine_count)
-        change = np.zeros(layout.size, np.float32)
-        stride = max(1, _MAX_DENSE_VALUE_COUNT // len(weights))
-        for coordinates in (candidates[start : start + stride] for start in range(0, len(candidates), stride)):
-            ordered = np.sort(_gather_values(inputs, coordinates) * weights[:, None], axis=0)
+        change, is_selected = np.zeros(layout.size, np.float32), np.ones_like(layout.is_state)
+        for coordinates, values in gather_coordinates(inputs.batch, is_selected, byzantine_count):
+            ordered = np.sort(values * weights[:, None], axis=0)
             retained = ordered[byzantine_count : len(ordered) - byzantine_count]
             change[coordinates] = sum_in_order(retained, axis=0) * (self.learning_rate / len(retained))
         return RuleOutput(encode_delta(layout, change, inputs.seal.delta_byte_budget), weights, inputs.state)
@@ -106,15 +99,3 @@ def _encode_sum(inputs: RuleInput, weights: Table, factor: float) -> bytes:
     batch = inputs.batch
     change = batch.merge(weights, factor * batch.update_count, contributor_floor=batch.update_count)
     return encode_delta(batch.layout, change, inputs.seal.delta_byte_budget)
-
-
-def _gather_values(inputs: RuleInput, coordinates: NDArray[np.intp]) -> Table:
-    """Return [update, coordinate] for the increasing `coordinates`."""
-    table = np.zeros((len(inputs.payloads), len(coordinates)))
-    for row, payload in zip(table, inputs.payloads, strict=True):
-        indices, values = decode_sparse(inputs.batch.layout, payload)
-        in_range = slice(*np.searchsorted(indices, [coordinates[0], coordinates[-1] + 1]))
-        columns = np.searchsorted(coordinates, indices[in_range])
-        is_selected = coordinates[columns] == indices[in_range]
-        row[columns[is_selected]] = values[in_range][is_selected]
-    return table

@@ -15,7 +15,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from volary.codec import _native
 from volary.codec.layout import FloatArray, Layout
-from volary.codec.sparse import check_header
+from volary.codec.sparse import check_header, decode_blocks
 from volary.protocol.encoding import Buffer
 from volary.protocol.errors import RefusalError
 
@@ -135,6 +135,13 @@ class UpdateBatch:
         merged = np.zeros(self.layout.size, np.float32)
         self._run_kernel(_native.merge_updates, self.layout.block_count, transforms, floors, merged)
         return merged
+
+    def decode_tensors(self, update: int, is_selected: NDArray[np.bool_]) -> tuple[NDArray[np.uint32], FloatArray]:
+        """Return the flat indices and the values that one update has in the selected tensors."""
+        blocks = np.flatnonzero(self._positions[update])
+        positions, is_decoded = self._positions[update, blocks], is_selected[self.layout.block_tensors[blocks]]
+        entry_count = int(self.statistics.entry_counts[update, is_selected].sum())
+        return decode_blocks(self.layout, self._payloads[update], positions, is_decoded, entry_count)
 
     def _broadcast_table(self, values: ArrayLike) -> Table:
         return _broadcast_factors(values, self._shape)

@@ -1,17 +1,31 @@
-"""Merges the tensors that no gradient trains, such as the running statistics of BatchNorm."""
+"""Merges the tensors that no gradient trains, such as the running statistics of BatchNorm (journal/state-tensors.md).
+
+An update holds its trainer's values minus those of the version that it had at the submit.
+"""
 
 import numpy as np
 
-from volary.aggregation.arithmetic import sum_in_order
+from volary.aggregation.arithmetic import compute_weighted_mean
+from volary.aggregation.coordinates import gather_coordinates
 from volary.aggregation.interface import RuleInput
 from volary.aggregation.kernels import Table
 from volary.codec.layout import FloatArray
 
+STATE_RATE = 0.25
+"""The largest rate that does not overshoot if the updates are one version old."""
+
 
 def merge_model_state(inputs: RuleInput, votes: Table, change: FloatArray) -> None:
-    """Overwrite those tensors of `change`."""
-    layout = inputs.batch.layout
-    if layout.is_state.any():
-        merged = inputs.batch.merge(votes / sum_in_order(votes), layout.is_state)
-        for index in np.flatnonzero(layout.is_state):
-            change[layout.slices[index]] = merged[layout.slices[index]]
+    """Overwrite those tensors of `change` with a step towards the weighted mean.
+
+    The f lowest and the f highest values of each coordinate are clipped to the next one, which an honest value bounds.
+    """
+    layout, byzantine_count = inputs.batch.layout, inputs.byzantine_count
+    if not layout.is_state.any():
+        return
+    for index in np.flatnonzero(layout.is_state):
+        change[layout.slices[index]] = 0
+    for coordinates, values in gather_coordinates(inputs.batch, layout.is_state, byzantine_count):
+        ordered = np.sort(values, axis=0)
+        clipped = np.clip(values, ordered[byzantine_count], ordered[-1 - byzantine_count])
+        change[coordinates] = STATE_RATE * compute_weighted_mean(clipped.T, votes)

@@ -8,8 +8,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from volary.codec import _native
-from volary.codec.layout import FloatArray
+from volary.codec.layout import FloatArray, Layout
 from volary.protocol.errors import InputError
+
+STATE_ENTRY_SHARE = 0.25
+"""Of an update's entries, at most. State tensors have other units than weights, so the two do not compete."""
 
 _EMPTY = np.empty(0, np.float32)
 _SAMPLE_SIZE = 16_384
@@ -45,6 +48,28 @@ def select_largest(segments: Sequence[Segment], limit: int) -> Selection:
     if threshold and len(candidates.indices) < limit:
         candidates = _collect_candidates(segments, limit, 0)
     return candidates.retain_largest(limit)
+
+
+def select_update_entries(layout: Layout, segments: Sequence[Segment], limit: int) -> Selection:
+    """Like `select_largest`, but state tensors go first. There is one segment per tensor, or one in all."""
+    if limit == layout.size or layout.is_state.all() or not layout.is_state.any():
+        return select_largest(segments, limit)
+    if len(segments) == 1:
+        residual, parameters, base, decay = segments[0]
+        segments = [Segment(residual[part], parameters[part], base[part], decay) for part in layout.slices]
+    state = _select_in_tensors(layout, segments, np.flatnonzero(layout.is_state), int(STATE_ENTRY_SHARE * limit))
+    trained = _select_in_tensors(layout, segments, np.flatnonzero(~layout.is_state), limit - len(state.indices))
+    positions = np.searchsorted(trained.indices, state.indices)
+    return Selection(
+        np.insert(trained.indices, positions, state.indices), np.insert(trained.values, positions, state.values)
+    )
+
+
+def _select_in_tensors(layout: Layout, segments: Sequence[Segment], tensors: NDArray[np.intp], limit: int) -> Selection:
+    indices, values = select_largest([segments[tensor] for tensor in tensors], limit)
+    ends = np.cumsum(np.diff(layout.offsets)[tensors]).astype(np.uint32)
+    skipped_counts = np.array(layout.offsets, np.uint32)[tensors + 1] - ends
+    return Selection(indices + np.repeat(skipped_counts, np.diff(np.searchsorted(indices, ends), prepend=0)), values)
 
 
 def _estimate_threshold(segments: Sequence[Segment], limit: int) -> int:

@@ -13,7 +13,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from volary.codec import _native
 from volary.codec.layout import FINGERPRINT_SIZE, FloatArray, Layout
-from volary.codec.selection import Segment, Selection, select_largest
+from volary.codec.selection import Segment, Selection, select_largest, select_update_entries
 from volary.protocol.encoding import Buffer
 from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError
 
@@ -133,6 +133,15 @@ def decode_sparse(layout: Layout, data: Buffer) -> tuple[NDArray[np.uint32], Flo
     return indices, values
 
 
+def decode_blocks(
+    layout: Layout, payload: Buffer, positions: NDArray[np.uint32], is_decoded: NDArray[np.bool_], entry_count: int
+) -> tuple[NDArray[np.uint32], FloatArray]:
+    """Like `decode_sparse`, for some blocks, which hold `entry_count` entries. `positions` has every block's offset."""
+    bounds = [*positions.tolist(), len(payload) - _TRAILER_SIZE]
+    blocks = (payload[bounds[index] : bounds[index + 1]] for index in np.flatnonzero(is_decoded))
+    return decode_sparse(layout, _add_header(layout, *blocks, entry_count.to_bytes(_TRAILER_SIZE, "little")))
+
+
 def apply_delta(layout: Layout, model: FloatArray, delta: Buffer) -> None:
     """Add `delta` to the flat `model` in place. After an IntegrityError `model` is unchanged."""
     layout.check_flat(model)
@@ -192,14 +201,17 @@ def _encode_segments(layout: Layout, segments: list[Segment], density: float) ->
         precision = _DENSE_PRECISION
     else:
         precision = _WIDE_PRECISION if limit == MIN_ENTRY_LIMIT else _NARROW_PRECISION
-    selection = select_largest(segments, limit)
+    selection = select_update_entries(layout, segments, limit)
     payload = _encode_selection(layout, selection, precision)
     return _shrink_payload(layout, selection, precision, payload, get_max_payload_size(layout, density))
 
 
 def _encode_selection(layout: Layout, selection: Selection, precision: _Precision) -> bytes:
-    body = _native.encode_body(layout.block_offsets, *selection, *precision)
-    return b"".join((bytes([FORMAT_VERSION]), layout.fingerprint, body))
+    return _add_header(layout, _native.encode_body(layout.block_offsets, *selection, *precision))
+
+
+def _add_header(layout: Layout, *parts: Buffer) -> bytes:
+    return b"".join((bytes([FORMAT_VERSION]), layout.fingerprint, *parts))
 
 
 def _shrink_payload(

@@ -1,7 +1,8 @@
 """Error feedback: the local work that no update has carried yet. No I/O.
 
 One vector holds `residual - base`, where `base` is the parameters as they were last loaded, lookahead included. Adding
-the current parameters gives residual plus new work, so a large model needs no copy of the base.
+the current parameters gives residual plus new work, so a large model needs no copy of the base. State tensors have no
+error feedback.
 """
 
 import contextlib
@@ -19,6 +20,7 @@ from volary.codec.layout import FloatArray, Layout
 from volary.codec.sparse import apply_delta, decode_sparse, encode_with_feedback
 from volary.protocol.errors import InputError
 from volary.trainer.parameters import ParameterAdapter
+from volary.trainer.state_tensors import StateTensors
 
 RESIDUAL_DECAY = 0.9
 MAX_BASE_COPY_SIZE = 8_000_000
@@ -53,7 +55,9 @@ class WorkAccumulator:
         self._layout = layout
         self._parameters = parameters
         self._values = np.zeros(layout.size, np.float32) if residual is None else residual
+        self._state = StateTensors(layout, parameters)
         self._tensors = layout.split(self._values)
+        self._state_values = {name: self._tensors.pop(name) for name in self._state.names}
         self._base = layout.split(np.zeros(layout.size, np.float32)) if layout.size <= MAX_BASE_COPY_SIZE else None
         self._untrained_hashes: dict[str, bytes] | None = {}
         """Of each tensor as it was loaded, smallest tensor first. None once work was detected."""
@@ -91,10 +95,10 @@ class WorkAccumulator:
         self._parameters.check_layout(self._layout)
         had_work, self._is_intact = self.has_work(), False
         with np.errstate(all="ignore"):
+            self._state.rebase_values(model_tensors := self._layout.split(model))
             if self._base is not None:
-                offsets = self._split_changes([(lookahead, 0.0)])
-                for name, model_tensor in self._layout.split(model).items():
-                    self._rebase_tensor(name, self._base[name], model_tensor, offsets[name])
+                for name, offsets in self._split_changes([lookahead]).items():
+                    self._rebase_tensor(name, self._base[name], model_tensors[name], offsets)
             else:
                 for name, changes in self._split_changes(self._list_changes(deltas or (), lookahead)).items():
                     self._add_changes(name, changes)
@@ -111,6 +115,8 @@ class WorkAccumulator:
         if a parameter is not finite.
         """
         self._add_parameters()
+        if model is not None and self._has_base:
+            self._state.compute_differences(self._layout.split(model), self._state_values)
         try:
             yield self._values
         except Exception:
@@ -148,8 +154,10 @@ class WorkAccumulator:
         if not self._is_intact:
             self.discard_work()
         self._parameters.check_layout(self._layout)
+        for tensor in self._state_values.values():
+            tensor.fill(0)
         if self._has_base:
-            for name in self._tensors:
+            for name in self._layout.names:
                 _check_finite(name, self._parameters.read_tensor(name))
             self._is_intact = False
             for name, tensor in self._tensors.items():
@@ -167,6 +175,7 @@ class WorkAccumulator:
             if self._base is not None:
                 self._base[name][...] = loaded
         if model is not None:
+            self._state.load_values(model_tensors)
             self.lookahead = NO_LOOKAHEAD
         self._untrained_hashes = self._hash_parameters()
         self._has_base = self._is_intact = True
@@ -184,26 +193,24 @@ class WorkAccumulator:
         self._tensors[name] -= (loaded := self._parameters.read_tensor(name))
         np.subtract(loaded, work, out=base)
 
-    def _list_changes(self, deltas: Sequence[bytes], lookahead: ScaledDelta) -> list[tuple[ScaledDelta, float]]:
-        """Return the argument of `_split_changes` that applies `deltas` and replaces the current lookahead."""
-        counts = Counter(deltas)
-        factors: defaultdict[bytes, float] = defaultdict(float, counts)
+    def _list_changes(self, deltas: Sequence[bytes], lookahead: ScaledDelta) -> list[ScaledDelta]:
+        """Return the changes that apply `deltas` and replace the current lookahead. Each delta occurs once."""
+        factors: defaultdict[bytes, float] = defaultdict(float, Counter(deltas))
         factors[self.lookahead.delta] -= self.lookahead.factor
         factors[lookahead.delta] += lookahead.factor
-        return [(ScaledDelta(delta, factor), counts[delta]) for delta, factor in factors.items()]
+        return [ScaledDelta(delta, factor) for delta, factor in factors.items() if factor]
 
-    def _split_changes(self, deltas: Sequence[tuple[ScaledDelta, float]]) -> dict[str, list[_SparseChange]]:
-        """Decode `deltas` by tensor. Each comes with a second factor, which applies to the state tensors."""
+    def _split_changes(self, deltas: Sequence[ScaledDelta]) -> dict[str, list[_SparseChange]]:
+        """Decode `deltas` by trained tensor."""
         layout = self._layout
-        changes: dict[str, list[_SparseChange]] = {name: [] for name in layout.names}
-        for (delta, trained_factor), state_factor in deltas:
+        changes: dict[str, list[_SparseChange]] = {name: [] for name in self._tensors}
+        for delta, factor in deltas:
             indices, values = decode_sparse(layout, delta)
             bounds = np.searchsorted(indices, np.array(layout.offsets, indices.dtype))
-            factors = np.where(layout.is_state, state_factor, trained_factor).astype(np.float32)
-            for index in np.flatnonzero((np.diff(bounds) > 0) & (factors != 0)):
+            for index in np.flatnonzero((np.diff(bounds) > 0) & ~layout.is_state):
                 part = slice(bounds[index], bounds[index + 1])
                 tensor_indices = np.subtract(indices[part], layout.offsets[index], dtype=np.intp)
-                changes[layout.names[index]].append((tensor_indices, values[part] * factors[index]))
+                changes[layout.names[index]].append((tensor_indices, values[part] * np.float32(factor)))
         return changes
 
     def _add_changes(self, name: str, changes: Sequence[_SparseChange]) -> None:
@@ -223,8 +230,8 @@ class WorkAccumulator:
                 replace_values(indices, rounded.take(indices))
 
     def _hash_parameters(self) -> dict[str, bytes]:
-        names = sorted(self._tensors, key=lambda name: self._tensors[name].size)
-        return {name: self._hash_tensor(name) for name in names}
+        tensors = self._tensors | self._state_values
+        return {name: self._hash_tensor(name) for name in sorted(tensors, key=lambda name: tensors[name].size)}
 
     def _hash_tensor(self, name: str) -> bytes:
         return blake3(self._parameters.read_tensor(name).ravel().view(np.uint8).data).digest()
