@@ -69,6 +69,9 @@ def test_walkthrough_trains_a_model_that_passes_the_audit(tmp_path):
     assert "the data was refreshed" in output
     rows = np.loadtxt(tmp_path / "scores.csv", delimiter=",", skiprows=1)
     assert len(rows) == 20_000
+    assert int(re.search(r"^Version (\d+) has the parameters of version 20", output, re.MULTILINE)[1]) > 21
+    np.testing.assert_array_equal(np.loadtxt(tmp_path / "restored.csv", delimiter=",", skiprows=1), rows[:, :2])
+    assert re.search("^Trainers +6 active$", output, re.MULTILINE)
     for label in ("Python", "ONNX"):
         prediction = re.search(rf"^{label} (\S+) (\S+)$", output, re.MULTILINE).groups()
         np.testing.assert_allclose(np.array(prediction, float), rows[0, 1:], atol=1e-4)
