@@ -90,7 +90,7 @@ async def test_stall_names_the_silent_trainers_and_rates_fall(tmp_path, open_das
 
 
 async def test_figures_of_hung_and_dead_replicas_look_stale(tmp_path, open_dashboard):
-    async with Cluster(tmp_path) as cluster, Proxy(cluster.urls[0]) as proxy:
+    async with Cluster(tmp_path, trainer_ids=["a/1", "b/1", "c/1"]) as cluster, Proxy(cluster.urls[0]) as proxy:
         await cluster.commit_versions()
         config = replace(cluster.get_client_config(cluster.admin_id), replica_urls=(proxy.url,))
         # With this timeout the viewer hangs too, so only the page's own timer can notice.
@@ -104,6 +104,7 @@ async def test_figures_of_hung_and_dead_replicas_look_stale(tmp_path, open_dashb
             assert int((await page.wait_for_text("#age", r"Stale figures, (\d+) s old"))[1]) >= 70
             assert await page.read_text("#commit-age, #commit-rate, #trainer-count") == "unknown | unknown | unknown"
             assert [row[1] for row in await page.read_rows("#replicas")] == ["unknown (was ready)"]
+            assert int((await page.wait_for_text("#trainers", r"was active\s+(\d+) s ago"))[1]) >= 70
             assert set(await page.map_elements("main > *", "getComputedStyle(element).filter")) == {"grayscale(1)"}
             assert await page.map_elements("#health", "[scrollY > 0, element.getBoundingClientRect().top]") == [
                 [True, 0]
@@ -152,6 +153,9 @@ async def test_page_fails_over_from_a_partitioned_or_hung_replica(tmp_path, open
             assert int((await page.wait_for_text("#age", r"Stale figures, (\d+) s old"))[1]) >= 4
             assert await page.read_text(".stale #head-version, #commit-age") == "0 | unknown"
             assert "it cannot tell whether other replicas commit" in await page.read_text("#problems")
+            assert "silent" not in await page.read_text("#trainers")
+        for proxy in proxies:  # The client's TLS connections cannot close through a paused proxy.
+            await proxy.kill()
 
 
 async def test_filter_finds_one_of_1200_trainers(open_dashboard):

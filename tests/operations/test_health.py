@@ -29,6 +29,7 @@ HEALTHY_STATUS = Status("a/store", None, 1.0, 0, Parameters(12, 2), 30, REPLICAS
     ("field", "value", "expected"),
     [
         ("activity", TrainerActivity(29, ("a/1",), ()), "healthy"),
+        ("activity", TrainerActivity(29, (), (), 1), "warning inactive_bank"),
         ("activity", TrainerActivity(12, (), ()), "warning too_few_trainers"),
         ("activity", TrainerActivity(11, (), ()), "critical too_few_trainers"),
         ("seconds_since_commit", 61.0, "critical stalled"),
@@ -98,6 +99,7 @@ def test_status_dashboard_and_metrics_agree_during_a_stall(cluster, run_volary, 
     assert "silent: bank1/trainer, bank2/trainer; connected but sending no update: bank3/trainer" in text
     assert text.splitlines()[-1].split()[:2] == ["bank3/trainer", "idle"]
     assert json.loads(run_volary("status admin.toml --trainers --json"))["trainers"][0]["has_pending_update"]
+    assert cluster.call(admin.get_status()).activity.inactive_banks == ("bank1", "bank2", "bank3")
     observer_text = run_volary("status observer.toml --trainers")
     assert summary in observer_text and "/trainer" not in observer_text
     assert json.loads(cluster.call(admin.get_dashboard()))["status"]["health"]["summary"] == summary

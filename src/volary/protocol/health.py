@@ -65,6 +65,8 @@ def format_duration(seconds: float) -> str:
 
 
 def _format_names(names: Sequence[str], total_count: int) -> str:
+    if not names:
+        return "members whose names an admin can see"
     shown = names[:_MAX_NAME_COUNT]
     return ", ".join(shown) + (f" and {total_count - len(shown):,} more" if total_count > len(shown) else "")
 
@@ -109,6 +111,10 @@ def _find_progress_problems(status: Status) -> Iterator[Problem]:
         yield Problem(
             ProblemCode.TOO_FEW_TRAINERS, severity, title, describe_inactive_trainers(status) or status.explanation
         )
+    elif count := status.activity.inactive_bank_count:
+        title = f"{count:,} {'bank has' if count == 1 else 'banks have'} no active trainer"
+        detail = f"the model does not learn from {_format_names(status.activity.inactive_banks, count)}"
+        yield Problem(ProblemCode.INACTIVE_BANK, Severity.WARNING, title, detail)
 
 
 def _find_missing_copies(status: Status) -> Iterator[Problem]:
@@ -125,7 +131,6 @@ def _find_missing_copies(status: Status) -> Iterator[Problem]:
 
 def _find_expiring_certificates(status: Status) -> Iterator[Problem]:
     if (expiring := status.expiring_certificates) is not None:
-        title = f"a certificate's validity ends on {datetime.fromtimestamp(expiring.first_expiry_time, UTC):%Y-%m-%d}"
-        names = _format_names(expiring.member_ids, expiring.count) if expiring.member_ids else "members of other banks"
-        detail = f"an admin must run `volary consortium extend` for {names}"
+        title = f"certificate expiry on {datetime.fromtimestamp(expiring.first_expiry_time, UTC):%Y-%m-%d}"
+        detail = f"run `volary consortium extend` for {_format_names(expiring.member_ids, expiring.count)}"
         yield Problem(ProblemCode.CERTIFICATE_EXPIRY, Severity.WARNING, title, detail)

@@ -21,6 +21,7 @@ class ProblemCode(StrEnum):
     OUTAGE = "outage"
     STALLED = "stalled"
     TOO_FEW_TRAINERS = "too_few_trainers"
+    INACTIVE_BANK = "inactive_bank"
     REPLICA_NOT_READY = "replica_not_ready"
     UNRECOVERABLE = "unrecoverable"
     UNDER_REPLICATED = "under_replicated"
@@ -55,8 +56,11 @@ class TrainerActivity(msgspec.Struct, frozen=True):
     active_count: int
     """Of every bank."""
     silent_trainers: tuple[str, ...]
-    """Only those that the caller may attribute; likewise `idle_trainers`."""
+    """Only those that the caller may attribute; likewise `idle_trainers` and `inactive_banks`."""
     idle_trainers: tuple[str, ...]
+    inactive_bank_count: int = 0
+    """Banks that have trainers, but no active one."""
+    inactive_banks: tuple[str, ...] = ()
 
 
 class ExpiringCertificates(msgspec.Struct, frozen=True):

@@ -6,8 +6,9 @@ from collections.abc import Sequence
 from volary.protocol.attribution import AttributionScope
 from volary.protocol.chain import Manifest, VersionRecord
 from volary.protocol.health import MAX_COMMIT_GAP_SECONDS
+from volary.protocol.messages import Status
 from volary.protocol.monitoring import LastOutcome, Rates, TrainerActivity, TrainerList, TrainerState, TrainerSummary
-from volary.protocol.roster import Role
+from volary.protocol.roster import Role, get_bank
 from volary.store.chain.index import RECENT_VERSION_COUNT, ChainIndex
 from volary.store.contacts import Contacts
 from volary.store.ledger.membership import Membership
@@ -43,11 +44,11 @@ class ActivityTracker:
         """Call periodically: a slow trainer's last outcome is older than the chain's recent versions."""
         self._read_new_versions()
 
-    def list_trainers(self, scope: AttributionScope, is_starved: bool) -> TrainerList:
-        """`is_starved`: commits have stalled for lack of updates, so a working trainer has a pending one."""
+    def list_trainers(self, scope: AttributionScope, status: Status) -> TrainerList:
+        is_starved = status.waiting_for == "updates" and (status.seconds_since_commit or 0.0) > MAX_COMMIT_GAP_SECONDS
         self._read_new_versions()
         ages, now = self._contacts.get_trainer_ages(), time.time()
-        absent_state = TrainerState.SILENT if self._contacts.is_complete else TrainerState.UNKNOWN
+        absent_state = TrainerState.SILENT if status.is_current and self._contacts.is_complete else TrainerState.UNKNOWN
         pending_trainers = {entry.update.trainer for entry in self._ledger.view.pending.values()}
 
         def summarize_trainer(member_id: str) -> TrainerSummary:
@@ -62,17 +63,21 @@ class ActivityTracker:
         member_ids = filter(scope.includes_trainer, self._membership.roster.select_members(Role.TRAINER))
         return TrainerList(now, self._first_version, list(map(summarize_trainer, sorted(member_ids))))
 
-    def get_activity(self, scope: AttributionScope, is_starved: bool) -> TrainerActivity | None:
+    def get_activity(self, scope: AttributionScope, status: Status) -> TrainerActivity | None:
         """Return None if the state of any trainer is unknown."""
         by_state: dict[TrainerState, list[str]] = {state: [] for state in TrainerState}
-        for trainer in self.list_trainers(AttributionScope(), is_starved).trainers:
+        for trainer in self.list_trainers(AttributionScope(), status).trainers:
             by_state[trainer.state].append(trainer.member_id)
         if by_state[TrainerState.UNKNOWN]:
             return None
+        inactive_banks = set(map(get_bank, by_state[TrainerState.SILENT] + by_state[TrainerState.IDLE]))
+        inactive_banks -= set(map(get_bank, by_state[TrainerState.ACTIVE]))
         return TrainerActivity(
             active_count=len(by_state[TrainerState.ACTIVE]),
             silent_trainers=tuple(filter(scope.includes_trainer, by_state[TrainerState.SILENT])),
             idle_trainers=tuple(filter(scope.includes_trainer, by_state[TrainerState.IDLE])),
+            inactive_bank_count=len(inactive_banks),
+            inactive_banks=tuple(bank for bank in sorted(inactive_banks) if scope.bank in (None, bank)),
         )
 
     def _read_new_versions(self) -> None:

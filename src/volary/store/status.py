@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from volary.identity.expiry import WARNING_PERIOD
 from volary.protocol.attribution import AttributionScope
 from volary.protocol.durability import VersionCopies, VersionRange, count_copies
-from volary.protocol.health import MAX_COMMIT_GAP_SECONDS, assess_health
+from volary.protocol.health import assess_health
 from volary.protocol.messages import ReplicaHealth, Status
 from volary.protocol.monitoring import ExpiringCertificates, TrainerList
 from volary.protocol.roster import Role
@@ -52,11 +52,11 @@ class StatusReporter:
         if status.is_current:
             versions = self.chain.get_recent_versions(RECENT_VERSION_COUNT)
             rates = compute_rates(versions, self.pacing.get_seconds_since_commit())
-            status = replace(status, rates=rates, activity=self.activity.get_activity(scope, _is_starved(status)))
+            status = replace(status, rates=rates, activity=self.activity.get_activity(scope, status))
         return replace(status, health=assess_health(status))
 
     def list_trainers(self, scope: AttributionScope, status: Status) -> TrainerList:
-        return self.activity.list_trainers(scope, _is_starved(status))
+        return self.activity.list_trainers(scope, status)
 
     def _find_expiring_certificates(self, scope: AttributionScope) -> ExpiringCertificates | None:
         members, max_time = self.membership.roster.members, time.time() + WARNING_PERIOD.total_seconds()
@@ -151,7 +151,3 @@ class StatusReporter:
         elif self.pacing.is_starving:
             explanation += "; any trainer that is running is asked for its partial work"
         return "updates", explanation
-
-
-def _is_starved(status: Status) -> bool:
-    return status.waiting_for == "updates" and (status.seconds_since_commit or 0.0) > MAX_COMMIT_GAP_SECONDS

@@ -66,13 +66,19 @@ function renderFigures(status, responseAge, isStale) {
   setFigure("trainer-count", counts ?? "unknown", "too_few_trainers");
 }
 
+function renderTimedSections(staleSeconds) {
+  renderQuality("quality", dashboard.status.evaluation, dashboard.trainers.time + staleSeconds);
+  renderTrainers(dashboard, staleSeconds);
+}
+
 function renderStatus() {
   const responseAge = Math.abs(Date.now() - responseTime) / 1000;
   const isDisconnected = requestError !== null || responseAge > MAX_RESPONSE_AGE_SECONDS;
   if (isDisconnected) renderDisconnection(responseAge);
   if (!dashboard) return;
   const { status } = dashboard;
-  if (!isDisconnected) renderHealth(SEVERITY_LABELS[status.health.severity], status.health);
+  if (isDisconnected) renderTimedSections(responseAge);
+  else renderHealth(SEVERITY_LABELS[status.health.severity], status.health);
   const isStale = isDisconnected || !dashboard.is_current;
   const main = Object.assign(document.querySelector("main"), { hidden: false });
   main.classList.toggle("stale", isStale);
@@ -83,9 +89,8 @@ function renderStatus() {
   renderReplicas(status.replicas, isDisconnected);
 }
 
-function renderChain({ status, chain, reasons, trainers, is_current: isCurrent }) {
+function renderChain({ status, chain, reasons, is_current: isCurrent }) {
   setContent("explanation", `Waiting for ${status.waiting_for}: ${status.explanation}`);
-  renderQuality("quality", status.evaluation, trainers.time);
   const intervals = chain.versions.slice(1).map(({ version, time }, index) => ({
     label: `version ${version}`,
     value: Math.max(0, time - chain.versions[index].time),
@@ -110,7 +115,7 @@ async function pollStore() {
     if (!response.ok) throw new Error(`HTTP ${response.status}, ${await response.text()}`);
     [dashboard, responseTime, requestError] = [await response.json(), Date.now(), null];
     renderChain(dashboard);
-    renderTrainers(dashboard);
+    renderTimedSections(0);
   } catch (error) {
     requestError = error.message;
   }

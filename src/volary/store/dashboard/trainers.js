@@ -32,20 +32,23 @@ function sumField(rows, field) {
   return rows.reduce((total, row) => total + row[field], 0);
 }
 
-function decodeTrainer([name, state, contactAge, isPending, outcome], { trainers: list, chain, reasons }) {
+function decodeTrainer([name, state, contactAge, isPending, outcome], dashboard, staleSeconds) {
+  const { trainers: list, chain, reasons } = dashboard;
   const [version, time, weight, reason] = outcome ?? [];
   const [mergedCount, rejectedCount, weightSum] = chain.trainer_totals[name] ?? [0, 0, 0];
   let outcomeText = list.first_version > 1 ? `None since version ${list.first_version}` : "None";
   if (outcome) {
-    const location = `version ${version}, ${formatDuration(list.time - time)} ago`;
+    const location = `version ${version}, ${formatDuration(list.time + staleSeconds - time)} ago`;
     outcomeText = reason
       ? `Rejected in ${location}: ${reasons[reason]}`
       : `Merged into ${location}, with weight ${Number(weight.toPrecision(2))}`;
   }
   const isInactive = state === "silent" || state === "idle";
   const searchText = `${name} ${state} ${reason ? `rejected ${reason} ${reasons[reason]}` : ""}`.toLowerCase();
-  const totals = { mergedCount, rejectedCount, weightSum };
-  return { name, bank: name.split("/")[0], state, isInactive, contactAge, isPending, reason, outcomeText, searchText, ...totals };
+  const stateText = (staleSeconds ? `was ${state}` : state) + (isPending ? ", update pending" : "");
+  const contactText = contactAge === null ? "not seen" : `${formatDuration(contactAge + staleSeconds)} ago`;
+  const texts = { stateText, contactText, outcomeText, searchText };
+  return { name, bank: name.split("/")[0], state, isInactive, reason, mergedCount, rejectedCount, weightSum, ...texts };
 }
 
 function summarizeBank([name, members]) {
@@ -70,8 +73,8 @@ function createTotalCells(row) {
 function createTrainerCells(trainer) {
   return [
     trainer.name,
-    createText(STATE_SEVERITIES[trainer.state], trainer.state + (trainer.isPending ? ", update pending" : "")),
-    trainer.contactAge === null ? "not seen" : `${formatDuration(trainer.contactAge)} ago`,
+    createText(STATE_SEVERITIES[trainer.state], trainer.stateText),
+    trainer.contactText,
     ...createTotalCells(trainer),
     createText(trainer.reason ? "critical" : "", trainer.outcomeText),
   ];
@@ -105,8 +108,8 @@ function showPage(index) {
   renderBanks(new Set(matches.map((trainer) => trainer.bank)));
 }
 
-export function renderTrainers(dashboard) {
-  trainers = dashboard.trainers.trainers.map((fields) => decodeTrainer(fields, dashboard)).sort(compareRows);
+export function renderTrainers(dashboard, staleSeconds) {
+  trainers = dashboard.trainers.trainers.map((fields) => decodeTrainer(fields, dashboard, staleSeconds)).sort(compareRows);
   banks = [...Map.groupBy(trainers, (trainer) => trainer.bank)].map(summarizeBank).sort(compareRows);
   setContent("trainer-heading", dashboard.bank === null ? "Trainers" : `Trainers of ${dashboard.bank}`);
   setContent(
