@@ -6,13 +6,21 @@ Run from the repository root with OPENBLAS_NUM_THREADS=1: python -m benchmarks.s
 
 import argparse
 import json
+import math
 import resource
 from itertools import cycle, islice
+
+import numpy as np
 
 from benchmarks.kernels import generate_updates, measure_calls
 from tests.support.steps import StepChain, name_trainers
 from volary.aggregation.step import RULE_NAMES, run_step
+from volary.codec.layout import Layout
 from volary.codec.sparse import encode_update
+
+WORKLOADS = ("trained", "uniform", "dense")
+MATRIX_COUNT = 12
+"""Of the `dense` workload. The others use the reference model, which is mostly an embedding table."""
 
 
 def measure_step(layout, distinct_payloads, update_count, options):
@@ -32,6 +40,10 @@ def measure_step(layout, distinct_payloads, update_count, options):
 
 
 def encode_workload(workload, parameter_count, count):
+    if workload == "dense":
+        width, rng = math.isqrt(parameter_count // MATRIX_COUNT), np.random.default_rng(1)
+        layout = Layout((f"weight{index}", (width, width)) for index in range(MATRIX_COUNT))
+        return layout, [encode_update(layout, rng.standard_normal(layout.size, np.float32)) for _ in range(count)]
     payloads = []
     for layout, base, parameters in generate_updates(workload, parameter_count, count):
         payloads.append(encode_update(layout, parameters - base))
@@ -41,7 +53,7 @@ def encode_workload(workload, parameter_count, count):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--parameter-counts", type=int, nargs="+", default=[1_000_000, 50_000_000])
-    parser.add_argument("--workloads", nargs="+", choices=["trained", "uniform"], default=["trained", "uniform"])
+    parser.add_argument("--workloads", nargs="+", choices=WORKLOADS, default=WORKLOADS)
     parser.add_argument("--update-counts", type=int, nargs="+", default=[480])
     parser.add_argument("--distinct-count", type=int, default=32)
     parser.add_argument("--rule", choices=RULE_NAMES, default="default")

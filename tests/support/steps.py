@@ -20,7 +20,7 @@ class StepChain:
         self.layout, self.trainers, self.delta_byte_budget = layout, trainers, delta_byte_budget
         parameters = Parameters(2 * byzantine_count + 1, byzantine_count, max_staleness=8, rule=rule)
         self.roster = Roster(0, None, parameters, dict.fromkeys(trainers, Member(Role.TRAINER, ())))
-        self.record = VersionRecord()
+        self.record, self.delta = VersionRecord(), b""
         self.manifest = Manifest(0, None, compute_hash(b"genesis"), compute_hash(encode_object(self.record)))
         self.model = np.zeros(layout.size, np.float32)
 
@@ -47,14 +47,22 @@ class StepChain:
         parent_hash = compute_hash(encode_object(self.manifest))
         payloads_by_id = {str(index): payload for index, payload in payloads.items()}
         return StepInput(
-            self.layout, parent_hash, self.manifest, self.record, seal, self.roster, entries, payloads_by_id
+            self.layout,
+            parent_hash,
+            self.manifest,
+            self.record,
+            seal,
+            self.roster,
+            entries,
+            payloads_by_id,
+            parent_delta=self.delta,
         )
 
     def commit_input(self, inputs):
         """Run the step, apply its delta, and return the delta as a dense vector."""
         result = run_step(inputs)
         self.manifest = decode_object(result.manifest, Manifest)
-        self.record = decode_object(result.record, VersionRecord)
+        self.record, self.delta = decode_object(result.record, VersionRecord), result.delta
         change = np.zeros_like(self.model)
         apply_delta(self.layout, change, result.delta)
         self.model += change
