@@ -1,4 +1,4 @@
-"""The default rule: bounds, trust, a merge per coordinate, and step-size control (docs/aggregation.md)."""
+"""The default rule: filter, merge, flatten the spectra and add momentum (docs/aggregation.md)."""
 
 from dataclasses import dataclass
 
@@ -10,7 +10,7 @@ from volary.aggregation.momentum import apply_momentum
 from volary.aggregation.record_weights import compute_record_weights
 from volary.aggregation.spectrum import flatten_spectra
 from volary.aggregation.state import decode_state
-from volary.aggregation.step_size import MAX_LEARNING_RATE
+from volary.aggregation.step_size import INITIAL_LEARNING_RATE, compute_learning_rate, compute_staleness_discounts
 from volary.codec.sparse import encode_delta
 from volary.protocol.encoding import encode_object
 
@@ -22,17 +22,22 @@ class DefaultRule:
 
     def aggregate_updates(self, inputs: RuleInput) -> RuleOutput:
         batch, record_weights = inputs.batch, compute_record_weights(inputs)
-        state = decode_state(inputs.state, len(inputs.roster_trainers), MAX_LEARNING_RATE)
+        state = decode_state(inputs.state, len(inputs.roster_trainers), INITIAL_LEARNING_RATE)
         filtered = filter_updates(inputs, state, record_weights, self.is_filtering)
         arrivals, bounds = filtered.arrivals, filtered.bounds
 
-        votes = filtered.weights * record_weights * arrivals.masses
+        round_share, elapsed_rounds = arrivals.round_share, filtered.state.elapsed_rounds
+        weights = filtered.weights * compute_staleness_discounts(inputs.staleness, round_share)
+        votes = weights * record_weights * arrivals.masses
         change = merge_updates(batch, bounds, votes, arrivals.masses)
-        flatten_spectra(batch.layout, change)
-        lookahead = apply_momentum(batch.layout, change, inputs.parent_delta, MAX_LEARNING_RATE, arrivals.round_share)
+        flatten_spectra(batch.layout, change, inputs.seal.seed, batch.thread_count)
+        learning_rate = compute_learning_rate(elapsed_rounds)
+        lookahead = apply_momentum(
+            batch.layout, change, inputs.parent_delta, learning_rate, round_share, elapsed_rounds
+        )
         merge_model_state(inputs, votes, change)
         delta = encode_delta(batch.layout, change, inputs.seal.delta_byte_budget)
 
         encoded_state = encode_object(filtered.state)
         scales = record_weights * bounds.scales.max(axis=1)
-        return RuleOutput(delta, filtered.weights, encoded_state, filtered.rejection_reasons, lookahead, scales)
+        return RuleOutput(delta, weights, encoded_state, filtered.rejection_reasons, lookahead, scales)

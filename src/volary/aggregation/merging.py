@@ -1,16 +1,21 @@
-"""The merge: each coordinate is divided by its own contributors, so rarely touched ones keep up (journal/merge.md)."""
+"""The merge: a weighted mean, in which the rarely changed rows of lookup tables keep up (journal/merge.md)."""
+
+import numpy as np
 
 from volary.aggregation.arithmetic import sum_in_order
 from volary.aggregation.bounds import Bounds
 from volary.aggregation.kernels import Table, UpdateBatch
 from volary.aggregation.record_weights import MAX_RECORD_WEIGHT
+from volary.aggregation.spectrum import is_lookup_table
 from volary.codec.layout import FloatArray
 
-MIN_CONTRIBUTOR_SHARE = 0.35
-"""The least divisor. It exceeds the attackers' share of the votes, so they cannot dilute a rare coordinate."""
+MIN_CONTRIBUTOR_SHARE = 0.25
+"""A coordinate of a lookup table is divided by its own contributors, but by at least this share of the buffer."""
+DENSE_SHARE = 1.0
 
 
 def merge_updates(batch: UpdateBatch, bounds: Bounds, votes: Table, masses: Table) -> FloatArray:
     """An update counts as a contributor with its vote, and enters the sum with its vote over its mass."""
-    floor = MIN_CONTRIBUTOR_SHARE * float(sum_in_order(masses)) / MAX_RECORD_WEIGHT
-    return batch.merge(votes / MAX_RECORD_WEIGHT, bounds.scales / masses[:, None], bounds.limits, floor)
+    is_table = [is_lookup_table(shape) for _, shape in batch.layout.tensor_shapes]
+    floors = np.where(is_table, MIN_CONTRIBUTOR_SHARE, DENSE_SHARE) * sum_in_order(masses) / MAX_RECORD_WEIGHT
+    return batch.merge(votes / MAX_RECORD_WEIGHT, bounds.scales / masses[:, None], bounds.limits, floors)

@@ -55,9 +55,13 @@ def flatten_spectra(layout: Layout, change: FloatArray, seed: bytes = b"", threa
             _flatten_matrix(matrix, seed)
 
 
+def is_lookup_table(shape: tuple[int, ...]) -> bool:
+    return len(shape) == 2 and max(shape) > MAX_ASPECT_RATIO * min(shape) > MAX_ASPECT_RATIO
+
+
 def _flatten_matrix(matrix: FloatArray, seed: bytes) -> None:
     rank, length = sorted(matrix.shape)
-    if rank == 1 or length > MAX_ASPECT_RATIO * rank or not 0 < max(matrix.max(), -matrix.min()) < math.inf:
+    if rank == 1 or is_lookup_table(matrix.shape) or not 0 < max(matrix.max(), -matrix.min()) < math.inf:
         return
     if rank > _MAX_FULL_RANK:
         _flatten_in_subspace(matrix, seed)
