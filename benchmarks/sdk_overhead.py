@@ -46,7 +46,7 @@ def measure_call(function):
 def run_trainer(config, parameter_count, round_count):
     parameters, rng, events = create_tensors(parameter_count), np.random.default_rng(1), []
     model_size, initial_size = 4 * parameter_count, read_memory_size("VmRSS")
-    seconds = {"submit": [], "rebase": [], "background_cpu": []}
+    seconds = {"submit": [], "lookahead": [], "rebase": [], "background_cpu": []}
     with volary.Trainer(config, parameters, events.append) as trainer:
         trainer.synchronize()
         for version in range(1, round_count + 1):
@@ -54,6 +54,7 @@ def run_trainer(config, parameter_count, round_count):
             time.sleep(1)
             background_start = time.process_time() - time.thread_time()
             seconds["submit"].append(measure_call(trainer.submit))
+            seconds["lookahead"].append(measure_call(trainer.synchronize))
             add_noise(parameters, rng)
             while trainer.has_pending_update or not any(is_applied(event, version) for event in events):
                 time.sleep(0.02)
@@ -85,7 +86,7 @@ def main():
     parser.add_argument("--parameter-count", type=int, default=50_000_000)
     parser.add_argument("--round-count", type=int, default=10)
     arguments = parser.parse_args()
-    parameters = Parameters(1, 0, rule="mean", downlink_bytes_per_second=DELTA_BYTES_PER_SECOND)
+    parameters = Parameters(1, 0, downlink_bytes_per_second=DELTA_BYTES_PER_SECOND)
     with (
         tempfile.TemporaryDirectory() as directory,
         run_cluster(

@@ -3,7 +3,6 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from tests.support.steps import StepChain, name_trainers
-from volary.aggregation.model_state import STATE_RATE
 from volary.codec.layout import Layout
 from volary.codec.sparse import apply_delta, encode_update, validate_payload
 
@@ -27,5 +26,17 @@ def test_attackers_cannot_move_state_outside_the_honest_range(attack_values):
     for _ in range(2):
         updates = rng.normal(1, 1, (8, LAYOUT.size))
         updates[:, IS_STATE] = np.array([*attack_values, 1, 1.5, 1.5, 2, 2])[:, None]
-        targets = chain.commit_updates(dict(enumerate(updates)))[IS_STATE] / STATE_RATE
+        targets = chain.commit_updates(dict(enumerate(updates)))[IS_STATE]
         assert ((targets > 0.99) & (targets < 2.01)).all()
+
+
+def test_stale_state_converges_without_overshoot():
+    chain, rng = StepChain(LAYOUT, name_trainers(1), 0), np.random.default_rng(0)
+    values = [0.0, 0.0, 0.0]
+    for _ in range(2):
+        chain.commit_updates({})
+    for _ in range(15):
+        update = np.where(IS_STATE, 1 - values[-3], rng.normal(1, 1, LAYOUT.size))
+        chain.commit_updates({0: update}, {0: 2})
+        values.append(chain.model[0])
+    assert 0.9 < values[-1] == max(values) <= 1

@@ -11,12 +11,12 @@ from volary.aggregation.interface import RuleInput
 from volary.aggregation.kernels import Table
 from volary.codec.layout import FloatArray
 
-STATE_RATE = 0.25
-"""The largest rate that does not overshoot if the updates are one version old."""
+STALENESS_FACTOR = 3
+"""A difference that is s versions old does not overshoot if it is divided by 1 + 3s."""
 
 
 def merge_model_state(inputs: RuleInput, votes: Table, change: FloatArray) -> None:
-    """Overwrite those tensors of `change` with a step towards the weighted mean.
+    """Overwrite those tensors of `change` with the weighted mean.
 
     The f lowest and the f highest values of each coordinate are clipped to the next one, which an honest value bounds.
     """
@@ -26,6 +26,7 @@ def merge_model_state(inputs: RuleInput, votes: Table, change: FloatArray) -> No
     for index in np.flatnonzero(layout.is_state):
         change[layout.slices[index]] = 0
     for coordinates, values in gather_coordinates(inputs.batch, layout.is_state, byzantine_count):
+        values /= 1 + STALENESS_FACTOR * inputs.staleness[:, None]
         ordered = np.sort(values, axis=0)
         clipped = np.clip(values, ordered[byzantine_count], ordered[-1 - byzantine_count])
-        change[coordinates] = STATE_RATE * compute_weighted_mean(clipped.T, votes)
+        change[coordinates] = compute_weighted_mean(clipped.T, votes)

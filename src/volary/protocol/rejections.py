@@ -7,6 +7,8 @@ REJECTION_DESCRIPTIONS = {
     "buffer_discarded": "stale updates kept the buffer below K, so the store emptied it",
     "payload_unavailable": "every replica had lost its payload",
     "payload_malformed": "its payload could not be decoded",
+    "empty": "it changed no parameter",
+    "zero_scale": "the aggregation rule scaled it to zero",
     "opposed": "its trainer's updates point against those of the others",
     "drifting": "its trainer keeps moving the model in a direction that the others do not share",
     "colluding": "it was too similar to other trainers' updates",
