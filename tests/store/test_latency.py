@@ -14,7 +14,7 @@ from volary.store.latency import select_slow_replicas
         ([0.5], ""),
         ([0.5, 0, 0], "0"),
         ([0.5, 0.5, 0, 0, 0], "01"),
-        ([0.5, 0.6, 0.7], ""),
+        ([0.1, 0.1, 1.0], ""),
         ([0.015, 0.015, 0.015, 0.04, 0.1], ""),
     ],
 )
@@ -39,6 +39,7 @@ async def test_slow_leader_transfers_its_leadership(tmp_path, monkeypatch):
     def list_leader_ids():
         return {replica.member_id for replica in cluster.replicas.values() if replica.supervisor.is_leader}
 
+    monkeypatch.setattr("volary.store.latency.MIN_TENURE_SECONDS", 0)
     monkeypatch.setattr(PeerApi, "_get_health", get_health_slowly)
     async with Cluster(tmp_path, replica_count=3) as cluster:
         slow_ids.update(await wait_until(list_leader_ids))

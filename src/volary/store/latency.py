@@ -4,7 +4,6 @@ Every write waits for the leader, and etcd keeps a leader for as long as its hea
 """
 
 import logging
-import math
 import time
 from collections.abc import Awaitable, Callable, Sequence
 
@@ -12,8 +11,11 @@ from volary.protocol.messages import ReplicaHealth
 
 _SLOW_FACTOR = 3
 _SLOW_MARGIN_SECONDS = 0.1
-_MIN_TRANSFER_INTERVAL = 30.0
-"""A transfer fails the etcd requests in flight."""
+_MAX_FAST_SECONDS = 0.15
+"""If no replica is this fast, the whole store is overloaded, and moving work would only add to it."""
+MIN_TENURE_SECONDS = 15.0
+"""etcd refuses writes during a transfer, so leadership must not circulate."""
+_MAX_TRANSFER_ATTEMPTS = 3
 
 logger = logging.getLogger(__name__)
 
@@ -34,7 +36,9 @@ def compute_majority_latencies(replicas: Sequence[ReplicaHealth]) -> dict[str, f
 
 def select_slow_replicas(replicas: Sequence[ReplicaHealth]) -> set[str]:
     latencies = compute_majority_latencies(replicas)
-    threshold = _SLOW_FACTOR * min(latencies.values(), default=0.0) + _SLOW_MARGIN_SECONDS
+    if (fastest_seconds := min(latencies.values(), default=0.0)) > _MAX_FAST_SECONDS:
+        return set()
+    threshold = _SLOW_FACTOR * fastest_seconds + _SLOW_MARGIN_SECONDS
     return {member_id for member_id, seconds in latencies.items() if seconds > threshold}
 
 
@@ -45,14 +49,18 @@ class LeaderPlacement:
         """`list_health` returns this replica first."""
         self._list_health = list_health
         self._transfer_leadership = transfer_leadership
-        self._transfer_time = -math.inf
+        self._tenure_start_time = time.monotonic()
+        self._attempt_count = 0
 
     async def resign_if_slow(self) -> None:
         replicas = self._list_health()
-        is_due = replicas[0].is_metadata_leader and time.monotonic() - self._transfer_time > _MIN_TRANSFER_INTERVAL
-        if is_due and replicas[0].member_id in select_slow_replicas(replicas):
+        if not replicas[0].is_metadata_leader or self._attempt_count == _MAX_TRANSFER_ATTEMPTS:
+            self._tenure_start_time, self._attempt_count = time.monotonic(), 0
+        elif time.monotonic() - self._tenure_start_time > MIN_TENURE_SECONDS and replicas[
+            0
+        ].member_id in select_slow_replicas(replicas):
+            self._attempt_count += 1
             latencies = compute_majority_latencies(replicas)
             successor = min(latencies, key=latencies.__getitem__)
             logger.warning("slow etcd leader resigns", extra={"successor": successor, "seconds": latencies})
             await self._transfer_leadership(successor)
-            self._transfer_time = time.monotonic()
