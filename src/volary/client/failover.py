@@ -20,7 +20,7 @@ MIN_HEDGE_DELAY_SECONDS = 2.5
 _MAX_HEDGE_DELAY_SECONDS = 15.0
 _TIMEOUT_HALF_LIFE_SECONDS = 30.0
 _DURATION_HALF_LIFE_SECONDS = 120.0
-_RESPONSE_TIME_MARGIN = 3
+_RESPONSE_TIME_MARGIN = 2.5
 _INITIAL_BUSY_DELAY_SECONDS = 0.2
 _MAX_PENALTY_SECONDS = 600.0
 _STALL_TIMEOUT_GROWTH = 1.5
@@ -210,9 +210,10 @@ class ReplicaSet:
         result = finished.task.result()
         if not finished.meter.is_held:
             seconds = time.monotonic() - finished.start_time
-            self._call_duration.add_sample(min(seconds, _MAX_HEDGE_DELAY_SECONDS / 2))
-            if finished.meter.get_size() < MIN_RESUMABLE_SIZE:  # So the time was the replica's, not the link's.
-                self._stall_timeout.add_sample(_RESPONSE_TIME_MARGIN * seconds)
+            if finished.meter.get_size() >= MIN_RESUMABLE_SIZE:
+                self._call_duration.add_sample(min(seconds, _MAX_HEDGE_DELAY_SECONDS / 2))
+            else:  # The time was the replica's, not the link's.
+                self._stall_timeout.add_sample(_RESPONSE_TIME_MARGIN * min(seconds, STALL_TIMEOUT_SECONDS))
         finished.target.record_success()
         return result
 

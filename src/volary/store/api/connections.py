@@ -34,7 +34,9 @@ _QUANTUM_SECONDS = 0.005
 """Enough for a handshake or a submit."""
 _ANONYMOUS_CPU_SHARE = 0.1
 _MEMBER_HANDSHAKE_CPU_SHARE = 0.5
-_HANDSHAKE_BURST_SECONDS = 1.0
+_HANDSHAKE_BURST_SECONDS = 2.5
+"""A handshake is charged one quantum when it starts, so this allows 50 in progress. A member's is refunded."""
+_MAX_HANDSHAKE_CPU_SECONDS = 3 * _QUANTUM_SECONDS
 _NORMAL_HANDSHAKE_SECONDS = 1.0
 _MAX_UNSENT_BYTES = 128 * 1024
 _TCP_ESTABLISHED = b"\x01"
@@ -117,14 +119,14 @@ class Connection(asyncio.Protocol):
         self._create_handler = create_handler
         self._handler: asyncio.Protocol | None = None
         self.queue = connections.anonymous_queue
-        self._charged_seconds = 0.0
+        self._read_seconds = 0.0
         self._readable_size: float = MAX_UNADMITTED_BYTES
         self._early_data = b""
         self._deadline: asyncio.TimerHandle | None = None
 
     def admit_member(self, caller: Identity, fingerprint: str) -> None:
-        refund_share = 1 - _ANONYMOUS_CPU_SHARE / _MEMBER_HANDSHAKE_CPU_SHARE
-        self.queue.charge_account(self.account, -refund_share * self._charged_seconds)
+        cost = self._read_seconds * _ANONYMOUS_CPU_SHARE / _MEMBER_HANDSHAKE_CPU_SHARE
+        self.queue.charge_account(self.account, cost - _QUANTUM_SECONDS)
         self._connections.remove_connection(self)
         self.account, self.caller, self.fingerprint = caller.member_id, caller, fingerprint
         self.queue = self._connections.member_queue
@@ -169,8 +171,14 @@ class Connection(asyncio.Protocol):
         self._connections.remove_connection(self)
 
     def _enqueue_read(self) -> None:
-        """A handshake that has begun precedes those that have not."""
-        self.queue.enqueue_step(self.account, self._process_read, self.caller is None and self.socket.has_tls)
+        """A started handshake waits for no other, and the newest starts first, before its client times out."""
+        if self._is_prepaid():
+            self._process_read()
+        else:
+            self.queue.enqueue_step(self.account, self._process_read, is_urgent=not self.socket.has_tls)
+
+    def _is_prepaid(self) -> bool:
+        return self.caller is None and self.socket.has_tls and self._read_seconds < _MAX_HANDSHAKE_CPU_SECONDS
 
     def _process_read(self) -> None:
         if self.socket.transport.is_closing() or self._readable_size <= 0:
@@ -181,8 +189,9 @@ class Connection(asyncio.Protocol):
         elif self.socket.has_tls:
             link_seconds = self.socket.process_read() / self._connections.upload_bytes_per_second
             cost = max(link_seconds, measure_step_seconds(start_time))
-            self._charged_seconds += cost
-            self.queue.charge_account(self.account, cost)
+            self._read_seconds += cost
+            if not self._is_prepaid():
+                self.queue.charge_account(self.account, cost)
         else:
             handshake = asyncio.create_task(self._run_handshake())
             self._connections.handshakes.add(handshake)
