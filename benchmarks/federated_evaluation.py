@@ -13,12 +13,13 @@ import functools
 import itertools
 import json
 import pickle
-import statistics
 import subprocess
 import sys
+import tempfile
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from volary.aggregation.step import run_step
@@ -29,7 +30,10 @@ from volary.evaluation.ranking import rank_scores
 from volary.evaluation.tracking import EvaluationState, apply_reports, has_quorum
 from volary.fraud.evaluation.holdout import describe_holdout
 from volary.fraud.input.dataset import concatenate_datasets
-from volary.protocol.evaluation import AlarmKind
+from volary.identity.provisioning import MemberSpec, provision_consortium
+from volary.identity.signatures import Signer
+from volary.protocol.evaluation import AlarmKind, EvaluationReport
+from volary.protocol.roster import Parameters, Role
 from volary.store.evaluation import LATE_REPORT_TIMEOUT
 from volary.testbed.attacks import Placement, load_attack
 from volary.testbed.attacks.reports import FALSE_REPORTS, falsify_report
@@ -173,6 +177,18 @@ def summarize_run(settings, reports, state, curve):
     }
 
 
+def measure_report_size():
+    """Return the bytes of one request body."""
+    with tempfile.TemporaryDirectory() as directory:
+        members = [
+            MemberSpec("bank/trainer", Role.TRAINER),
+            MemberSpec("bank/replica", Role.REPLICA, "https://localhost:1", "https://localhost:2"),
+        ]
+        consortium = provision_consortium(Path(directory), members, {"bias": np.zeros(1, np.float32)}, Parameters(1, 0))
+        report = EvaluationReport(10**6, 2**47, 2000, 0.5, 0.5)
+        return len(msgspec.json.encode(Signer(consortium.credentials["bank/trainer"]).sign(report)))
+
+
 def measure_cost(seed, is_evaluated, directory):
     """Run the test bed, with every node in its own process."""
     scenario = directory / f"cost-{seed}-{is_evaluated}.toml"
@@ -181,14 +197,14 @@ def measure_cost(seed, is_evaluated, directory):
     command = [sys.executable, "-m", "volary", "testbed", "run", scenario, *options]
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
     report = json.loads((scenario.with_suffix("") / "report.json").read_text())
-    sent_bytes = statistics.median(link["sent_bytes"] for link in report["links"].values())
+    report_rate = len(report["federated_evaluation"]["estimates"]) / report["duration_seconds"]
     return {
         "seed": seed,
         "evaluated": is_evaluated,
         "seconds to target": report["seconds_to_target"],
         "final AUPRC": report["final_mean_auprc"],
         "trainer CPU ms per update": 1000 * report["cpu_seconds"]["trainer"] / report["acknowledged_count"],
-        "median bank's uplink, kbit/s": sent_bytes * 8 / 1000 / report["duration_seconds"],
+        "reports, bit/s per trainer": 8 * measure_report_size() * report_rate,
     }
 
 
