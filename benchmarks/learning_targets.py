@@ -32,12 +32,11 @@ ABLATIONS = {
     "record weights": {"aggregation.default_rule.compute_record_weights": lambda inputs: np.ones(len(inputs.trainers))},
     "table contributors": {"aggregation.merging.MIN_CONTRIBUTOR_SHARE": 1.0},
     "flattening": {"aggregation.default_rule.flatten_spectra": lambda *_: None},
-    "momentum": {"aggregation.momentum.WARM_UP_ROUNDS": math.inf},
-    "momentum warm-up": {"aggregation.momentum.WARM_UP_ROUNDS": 1e-9},
+    "averaging": {"aggregation.averaging.MAX_AVERAGED_ROUNDS": 0.0},
     "annealing": {"aggregation.step_size.ANNEALING_ROUNDS": math.inf},
+    "standardization": {"testbed.simulator.workload.add_statistics": lambda schema, _: schema},
 }
 REFERENCE_ABLATIONS = {
-    "standardization": {"testbed.simulator.workload.add_statistics": lambda schema, _: schema},
     "drift correction": {"fraud.training.regularizer.MEAN_STEP_HORIZON": math.inf},
     "embedding decay": {"fraud.training.regularizer.EMBEDDING_HALVING_PASSES": math.inf},
     "fraud-share rates": {"fraud.training.regularizer.FRAUD_SHARE_FACTOR": 0.0},

@@ -1,12 +1,12 @@
-"""The default rule: filter, merge, flatten the spectra and add momentum (docs/aggregation.md)."""
+"""The default rule: filter, merge, flatten the spectra and average (docs/aggregation.md)."""
 
 from dataclasses import dataclass
 
+from volary.aggregation.averaging import average_step, compute_lookahead
 from volary.aggregation.filtering import filter_updates
 from volary.aggregation.interface import RuleInput, RuleOutput
 from volary.aggregation.merging import merge_updates
 from volary.aggregation.model_state import merge_model_state
-from volary.aggregation.momentum import apply_momentum
 from volary.aggregation.record_weights import compute_record_weights
 from volary.aggregation.spectrum import flatten_spectra
 from volary.aggregation.state import decode_state
@@ -27,14 +27,14 @@ class DefaultRule:
         arrivals, bounds = filtered.arrivals, filtered.bounds
 
         round_share, elapsed_rounds = arrivals.round_share, filtered.state.elapsed_rounds
-        weights = filtered.weights * compute_staleness_discounts(inputs.staleness, round_share)
+        ages = inputs.staleness * round_share
+        weights = filtered.weights * compute_staleness_discounts(ages)
         votes = weights * record_weights * arrivals.masses
         change = merge_updates(batch, bounds, votes, arrivals.masses)
         flatten_spectra(batch.layout, change, inputs.seal.seed, batch.thread_count)
-        learning_rate = compute_learning_rate(elapsed_rounds)
-        lookahead = apply_momentum(
-            batch.layout, change, inputs.parent_delta, learning_rate, round_share, elapsed_rounds
-        )
+        learning_rate = compute_learning_rate(elapsed_rounds, ages)
+        lookahead = compute_lookahead(change, inputs.seal.delta_byte_budget, round_share, elapsed_rounds)
+        average_step(inputs, change, learning_rate * round_share, lookahead)
         merge_model_state(inputs, votes, change)
         delta = encode_delta(batch.layout, change, inputs.seal.delta_byte_budget)
 

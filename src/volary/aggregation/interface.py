@@ -32,6 +32,7 @@ class RuleInput:
     """`rule_state` of the parent's record."""
     record_counts: Mapping[str, int]
     """By trainer of the whole roster. A trainer without a declared count is absent."""
+    parent_lookahead: float
     parent_delta: bytes
 
     @property

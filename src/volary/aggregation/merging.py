@@ -9,13 +9,12 @@ from volary.aggregation.record_weights import MAX_RECORD_WEIGHT
 from volary.aggregation.spectrum import is_lookup_table
 from volary.codec.layout import FloatArray
 
-MIN_CONTRIBUTOR_SHARE = 0.25
+MIN_CONTRIBUTOR_SHARE = 0.2
 """A coordinate of a lookup table is divided by its own contributors, but by at least this share of the buffer."""
-DENSE_SHARE = 1.0
 
 
 def merge_updates(batch: UpdateBatch, bounds: Bounds, votes: Table, masses: Table) -> FloatArray:
     """An update counts as a contributor with its vote, and enters the sum with its vote over its mass."""
     is_table = [is_lookup_table(shape) for _, shape in batch.layout.tensor_shapes]
-    floors = np.where(is_table, MIN_CONTRIBUTOR_SHARE, DENSE_SHARE) * sum_in_order(masses) / MAX_RECORD_WEIGHT
+    floors = np.where(is_table, MIN_CONTRIBUTOR_SHARE, 1.0) * sum_in_order(masses) / MAX_RECORD_WEIGHT
     return batch.merge(votes / MAX_RECORD_WEIGHT, bounds.scales / masses[:, None], bounds.limits, floors)

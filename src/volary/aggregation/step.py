@@ -132,6 +132,7 @@ def _apply_rule(inputs: StepInput, rule: Rule, entries: Sequence[BufferEntry], b
         roster_trainers=list(inputs.roster.select_members(Role.TRAINER)),
         state=inputs.parent_record.rule_state,
         record_counts=inputs.roster.get_record_counts(),
+        parent_lookahead=inputs.parent.lookahead or 0.0,
         parent_delta=_read_parent_delta(inputs),
     )
     return rule.aggregate_updates(rule_input)

@@ -11,7 +11,7 @@ from volary.fraud.input.dataset import Dataset
 from volary.fraud.input.schema import ColumnStatistics, FeatureSchema
 
 MAX_DEVIATIONS = 6.0
-INPUT_SCALE = 0.5
+INPUT_SCALE = 0.4
 DEFAULT_STATISTICS = ColumnStatistics(mean=0.0, deviation=4.0)
 """For a column without statistics. It clips no magnitude below 1e10."""
 
@@ -45,12 +45,12 @@ class Standardizer:
         self.means = np.array([column.mean for column in statistics], np.float32)
         self.deviations = np.array([column.deviation for column in statistics], np.float32).clip(1e-30)
 
-    def expand_numbers(self, compressed: NDArray[np.float32]) -> NDArray[np.float32]:
+    def expand_numbers(self, compressed: NDArray[np.float32], scale: float = INPUT_SCALE) -> NDArray[np.float32]:
         """Return three inputs per value: its standard score z, max(|z| - 1, 0), and 0.5 if it is missing."""
         is_missing = np.isnan(compressed)
         scores = np.where(is_missing, 0, (compressed - self.means) / self.deviations)
         scores.clip(-MAX_DEVIATIONS, MAX_DEVIATIONS, out=scores)
         blocks = [scores, np.maximum(np.abs(scores) - 1, 0), is_missing * np.float32(0.5)]
         features: NDArray[np.float32] = np.concatenate(blocks, axis=1, dtype=np.float32)
-        features *= INPUT_SCALE
+        features *= scale
         return features

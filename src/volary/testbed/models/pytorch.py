@@ -9,6 +9,7 @@ import torch._dynamo  # Every optimizer imports it. Imported before the fork, th
 from volary.codec.layout import FloatArray
 from volary.fraud.input.dataset import Dataset, RowSelection, select_array_rows
 from volary.fraud.input.schema import expand_numbers
+from volary.fraud.input.standardization import Standardizer
 from volary.testbed.models.interface import Model, ModelSettings, Optimizer
 from volary.trainer.pytorch import ModuleParameters
 
@@ -19,23 +20,16 @@ FRAUD_SHARE = 0.125
 _SCORING_ROW_COUNT = 2048
 
 
-def _compute_logits(module: torch.nn.Module, dataset: Dataset, rows: RowSelection) -> torch.Tensor:
-    features = expand_numbers(select_array_rows(dataset.numeric, rows))
-    categories = select_array_rows(dataset.categorical, rows).astype(np.int64)
-    logits: torch.Tensor = module(torch.from_numpy(features), torch.from_numpy(categories))
-    return logits.reshape(len(features))
-
-
 class TorchOptimizer(Optimizer):
     def __init__(
         self,
-        module: torch.nn.Module,
+        model: "TorchModel",
         optimizer: torch.optim.Optimizer,
         dataset: Dataset,
         batch_size: int,
         rng: np.random.Generator,
     ) -> None:
-        self._module, self._optimizer, self._batch_size, self._rng = module, optimizer, batch_size, rng
+        self._model, self._optimizer, self._batch_size, self._rng = model, optimizer, batch_size, rng
         self.set_dataset(dataset)
 
     def set_dataset(self, dataset: Dataset) -> None:
@@ -48,12 +42,12 @@ class TorchOptimizer(Optimizer):
         ]
 
     def run_steps(self, step_count: int) -> None:
-        if not self._module.training:
-            self._module.train()
+        if not self._model.module.training:
+            self._model.module.train()
         for _ in range(step_count):
             rows = np.concatenate([part[self._rng.integers(len(part), size=count)] for part, count in self._strata])
             labels = torch.from_numpy(self._dataset.labels[rows].astype(np.float32))
-            logits = _compute_logits(self._module, self._dataset, rows)
+            logits = self._model.compute_logits(self._dataset, rows)
             torch.autograd.backward(torch.nn.functional.binary_cross_entropy_with_logits(logits, labels))
             self._optimizer.step()
             self._optimizer.zero_grad()
@@ -66,7 +60,7 @@ class TorchOptimizer(Optimizer):
 class TorchModel(Model):
     """`module(features, categories)` returns one logit per row.
 
-    `features` is the float32 result of `expand_numbers`. `categories` holds an int64 hash per categorical column.
+    `features` has three float32 inputs per numeric column. `categories` holds an int64 hash per categorical column.
     """
 
     def __init__(self, module: torch.nn.Module, settings: ModelSettings) -> None:
@@ -75,11 +69,19 @@ class TorchModel(Model):
         self.parameters = parameters = ModuleParameters(module)
         self.application = parameters.encode_application()
         self._config = settings.optimizer
+        self._standardizer = Standardizer(settings.schema) if settings.schema.statistics else None
+
+    def compute_logits(self, dataset: Dataset, rows: RowSelection) -> torch.Tensor:
+        numbers = select_array_rows(dataset.numeric, rows)
+        features = self._standardizer.expand_numbers(numbers, 1.0) if self._standardizer else expand_numbers(numbers)
+        categories = select_array_rows(dataset.categorical, rows).astype(np.int64)
+        logits: torch.Tensor = self.module(torch.from_numpy(features), torch.from_numpy(categories))
+        return logits.reshape(len(features))
 
     def create_optimizer(self, dataset: Dataset, rng: np.random.Generator) -> Optimizer:
         learning_rate = self._config.learning_rate or DEFAULT_LEARNING_RATE
         optimizer = torch.optim.AdamW(self.module.parameters(), learning_rate, fused=True)
-        return TorchOptimizer(self.module, optimizer, dataset, self._config.batch_size, rng)
+        return TorchOptimizer(self, optimizer, dataset, self._config.batch_size, rng)
 
     def compute_scores(self, dataset: Dataset) -> FloatArray:
         self.module.eval()
@@ -87,5 +89,5 @@ class TorchModel(Model):
         with torch.no_grad():
             for start in range(0, len(dataset), _SCORING_ROW_COUNT):
                 rows = slice(start, start + _SCORING_ROW_COUNT)
-                scores[rows] = _compute_logits(self.module, dataset, rows).numpy()
+                scores[rows] = self.compute_logits(dataset, rows).numpy()
         return scores - np.float32(math.log(FRAUD_SHARE / (1 - FRAUD_SHARE)))
