@@ -66,7 +66,7 @@ remaining rise is probably heap fragmentation. Both later soaks ran with the sam
   machine.
 - With all six relays of a 2 Mbit/s bank withholding, and the trainers then restarted while several versions behind,
   nothing committed for 159 s: the first `synchronize()` waits for the head, and the bank downloaded each delta six
-  times. Those trainers are not honest, so this is outside the promise, and it is not fixed.
+  times. Those trainers are not honest, so this is outside the promise. sdk-relay.md has the later fix.
 
 ## A fault that had no effect
 

@@ -12,6 +12,10 @@ sender ID and serves the gRPC API, so a revoked replica kept access to the ledge
 | Terminate TLS in the replica's event loop | Not built. Raft's heartbeats would wait behind requests |
 | Terminate TLS in a separate process, and give etcd a Unix socket | Chosen. One more Python process per replica |
 
+The proxy takes 39 MB. `python -m benchmarks.metadata load --seconds 5 --key-count 1000` ran alternately on a busy
+machine. The peak was 1,462, 2,515 and 2,700 keys/s with the proxy and 3.5.30, and 1,868, 1,956 and 2,432 with 3.4.23
+alone. The median write at 1,000 keys/s took 434, 45 and 36 ms against 51, 35 and 21 ms.
+
 The proxy accepts TLS 1.2, the highest version of etcd 3.4.23, so that a rolling upgrade works. The socket is in a
 temporary directory, since `shutil.copytree` and similar backups fail on a socket in `data_directory`.
 

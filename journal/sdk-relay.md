@@ -79,3 +79,37 @@ behind for good; with the credit, a relay's average must still reach the rate.
 
 The first run of this benchmark reported 2 minutes. It had given the trainers the seed of version 0, so the SDK
 correctly skipped the snapshot and fetched 31 deltas.
+
+## Returning from a partition
+
+`scenarios/returning_banks_congested.toml` gives a bank 25 kB/s, of which new deltas take half. After a 200 s partition,
+release 0.5.0 did not fetch the 2.5 MB that it had missed within 320 s. A third bank fell behind without any partition.
+Three loops fed each other: stalled requests opened new connections, slow relays were dropped so that their deltas were
+fetched again, and polls took a quarter of the link. At 2 Mbit/s and a third of the delta budget, 0.5.0 was fine.
+
+| Changes, cumulative | Missed deltas held after | Relays dropped as too slow, by about 400 s |
+|---|---|---|
+| 0.5.0 | over 320 s | 176 |
+| Race a slow relay instead of dropping it; scale its grace with the stall timeout, which now persists between calls; sample the own rate from 16 KiB; poll every 10 s in a catch-up. Not measured separately | 180 and 188 s; the checker reported stalled trainers | 10 |
+| No penalty for an outage that the trainer sees too; two TLS records of extra grace | 135 to 152 s | 0 |
+| Space the polls whenever the download is two versions behind | 138 and 160 s | not counted |
+
+The third row's cause was unexpected: during the partition every relay answers `unavailable`, so the bank came back with
+penalties of minutes on its relays. The last row was meant to close the remaining gap of 6 to 10 versions. One bank of
+two reached the head, after 469 s, which does not show a gain. The link carries about 20 kB/s of deltas against 12.5 kB/s
+of new ones, so reaching the moving head takes over 3 times the transfer time even without waste. Only smaller deltas,
+or fewer bytes in polls and acknowledgements, would change that.
+
+## A restart while behind
+
+In `scenarios/withholding_relays.toml`, 0.5.0 committed nothing for 128 s, because the first `synchronize()` waited for
+the head. It did so because the head was the only known bound on what the last process had loaded. The record now holds
+that bound, written before a version is applied. In the steady state it shares the write that saves the head.
+
+| Design | Longest commit gap |
+|---|---|
+| Save the bound only on routes of over 30 s at the roster's rate | 35 s with seed 0, but 93 s with seed 1: three deltas are a short route, and slow when the bank downloads them six times |
+| Always save it, and let relays serve the deltas on their disks | 30 and 32 s with seeds 1 and 2 |
+
+An old copy of the directory has too low a bound. It is recognized if the store has a later sequence number, and the
+trainer then waits for the head as before.
