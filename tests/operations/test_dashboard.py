@@ -154,8 +154,6 @@ async def test_page_fails_over_from_a_partitioned_or_hung_replica(tmp_path, open
             assert await page.read_text(".stale #head-version, #commit-age") == "0 | unknown"
             assert "it cannot tell whether other replicas commit" in await page.read_text("#problems")
             assert "silent" not in await page.read_text("#trainers")
-        for proxy in proxies:  # The client's TLS connections cannot close through a paused proxy.
-            await proxy.kill()
 
 
 async def test_filter_finds_one_of_1200_trainers(open_dashboard):
