@@ -33,7 +33,7 @@ async def open_connection(cluster, member_id):
         context = create_client_context(cluster.consortium.credentials[member_id])
     address = parse_url(cluster.urls[0])
     reader, writer = await asyncio.open_connection(*address, ssl=context, server_hostname=REPLICA_DNS_NAME)
-    cluster.callback(writer.transport.abort)
+    cluster.callback(lambda: writer.transport.abort())
     return reader, writer
 
 
@@ -111,6 +111,18 @@ async def test_idle_anonymous_connections_are_bounded_and_exclude_no_member(tmp_
             readers.append(reader)
         await wait_until(lambda: sum(not reader.at_eof() for reader in readers) == 8, timeout=20)
         assert (await cluster.commit_versions(1)).head.version == 1
+
+
+@on_uvloop
+async def test_only_handshakes_of_non_members_use_up_the_anonymous_share(tmp_path, monkeypatch):
+    monkeypatch.setattr(connections, "_ANONYMOUS_CPU_SHARE", 1e-6)
+    monkeypatch.setattr(connections, "_HANDSHAKE_BURST_SECONDS", 0)
+    async with Cluster(tmp_path) as cluster:
+        for member_id in [OBSERVER_ID] * 3 + [None]:
+            await exchange(await open_connection(cluster, member_id), STATUS_REQUEST)
+            await asyncio.sleep(0.1)
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(open_connection(cluster, None), 0.5)
 
 
 @pytest.mark.parametrize("max_download_count", [4, 256])

@@ -193,6 +193,7 @@ class Connection(asyncio.Protocol):
             if not self._is_prepaid():
                 self.queue.charge_account(self.account, cost)
         else:
+            self.queue.charge_account(self.account, _QUANTUM_SECONDS)
             handshake = asyncio.create_task(self._run_handshake())
             self._connections.handshakes.add(handshake)
             handshake.add_done_callback(self._connections.handshakes.discard)
