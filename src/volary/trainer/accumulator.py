@@ -25,6 +25,8 @@ from volary.trainer.state_tensors import StateTensors
 RESIDUAL_DECAY = 0.9
 MAX_BASE_COPY_SIZE = 8_000_000
 """Up to this many parameters a copy of the base is kept: deltas are nearly dense, and rebasing by it is faster."""
+_ENTRIES_PER_CHANGE = 4096
+"""The parameters that one change touches stay in the cache between its reads and its writes."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -42,7 +44,7 @@ class UpdateDraft:
 Encoder: TypeAlias = Callable[[UpdateDraft], tuple[bytes, int]]
 """Returns the payload and its base version."""
 
-_SparseChange: TypeAlias = tuple[NDArray[np.intp], FloatArray]
+_SparseChange: TypeAlias = tuple[NDArray[np.uint32], FloatArray]
 """Flat indices within one tensor, and the values to add."""
 
 
@@ -206,11 +208,13 @@ class WorkAccumulator:
         changes: dict[str, list[_SparseChange]] = {name: [] for name in self._tensors}
         for delta, factor in deltas:
             indices, values = decode_sparse(layout, delta)
+            values *= np.float32(factor)
             bounds = np.searchsorted(indices, np.array(layout.offsets, indices.dtype))
             for index in np.flatnonzero((np.diff(bounds) > 0) & ~layout.is_state):
-                part = slice(bounds[index], bounds[index + 1])
-                tensor_indices = np.subtract(indices[part], layout.offsets[index], dtype=np.intp)
-                changes[layout.names[index]].append((tensor_indices, values[part] * np.float32(factor)))
+                indices[bounds[index] : bounds[index + 1]] -= layout.offsets[index]
+                for start in range(bounds[index], bounds[index + 1], _ENTRIES_PER_CHANGE):
+                    part = slice(start, min(start + _ENTRIES_PER_CHANGE, bounds[index + 1]))
+                    changes[layout.names[index]].append((indices[part], values[part]))
         return changes
 
     def _add_changes(self, name: str, changes: Sequence[_SparseChange]) -> None:
@@ -218,16 +222,17 @@ class WorkAccumulator:
             return
         tensor, current = self._tensors[name], self._parameters.read_tensor(name)
 
-        def replace_values(indices: NDArray[np.intp], values: FloatArray) -> None:
-            tensor.put(indices, tensor.take(indices) + current.take(indices) - values)
+        def replace_values(indices: NDArray[np.intp], previous: FloatArray, values: FloatArray) -> None:
+            tensor.put(indices, tensor.take(indices) + previous - values)
             current.put(indices, values)
 
         for indices, values in changes:
-            replace_values(indices, current.take(indices) + values)
+            previous = current.take(indices)
+            replace_values(indices.astype(np.intp), previous, previous + values)
         self._parameters.write_tensor(name, current)
         if not np.may_share_memory(current, rounded := self._parameters.read_tensor(name)):
             for indices, _ in changes:
-                replace_values(indices, rounded.take(indices))
+                replace_values(indices.astype(np.intp), current.take(indices), rounded.take(indices))
 
     def _hash_parameters(self) -> dict[str, bytes]:
         tensors = self._tensors | self._state_values
