@@ -2,11 +2,13 @@
 
 import asyncio
 import os
+import re
 from collections.abc import Iterable
 
 import msgspec
 
 from volary.protocol.blobs import BlobKind
+from volary.protocol.messages import Outcome
 from volary.protocol.roster import Role
 from volary.testbed.checking.history import AckEvent, LineFollower
 from volary.testbed.faults.disk_faults import clear_directory
@@ -14,6 +16,7 @@ from volary.testbed.faults.fault import RECOVERY_TIMEOUT_SECONDS, Fault, FaultEr
 from volary.testbed.launch.nodes import Node
 
 _ACKNOWLEDGEMENT_POLL_SECONDS = 0.002
+_MAX_ATTEMPT_COUNT = 4
 _ENVELOPE_OFFSET = 48
 """From an update's ID in a payload log to a byte of its envelope."""
 
@@ -47,15 +50,24 @@ async def wipe_sequentially(fault: Fault) -> str:
 
 async def isolate_payload(fault: Fault) -> str:
     """Leave the only intact copy of the trainer's next update on a replica that is down, with the trainer down too."""
+    fault.record_start()
+    for _ in range(_MAX_ATTEMPT_COUNT):
+        outcome = await _isolate_next_payload(fault)
+        # Otherwise the update was committed before the replicas were killed.
+        if outcome.is_payload_missing or outcome.reason in ("stale", "payload_unavailable"):
+            return f"update {outcome.update_id} was {outcome.reason or 'deferred'} when its only holder returned"
+    raise FaultError(f"no update lost its payload in {_MAX_ATTEMPT_COUNT} attempts")
+
+
+async def _isolate_next_payload(fault: Fault) -> Outcome:
     replicas = fault.cluster.select_nodes(Role.REPLICA)
     holder, *others = fault.rng.sample(replicas, len(replicas))
-    fault.record_start()
     try:
         await _kill_nodes(others[: len(others) // 2])
         update_id = await _wait_for_acknowledgement(fault)
         await _kill_nodes([fault.node, *replicas])
-        copy_count = sum(_corrupt_payload(node, update_id) for node in others)
         for node in others:
+            _corrupt_payload(node, update_id)
             node.start_process()
         probe = fault.probes[others[0].member_id]
         await probe.wait_for_outcome(update_id)
@@ -67,7 +79,7 @@ async def isolate_payload(fault: Fault) -> str:
     finally:
         for node in (*replicas, fault.node):
             node.start_process()
-    return f"{copy_count} copies of update {update_id} were corrupted; it was {outcome.state} when its holder returned"
+    return outcome
 
 
 async def _wait_for_acknowledgement(fault: Fault) -> str:
@@ -81,13 +93,11 @@ async def _wait_for_acknowledgement(fault: Fault) -> str:
     return await wait_for_effect(find_update_id, "an acknowledgement", _ACKNOWLEDGEMENT_POLL_SECONDS)
 
 
-def _corrupt_payload(node: Node, update_id: str) -> bool:
-    is_found = False
+def _corrupt_payload(node: Node, update_id: str) -> None:
+    """A repeated submit leaves several records of one update."""
     for path in (node.data_directory / "blobs" / BlobKind.UPDATE).iterdir():
         with path.open("r+b") as file:
             content = file.read()
-            if (offset := content.rfind(bytes.fromhex(update_id))) >= 0:
-                offset += _ENVELOPE_OFFSET
-                os.pwrite(file.fileno(), bytes([content[offset] ^ 1]), offset)
-                is_found = True
-    return is_found
+            for match in re.finditer(re.escape(bytes.fromhex(update_id)), content):
+                offset = match.start() + _ENVELOPE_OFFSET
+                os.pwrite(file.fileno(), bytes(byte ^ 1 for byte in content[offset : offset + 1]), offset)
