@@ -11,7 +11,7 @@ from volary.aggregation.interface import RuleInput
 from volary.codec.layout import FloatArray
 from volary.codec.sparse import decode_sparse
 
-AVERAGED_SHARE = 0.15
+AVERAGED_SHARE = 0.2
 """Of the rounds so far. A longer average would lag behind the first, steep descent."""
 MAX_AVERAGED_ROUNDS = 4.0
 

@@ -9,7 +9,7 @@ INITIAL_LEARNING_RATE = 3.0
 FINAL_LEARNING_RATE = 1.2
 ANNEALING_ROUNDS = 15.0
 """The rate is then halfway between the two."""
-MAX_MEDIAN_AGE = 0.5
+MAX_MEDIAN_AGE = 0.4
 """In rounds, like the next. Beyond it, the largest stable rate is inversely proportional to the buffer's median age."""
 MAX_UNDISCOUNTED_AGE = 1.5
 """Above the age of a synchronizing trainer's update on the slowest link."""
