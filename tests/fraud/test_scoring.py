@@ -18,7 +18,7 @@ from volary import InputError, IntegrityError, Scorer
 from volary.configuration import Credentials, save_config
 from volary.fraud.input.holdout import update_split
 from volary.fraud.input.local_data import DataConfig
-from volary.fraud.input.schema import FeatureSchema, Scaling
+from volary.fraud.input.schema import ColumnStatistics, FeatureSchema, Scaling
 from volary.fraud.input.tabular import read_dataset
 from volary.fraud.model.files import load_model, save_model
 from volary.fraud.model.network import FraudModel, ModelSpecification, design_model
@@ -31,6 +31,7 @@ NUMERIC_FIELDS = {
     "numeric_columns": ("amount", "time", "balance"),
     "timestamp_columns": ("time",),
     "scaling": {"amount": Scaling(offset=3.0, unit=0.01)},
+    "statistics": {"amount": ColumnStatistics(mean=7.5, deviation=0.4), "time": ColumnStatistics(mean=3, deviation=1)},
 }
 SCHEMAS = {
     "mixed": FeatureSchema(**NUMERIC_FIELDS, categorical_columns=("merchant", "Country"), category_format=2),

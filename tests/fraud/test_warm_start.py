@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from volary.fraud.input.dataset import encode_columns
-from volary.fraud.input.schema import FeatureSchema, Scaling
+from volary.fraud.input.schema import ColumnStatistics, FeatureSchema, Scaling
 from volary.fraud.model.network import FraudModel, design_model
 from volary.fraud.model.warm_start import change_schema
 
@@ -52,3 +52,12 @@ def test_removed_and_rescaled_columns_count_as_absent(schema):
     model.embedding[embedding_rows[:, 0]] = 0
     expected = compute_scores(model, amount=np.full(ROW_COUNT, np.nan))
     np.testing.assert_allclose(compute_scores(successor), expected, atol=1e-3)
+
+
+def test_retained_columns_keep_their_statistics():
+    old, new = ColumnStatistics(mean=0.5, deviation=0.7), ColumnStatistics(mean=-1, deviation=2)
+    model = create_model(create_schema("amount distance", "merchant", statistics={"amount": old}))
+    statistics = dict.fromkeys(["distance", "age", "amount"], new)
+    successor = change_schema(model, create_schema("distance age amount", "merchant", statistics=statistics))
+    assert successor.specification.schema.statistics["age"] == new
+    np.testing.assert_allclose(compute_scores(successor), compute_scores(model), atol=1e-3)

@@ -13,7 +13,7 @@ EmbeddingFactor = Annotated[float, msgspec.Meta(gt=0, le=1)]
 
 DEFAULT_CORRECTION_SHARE = 0.9
 MEAN_STEP_HORIZON = 96
-FREE_STEP_COUNT = 96
+FREE_STEP_COUNT = 32
 """Later steps of an update refine it, and do not extend it."""
 PROXIMAL_RATE = 1 / 16
 MAX_EXTRAPOLATION = 2.0
