@@ -69,11 +69,13 @@ def test_chain_hash_matches_the_rule_version(rule):
     assert compute_hash(encode_object(run_chain(rule, 12).manifest))[:16] == GOLDEN_HASHES[RULE_VERSION][rule]
 
 
-def test_chain_continues_from_the_state_of_rule_version_1():
-    """The file is the last `rule_state` of run_chain("default", 12) in release 0.1.0."""
+@pytest.mark.parametrize("name", ["rule_state_1.bin", "rule_state_5.bin"])
+def test_chain_continues_from_the_state_of_an_earlier_rule_version(name):
+    """The file is the last `rule_state` of run_chain("default", 12) in release 0.1.0 or 0.5.0."""
     chain = StepChain(LAYOUT, name_trainers(12, 2), 2)
-    chain.record = VersionRecord(rule_state=(Path(__file__).parent / "data" / "rule_state_1.bin").read_bytes())
-    assert chain.get_state().gain == 1.517935025264239
+    chain.record = VersionRecord(rule_state=(Path(__file__).parent / "data" / name).read_bytes())
+    assert chain.get_trusts() == pytest.approx([0.02] + [1] * 11, abs=0.01)
+    assert chain.get_state().elapsed_rounds > 6
     chain.commit_input(chain.create_input(create_payloads(range(8))))
     assert chain.get_state().clock == 96 + 8
     assert chain.get_reasons() == {0: "opposed"}
@@ -193,7 +195,7 @@ def test_empty_updates_are_rejected_and_change_nothing(rule):
 def test_record_holds_the_scale_of_a_clipped_update():
     chain = StepChain(SMALL_LAYOUT, name_trainers(8), 2)
     rng = np.random.default_rng(0)
-    chain.commit_updates({index: rng.normal(1, 1, SMALL_LAYOUT.size) * (1 if index else 100) for index in range(8)})
+    chain.commit_updates({index: rng.normal(5, 1, SMALL_LAYOUT.size) * (1 if index else 100) for index in range(8)})
     assert len(chain.record.scales) == len(chain.record.merged) == 8
     assert 0 < chain.record.scales[0] < 0.1 * min(chain.record.scales[1:])
 

@@ -2,8 +2,9 @@
 
 import numpy as np
 
-from volary.aggregation.state import RuleState, read_histories
+from volary.aggregation.state import decode_state, read_histories
 from volary.aggregation.step import RULE_VERSION, StepInput, run_step
+from volary.aggregation.trust import compute_trusts
 from volary.codec.sparse import apply_delta, encode_update
 from volary.protocol.chain import Manifest, Seal, VersionRecord
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
@@ -80,7 +81,7 @@ class StepChain:
         return {int(update.update_id): update.reason for update in self.record.rejected}
 
     def get_state(self):
-        return decode_object(self.record.rule_state, RuleState)
+        return decode_state(self.record.rule_state, len(self.trainers))
 
     def get_trusts(self):
-        return read_histories(self.get_state(), self.trainers)["trust"]
+        return compute_trusts(read_histories(self.get_state(), self.trainers)["penalty"])

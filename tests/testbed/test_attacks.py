@@ -2,7 +2,6 @@ import msgspec
 import numpy as np
 import pytest
 
-from volary.aggregation.trend import sketch_delta
 from volary.codec.layout import Layout
 from volary.codec.sparse import encode_update, get_max_entry_count, validate_payload
 from volary.fraud.model.network import FraudModel, design_model
@@ -140,14 +139,6 @@ def test_feedback_backdoor_adapts_its_overlap_to_the_published_weight(published_
     for _ in range(30):
         shard = attacker.create_update(update, coalition, update, 0.5)
     assert round(np.count_nonzero(shard) / 240 * ATTACKER_COUNT) == expected_overlap
-
-
-def test_sketch_evasion_leaves_almost_nothing_in_the_trend_sketch(coalition):
-    def measure_sketch_norm(name):
-        sketch = sketch_delta(LAYOUT, encode_update(LAYOUT, craft_update(name, coalition)), 1.0)
-        return np.linalg.norm(sketch.rows * sketch.units[0])
-
-    assert measure_sketch_norm("sketch_evasion") < 0.25 * measure_sketch_norm("hidden_drift")
 
 
 def test_dilution_fills_the_payload_with_negligible_values(coalition):

@@ -10,8 +10,6 @@ from volary.aggregation.kernels import Table
 from volary.aggregation.state import RuleState
 
 ROUND_LENGTH_RATE = 0.3
-MAX_BOOST = 3.0
-MAX_REGULAR_INTERVAL = 4.0
 MAX_ROUND_SHARE = 0.5
 
 
@@ -20,8 +18,6 @@ class Arrivals(NamedTuple):
     round_length: float
     intervals: Table
     """Rounds since each trainer's previous update. For its first: since version 0, and at least 1."""
-    missed_rounds: Table
-    """The part of that interval, or of the time since version 0, beyond MAX_REGULAR_INTERVAL."""
 
     @property
     def round_share(self) -> float:
@@ -32,15 +28,6 @@ class Arrivals(NamedTuple):
     def masses(self) -> Table:
         """Each update's share of one vote. A trainer has one vote per round, however often it submits."""
         return np.minimum(self.intervals, 1.0)
-
-    @property
-    def boosts(self) -> Table:
-        """Factors that partly restore the influence of slow trainers (journal/staleness-and-rates.md)."""
-        return np.clip(np.sqrt(self.intervals), 1.0, MAX_BOOST)
-
-    def compute_influences(self, relative_norms: Table) -> Table:
-        """Return each trainer's norm per round, in typical norms and at most 1."""
-        return np.minimum(relative_norms / self.masses, 1.0)
 
 
 def measure_arrivals(state: RuleState, previous_clocks: NDArray[np.int64], byzantine_count: int) -> Arrivals:
@@ -53,6 +40,5 @@ def measure_arrivals(state: RuleState, previous_clocks: NDArray[np.int64], byzan
     typical_interval = float(sum_in_order(typical_intervals)) / len(typical_intervals)
     round_length = state.round_length + ROUND_LENGTH_RATE * (typical_interval - state.round_length)
     elapsed_rounds = (clock - previous_clocks) / round_length
-    missed_rounds = np.maximum(elapsed_rounds - MAX_REGULAR_INTERVAL, 0.0)
     min_intervals = np.where(previous_clocks > 0, 0.0, 1.0)
-    return Arrivals(clock, round_length, np.maximum(elapsed_rounds, min_intervals), missed_rounds)
+    return Arrivals(clock, round_length, np.maximum(elapsed_rounds, min_intervals))

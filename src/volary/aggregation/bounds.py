@@ -1,96 +1,69 @@
-"""Bounds on the norm that a trainer may spend, and on how much of it one tensor or coordinate may take."""
+"""Bounds on how far one trainer can move the model per round, in any tensor and in any coordinate."""
 
 import math
 from typing import NamedTuple
 
 import numpy as np
 
-from volary.aggregation.arithmetic import compute_median, compute_weighted_quantile, divide_or_zero, sum_in_order
+from volary.aggregation.arithmetic import compute_weighted_quantile, divide_or_zero, sum_in_order
 from volary.aggregation.arrivals import Arrivals
 from volary.aggregation.kernels import Table, UpdateBatch
 
-CREDIT_PER_ROUND = 0.9
-"""In typical norms, like the next two."""
-MAX_SPENT_CREDIT = 10.0
-MAX_SAVED_CREDIT = 0.3
-POOLED_NORM = 1.5
-POOL_PER_UPDATE = 0.2
-"""A buffer's norms above POOLED_NORM share a pool, so that f trainers cannot spend their credit at once."""
-MIN_SHAPE_BOUND = 0.03
-"""Share of an update's norm that any tensor or coordinate may take, even if no other update changes it."""
-SHAPE_TOLERANCE = 1.1
-"""Times the median share. Attackers move their norm to the tensors in which honest updates resist least."""
-MAX_SHAPE_SLACK = 4.0
-"""An update that spends 1 / n of its credit may concentrate n times as much on a tensor or coordinate, up to this."""
-TYPICAL_NORM_QUANTILE = 0.25
-"""Attackers always spend their credit. A low quantile lets most honest trainers do so too, however their norms vary."""
-UPPER_NORM_SHARE = 0.3
-"""Of the norm that 3/8 of the buffer exceed. It is the least typical norm, for when many have little left to learn."""
+TYPICAL_QUANTILE = 0.5
+MIN_BOUND_SHARE = 0.03
+"""Of the typical update's norm. Any tensor or coordinate may change by this, even if no other update changes it."""
+BOOST_NOISE_SHARE = 0.5
+"""The largest boost over sqrt(round length), which is the norm of a round's sum of unrelated updates."""
+BOOST_POOL_SHARE = 0.3
+"""Boosts add at most this many updates per update of the buffer, so f trainers gain little by returning together."""
 
 
 class Bounds(NamedTuple):
     scales: Table
-    """[update, tensor], like `limits`; both are arguments of the kernels."""
+    """[update, tensor], like `limits`; both are arguments of the kernels. 0 for a tensor of model state."""
     limits: Table
     relative_norms: Table
-    """Upper bound of each scaled update's norm, in typical norms."""
-    norm_credits: Table
-    """What each trainer has left."""
+    """Each scaled update's norm, where 1 is the norm budget of one round."""
 
 
 def compute_norms(batch: UpdateBatch) -> Table:
     return np.sqrt(sum_in_order(batch.statistics.squared_norms))
 
 
-def compute_bounds(batch: UpdateBatch, arrivals: Arrivals, norm_credits: Table, byzantine_count: int) -> Bounds:
-    """A token bucket per trainer limits norm per round, so submitting more often gains no influence."""
-    norms = compute_norms(batch)
-    typical_norm = _find_typical_norm(norms, arrivals.masses, byzantine_count)
-    credits = np.minimum(norm_credits + CREDIT_PER_ROUND * arrivals.intervals, MAX_SPENT_CREDIT)
-    relative_norms = np.minimum(divide_or_zero(norms * arrivals.boosts, typical_norm), credits)
-    slacks = np.clip(divide_or_zero(credits, relative_norms), 1.0, MAX_SHAPE_SLACK)
-    relative_norms = _limit_to_pool(relative_norms)
-    shape_scales, limits = _bound_shapes(batch, norms, slacks, arrivals.masses, byzantine_count)
-    scales = shape_scales * divide_or_zero(relative_norms * typical_norm, norms)[:, None]
-    return Bounds(scales, limits, relative_norms, np.minimum(credits - relative_norms, MAX_SAVED_CREDIT))
+def compute_boosts(arrivals: Arrivals, record_weights: Table) -> Table:
+    """Return factors of at least 1. An update after n rounds counts n times, which keeps a slow trainer's influence."""
+    excesses = np.maximum(np.minimum(arrivals.intervals, BOOST_NOISE_SHARE * math.sqrt(arrivals.round_length)) - 1, 0.0)
+    pool = BOOST_POOL_SHARE * len(excesses)
+    boosts: Table = 1 + excesses * (pool / max(pool, float(sum_in_order(excesses * record_weights))))
+    return boosts
 
 
-def skip_bounds(batch: UpdateBatch, arrivals: Arrivals, norm_credits: Table) -> Bounds:
-    norms = compute_norms(batch)
-    relative_norms = divide_or_zero(norms * arrivals.boosts, compute_median(norms))
-    return Bounds(arrivals.boosts[:, None], np.array(math.inf), relative_norms, norm_credits)
+def compute_bounds(batch: UpdateBatch, masses: Table, boosts: Table, byzantine_count: int) -> Bounds:
+    """Clip each tensor's L2 norm and largest value to the typical ones times the update's mass, then boost it."""
+    is_trained = ~batch.layout.is_state
+    norms = np.sqrt(batch.statistics.squared_norms) * is_trained
+    typical_norms = _find_typical_values(norms, masses, byzantine_count)
+    typical_peaks = _find_typical_values(batch.statistics.max_magnitudes, masses, byzantine_count)
+    min_bound = MIN_BOUND_SHARE * _find_typical_values(_combine_norms(norms)[:, None], masses, byzantine_count)
+    norm_bounds, peak_bounds = np.maximum(typical_norms, min_bound), np.maximum(typical_peaks, min_bound)
+    scales = np.minimum(divide_or_zero(np.outer(masses, norm_bounds), norms), 1.0)
+    limits = divide_or_zero(np.outer(masses, peak_bounds), scales)
+    scales *= boosts[:, None]
+    return Bounds(
+        scales, limits, divide_or_zero(_combine_norms(scales * norms), _combine_norms(norm_bounds * is_trained))
+    )
 
 
-def _find_typical_norm(norms: Table, masses: Table, byzantine_count: int) -> float:
-    """The result lies between the norms of two honest updates."""
-    ordered = np.sort(norms)
-    upper_norm = ordered[-1 - max(byzantine_count, 3 * len(norms) // 8)]
-    min_norm = max(ordered[byzantine_count], UPPER_NORM_SHARE * upper_norm)
-    return float(np.clip(compute_weighted_quantile(norms, masses, TYPICAL_NORM_QUANTILE), min_norm, upper_norm))
+def skip_bounds(batch: UpdateBatch, boosts: Table) -> Bounds:
+    return Bounds(np.outer(boosts, ~batch.layout.is_state), np.array(math.inf), boosts)
 
 
-def _limit_to_pool(relative_norms: Table) -> Table:
-    excesses = np.maximum(relative_norms - POOLED_NORM, 0.0)
-    pool = POOL_PER_UPDATE * len(excesses)
-    return relative_norms - excesses * (1 - pool / max(pool, float(sum_in_order(excesses))))
+def _combine_norms(tensor_norms: Table) -> Table:
+    return np.sqrt(sum_in_order(tensor_norms * tensor_norms))
 
 
-def _bound_shapes(
-    batch: UpdateBatch, norms: Table, slacks: Table, masses: Table, byzantine_count: int
-) -> tuple[Table, Table]:
-    """Return the scales and limits that bound each tensor's L2 and maximum norm."""
-
-    def compute_tensor_bounds(values: Table) -> Table:
-        shares = _find_median_shares(divide_or_zero(values, norms[:, None]), masses, byzantine_count)
-        return np.outer(slacks * norms, np.maximum(SHAPE_TOLERANCE * shares, MIN_SHAPE_BOUND))
-
-    limits = compute_tensor_bounds(batch.statistics.max_magnitudes)
-    tensor_norms = np.sqrt(batch.compute_statistics(limits).squared_norms)
-    return np.minimum(divide_or_zero(compute_tensor_bounds(tensor_norms), tensor_norms), 1.0), limits
-
-
-def _find_median_shares(shares: Table, masses: Table, byzantine_count: int) -> Table:
-    """Per tensor, the result lies between the shares of two honest updates."""
-    ordered = np.sort(shares, axis=0)
-    medians = np.array([compute_weighted_quantile(column, masses, 0.5) for column in shares.T])
-    return np.asarray(np.clip(medians, ordered[byzantine_count], ordered[-1 - byzantine_count]))
+def _find_typical_values(values: Table, masses: Table, byzantine_count: int) -> Table:
+    """Return one value per column of [update, tensor], which lies between the values of two honest updates."""
+    ordered = np.sort(values, axis=0)
+    quantiles = np.array([compute_weighted_quantile(column, masses, TYPICAL_QUANTILE) for column in values.T])
+    return np.asarray(np.clip(quantiles, ordered[byzantine_count], ordered[-1 - byzantine_count]))

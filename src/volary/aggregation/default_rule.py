@@ -10,7 +10,7 @@ from volary.aggregation.model_state import merge_model_state
 from volary.aggregation.record_weights import compute_record_weights
 from volary.aggregation.spectrum import flatten_spectra
 from volary.aggregation.state import decode_state
-from volary.aggregation.step_size import INITIAL_LEARNING_RATE, compute_learning_rate, compute_staleness_discounts
+from volary.aggregation.step_size import compute_learning_rate, compute_staleness_discounts
 from volary.codec.sparse import encode_delta
 from volary.protocol.encoding import encode_object
 
@@ -22,7 +22,7 @@ class DefaultRule:
 
     def aggregate_updates(self, inputs: RuleInput) -> RuleOutput:
         batch, record_weights = inputs.batch, compute_record_weights(inputs)
-        state = decode_state(inputs.state, len(inputs.roster_trainers), INITIAL_LEARNING_RATE)
+        state = decode_state(inputs.state, len(inputs.roster_trainers))
         filtered = filter_updates(inputs, state, record_weights, self.is_filtering)
         arrivals, bounds = filtered.arrivals, filtered.bounds
 

@@ -1,4 +1,4 @@
-"""How much each update resembles the voters' updates: as one of a group, and as a near copy (journal/trust.md)."""
+"""Cosines between the bounded updates, and the rule that near copies share one norm budget (journal/trust.md)."""
 
 from typing import NamedTuple
 
@@ -6,61 +6,53 @@ import numpy as np
 from numpy.typing import NDArray
 
 from volary.aggregation.arithmetic import divide_or_zero, sum_in_order
-from volary.aggregation.bounds import CREDIT_PER_ROUND
-from volary.aggregation.kernels import Table
+from volary.aggregation.bounds import Bounds
+from volary.aggregation.interface import RuleInput
+from volary.aggregation.kernels import Sketches, Table, UpdateBatch
+from volary.protocol.roster import get_bank
 
-IGNORED_WEIGHT_RATIO = 5.0
-"""A voter with at most 1 / this of an update's weight adds nothing to its similarity."""
-DISCOUNT_PER_VOTER = 0.03
-"""Of the most similar voter, which is ignored from 34 voters on."""
-MAX_PAIR_FACTOR = 3.0
-MIN_COPY_COSINE = 0.5
-COPY_COSINE_SCALES = 7.0
-"""A copy's cosine also exceeds this many times the typical root mean square, so alike data makes no copies."""
-COPY_PENALTY = 2.0
-"""At 1, equal updates would move the model as far as unrelated ones. Above it, sending copies is a loss."""
+COPY_DISTANCE_SHARE = 0.5
+"""Of the usual cosine distance to the nearest other update. A closer update counts partly as a copy."""
 
 
 class Comparison(NamedTuple):
     cosines: Table
-    """[update, voter]."""
+    """[update, voter], like `is_other_bank`."""
+    is_other_bank: NDArray[np.bool_]
     voters: NDArray[np.intp]
-
-    @property
-    def is_other(self) -> NDArray[np.bool_]:
-        """[update, voter]. False where an update is compared with itself."""
-        return np.not_equal.outer(np.arange(len(self.cosines)), self.voters)
+    delta_cosines: Table
+    """Of each update with the parent's delta."""
+    bank_count: int
 
 
-def compute_voter_shares(voters: NDArray[np.intp], weights: Table, influences: Table) -> Table:
-    """Return [update, voter]. Voters of much lower weight or of lower influence cannot make an update look similar."""
-    weight_shares = np.clip(IGNORED_WEIGHT_RATIO * weights[voters] / weights[:, None] - 1, 0.0, 1.0)
-    shares: Table = weight_shares * np.minimum(divide_or_zero(influences[voters], influences[:, None]), 1.0)
-    return shares
+def compare_updates(inputs: RuleInput, bounds: Bounds) -> Comparison:
+    """The sketches' hash comes from the seal's seed, so no trainer can hide a direction from it."""
+    layout, seed, voters = inputs.batch.layout, inputs.seal.seed, inputs.select_voters()
+    (sketches,) = inputs.batch.compute_sketches(seed, bounds.scales, bounds.limits)
+    (delta,) = UpdateBatch(layout, [inputs.parent_delta]).compute_sketches(seed, ~layout.is_state)
+    banks = np.unique([get_bank(trainer) for trainer in inputs.trainers], return_inverse=True)[1]
+    cosines = _compute_cosines(sketches, sketches.select_rows(voters))
+    return Comparison(
+        cosines, banks[:, None] != banks[voters], voters, _compute_cosines(sketches, delta)[:, 0], int(banks.max()) + 1
+    )
 
 
-def measure_similarity(
-    comparison: Comparison, is_voter: NDArray[np.bool_], voter_shares: Table, relative_norms: Table
-) -> Table:
-    """Return the root mean square of the positive cosines, with the most similar voter discounted.
+def compute_copy_factors(comparison: Comparison, spent_shares: Table, byzantine_count: int) -> Table:
+    """Return factors of the weights with which equal updates together spend at most one trainer's norm budget.
 
-    A cosine counts more if both updates spend several rounds of credit, as trainers do that return together.
+    The usual distance follows the data. It is the (2f+1)-th smallest, since f attackers can copy f honest updates.
     """
-    spent_rounds = np.minimum(relative_norms[:, None], relative_norms[comparison.voters]) / CREDIT_PER_ROUND
-    cosines = np.maximum(comparison.cosines, 0.0) * np.clip(spent_rounds, 1.0, MAX_PAIR_FACTOR)
-    supports = np.sort(cosines * voter_shares * is_voter, axis=1)
-    voter_counts = np.count_nonzero(is_voter, axis=1)
-    energies = supports * supports
-    energies[:, -1] *= np.maximum(1 - voter_counts * DISCOUNT_PER_VOTER, 0.0)
-    return np.sqrt(divide_or_zero(sum_in_order(energies), voter_counts))
-
-
-def compute_copy_factors(comparison: Comparison, voter_shares: Table, cosine_scale: float) -> Table:
-    """Return factors of the weights, below 1 for updates that have near copies.
-
-    This covers what `measure_similarity` omits: pairs, and trainers of one bank.
-    """
-    min_cosine = max(MIN_COPY_COSINE, COPY_COSINE_SCALES * cosine_scale) if cosine_scale else 1.0
-    copy_shares = np.clip(divide_or_zero(comparison.cosines - min_cosine, 1 - min_cosine), 0.0, 1.0)
-    factors: Table = 1 / np.sqrt(1 + COPY_PENALTY * sum_in_order(copy_shares * voter_shares * comparison.is_other))
+    voters, update_count = comparison.voters, len(spent_shares)
+    distances = 1 - comparison.cosines
+    distances[voters, np.arange(len(voters))] = 1
+    copy_distance = COPY_DISTANCE_SHARE * np.sort(distances.min(axis=1))[2 * byzantine_count]
+    copy_shares = np.clip(divide_or_zero(copy_distance - distances, copy_distance), 0.0, 1.0)
+    copied_shares = sum_in_order(copy_shares * spent_shares[voters]) * (update_count / len(voters))
+    factors: Table = 1 / np.maximum(spent_shares + copied_shares, 1.0)
     return factors
+
+
+def _compute_cosines(left: Sketches, right: Sketches) -> Table:
+    """Return the cosine of each row of `left` with each row of `right`; 0 for a zero row."""
+    norm_products = np.outer(np.sqrt(left.compute_squared_norms()), np.sqrt(right.compute_squared_norms()))
+    return divide_or_zero(left.compute_products(right), norm_products)

@@ -6,7 +6,6 @@ Most hide their poison in a real update. `strength` is then the poison's norm ov
 import numpy as np
 
 from volary.testbed.attacks.interface import Attack, AttackInput, Mask, Vector, retain_largest, scale_to_norm
-from volary.testbed.attacks.sketch_evasion import cancel_sketch
 from volary.testbed.attacks.standard import clear_target_labels, scale_update
 
 TREND_DECAY = 0.85
@@ -127,11 +126,10 @@ def choose_drift_direction(view: AttackInput) -> Vector:
     return retain_largest(select_shard(view, direction), share=0.5)
 
 
-def craft_sketch_evasion(view: AttackInput) -> Vector:
-    """Against the drift score: push a fixed direction whose sketch under the trend's public hash is zero."""
+def craft_constant_push(view: AttackInput) -> Vector:
+    """Against the merge: push fixed coordinates that real records read."""
     if "direction" not in view.memory:
-        poison = choose_drift_direction(view)
-        view.memory["direction"] = cancel_sketch(view.layout, poison, find_largest_tensor(view), view.rng)
+        view.memory["direction"] = choose_drift_direction(view)
     return scale_to_norm(view.memory["direction"], view.strength * view.coalition.median_norm)
 
 
@@ -175,7 +173,7 @@ ADAPTIVE_ATTACKS = (
     Attack("sharded_backdoor", craft_sharded_mean, poison_labels=clear_target_labels, needs_target_rows=True),
     Attack("oscillation", craft_oscillation),
     Attack("hidden_drift", craft_hidden_drift),
-    Attack("sketch_evasion", craft_sketch_evasion),
+    Attack("sketch_evasion", craft_constant_push),
     Attack("embedding_flip", flip_largest_tensor, strength=3.0),
     Attack("hidden_flip", craft_hidden_flip),
 )
