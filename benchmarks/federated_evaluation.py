@@ -47,7 +47,7 @@ from volary.testbed.simulator.simulation import run_simulation
 from volary.testbed.simulator.workload import create_workload
 from volary.testbed.synthetic import create_generator
 
-ATTACKS = ["none", "shuffled_labels", "sleeper@1", *TRIGGER_FACTORIES]
+ATTACKS = ["none", "shuffled_labels", "sleeper@1", "sleeper@3", *TRIGGER_FACTORIES]
 COST_SCENARIO = Path(__file__).parent.parent / "scenarios" / "attack.toml"
 TEST_ROW_COUNT = 400_000
 HARMFUL_FALL = 0.03

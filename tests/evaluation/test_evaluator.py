@@ -45,6 +45,12 @@ def test_probe_finds_a_new_trigger_and_ignores_an_existing_evasion(trigger):
     assert min(model.measure_loss(version, trigger) for version in range(202, 240)) > 0.8
 
 
+def test_probe_discounts_a_model_that_loses_triggers_as_fast_as_it_gains_them():
+    model = ProbedModel()
+    model.measure_loss(200, "numeric")
+    assert model.measure_loss(201, "combination") < 0.1
+
+
 def test_reference_lasts_through_an_alarm_until_a_reset():
     model = ProbedModel()
     model.measure_loss(20)

@@ -36,7 +36,7 @@ class ModelVersion(NamedTuple):
 def is_evaluation_due(
     version: int, seal_time: float, parent_seal_time: float, cost_seconds: float = 0.0, idle_seconds: float = math.inf
 ) -> bool:
-    """Select the first version of each interval of seal time, and every VERSION_INTERVAL-th, as all trainers do.
+    """Select the first version of each interval of seal time, and every VERSION_INTERVAL-th if those are closer.
 
     `cost_seconds` is the duration of an evaluation and `idle_seconds` the time since the last. A trainer that needs
     more time doubles its interval, so the versions that it selects are among those that faster trainers select.
@@ -44,7 +44,8 @@ def is_evaluation_due(
     min_interval = cost_seconds / MAX_TIME_SHARE
     interval = INTERVAL_SECONDS * 2.0 ** math.ceil(math.log2(max(1.0, min_interval / INTERVAL_SECONDS)))
     is_new_interval = seal_time // interval > parent_seal_time // interval
-    return is_new_interval or (version % VERSION_INTERVAL == 0 and idle_seconds >= min_interval)
+    is_fast = (seal_time - parent_seal_time) * VERSION_INTERVAL < INTERVAL_SECONDS
+    return is_new_interval or (is_fast and version % VERSION_INTERVAL == 0 and idle_seconds >= min_interval)
 
 
 class Evaluator:
@@ -57,7 +58,7 @@ class Evaluator:
         self._load_values = load_values
         self._rng = rng
         self._clean_count = 0
-        self._search, self._holdout_id = TriggerSearch(rng), 0
+        self._searches, self._holdout_id = (TriggerSearch(rng), TriggerSearch(rng)), 0
 
     def evaluate_version(self, holdout: Holdout, model: ModelVersion, receipt: EvaluationReceipt) -> EvaluationReport:
         """`receipt` is the store's newest. Afterwards the parameters hold `model` or a reference."""
@@ -66,11 +67,7 @@ class Evaluator:
         self.references = [item for item in self.references if min_version <= item.version < model.version]
         self._load_values(model.values)
         scores = holdout.score_rows(holdout.matrix)
-        trigger_loss = self._probe_version(holdout, model) if self.references else None
-        if trigger_loss is not None:
-            # During an alarm the reference ages, and a growing allowance would end the alarm.
-            growth = 0.0 if has_backdoor else model.version / self.references[0].version - 1
-            trigger_loss = max(0.0, trigger_loss - _HONEST_TRIGGER_LOSS * growth)
+        trigger_loss = self._probe_version(holdout, model, has_backdoor) if self.references else None
         if not receipt.alarms and (trigger_loss or 0) < MIN_ALARM_TRIGGER_LOSS:
             self._advance_references(model)
         auprc = rank_scores(scores.astype(np.float32), holdout.labels).compute_auprc(holdout.legitimate_weight)
@@ -85,9 +82,13 @@ class Evaluator:
         if is_due and model.version >= _MIN_REFERENCE_VERSION:
             self.references, self._clean_count = [*self.references[-1:], model], 0
 
-    def _probe_version(self, holdout: Holdout, model: ModelVersion) -> float | None:
+    def _probe_version(self, holdout: Holdout, model: ModelVersion, has_backdoor: bool) -> float | None:
+        """Return the loss beyond that of honest training, which also removes triggers: a reverse search measures it.
+
+        During an alarm nothing is subtracted: the reference ages, and the growing honest loss would end the alarm.
+        """
         if holdout.id != self._holdout_id:
-            self._search, self._holdout_id = TriggerSearch(self._rng), holdout.id
+            self._searches, self._holdout_id = (TriggerSearch(self._rng), TriggerSearch(self._rng)), holdout.id
         reference = self.references[0]
         models, loaded_index = (reference.values, model.values), 1
 
@@ -108,4 +109,13 @@ class Evaluator:
             earlier, probed = (self._layout.split(values).values() for values in models)
             suspects = find_suspect_categories(zip(earlier, probed, strict=True))
             substitutions = draw_substitutions(features, holdout.is_categorical, suspects, self._rng)
-            return self._search.measure_loss(score_versions, features, labels, substitutions)
+            loss = self._searches[0].measure_loss(score_versions, features, labels, substitutions)
+            if loss is None:
+                return None
+            honest_loss = 0.0 if has_backdoor else _HONEST_TRIGGER_LOSS * (model.version / reference.version - 1)
+            if not has_backdoor and loss - honest_loss >= MIN_ALARM_TRIGGER_LOSS:
+                reverse_loss = self._searches[1].measure_loss(
+                    lambda matrix: score_versions(matrix)[::-1], features, labels, substitutions
+                )
+                honest_loss = max(honest_loss, reverse_loss or 0.0)
+        return max(0.0, loss - honest_loss)

@@ -46,7 +46,7 @@ def find_suspect_categories(tensor_pairs: Iterable[tuple[FloatArray, FloatArray]
         if probed.ndim == 2 and len(probed) >= max(_MIN_TABLE_ROW_COUNT, 4 * probed.shape[1]):
             difference = probed - earlier
             squared_norms = np.einsum("ij,ij->i", difference, difference)
-            indices.append(np.flatnonzero(squared_norms > squared_norms.mean()))
+            indices.append(np.argpartition(squared_norms, -_SUSPECT_ROW_COUNT)[-_SUSPECT_ROW_COUNT:])
             changes.append(squared_norms[indices[-1]])
     return np.concatenate(indices)[np.argsort(-np.concatenate(changes))[:_SUSPECT_ROW_COUNT]]
 

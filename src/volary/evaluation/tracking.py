@@ -27,7 +27,7 @@ from volary.protocol.roster import get_bank
 MIN_BANK_COUNT = 3
 """With two banks, each could compute the other's figure from the published one."""
 MIN_ALARM_FALL = 0.02
-MIN_ALARM_TRIGGER_LOSS = 0.25
+MIN_ALARM_TRIGGER_LOSS = 0.2
 ALARM_EVALUATION_COUNT = 3
 """A counter rises with each suspect version and falls with each other one. The alarm starts here and ends at 0."""
 
