@@ -1,5 +1,7 @@
 # The holdout alarm
 
+This local alarm and its benchmark were removed in 0.6.0: see [federated-evaluation.md](federated-evaluation.md).
+
 ## Problem
 Attackers who label one pattern legitimate cut its recall from about 0.7 to 0.2. A trainer has no pattern labels, only
 14 to 700 held-out fraud cases, and honest recall on one pattern moves by 0.15 between versions.
