@@ -6,7 +6,8 @@ from volary.aggregation.arithmetic import compute_median
 from volary.aggregation.interface import RuleInput
 from volary.aggregation.kernels import Table
 
-MAX_RECORD_WEIGHT = 4.0
+MAX_RECORD_WEIGHT = 2.0
+"""At 4, the largest tenth of the trainers would outweigh all other fast ones, and could poison the model."""
 
 
 def compute_record_weights(inputs: RuleInput) -> Table:
