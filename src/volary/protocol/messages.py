@@ -155,6 +155,8 @@ class ReplicaHealth(msgspec.Struct, frozen=True):
     """Why its etcd member does not vote, including etcd's own last error."""
     heartbeat_seconds: dict[str, float] = msgspec.field(default_factory=dict)
     """By peer: the median duration of this replica's recent heartbeats."""
+    rule_version: int | None = None
+    """Of the steps that its release computes. None from release 0.5.0."""
 
 
 class Status(msgspec.Struct, frozen=True):

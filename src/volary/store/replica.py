@@ -1,5 +1,6 @@
 """Assembles a replica from its parts. `volary.store.tasks` runs them."""
 
+from volary.aggregation.step import RULE_VERSION
 from volary.codec.layout import Layout
 from volary.identity.genesis import read_genesis_directory, read_initial_roster
 from volary.identity.pem import load_certificate
@@ -165,6 +166,7 @@ class Replica:
             inventory=self.inventory_checker.inventory,
             heartbeat_seconds=self.peers.get_heartbeat_seconds(),
             etcd_error=self.supervisor.wait_reason if self.supervisor else None,
+            rule_version=RULE_VERSION,
         )
 
     def list_replica_health(self) -> list[ReplicaHealth]:

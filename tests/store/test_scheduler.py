@@ -1,0 +1,46 @@
+"""The rule version of the chain while the replicas run different releases."""
+
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+import pytest
+
+from volary.aggregation.step import RULE_VERSION
+from volary.protocol.messages import ReplicaHealth
+from volary.store.commit import scheduler
+from volary.store.ledger.view import Control
+
+
+@pytest.mark.parametrize(
+    ("upgraded_count", "seal_rule_version", "is_sealed", "is_overdue", "is_write_expected"),
+    [
+        (2, RULE_VERSION - 1, False, False, False),
+        (2, RULE_VERSION - 1, False, True, True),
+        (3, RULE_VERSION - 1, False, False, True),
+        (1, RULE_VERSION, False, False, True),
+        (2, RULE_VERSION - 1, True, False, False),
+        (2, RULE_VERSION - 1, True, True, True),
+        (3, RULE_VERSION - 1, True, False, True),
+        (3, RULE_VERSION + 1, True, False, False),
+    ],
+)
+async def test_rule_version_rises_once_a_majority_is_upgraded(
+    monkeypatch, upgraded_count, seal_rule_version, is_sealed, is_overdue, is_write_expected
+):
+    monkeypatch.setattr(scheduler, "SEAL_STAGGER_SECONDS", 0)
+    monkeypatch.setattr(scheduler, "STEP_STAGGER_SECONDS", 0)
+    monkeypatch.setattr(scheduler, "FOREIGN_RULE_TIMEOUT", 0 if is_overdue else 600)
+    replicas = [
+        ReplicaHealth(f"store{index}", "", "ready", rule_version=RULE_VERSION if index < upgraded_count else None)
+        for index in range(5)
+    ]
+    view = SimpleNamespace(
+        head=SimpleNamespace(version=7),
+        seal=SimpleNamespace(rule_version=seal_rule_version),
+        control=Control(),
+        is_sealed=is_sealed,
+        can_seal=lambda: not is_sealed,
+    )
+    ledger, committer = AsyncMock(view=view), AsyncMock()
+    await scheduler.CommitScheduler(ledger, committer, lambda: replicas).advance_chain()
+    assert (ledger.replace_rule_version if is_sealed else committer.seal_buffer).called == is_write_expected
