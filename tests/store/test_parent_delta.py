@@ -1,5 +1,8 @@
 """The parent's delta as an input of the step."""
 
+import asyncio
+import itertools
+
 import numpy as np
 import pytest
 
@@ -30,6 +33,20 @@ async def test_step_continues_the_parent_delta_except_after_a_rollback(tmp_path,
         await client.poll_head(version, timeout=30)
         change = await download_model(cluster, version + 1) - parent_model
         assert cluster.layout.split(change)["weight"].any() == (event != "rollback")
+
+
+async def test_parent_deltas_that_only_a_stopped_replica_holds_are_recomputed(tmp_path):
+    async with Cluster(tmp_path, replica_count=3) as cluster:
+        heads = [await cluster.commit_versions() for _ in range(2)]
+        for index in range(3):
+            await cluster.stop_replica(index)
+        for config, head in itertools.product(cluster.configs[:2], heads):
+            (config.data_directory / "blobs" / BlobKind.DELTA / head.manifest.delta_hash).write_bytes(b"torn")
+        await cluster.start_replicas(0, 1)
+        await asyncio.wait_for(cluster.commit_versions(), 30)
+        report = await audit_store(await cluster.connect(AGGREGATOR_ID), AuditScope(recomputed_versions=None))
+        assert sorted(report.recomputed_versions) == [1, 2, 3]
+        assert "wrong_version" not in {finding.code for finding in report.findings}
 
 
 async def test_retention_keeps_the_parent_delta_of_every_auditable_version(tmp_path):

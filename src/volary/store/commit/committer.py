@@ -10,16 +10,17 @@ import time
 from collections import Counter
 
 from volary.aggregation.step import RULE_VERSION, StepResult
+from volary.aggregator.recomputation import list_entries
 from volary.concurrency import Batcher, map_concurrently
 from volary.protocol.admission import list_required_updates
 from volary.protocol.blobs import BlobKind
-from volary.protocol.chain import Manifest, Seal
+from volary.protocol.chain import Manifest, Seal, VersionRecord
 from volary.protocol.encoding import compute_hash, decode_object
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
 from volary.protocol.messages import Proposal, SealedBuffer
 from volary.protocol.roster import decode_roster
 from volary.store.blobs.directory import Blob
-from volary.store.blobs.replication import ReplicatedBlobs
+from volary.store.blobs.replication import BlobMissingError, ReplicatedBlobs
 from volary.store.chain.index import ChainIndex
 from volary.store.commit.pacing import Pacing
 from volary.store.commit.step_process import StepProcess
@@ -114,10 +115,34 @@ class Committer:
                     # A local read drops a corrupt payload from the index, and the next attempt fetches it.
                     await self._blobs.read_locally(kind, name)
                 else:
-                    # The step process reads neither packs nor the cache of deltas.
-                    data = await self._blobs.read_blob(kind, name)
-                    await self._blobs.store_locally(Blob(kind, name, memoryview(data)))
+                    await self._restore_input(buffer, kind, name)
         raise UnavailableError(f"the inputs of version {buffer.seal.version} cannot be kept on the local disk")
+
+    async def _restore_input(self, buffer: SealedBuffer, kind: BlobKind, name: str) -> None:
+        try:
+            data = await self._blobs.read_blob(kind, name)
+        except BlobMissingError:
+            if kind is not BlobKind.DELTA:
+                raise
+            data = await self._recompute_delta(buffer.parent_hash)
+        # The step process reads neither packs nor the cache of deltas.
+        if kind is not BlobKind.UPDATE:
+            await self._blobs.store_locally(Blob(kind, name, memoryview(data)))
+
+    async def _recompute_delta(self, manifest_hash: str) -> bytes:
+        """Repeat the step of a committed version whose delta no reachable replica holds."""
+        manifest = decode_object(await self._read_chain_blob(manifest_hash), Manifest)
+        record = decode_object(await self._read_chain_blob(manifest.record_hash), VersionRecord)
+        assert manifest.parent is not None and manifest.seal is not None
+        buffer = SealedBuffer(manifest.parent, manifest.seal, tuple(list_entries(record)))
+        for _ in range(_MAX_STEP_ATTEMPTS):
+            response = await self._step_process.run_step(buffer)
+            if response.result is not None and compute_hash(response.result.delta) == manifest.delta_hash:
+                logger.warning("recomputed a lost delta", extra={"version": manifest.version})
+                return response.result.delta
+            for kind, name in response.missing_blobs:
+                await self._restore_input(buffer, kind, name)
+        raise UnavailableError(f"the lost delta of version {manifest.version} cannot be recomputed")
 
     async def _read_chain_blob(self, name: str) -> bytes:
         return await self._blobs.read_blob(BlobKind.CHAIN, name)
