@@ -121,12 +121,15 @@ async def test_tocommit_panic_and_corrupt_files_lead_to_a_rejoin(cluster):
         assert follower.supervisor.rejoin_count == 1, damage_directory.__name__
 
 
-async def test_rejoin_continues_after_a_crash_at_every_step(cluster):
+@pytest.mark.parametrize("is_wiped", [False, True])
+async def test_rejoin_continues_after_a_crash_at_every_step(cluster, is_wiped):
     first, second, third = await cluster.start()
     await first.put("saved")
     await second.kill()
     distrust_member(second.config)
     summary = inspect_member(second.config)[1]
+    if is_wiped:
+        second.wipe()
     for operation_type in (RemoveMember, AddLearner, PromoteLearner):
         is_applied = asyncio.Event()
 
@@ -139,7 +142,7 @@ async def test_rejoin_continues_after_a_crash_at_every_step(cluster):
         second.start()
         await wait_until(is_applied.is_set)
         await second.kill()
-    assert WriteAheadLog(second.directory / "retired/wal").read_summary() == summary
+    assert is_wiped or WriteAheadLog(second.directory / "retired/wal").read_summary() == summary
     await asyncio.gather(first.kill(), third.kill())
     second.intercept_reply = None
     second.start()
@@ -215,6 +218,9 @@ async def test_operator_recovers_from_a_learner_and_no_log_is_deleted(cluster):
         replica.start()
     await assert_all_vote(cluster, {"saved"})
     assert WriteAheadLog(first.directory / "previous/wal").read_summary() == summary
+    await learner.kill()
+    learner.start()
+    await assert_all_vote(cluster, {"saved"})
 
 
 async def test_store_commits_again_after_the_recovery_from_a_lost_majority(tmp_path):

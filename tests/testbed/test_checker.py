@@ -10,11 +10,14 @@ from volary.testbed.checking.history import (
     AuditEvent,
     ChainEntry,
     ExportEvent,
+    FaultEndEvent,
     FaultEvent,
+    FirstLoadEvent,
     MergedEntry,
     ModelEvent,
     NodeEvent,
     OutcomeEvent,
+    PinEvent,
     ReadEvent,
     RecomputationEvent,
     RefusalEvent,
@@ -26,6 +29,7 @@ from volary.testbed.checking.history import (
 from volary.testbed.checking.record import RunRecord
 
 RESTART = [NodeEvent("a/1", Role.TRAINER, False, time=10), NodeEvent("a/1", Role.TRAINER, True, time=11)]
+OLD_DISK = [FaultEvent("old_disk", "a/1", time=10), FaultEndEvent("old_disk", "a/1", 0, time=11)]
 
 
 def create_history(stop_time=50, is_audited=False):
@@ -96,6 +100,14 @@ def test_correct_run_has_no_violation():
         ([*RESTART, SubmitEvent("a/1", "a3", 0, time=12)], {"version_decreased"}),
         ([FaultEvent("wiped_disk", "a/1", time=10), *RESTART, ReadEvent("a/1", 1, "h1", time=12)], set()),
         ([FaultEvent("wiped_disk", "b/1", time=10), *RESTART, ReadEvent("a/1", 1, "h1")], {"version_decreased"}),
+        ([*OLD_DISK, ReadEvent("a/1", 1, "h1"), FirstLoadEvent("a/1", 0)], set()),
+        ([OLD_DISK[0], ReadEvent("a/1", 1, "h1"), OLD_DISK[1]], {"version_decreased"}),
+        ([*OLD_DISK, ReadEvent("a/1", 2, "h2"), *RESTART, ReadEvent("a/1", 1, "h1")], {"version_decreased"}),
+        ([*RESTART, FirstLoadEvent("a/1", 1)], set()),
+        ([*RESTART, AppliedEvent("a/1", 0), FirstLoadEvent("a/1", 0)], {"version_decreased"}),
+        ([PinEvent(2), ExportEvent("store-0/replica", 2, "m2")], set()),
+        ([PinEvent(1), ExportEvent("store-0/replica", 2, "m2")], {"export_failed"}),
+        ([PinEvent(2)], {"export_failed"}),
         ([OutcomeEvent("probe", "a1", UpdateState.UNKNOWN, time=9)], {"update_unknown"}),
         ([OutcomeEvent("probe", "a1", UpdateState.UNKNOWN, time=1.5)], set()),
         ([ModelEvent("a/1", 2, "m2", time=9)], set()),
@@ -155,6 +167,20 @@ def test_commit_gap_counts_only_with_majority_and_honest_trainers(stopped_nodes,
         for node in stopped_nodes
     ]
     assert find_codes([*create_history(stop_time=100), *events], create_chain()) == expected_codes
+
+
+@pytest.mark.parametrize(
+    ("deferred_id", "faults", "expected_codes"),
+    [
+        ("c1", [FaultEvent("corrupted_blob", "store-0/replica", time=3)], set()),
+        ("other", [FaultEvent("corrupted_blob", "store-0/replica", time=3)], {"update_skipped"}),
+        ("c1", [FaultEvent("kill", "store-0/replica", time=3)], {"update_skipped"}),
+    ],
+)
+def test_deferral_needs_a_fault_that_destroys_payloads(deferred_id, faults, expected_codes):
+    update = [SubmitEvent("c/1", "c1", 0, time=1), AckEvent("c/1", "c1", time=2)]
+    history = [*create_history(), *update, *faults, OutcomeEvent("monitor", "c1", UpdateState.PENDING, time=52)]
+    assert find_codes(history, create_chain(deferred_ids=(deferred_id,))) == expected_codes
 
 
 def test_version_without_merged_update_does_not_end_commit_gap():

@@ -15,22 +15,24 @@ from volary.testbed.checking.history import (
     AckEvent,
     AppliedEvent,
     AuditEvent,
-    ChainEntry,
     ExportEvent,
     FaultEndEvent,
     FaultEvent,
+    FirstLoadEvent,
     ModelEvent,
     NodeEvent,
     OutcomeEvent,
+    PinEvent,
     ReadEvent,
     RecomputationEvent,
     RefusalEvent,
     SubmitEvent,
 )
 from volary.testbed.checking.record import RunRecord
-from volary.testbed.faults.spec import STATE_LOSS_KINDS
+from volary.testbed.faults.spec import SEQUENCE_KINDS, STATE_LOSS_KINDS, Kind
 
 MAX_COMMIT_GAP_SECONDS = 60.0
+_PAYLOAD_LOSS_KINDS = (*STATE_LOSS_KINDS, *SEQUENCE_KINDS, Kind.CORRUPTED_BLOB)
 
 
 class Violation(msgspec.Struct, frozen=True):
@@ -50,6 +52,7 @@ def find_violations(record: RunRecord) -> list[Violation]:
         _check_reads,
         _check_monotonicity,
         _check_models,
+        _check_exports,
         _check_merges,
         _check_rollbacks,
         _check_stale_submits,
@@ -119,7 +122,7 @@ def _check_outcomes(record: RunRecord) -> Iterator[Violation]:
 def _check_buffer_order(record: RunRecord) -> Iterator[Violation]:
     """An update that was acknowledged before another was submitted has its outcome no later than that one.
 
-    Each seal that defers it allows one more version.
+    Each seal that defers it allows one more version, if a fault can have destroyed a copy of its payload.
     """
     submit_times = (
         max((record.submits[u.update_id].time for u in entry.updates if u.update_id in record.submits), default=0.0)
@@ -128,7 +131,7 @@ def _check_buffer_order(record: RunRecord) -> Iterator[Violation]:
     newest_submit_times = list(itertools.accumulate(submit_times, max))
     for update_id, acknowledgement in record.acknowledgements.items():
         deadline_version = bisect.bisect_right(newest_submit_times, acknowledgement.time)
-        while deadline_version < len(record.chain) and _is_deferred(update_id, record.chain[deadline_version]):
+        while deadline_version < len(record.chain) and _is_deferred(record, update_id, deadline_version):
             deadline_version += 1
         entry = record.entries_by_update_id.get(update_id)
         if deadline_version < len(record.chain) and (entry is None or entry.version > deadline_version):
@@ -136,8 +139,16 @@ def _check_buffer_order(record: RunRecord) -> Iterator[Violation]:
             yield Violation(1, "update_skipped", message)
 
 
-def _is_deferred(update_id: str, entry: ChainEntry) -> bool:
-    return update_id in entry.deferred_ids or not entry.updates
+def _is_deferred(record: RunRecord, update_id: str, version: int) -> bool:
+    entry, submit = record.chain[version], record.submits.get(update_id)
+    if submit is None or not entry.deferred_ids or (entry.updates and update_id not in entry.deferred_ids):
+        return False
+    end_times = {(end.number, end.target): end.time for end in record.select_events(FaultEndEvent)}
+    return any(
+        fault.time < entry.time and submit.time < end_times.get((fault.number, fault.target), math.inf)
+        for fault in record.select_events(FaultEvent)
+        if fault.kind in _PAYLOAD_LOSS_KINDS
+    )
 
 
 def _check_chain_links(record: RunRecord) -> Iterator[Violation]:
@@ -161,6 +172,7 @@ def _check_monotonicity(record: RunRecord) -> Iterator[Violation]:
     """Heads, and the versions that an honest training loop receives, never decrease, across restarts too.
 
     The SDK's private copy resumes from its checkpoint after a restart, so it is monotonic within one process only.
+    The loop of the new process receives no version below one that an earlier process applied.
     A trainer whose own disk was wiped or restored is a new reader.
     """
     last_versions: dict[tuple[str, str], int] = {}
@@ -179,8 +191,11 @@ def _check_monotonicity(record: RunRecord) -> Iterator[Violation]:
                 last_versions = {key: version for key, version in last_versions.items() if key[0] != event.node}
                 continue
             case NodeEvent():
-                last_versions.pop((event.node, "applied"), None)
+                key, version = (event.node, "loaded"), last_versions.pop((event.node, "applied"), 0)
+                last_versions[key] = max(version, last_versions.get(key, 0))
                 continue
+            case FirstLoadEvent():
+                key, version = (event.reader, "loaded"), event.version
             case ReadEvent():
                 key, version = (event.reader, "read"), event.version
             case AppliedEvent():
@@ -199,7 +214,16 @@ def _check_models(record: RunRecord) -> Iterator[Violation]:
     for event in record.select_events(ModelEvent):
         if hashes.get(event.version) not in (None, event.model_hash):
             yield Violation(2, "model_mismatch", f"{event.reader} holds other parameters as version {event.version}")
-    for export in record.select_events(ExportEvent):
+
+
+def _check_exports(record: RunRecord) -> Iterator[Violation]:
+    hashes = {entry.version: entry.model_hash for entry in record.chain}
+    exports = list(record.select_events(ExportEvent))
+    replicas = {export.replica for export in exports}
+    for pin in record.select_events(PinEvent):
+        if not replicas or replicas != {export.replica for export in exports if export.version == pin.version}:
+            yield Violation(2, "export_failed", f"pinned version {pin.version} was not exported from every replica")
+    for export in exports:
         if export.model_hash is None or export.model_hash != hashes.get(export.version):
             cause = export.error or "the parameters differ"
             yield Violation(2, "export_failed", f"version {export.version} at {export.replica}: {cause}")

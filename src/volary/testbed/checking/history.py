@@ -108,6 +108,19 @@ class AppliedEvent(Event, frozen=True, tag="applied"):
     version: int
 
 
+class FirstLoadEvent(Event, frozen=True, tag="first_load"):
+    """The first version that the training loop of a new process of `reader` receives."""
+
+    reader: str
+    version: int
+
+
+class PinEvent(Event, frozen=True, tag="pin"):
+    """The store confirmed that `version` is pinned."""
+
+    version: int
+
+
 class ModelEvent(Event, frozen=True, tag="model"):
     """`compute_model_hash` of the parameters that `reader` holds as `version`."""
 
@@ -150,6 +163,8 @@ HistoryEvent: TypeAlias = (
     | OutcomeEvent
     | ReadEvent
     | AppliedEvent
+    | FirstLoadEvent
+    | PinEvent
     | ModelEvent
     | RecomputationEvent
     | ExportEvent

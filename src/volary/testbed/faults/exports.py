@@ -13,14 +13,14 @@ from volary.client.transport import Request
 from volary.codec.snapshot import describe_snapshot
 from volary.protocol.blobs import BlobKind, verify_blob
 from volary.protocol.errors import VolaryError
-from volary.testbed.checking.history import ExportEvent
+from volary.testbed.checking.history import ExportEvent, PinEvent
 from volary.testbed.launch.cluster import Cluster
 
 _PIN_COUNT = 3
 _RETRY_SECONDS = 0.5
 
 
-class _LocalBlobClient(StoreClient):
+class LocalBlobClient(StoreClient):
     """Reads blobs as a peer does. For any other member, a replica fetches what it lacks from the other replicas."""
 
     async def get_blob(self, kind: BlobKind, name: str, received: bytearray | None = None) -> bytes:
@@ -37,7 +37,8 @@ async def pin_versions(cluster: Cluster) -> None:
         for _ in range(_PIN_COUNT):
             await asyncio.sleep(rng.uniform(0.5, 1) * scenario.duration_seconds / (2 * _PIN_COUNT))
             with contextlib.suppress(VolaryError):
-                await client.pin_version((await client.poll_head()).head.version)
+                await client.pin_version(version := (await client.poll_head()).head.version)
+                cluster.history.record_event(PinEvent(version))
 
 
 async def export_versions(cluster: Cluster, member_ids: Iterable[str], head_version: int, timeout: float) -> None:
@@ -48,10 +49,10 @@ async def export_versions(cluster: Cluster, member_ids: Iterable[str], head_vers
 async def _export_from_replica(cluster: Cluster, member_id: str, head_version: int, timeout: float) -> None:
     config = replace(cluster.create_client_config(member_id), replica_urls=(cluster.replica_urls[member_id],))
     deadline, version = asyncio.get_running_loop().time() + timeout, head_version
-    async with _LocalBlobClient(config, timeout=0) as client:
+    async with LocalBlobClient(config, timeout=0) as client:
         while True:
             try:
-                for version in sorted({*(await client.get_status()).pinned_versions, head_version}):
+                for version in sorted({0, *(await client.get_status()).pinned_versions, head_version}):
                     *_, model = await download_version(client, version)
                     model_hash = describe_snapshot(version, model).model_hash
                     cluster.history.record_event(ExportEvent(member_id, version, model_hash))

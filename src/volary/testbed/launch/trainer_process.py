@@ -95,6 +95,11 @@ class RecordingTrainer(Trainer):
             self._record_model_hash()
         return update_id
 
+    def _record_version(self, version: int) -> None:
+        if self.version is None:
+            self._writer.record_event(history.FirstLoadEvent(self.member_id, version))
+        super()._record_version(version)
+
     def _record_model_hash(self) -> None:
         """Other models than the reference may round what they load, so the SDK's copy is hashed for them."""
         with self._model.lock:
