@@ -1,0 +1,255 @@
+"""Upgrade a consortium of an earlier release under load, and check its versions, updates and model quality.
+
+    python -m benchmarks.upgrade OLD_CHECKOUT DIRECTORY
+
+OLD_CHECKOUT is a clone of the earlier release after `make install`. It creates 3 replicas and the trainers, in a
+private network namespace. The replicas and their etcd are upgraded one at a time, and one phase later the trainers.
+Finally one replica is wiped, and the model is rolled back to a pin of the earlier release.
+The exit status is 1 if data changed or is missing, commits stopped for 60 s, or AUPRC fell by over 2 points.
+"""
+
+import argparse
+import asyncio
+import contextlib
+import itertools
+import json
+import os
+import shutil
+import statistics
+import subprocess
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import safetensors.numpy
+from msgspec.structs import replace
+
+from volary.client.download import download_version
+from volary.configuration import ClientConfig, load_config, save_config
+from volary.fraud.training.node import TrainConfig
+from volary.protocol.blobs import BlobKind
+from volary.protocol.chain import Manifest, VersionRecord
+from volary.protocol.encoding import compute_hash, decode_object, encode_object
+from volary.store.config import StoreConfig
+from volary.testbed.checker import MAX_COMMIT_GAP_SECONDS
+from volary.testbed.faults.exports import LocalBlobClient
+from volary.testbed.network import enter_private_network, run_batch
+from volary.testbed.synthetic import create_generator
+
+NEW_CHECKOUT = Path(__file__).resolve().parents[1]
+ADMIN_CONFIG = "payments/admin.toml"
+REPLICA_URLS = {f"host-{index}/store": f"https://127.0.0.1:{7443 + index}" for index in range(3)}
+TRAINERS_PER_BANK = 4
+MAX_AUPRC_LOSS = 0.02
+SAMPLE_SECONDS = 3.0
+WINDOW_SIZE = 5
+"""Samples per mean AUPRC, since single versions are noisy."""
+
+
+def get_environment(checkout):
+    return os.environ | {"PATH": f"{checkout}/.venv/bin:{checkout}/.tools/bin:{os.environ['PATH']}"}
+
+
+def run_command(checkout, *arguments):
+    command = ["volary", *map(str, arguments)]
+    result = subprocess.run(command, env=get_environment(checkout), capture_output=True, text=True)
+    if result.returncode != 0:
+        raise RuntimeError(f"`{' '.join(command)}` of {checkout} failed: {result.stdout}{result.stderr}")
+    return result.stdout
+
+
+class Nodes:
+    def __init__(self):
+        self._processes = {}
+
+    def restart_node(self, checkout, member_id, is_wiped=False):
+        if process := self._processes.get(member_id):
+            self.check_running()
+            process.terminate()
+            process.wait(60)
+        if is_wiped:
+            shutil.rmtree(load_config(Path(f"{member_id}.toml"), StoreConfig).data_directory)
+        command = ["volary", *(["store", "run"] if member_id in REPLICA_URLS else ["train"]), f"{member_id}.toml"]
+        with Path(f"{member_id}.log").open("ab") as log:
+            self._processes[member_id] = subprocess.Popen(command, env=get_environment(checkout), stderr=log)
+
+    def check_running(self):
+        if member_ids := [name for name, process in self._processes.items() if process.poll() is not None]:
+            raise RuntimeError(f"{member_ids} exited")
+
+    def close(self):
+        for process in self._processes.values():
+            process.kill()
+            process.wait()
+
+
+def wait_until_ready(checkout):
+    deadline = time.monotonic() + 120
+    while time.monotonic() < deadline:
+        time.sleep(2)
+        status = json.loads(run_command(checkout, "status", ADMIN_CONFIG, "--json", "--timeout", 120))
+        if [replica["state"] for replica in status["replicas"]] == ["ready"] * len(REPLICA_URLS):
+            return status["head"]["version"]
+    raise RuntimeError(f"not all replicas are ready after 120 s: {status['replicas']}")
+
+
+def create_store(nodes, options, generator):
+    save_config(Path("schema.toml"), generator.schema)
+    run_command(options.old_checkout, "consortium", "request", *REPLICA_URLS)
+    arguments = ["--schema", "schema.toml", "--parameter-count", options.parameter_count]
+    for index, (member_id, url) in enumerate(REPLICA_URLS.items()):
+        arguments += ["--replica", f"{member_id}.csr,{url},https://127.0.0.1:{7480 + 2 * index}"]
+    run_command(options.old_checkout, "consortium", "create", "payments", *arguments)
+    for member_id in REPLICA_URLS:
+        with Path(f"{member_id}.toml").open("a") as file:
+            file.write("\n[retention]\ndelta_versions = 64\n")
+        run_command(options.old_checkout, "store", "init", f"{member_id}.toml")
+        nodes.restart_node(options.old_checkout, member_id)
+    wait_until_ready(options.old_checkout)
+
+
+def add_bank(options, generator, bank_index):
+    """Return the IDs of its trainers, whose work periods are 1 to 4 times `--work-period-seconds`."""
+    bank = f"bank-{bank_index}"
+    member_ids = [f"{bank}/trainer-{index}" for index in range(TRAINERS_PER_BANK)]
+    run_command(options.old_checkout, "consortium", "request", *member_ids)
+    requests = [f"{member_id}.csr" for member_id in member_ids]
+    run_command(options.old_checkout, "consortium", "add", ADMIN_CONFIG, "--bank", bank, *requests)
+    for index, member_id in enumerate(member_ids):
+        pq.write_table(pa.table(generator.generate_trainer_columns(bank_index, index)[0]), f"{member_id}.parquet")
+        with Path(f"{member_id}.toml").open("a") as file:
+            file.write(f'\n[data]\npath = "trainer-{index}.parquet"\n')
+            file.write(f"\n[schedule]\nwork_period_seconds = {(index + 1) * options.work_period_seconds}\n")
+    return member_ids
+
+
+def sample_auprc(checkout, stopped):
+    """Return (Unix time, AUPRC of the head) pairs."""
+    samples = []
+    while not stopped.wait(SAMPLE_SECONDS - time.time() % SAMPLE_SECONDS):
+        run_command(checkout, "export", ADMIN_CONFIG, "head.safetensors", "--timeout", MAX_COMMIT_GAP_SECONDS)
+        sample_time = time.time()
+        metrics = json.loads(run_command(checkout, "evaluate", "head.safetensors", "test.parquet", "--json"))
+        samples.append((sample_time, metrics["auprc"]))
+        print(f"AUPRC {metrics['auprc']:.3f}", file=sys.stderr)
+    return samples
+
+
+def pin_head(checkout):
+    version = wait_until_ready(checkout)
+    run_command(checkout, "pin", ADMIN_CONFIG, version)
+    run_command(checkout, "export", ADMIN_CONFIG, f"{version}.safetensors", "--version", version)
+    return version
+
+
+async def verify_replica(member_id, pins):
+    """Compare the pins on one replica's own disk with their earlier exports, and return its chain's seal times."""
+    credentials = load_config(Path(f"{member_id}.toml"), StoreConfig).credentials
+    config = load_config(Path(ADMIN_CONFIG), ClientConfig)
+    config = replace(config, credentials=credentials, replica_urls=(REPLICA_URLS[member_id],))
+    async with LocalBlobClient(config) as client:
+        for version in pins:
+            manifest, genesis, model = await download_version(client, version)
+            with safetensors.safe_open(f"{version}.safetensors", "numpy") as file:
+                expected = b"".join(file.get_tensor(name).tobytes() for name, _ in genesis.tensor_shapes)
+                if (compute_hash(encode_object(manifest)), model.tobytes()) != (file.metadata()["hash"], expected):
+                    raise RuntimeError(f"version {version} at {member_id} differs from its earlier export")
+        manifest, seal_times = (await client.poll_head()).manifest, []
+        while manifest.parent is not None:
+            if decode_object(await client.get_blob(BlobKind.CHAIN, manifest.record_hash), VersionRecord).merged:
+                seal_times.append(manifest.seal.time)
+            manifest = decode_object(await client.get_blob(BlobKind.CHAIN, manifest.parent), Manifest)
+        return seal_times[::-1]
+
+
+def run_phases(nodes, options, trainer_ids):
+    """Return the pins, and the Unix times at which the upgrades of the replicas and of the trainers began."""
+    pins, old_checkout = [], options.old_checkout
+    for _ in range(3):
+        time.sleep(options.initial_seconds / 3)
+        pins.append(pin_head(old_checkout))
+    run_command(old_checkout, "audit", f"{next(iter(REPLICA_URLS))}.toml")
+    print("Upgrading the replicas", file=sys.stderr)
+    replica_upgrade_time = time.time()
+    for member_id in REPLICA_URLS:
+        nodes.restart_node(NEW_CHECKOUT, member_id)
+        pins.append(pin_head(old_checkout))
+    print("All replicas are upgraded", file=sys.stderr)
+    time.sleep(options.phase_seconds)
+    print("Upgrading the trainers", file=sys.stderr)
+    trainer_upgrade_time = time.time()
+    for member_id in trainer_ids:
+        nodes.restart_node(NEW_CHECKOUT, member_id)
+    time.sleep(options.phase_seconds)
+    return [*pins, pin_head(NEW_CHECKOUT)], replica_upgrade_time, trainer_upgrade_time
+
+
+def summarize_phase(samples, start_time, end_time):
+    values = [auprc for sample_time, auprc in samples if start_time <= sample_time < end_time]
+    means = [statistics.mean(values[index:][:WINDOW_SIZE]) for index in range(max(1, len(values) - WINDOW_SIZE + 1))]
+    return {"min": min(values), "min_mean": min(means), "final_mean": means[-1]}
+
+
+def run_upgrade(nodes, options):
+    generator = create_generator(
+        options.generator, seed=options.seed, bank_count=options.bank_count, mean_record_count=30_000
+    )
+    pq.write_table(pa.table(generator.generate_test_columns(100_000)[0]), "test.parquet")
+    create_store(nodes, options, generator)
+    trainer_ids = [name for index in range(options.bank_count) for name in add_bank(options, generator, index)]
+    for member_id in trainer_ids:
+        nodes.restart_node(options.old_checkout, member_id)
+    with ThreadPoolExecutor() as executor:
+        sampling = executor.submit(sample_auprc, options.old_checkout, stopped := threading.Event())
+        try:
+            pins, *upgrade_times = run_phases(nodes, options, trainer_ids)
+        finally:
+            stopped.set()
+    end_time = time.time()
+    nodes.restart_node(NEW_CHECKOUT, next(iter(REPLICA_URLS)), is_wiped=True)
+    print(run_command(NEW_CHECKOUT, "rollback", ADMIN_CONFIG, pins[0], "--timeout", 60), file=sys.stderr)
+    run_command(NEW_CHECKOUT, "status", ADMIN_CONFIG, "--wait-for-version", wait_until_ready(NEW_CHECKOUT) + 5)
+    state_directories = [load_config(Path(f"{name}.toml"), TrainConfig).state_directory for name in trainer_ids]
+    for member_id in REPLICA_URLS:
+        seal_times = asyncio.run(verify_replica(member_id, pins))
+        arguments = [f"--state-directory={directory}" for directory in state_directories]
+        print(run_command(NEW_CHECKOUT, "audit", f"{member_id}.toml", *arguments), file=sys.stderr)
+    nodes.check_running()
+    phases = zip(("old", "old_trainers", "new"), itertools.pairwise([0, *upgrade_times, end_time]), strict=True)
+    return {
+        "pins": pins,
+        "max_seal_gap_seconds": max(end - start for start, end in itertools.pairwise(seal_times)),
+        "auprc": {name: summarize_phase(sampling.result(), *times) for name, times in phases},
+    }
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("old_checkout", type=lambda path: Path(path).resolve())
+    parser.add_argument("directory", type=Path)
+    parser.add_argument("--generator", default="payments")
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--bank-count", type=int, default=6)
+    parser.add_argument("--parameter-count", type=int, default=200_000)
+    parser.add_argument("--work-period-seconds", type=float, default=1.0)
+    parser.add_argument("--initial-seconds", type=float, default=150, help="of training before the upgrade")
+    parser.add_argument("--phase-seconds", type=float, default=90, help="after each of the two upgrades")
+    options = parser.parse_args()
+    enter_private_network()
+    run_batch("ip", ["link set lo up"])
+    options.directory.mkdir(parents=True)
+    os.chdir(options.directory)
+    with contextlib.closing(Nodes()) as nodes:
+        result = run_upgrade(nodes, options)
+    print(json.dumps(result))
+    old_phase, *later_phases = result["auprc"].values()
+    auprc_loss = old_phase["final_mean"] - min(phase["min_mean"] for phase in later_phases)
+    sys.exit(auprc_loss > MAX_AUPRC_LOSS or result["max_seal_gap_seconds"] > MAX_COMMIT_GAP_SECONDS)
+
+
+if __name__ == "__main__":
+    main()
