@@ -30,3 +30,10 @@ An attacker could raise a coordinate's divisor by sending negligible values. Ent
 magnitude below half the typical one, so that costs the attacker its norm. With full-sized entries, f attackers hold 10%
 of the votes against a floor of 25%. The `dilution` attack costs 0.4 points mid-run and 0.2 at the end, about the same as
 losing those trainers' data.
+
+## Rule version 6: only lookup tables
+
+Nearly all of the gain is in the embedding table. With 300 trainers on `payments`, a plain mean reached 51.8 at 450 s, a floor of 0.25
+for the table 56.5, and twice the server rate on top 59.3, as did that floor for every tensor (59.5). In dense matrices the division
+hurt AdamW: a floor of 0.5 gave the stock MLP 36.7 at 300 s against 40.2. So only lookup tables, which are matrices over 64 times as
+long as wide, are divided by their contributors, with one floor of 0.2. Floors of 0.1 and 0.35 are within about 1 point.

@@ -67,3 +67,23 @@ Of 80 rewritten forms of one CSV file, the first reader silently gave other scor
 spaces and full-width letters, and refused lines of spaces. Categories are now normalized to NFKD and such lines are
 skipped. A category with a full stop appended remains another category. pyarrow's parse errors quote the row, so none is
 passed on.
+
+## Format 4: standardized inputs
+
+On the realistic generators, a plain central MLP beat the central reference model by 10 to 15 points. The first guesses were hash
+collisions, width and overfitting. A table ten times as large with twice the width gained 2 points, and weight decay nothing. The
+cause was the inputs t / 4, sin t and 1 - cos t, chosen because they need no shared statistic. `payments`, 300 trainers, seed 1:
+
+| Numeric inputs | 50 s | 200 s | 450 s |
+|---|---|---|---|
+| Format 3, with its preconditioner | 19.3 | 29.5 | 43.4 |
+| The same three, each standardized | 20.5 | 32.0 | 40.4 |
+| The same three, whitened by each trainer's own records | 15.7 | 33.2 | 47.8 |
+| The standard score z of t, and a flag for missing values | 36.1 | 47.8 | 56.5 |
+| **Also max(abs(z) - 1, 0)** | 34.9 | 48.2 | 57.2 |
+
+The third input gained 6 points on `clusters` and 2 on `rules` with local Adam. The inputs are scaled by 0.4; 0.8 cost 2 points.
+
+The statistics could be shared like BatchNorm's. That would need no sample, but a mean of 10 with a deviation of 1 takes many
+versions to settle through 3-bit values, and every bank would disclose its own. They are instead fixed at creation from one sample,
+and rounded to two digits of the deviation. The test bed takes the first trainers' records, not the pooled data.

@@ -100,3 +100,26 @@ under attack, and nothing on `clusters`. A slower fall gained as much but weaken
 
 Updates became 1.7 times as large with the steeper loss, so the least gain fell from 0.7 to 0.4. With 24 trainers, `sign_flip` then
 cost 0.6 points instead of 1.1. A least gain of 1.3 cost `clusters` 0.6.
+
+## Rule version 6: a schedule replaces the controller
+
+The controller had 11 constants, attackers could depress it, and it overshot at full size. With
+[averaged versions](server-optimizer.md) the result depends little on the rate: initial rates of 1.5, 3 and 5 leave the stock MLP at
+54.8, 55.2 and 55.2 after 450 s. The rate now falls from 3 towards 1.2. A loop with a very small local rate is no longer sped up.
+
+**Wrong guess:** the median cosine of the updates with the parent's delta was to detect an overshoot. It is negative when the rate
+is too high (-0.02 to -0.04), but positive in the slow oscillation of a loop that does not synchronize (0.07 to 0.09), as in a descent.
+
+Delay is the cause of that oscillation, and can be measured directly: an update names the version that its work was last moved
+onto. Reference model without `synchronize()`, seeds 1 and 2, AUPRC at 450 s and the largest fall:
+
+| Discount | `payments` | `clusters` |
+|---|---|---|
+| Release 0.5.0 | 40.8, 2.5 | 76.2, 8.9 |
+| None | 55.0, 8.9 | 61.1, 21.2 |
+| Each update by 0.8 / age in rounds | 58.8, 4.3 | 73.9, 11.5 |
+| Each update by 0.5 / age, which also discounts synchronizing trainers on slow links | 61.2, 1.4 | 78.0, 2.2 |
+| Each update by 1.5 / age, and the rate by 0.5 / median age | 59.1, 2.6 | 77.5, 2.0 |
+| The same with 0.35 (0.4 was chosen) | 61.5, 0.1 | 78.0, 0.2 |
+
+Such a loop still loses slow banks' patterns: their recall is 50 against 61 on `payments`, and 3 against 34 on `rules`.

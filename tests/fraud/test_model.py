@@ -235,7 +235,7 @@ def test_invalid_schema_names_the_cause(tmp_path, text, expected):
 def test_foreign_model_files_are_refused(tmp_path):
     path = tmp_path / "model.safetensors"
     model = FraudModel(design_model(MIXED, 10_000))
-    future_specification = msgspec.structs.replace(model.specification, format_version=4)
+    future_specification = msgspec.structs.replace(model.specification, format_version=5)
     for application, expected in [
         (b"", "application"),
         (encode_specification(future_specification), "format_version"),
