@@ -17,7 +17,7 @@ def _handle_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) 
     is_write_after_close = (
         context.get("message") == "Fatal error on SSL protocol"
         and isinstance(context.get("exception"), RuntimeError)
-        and context["transport"].is_closing()
+        and str(context["exception"]).endswith("the handler is closed")
     )
     if not is_write_after_close:
         loop.default_exception_handler(context)

@@ -1,5 +1,7 @@
 import asyncio
-import contextlib
+
+import pytest
+import uvloop
 
 from tests.support.cluster import run_cluster
 from volary.event_loop import create_event_loop
@@ -7,19 +9,26 @@ from volary.identity.roster import parse_url
 from volary.identity.tls import create_client_context
 
 
-def test_connection_that_is_cancelled_as_its_handshake_ends_logs_nothing(tmp_path, caplog):
-    async def cancel_connection(cluster):
-        class CancellingProtocol(asyncio.Protocol):
-            def connection_made(self, transport):
-                task.cancel()
+async def interrupt_connection(cluster):
+    """Interrupt `create_connection` after the TLS handshake, but before it has resumed from the TCP handshake.
 
-        context = create_client_context(cluster.consortium.credentials[cluster.admin_id])
-        loop = asyncio.get_running_loop()
-        task = loop.create_task(loop.create_connection(CancellingProtocol, *parse_url(cluster.urls[0]), ssl=context))
-        with contextlib.suppress(asyncio.CancelledError):
-            await task
-        await asyncio.sleep(0.01)
+    A task gets there only if the server answers within one iteration of the loop, so no task runs the coroutine.
+    """
 
-    with run_cluster(tmp_path) as cluster, asyncio.Runner(loop_factory=create_event_loop) as runner:
-        runner.run(cancel_connection(cluster))
-    assert "Fatal error" not in caplog.text
+    class InterruptingProtocol(asyncio.Protocol):
+        def connection_made(self, transport):
+            loop.call_soon(coroutine.close)
+            loop.call_soon(interrupted.set)
+
+    loop, interrupted = asyncio.get_running_loop(), asyncio.Event()
+    context = create_client_context(cluster.consortium.credentials[cluster.admin_id])
+    coroutine = loop.create_connection(InterruptingProtocol, *parse_url(cluster.urls[0]), ssl=context)
+    coroutine.send(None)
+    await interrupted.wait()
+
+
+@pytest.mark.parametrize(("loop_factory", "is_logged"), [(uvloop.new_event_loop, True), (create_event_loop, False)])
+def test_connection_that_is_cancelled_as_its_handshake_ends_logs_nothing(tmp_path, caplog, loop_factory, is_logged):
+    with run_cluster(tmp_path) as cluster, asyncio.Runner(loop_factory=loop_factory) as runner:
+        runner.run(interrupt_connection(cluster))
+    assert ("Fatal error" in caplog.text) == is_logged
