@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import errno
+import functools
 import socket
 import ssl
 import struct
@@ -14,6 +15,7 @@ from typing import Any
 import aiohttp
 import msgspec
 from aiohttp.abc import AbstractStreamWriter
+from aiohttp.client_proto import ResponseHandler
 from aiohttp.connector import Connection
 from aiohttp.http import HttpProcessingError
 from yarl import URL
@@ -126,7 +128,17 @@ class _Watchdog:
 _current_watchdog: ContextVar[_Watchdog] = ContextVar("current_watchdog")
 
 
+class _AbortingProtocol(ResponseHandler):
+    def close(self) -> None:
+        """aiohttp does not await a TLS shutdown, so its socket would outlive the session and the event loop."""
+        self.abort()
+
+
 class _CheckingConnector(aiohttp.TCPConnector):
+    def __init__(self, context: ssl.SSLContext) -> None:
+        super().__init__(ssl=context, limit=0, keepalive_timeout=_KEEPALIVE_SECONDS)
+        self._factory = functools.partial(_AbortingProtocol, loop=self._loop)  # type: ignore[assignment]
+
     async def connect(self, *arguments: Any, **options: Any) -> Connection:
         connection = await super().connect(*arguments, **options)
         if (fingerprints := _current_watchdog.get().server_fingerprints) and connection.transport is not None:
@@ -180,7 +192,7 @@ class Transport:
         """By server URL. The route that last connected comes first."""
         self._server_name = server_name
         self._session = aiohttp.ClientSession(
-            connector=_CheckingConnector(ssl=context, limit=0, keepalive_timeout=_KEEPALIVE_SECONDS),
+            connector=_CheckingConnector(context),
             timeout=aiohttp.ClientTimeout(),
             cookie_jar=aiohttp.DummyCookieJar(),
             skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),

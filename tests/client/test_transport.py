@@ -1,0 +1,34 @@
+import asyncio
+import socket
+from concurrent.futures import ThreadPoolExecutor
+
+import psutil
+
+from tests.support.cluster import Cluster
+from volary.client.transport import Request, Transport
+from volary.identity.certificates import REPLICA_DNS_NAME
+from volary.identity.tls import create_client_context, create_server_context
+
+
+def test_socket_is_closed_although_the_server_never_ends_the_tls_shutdown(tmp_path):
+    def answer_request():
+        connection = create_server_context(cluster.configs[0].credentials).wrap_socket(listener.accept()[0], True)
+        connection.recv(4096)
+        client_address = connection.getpeername()
+        connection.sendall(b"HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 2\r\n\r\nok")
+        return connection, client_address
+
+    async def send_request():
+        transport = Transport(create_client_context(cluster.consortium.credentials[cluster.admin_id]), REPLICA_DNS_NAME)
+        body = await transport.send_request(f"https://127.0.0.1:{listener.getsockname()[1]}", Request("GET", "/"), 60)
+        await transport.aclose()
+        await cluster.aclose()
+        return body
+
+    cluster = Cluster(tmp_path)
+    with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor() as executor:
+        server = executor.submit(answer_request)
+        assert asyncio.run(send_request()) == b"ok"
+        connection, client_address = server.result()
+        with connection:
+            assert client_address not in [entry.laddr for entry in psutil.Process().net_connections()]
