@@ -4,8 +4,9 @@ export OPENBLAS_NUM_THREADS := 1
 
 NATIVE_SOURCES := $(shell find src -name '*.[ch]')
 INSTALL := .venv/bin/python -m pip install --quiet --constraint requirements.lock
+PYTEST := pytest --numprocesses $$(nproc) --maxprocesses 6 --dist worksteal
 
-.PHONY: install demo lint test lock
+.PHONY: install demo lint test test-minimum-versions lock
 
 install: .venv/installed
 	@scripts/install-etcd.sh
@@ -21,7 +22,18 @@ lint: .venv/installed-for-tests
 
 test: install lint
 	@scripts/install-chromium.sh
-	pytest --numprocesses $$(nproc) --maxprocesses 6 --dist worksteal
+	$(PYTEST)
+
+# The same tests, in a second environment that has each dependency at the minimum version in pyproject.toml.
+test-minimum-versions: export PATH := $(CURDIR)/.tools/minimum/bin:$(PATH)
+test-minimum-versions:
+	@scripts/install-etcd.sh
+	@scripts/install-chromium.sh
+	rm -rf .tools/minimum
+	$(PYTHON) -m venv .tools/minimum
+	python scripts/list-minimum-versions.py > .tools/minimum/requirements.txt
+	python -m pip install --quiet --requirement .tools/minimum/requirements.txt --editable '.[dev,torch]'
+	$(PYTEST)
 
 lock: .venv/installed-for-tests
 	.venv/bin/python -m pip freeze --exclude-editable | sed 's/+cpu$$//' > requirements.lock

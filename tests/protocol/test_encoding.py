@@ -9,6 +9,7 @@ from volary.protocol.encoding import compute_hash, decode_object, encode_object
 from volary.protocol.errors import IntegrityError
 from volary.protocol.roster import Member, Parameters, Role, Roster
 from volary.protocol.update import UpdateHeader, compute_update_id, decode_envelope, encode_envelope
+from volary.store.blobs.directory import Blob
 
 seeded = settings(derandomize=True, deadline=None)
 
@@ -31,6 +32,15 @@ def test_envelope_round_trips_and_detects_every_bit_flip(trainer, sequence, base
 def test_arbitrary_bytes_are_not_a_manifest(data):
     with pytest.raises(IntegrityError):
         decode_object(b"\x01" + data, Manifest)
+
+
+@seeded
+@given(st.lists(st.binary(max_size=300), min_size=1, max_size=4))
+def test_decoded_blobs_have_the_length_of_their_data(contents):
+    """msgspec 0.19 gave each memoryview the length of the whole message, which broke replication."""
+    blobs = [Blob(BlobKind.CHAIN, compute_hash(data), memoryview(data)) for data in contents]
+    decoded = decode_object(encode_object(blobs), list[Blob])
+    assert [(len(blob.data), bytes(blob.data)) for blob in decoded] == [(len(data), data) for data in contents]
 
 
 def test_manifest_without_lookahead_keeps_its_bytes():

@@ -1,0 +1,9 @@
+"""Print a requirements file that pins each run-time dependency in pyproject.toml to its minimum version."""
+
+import tomllib
+from pathlib import Path
+
+project = tomllib.loads((Path(__file__).parents[1] / "pyproject.toml").read_text())["project"]
+for requirement in [*project["dependencies"], *project["optional-dependencies"]["torch"]]:
+    name, minimum_version = requirement.split(">=")
+    print(f"{name}=={minimum_version}")
