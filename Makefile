@@ -4,7 +4,8 @@ export OPENBLAS_NUM_THREADS := 1
 
 NATIVE_SOURCES := $(shell find src -name '*.[ch]')
 INSTALL := .venv/bin/python -m pip install --quiet --constraint requirements.lock
-PYTEST := pytest --numprocesses $$(nproc) --maxprocesses 6 --dist worksteal
+# One extra worker uses the time in which the others wait. A file stays at one worker, so its fixtures are built once.
+PYTEST := pytest --numprocesses $$(($$(nproc) + 1)) --maxprocesses 6 --dist loadfile --no-loadscope-reorder
 
 .PHONY: install demo lint test test-minimum-versions lock
 
