@@ -42,6 +42,7 @@ lock: .venv/installed-for-tests
 .venv/installed: pyproject.toml requirements.lock $(NATIVE_SOURCES)
 	test -x .venv/bin/python || $(PYTHON) -m venv .venv
 	$(INSTALL) --editable .
+	.venv/bin/python -m compileall -q src
 	touch $@
 
 .venv/installed-for-tests: .venv/installed
