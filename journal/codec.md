@@ -91,3 +91,43 @@ still takes 0.35 ms per MB.
 turn. The fuzzer caught two at once (the block's size, and a vector load one byte too long). It missed the limit on
 suffix width, because random mutation almost never leaves a consistent block with a prefix of 32 zeros; it now builds
 such blocks. The fourth check, in the scalar decoder, proved redundant and was removed.
+
+## The encoder's choices
+
+The encoder takes the entries of largest magnitude; ties go to the lower index. If they exceed the byte limit, it drops
+the smallest until they fit. Each block gets the `order` that gives the fewest bits, and the narrowest `width` whose
+levels are at most half an octave apart, so a value is within 25% of the original. Magnitudes above 2^32 saturate. A NaN
+or an infinity raises `InputError`.
+
+| Payload | Bits per value | Omitted: entries below the block's largest by |
+|---|---|---|
+| Update, up to 4,096 parameters | 8 | 15.5 octaves |
+| Update, up to 273,066 parameters | 3 to 6 | 15.5 octaves |
+| Update, larger model | 3 to 5 | 7.5 octaves |
+| Delta | 3 to 6; up to 16 if every entry fits the budget | 15.5 octaves |
+
+A trainer's residual keeps what an update omits or rounds. Equal inputs give equal bytes on every CPU. Deltas are
+verified by recomputation, so a change to the delta encoder or to the merge kernels needs a new rule version.
+
+The vector `[0, 1, 0, 0, -0.5, 0, 0, 0, 0, 2]`, as the tensor `weight` of shape (2, 5), within 34 bytes:
+
+```
+01 ccef3ca0be7ce12b                  version, fingerprint
+0000 0300 0200 41 000080 111111      block 0, 3 entries, 2 zeros, order 1, width 5, top 2.0, step
+15 11 f003                           prefixes, suffixes, values
+0300000000000000                     3 entries
+```
+
+## The native module
+
+`volary.codec._native` is C11, compiled by `pip install`, and needs a little-endian machine. Only GCC on x86-64 has been tested. Built with
+GCC 12 or later on x86-64 with glibc, it selects AVX-512, AVX2 or scalar code at run time; every other build is scalar.
+The tests build each of the three with AddressSanitizer and UndefinedBehaviorSanitizer, and require equal results on
+valid and corrupted payloads. For a longer run:
+
+```sh
+FUZZ_ROUND_COUNT=1500 .venv/bin/pytest tests/codec/test_builds.py --timeout 1500
+```
+
+`volary.fraud._native`, compiled with it, holds the reference model's embedding kernels and ReLU. No stored format
+depends on its rounding.

@@ -37,3 +37,50 @@ Departures from the first design, and why:
   write. A trainer could have filled the disks with unreferenced payloads that way. Saving now outlives the request.
 - Roster discovery first trusted any replica's answer. A revoked replica still has a valid certificate, so the
   admin's signature is checked.
+
+## The protocol in detail
+
+Each replica polls the ledger into a view that may be old. It decides on that view, and the transaction compares
+everything that the decision relied on.
+
+| Step | What happens | The transaction compares |
+|---|---|---|
+| Submit | The replica admits the update before it reads the body, validates the payload, fsyncs it on a majority, writes the trainer's inbox key and signs an acknowledgement | The inbox key, roster and control are unchanged; the head is at least the one seen; the newest seal is at most base + S |
+| Seal | Once K mergeable updates are pending, a replica records a seed, the delta's byte budget, the roster, K, f, S and the rule. The transaction's revision is the cut | Head, seal, roster and control are unchanged |
+| Step | The [rule](../docs/aggregation.md) maps (parent, its delta, seal, payloads) to (manifest, record, delta), bit for bit the same everywhere | |
+| Commit | The replica stores the three objects on a majority and moves the head | Head, seal and control are unchanged |
+
+- The buffer is every inbox entry between the parent's cut and this one. Nobody chooses its members, a backlog drains
+  in one step, and each acknowledged ID is in exactly one buffer.
+- A trainer has one pending update, which gives at most one per version.
+- A lower S or a recovery can make pending updates stale. If the buffer reaches K only with them, the next version
+  merges nothing and rejects the others as `buffer_discarded`, so that all their trainers can submit again.
+- If the roster changes during a submit, the payload is stored again, since it may have been collected in between.
+- Submits write no key that a seal or commit compares, so neither can starve the other.
+- A retry is recognized by its ID, in the inbox or the index, before any refusal.
+- Ready replicas rank themselves by rendezvous hash of the version and start a step 3 s apart. The ranking only saves
+  work: racing steps produce the same bytes.
+- A remote aggregator's proposal is compared with the replica's own result. A different hash is refused, logged and
+  counted in `volary status`. Commits never wait for a remote aggregator; its use is to
+  [check every committed version](../docs/security.md#checking-the-replicas), and the ledger keeps one report for each.
+
+### Slow trainers
+
+From 10 s after a commit, a replica projects the arrival rate of the last 3 s. If the buffer will not be full at 20 s,
+the head poll reports starvation, and every trainer with no pending update submits its partial work. The buffer never
+shrinks below K.
+
+### Reading
+
+Readers long-poll the signed head, verify the hash chain and apply deltas, or a snapshot and deltas if that is smaller.
+A delta is limited to `downlink_bytes_per_second` times the seconds since the previous seal, at most 30. Trainers of
+one bank share a relay cache, so each object crosses the bank's link once.
+
+### Overload and slow replicas
+
+A replica serves its members in round-robin order, by the CPU time and bytes that each has used, and connections of
+non-members get about a tenth of a core together. Commits, replication and etcd calls bypass these queues. When saves
+have waited for a second, the replica refuses uploads before it reads them, and clients wait and lengthen their timeouts.
+
+If a transfer takes much longer than usual, the client tries it briefly at another replica and keeps the faster one.
+A replica whose heartbeats are far slower than the others' gives up etcd's leadership and its rank for steps.

@@ -76,3 +76,213 @@ right after an acknowledgement, when that trainer was pending and could not subm
 delay; the attempt count, the interval and the success condition are unchanged. The same seeds pass at 04b3ab0 with 219
 faults and a longest commit gap of 5.0 s. The window that an attempt must hit is still short at a replica with one
 trainer, so this error can recur. It cannot cause a false pass.
+
+## The checker's violations and the tests behind the promises
+
+Every test bed run gives its history to a checker, `volary.testbed.checker`, which reads only what clients sent and
+received. Checks marked * need an [audited run](../docs/faults.md#audited-runs).
+
+| Promise | Violation | Meaning |
+|---|---|---|
+| 1 | `update_lost`, `update_repeated` | An acknowledged update has no outcome and is not pending, or has several |
+| 1 | `update_unknown`, `store_halted`* | A replica denied an acknowledged update, or reported lost data, even briefly |
+| 1 | `payload_lost` | An update was rejected as `payload_unavailable` |
+| 1 | `update_skipped` | An update submitted after another's acknowledgement reached a version first |
+| 1 | `outcome_mismatch`, `reason_missing`, `weight_not_positive` | An outcome contradicts the chain or is incomplete |
+| 1 | `invalid_update_saved`, `sequence_reused` | A forged or incomplete update was saved, or two with one sequence number |
+| 2 | `chain_broken`, `fork`, `update_not_submitted` | A wrong parent; a head that is not in the chain; an update that nobody sent |
+| 2 | `version_decreased` | At a trainer, or at one replica* across its restarts |
+| 2 | `model_mismatch` | A trainer's parameters or a replica's snapshot* differ from the version's |
+| 2 | `export_failed`* | A replica could not rebuild the head or a pinned version from its own disk |
+| 2 | `audit_finding`* | `volary audit` failed with the trainers' signed acknowledgements |
+| 3 | `stale_update_saved`, `refused_update_saved` | A stale update was acknowledged, or saved after its refusal |
+| 3 | `stale_merge`, `base_version_mismatch`, `trainer_repeated` | A version breaks the staleness or the per-trainer limit |
+| 3 | `undone_work_merged` | An update with a base before a rollback was merged after it |
+| 5 | `commit_gap` | No merge for 60 s while a majority and K honest trainers were up |
+| 5 | `trainer_stalled`* | A trainer that was up for the last 60 s fell that far behind, or has no answer to a submit |
+| 5 | `wrong_version`*, `version_not_recomputed`* | Recomputation gives another hash, or the store did not serve the inputs |
+
+| Test | Covers |
+|---|---|
+| `tests/testbed/test_faults.py` | The checks above under 18 faults, in 75 s |
+| `tests/store/test_interleavings.py` | Promises 1, 2, 3 and 5 on the real ledger code, in 2,000 seeded schedules with crashes, late transactions and stale reads |
+| `tests/store/test_supervisor_recovery.py` | The start gate, a crash at every step of a rejoin, a lost majority |
+| `tests/store/test_durability.py` | Retention, destroyed payloads, halt and recovery |
+| `tests/operations/test_membership.py` | Replacing a replica, revocation |
+| `tests/trainer/test_restart.py` | Reader monotonicity across a restart and a recovery |
+
+### Sensitivity of the checker
+
+`python -m benchmarks.faults.mutations DIR` removes one safeguard at a time. The unchanged system passes under the same
+faults.
+
+| Broken on purpose | Reported as |
+|---|---|
+| Acknowledge before replication | `payload_lost` |
+| Acknowledge before the inbox write | `update_lost`, `update_unknown` |
+| Submit without the compare | `sequence_reused`, `update_lost`, `update_skipped`, `trainer_repeated` |
+| Commit without the compare | `version_decreased`, `update_lost` |
+| Skip the start gate | `store_halted`, and `update_lost` in most runs |
+| Commit other bytes than the step's | `wrong_version` |
+| Accept stale updates; merge them | `stale_update_saved`; `stale_merge` |
+| Accept a future base | `invalid_update_saved` |
+| Trust relays | `model_mismatch` |
+| Never request partial work | `commit_gap` |
+
+## How each fault is injected and observed
+
+Each fault observes its own effect, and lasts beyond its duration until it has. The run fails if there is no effect
+within 45 s, or if a replica is not `ready` within 60 s of its fault's end while a majority is up. In the table, R
+stands for `replica` and `leader`, A for `aggregator` and T for `trainer`.
+
+| `kind` | Targets | Action | Observed effect |
+|---|---|---|---|
+| `kill` | R A T | SIGKILL of the node and its children, then a restart | The exit code |
+| `pause` | R A T | SIGSTOP, then SIGCONT | Process state T |
+| `kill_mid_step`, `pause_mid_step` | R A | The same between receiving a sealed buffer and having its result | A step in progress |
+| `clock_skew` | R A T | A restart with Python's wall clock off by 30 s, an hour or a day. etcd and TLS keep the true time | The time in its log |
+| `partition` | R A T | Packets to and from all other sites are dropped | Lost test datagrams |
+| `peer_partition` | R | Only those of the other replicas; clients still reach it | The same |
+| `partial_partition` | R | Only those of one other replica | The same |
+| `one_way_partition` | R A T | Only what it sends, or only what it receives | The same |
+| `blocked_inbound`, `blocked_outbound` | R | Only the connections that others open, or that it opens | A connection times out |
+| `lost_acknowledgement` | R | Its responses to trainers are dropped; their requests arrive | It acknowledges updates meanwhile |
+| `dropped_connections` | R A T | Every open connection, idle or not, is dropped without a reset; new ones work | Retransmissions |
+| `wiped_disk` | R T | A restart with an empty directory | Deleted files |
+| `sequential_wipes` | `replica` | Every replica is wiped in turn, each once the previous one is `ready` | Deleted files |
+| `unreachable_payload` | T | The only intact copy of its next update is left on a replica that is down, and the trainer is down too | Commits continue |
+| `old_disk` | R T | A restart on a copy that is `duration_seconds` old | Files with newer content |
+| `rolled_back_disk` | R | The same, in a way that the start gate cannot see, as after a VM snapshot | The same |
+| `rollback` | R | An admin restores a recent or pinned version. With a duration, the replica crashes during the request | The new version |
+| `corrupted_blob` | R T | Bit flips in the newest blobs of each kind, which are then requested; in a trainer's checkpoint | Changed files |
+| `full_disk` | `replica`, T | Its directory is a tmpfs, which is shrunk and kept full. A trainer may exit, and is restarted | ENOSPC |
+| `wrong_proposal` | A | Proposes a wrong hash, and a wrong seal | The refusals |
+| `stalled_proposal` | A | Seals, and never proposes | Its log |
+| `altering_relay` | T | Flips a bit in each blob that it serves | Its log |
+| `withholding_relay` | T | Claims progress, and serves no blob and no upload lease | Its log |
+| `flood` | T | Races 8 updates with equal and consecutive sequence numbers at every replica | The responses |
+| `replay` | T | Repeats acknowledged updates, reuses sequence numbers, and sends bases around the staleness limit | The responses |
+| `forgery` | T | Sends another trainer's ID, a body that its ID does not name, a future base and a self-signed head | The responses |
+| `abandoned_uploads` | T | Sends half a body, then resets the connection or leaves it open | Its log |
+| `chunked_bodies` | T | Sends bodies in HTTP chunks or TLS records of one byte, on 32 connections to each replica | Its log |
+| `pipelined_bodies` | T | Sends large requests behind a long poll, on as many connections | Its log |
+| `held_downloads` | T | Repeats downloads or leaves them unread, on as many connections | Its log |
+| `request_flood` | T | Repeats the most expensive requests, on as many connections | Its log |
+| `anonymous_flood` | T | Sends chunks, requests or nothing without a certificate, on as many connections | Its log |
+| `slow_connections`, `slow_link` | R | Each connection to its API gets 64 kbit/s, or its whole link 0.5 Mbit/s | Delayed packets |
+| `cpu_shortage` | R | The node runs for 20 ms of every 200 ms | Process state T |
+
+A fault that wipes or restores a drawn replica waits until a majority stays unaffected. With `members` it does not.
+
+Random faults draw every combination of kind and target once before any is repeated; `replica` counts twice.
+Apart from the majority losses, they affect at most a minority of the replicas at a time: each waits until enough replicas serve again. None
+starts in the first 10 s or in the last 20 s plus `max_duration_seconds`.
+
+## The clients and events of an audited run
+
+With `is_audited = true` the launcher also acts as these clients:
+
+- One downloads the payloads of every version and recomputes it. Set `store.retention.update_versions` to cover a
+  minute or two.
+- One per replica asks twice a second, without failover, for the head, the newest snapshot and the outcome of the most
+  recently acknowledged update.
+- One pins three versions. After the stop, the head and every pin are exported from each replica's own disk.
+- After the stop, one runs `volary audit` with every trainer's signed acknowledgements.
+
+| Event in `history.jsonl` | Fields |
+|---|---|
+| `fault` | `kind`, `target` (the node), `number` (shared by the nodes of one fault) |
+| `fault_end` | The same, `evidence`, `recovery_seconds`, `error` |
+| `model` | `reader`, `version`, `model_hash` of a trainer's parameters after a submit, or of a replica's snapshot |
+| `recomputation` | `version`, `hash` |
+| `export` | `replica`, `version`, and `model_hash` or `error` |
+| `audit` | `findings` |
+
+A dishonest trainer's `submit` events have `fault`, and `is_invalid` if the store must refuse them.
+
+In `report.json`, `fault_errors` is empty in a passing run, and `faults` has one entry per fault:
+
+| Key | Meaning |
+|---|---|
+| `kind`, `nodes`, `start_seconds`, `end_seconds`, `evidence` | A replica's fault ends when it is `ready` again |
+| `recovery_seconds` | From the restart or repair until the replica is `ready` |
+| `is_single` | It affected one replica or aggregator, and no fault affected another at the same time |
+| `max_commit_gap_seconds` | The longest gap that overlaps it, while a majority and K honest trainers were up |
+| `added_commit_gap_seconds` | The same, less the run's median gap |
+| `acknowledgement_p99_seconds` | Of the updates submitted in its first 5 s, at banks that had no fault of their own |
+
+## Results of the fault runs
+
+Measured on virtual machines with AMD EPYC cores, which vary by up to a factor of 2 in speed. The first three sections
+precede release 0.6.0.
+
+### One machine
+
+Each run had 8 cores. [Fault injection](../docs/faults.md) describes the scenarios and defines the figures.
+
+```sh
+python -m benchmarks.faults.seeds DIR --scheduled-seeds 0 1 --long-seeds 21 22 --random-seeds $(seq 20)
+```
+
+24 runs with 23 seeds injected 972 faults with an observed effect, 616 of them at replicas. They merged 52 updates/s or
+more, outages included. There was no violation among 369,815 acknowledged updates and 12,435 recomputed versions. The
+longest commit gap with a majority up was 5.3 s.
+
+85 faults affected a single replica or aggregator. The table has the worst value of each group. Over the single replica
+faults, the median acknowledgement p99 was 1.3 s.
+
+| Single fault | Count | Added commit gap | Acknowledgement p99 | Recovery of the replica |
+|---|---|---|---|---|
+| Kill, also mid-step | 21 | 2.0 s | 9.3 s† | 3.0 s |
+| Pause, also mid-step | 16 | 1.6 s | 3.7 s | 0.7 s |
+| Clock skew, with its two restarts | 2 | 4.4 s | 5.1 s | 2.4 s |
+| Partitions and blocked connections | 20 | 2.6 s | 3.9 s | 6.6 s |
+| Dropped connections, lost acknowledgements | 6 | 1.3 s | 3.5 s | 1.2 s |
+| Wiped, old or rolled-back disk | 8 | 1.8 s | 2.0 s | 13.3 s |
+| Corrupted blobs, full disk | 8 | 1.7 s | 1.5 s | 1.9 s |
+| Wrong or stalled proposal | 4 | 0.2 s | 0.2 s | |
+
+† The 5 s window of that fault reached into a loss of the majority. The next highest is 5.6 s.
+
+On 2 cores (`taskset -c 0,1`), `scenarios/faults.toml` passes at 30 updates/s, and a single fault adds at most 4.8 s.
+
+### Exactly K slow trainers
+
+The trainers have 15-minute work periods and 50M parameters, and six of them share 2 Mbit/s.
+
+| Command | Update size | Longest commit gap |
+|---|---|---|
+| `volary testbed run scenarios/slow_trainers.toml`: replica faults, and a crash of all 12 trainers | 0.36 MB | 23 s |
+| `python -m benchmarks.sdk_slow_bank starve --version-count 3`: no faults | The largest, about 1 MB | 42 s |
+| The same, with relays changed to withhold everything | The same | 48 s |
+
+### Separate machines
+
+5 replicas on 2-core machines and a load generator on a sixth, with 80 ms round trips between all of them: 240 trainer
+identities with Pareto-distributed periods, 1M parameters, 48 updates/s, a version every 2.2 s. Power loss drops
+unsynced writes. The commands are `prepare --identity-count 240 --is-audited`, `generate --rate 50 --duration 450`,
+`audit` and `report` of `python -m benchmarks.store_load`. 21,441 updates were acknowledged, with no violation.
+
+| Fault | Count | Longest commit gap | Acknowledgement p99 |
+|---|---|---|---|
+| Power loss at one replica, each in turn | 5 | 4.2 s | 2.5 s |
+| One replica isolated for 10 s, each in turn | 5 | 3.5 s | 4.1 s |
+| Two replicas cut off from three, both ways and one way | 2 | 4.3 s | 4.5 s |
+| Power loss at all five, restarted after 3 s | 2 | 10.8 s | 10.7 s |
+| The same, and two disks wiped | 1 | 12.7 s | 11.6 s |
+
+The fault runs at 40 updates/s or more use at most 1M parameters; they have not been repeated with 50M.
+
+### Soak
+
+`python -m benchmarks.faults.soak DIR` runs for 30 minutes, with a trainer fault or abandoned uploads every 2 s. This run
+was reduced to 3 replicas and 24 trainers, which merged 16 updates/s. Each figure is the largest over the replicas.
+
+| Resource | Minutes 5 to 10 | 15 to 20 | 25 to 30 |
+|---|---|---|---|
+| Replica process, memory | 133 MB | 154 MB | 155 MB |
+| Replica process, descriptors | 191 | 181 | 201 |
+| etcd, memory | 70 MB | 71 MB | 72 MB |
+| Payloads, deltas and snapshots | 40 MB | 41 MB | 41 MB |
+
+The run had 862 faults and no violation.

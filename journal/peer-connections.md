@@ -54,3 +54,15 @@ power loss destroys (3.5.35) leads to a rejoin, and `--force-new-cluster` (3.5.3
 Debian 12 has 3.4.23 and Debian 13 has 3.5.16; conda-forge offered 3.4.16. Debian's next suite has 3.5.30, which needs
 only glibc 2.34, so the installer takes it from the configured mirror. Other systems get the project's release archive;
 that path was tested only against a local directory.
+
+## Results of the connectivity scenarios
+
+Each row is `volary testbed run scenarios/NAME.toml` with etcd 3.5.30 on a busy 32-core machine, and had no violation.
+`python -m benchmarks.faults.catch_up DIR --link-mbps RATE` prints the catch-up times.
+
+| Scenario | Runs | Result |
+|---|---|---|
+| `dropped_peer_connections` | 3 | The longest commit gap is 13.4 to 13.8 s, at 35 to 42 updates/s |
+| `withholding_relays` | 2 | The longest commit gap is 30 to 32 s |
+| `returning_banks` | 2 | The banks hold the missed deltas after 63 to 73 s, which is 1.2 to 1.3 times their transfer time. They reach the head after 129 to 158 s |
+| `returning_banks_congested` | 3 | The banks hold the missed deltas after 135 to 160 s, or 1.4 to 1.7 times. New deltas take half of the link, so the banks are still 2 to 10 versions behind after 480 s. They submit updates meanwhile |

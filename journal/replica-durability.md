@@ -55,3 +55,52 @@ another, because each starts at the previous one's parent hash, and indexing tak
 Copying a peer's index would remove the second cost, but would also copy undetected damage.
 
 Packs also bound the file count, which grew by 5 million a year in one directory.
+
+## Rejoin time and disk use
+
+`python -m benchmarks.rejoin DIR` times a wiped replica of three from its start until it is `ready`, at 1 Gbit/s. Each
+row has three runs on a machine with more runnable processes than cores.
+
+| Versions | Updates and rule state per version | Rejoin | Transfer alone | Chain and index | Replica memory |
+|---|---|---|---|---|---|
+| 10,000 | 4 and 1 kB | 6.2 to 6.5 s | 0.2 s | 45 MB | 135 MB |
+| 100,000 | 4 and 1 kB | 39 to 42 s | 1.8 s | 455 MB | 130 MB |
+| 10,000 | 480 and 64 kB | 28 to 35 s | 8.8 s | 1.3 GB | 300 MB |
+
+A rejoin is limited by one core. Extrapolated from the last row, a year at 40 updates/s and 12 s per version takes 340 GB
+per replica, and a rejoin then takes about 2 hours. At 50M parameters, the default retention adds a constant 23 GB.
+
+## Retention of each object
+
+| Object | Holds | Deleted | A replica that lacks it |
+|---|---|---|---|
+| Update | A [sparse payload](../docs/formats.md). Its ID hashes the trainer, sequence, base version and payload | `update_versions` after its outcome is on a majority | Fetches it, unless no replica has it |
+| Manifest | Parent, seal, lookahead, and the hashes of record, delta and genesis. Its hash is the version's | Never | Fetches it |
+| Record | Merged IDs with weights and scales, rejected IDs with reasons, the rule's state | Never | Fetches it |
+| Delta | The change from the parent | After `delta_versions`, unless pinned, once a majority holds a later snapshot | Fetches it |
+| Snapshot | The parameters in 1 MiB chunks, every `snapshot_interval` versions | With its deltas | Computes or fetches it |
+| Roster | Members, K, f, S and its parent, signed by an admin | Never | Fetches it |
+| Genesis | The layout and version 0 | Never | Reads `genesis_directory` |
+
+A replica is `ready` only while it holds these objects and can rebuild every retained version from its own disk. Old
+manifests and records move into pack files, each of which is fsynced before the files that it replaces are deleted.
+
+A stored object is one format version byte followed by MessagePack. Readers download only manifests and deltas.
+
+The ledger in etcd holds `head`, `seal`, `roster`, `control`, `pins`, `evaluation` and one `inbox/<trainer>` key per trainer, so its
+size depends on the roster alone. Each replica derives its own SQLite index of manifests and outcomes from the blobs.
+
+## Repair and loss
+
+| Situation | Response |
+|---|---|
+| A peer is slow or down | Its queue is bounded at 32 MiB. It fetches what it missed later |
+| A blob is corrupt | Every read verifies the hash, and a scrub reads all blobs at 20 MB/s with 10 minutes between passes. The blob is fetched from a peer |
+| The index is damaged | The replica answers `unavailable` while it rebuilds the index from the blobs |
+| A replica cannot index a new head for 5 s | Its state is `lagging`, and its head polls get `unavailable` |
+| Empty or old disk | The supervisor rejoins etcd as a learner; the replica fetches the chain, pending payloads and deltas before it serves, and is `repairing` until it has the rest |
+| Free space below `min_free_disk_bytes` | Submits get `disk_full`; commits continue, which lets retention free space |
+| Only an unreachable replica can hold a sealed payload | After 3 s the update moves to the next buffer, for as long as S allows. If fewer than K remain, they all move |
+| Every replica lacks a sealed payload | Its trainer is asked to upload it again. After 20 s the seal is amended and the update is rejected as `payload_unavailable` |
+| A pending seal has another release's rule version | A replica amends the seal to its own after 20 s, or at once if a majority has upgraded to it |
+| A client presents a signed head or acknowledgement that the store lacks | The replica confirms the loss in the blobs, and the store halts. `volary store recover` starts a new epoch and commits empty versions past every witnessed number |
