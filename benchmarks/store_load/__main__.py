@@ -33,7 +33,7 @@ from volary.testbed.network import enter_private_network
 CONNECT_SECONDS = 8
 
 
-def run_generator(options, shard, barrier, namespace_path):
+def run_generator(options, shard, barrier, namespace_paths):
     def wait_for_start():
         barrier.wait()
         return options.start_time or time.time() + CONNECT_SECONDS
@@ -42,21 +42,21 @@ def run_generator(options, shard, barrier, namespace_path):
     indices = range(run.identity_count * shard // shard_count, run.identity_count * (shard + 1) // shard_count)
     history_path = (options.history_directory or options.directory) / f"history{shard}.jsonl"
     try:
-        if namespace_path is not None:
-            join_network_namespace(namespace_path)
+        if namespace_paths is not None:
+            join_network_namespace(namespace_paths[shard])
         uvloop.run(generate_load(run, indices, options, history_path, wait_for_start))
     except BaseException:
         barrier.abort()
         raise
 
 
-def run_generators(options, observe_run=lambda start_time: None, namespace_path=None):
+def run_generators(options, observe_run=lambda start_time: None, namespace_paths=None):
     context = multiprocessing.get_context("fork")
     barrier = context.Barrier(options.process_count + 1)
     first_shard = options.machine_index * options.process_count
     shards = range(first_shard, first_shard + options.process_count)
     processes = [
-        context.Process(target=run_generator, args=(options, shard, barrier, namespace_path), daemon=True)
+        context.Process(target=run_generator, args=(options, shard, barrier, namespace_paths), daemon=True)
         for shard in shards
     ]
     for process in processes:

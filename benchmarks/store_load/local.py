@@ -50,7 +50,9 @@ def configure_paths(options, network, stack):
         if options.round_trip_ms:
             bank_ms, replica_ms = options.round_trip_ms
             stack.enter_context(
-                delay_site(site, index, (bank_ms - replica_ms / 2 if name == "banks" else replica_ms / 2) / 1000)
+                delay_site(
+                    site, index, (bank_ms - replica_ms / 2 if name.startswith("banks") else replica_ms / 2) / 1000
+                )
             )
         if options.congestion_control:
             with network.enter_site(name):
@@ -76,8 +78,10 @@ def read_usage(replicas, network):
 def run_locally(options, run_generators, create_report):
     directory = options.directory
     link_rates = {f"store{index}": options.replica_mbps for index in range(options.replica_count)}
-    with ShapedNetwork(link_rates | {"banks": None}) as network, contextlib.ExitStack() as stack:
-        *sites, bank_site = network.sites.values()
+    link_rates |= {f"banks{index}": None for index in range(options.process_count)}
+    with ShapedNetwork(link_rates) as network, contextlib.ExitStack() as stack:
+        sites = list(network.sites.values())
+        sites, bank_sites = sites[: options.replica_count], sites[options.replica_count :]
         configure_paths(options, network, stack)
         hosts = [site.address for site in sites]
         prepare_run(directory, hosts, FIRST_PORT, options.parameter_count, options.identity_count)
@@ -95,7 +99,7 @@ def run_locally(options, run_generators, create_report):
                 time.sleep(sample_time - time.time())
                 samples.append((time.time(), read_usage(survivors, network)))
 
-        run_generators(options, observe_run, bank_site.namespace_path)
+        run_generators(options, observe_run, [site.namespace_path for site in bank_sites])
         (first_time, first), (last_time, last) = samples
         usage = {name: round((last[name] - first[name]) / (last_time - first_time), 2) for name in first}
         usage["api_resident_bytes"] = max(replica.memory_info().rss for replica in survivors.values())
