@@ -46,3 +46,27 @@ One test bed run: 3 replicas, 30 trainers, K = 12, shaped links, Chromium sample
 
 With 1,200 trainers in the roster, a status takes 4 ms of CPU time. An admin's document has 118 KB, one exchange of
 contacts 79 KB, and a change of the filter takes 9 to 81 ms including layout.
+
+## What the status waits for
+
+| `status` waits for | Meaning |
+|---|---|
+| `updates` | Fewer than K updates are pending. The text says if the roster has fewer than K trainers |
+| `step` | The next version is being computed |
+| `payloads` | Sealed updates were lost from every reachable replica, and their trainers must upload them again |
+| `quorum` | No majority of the replicas is reachable |
+| `catch_up` | The replica that answered is still joining the others |
+| `disk_space` | Too many replicas are below `min_free_disk_bytes` |
+| `recovery` | The store halted, because a client proved a loss |
+
+## Replica states
+
+| `state` in `Status` | Meaning |
+|---|---|
+| `ready` | Serves every request |
+| `starting` | Has not yet caught up, after a start or a rejoin |
+| `repairing` | Serves, but is still fetching retained data |
+| `no_quorum` | Its etcd member has had no contact with a majority for 2 s, or it cannot open connections to a majority |
+| `disk_full` | Refuses submits |
+| `lagging` | Cannot index the newest version, and refuses head polls |
+| `unreachable` | Does not answer the replica that reports |

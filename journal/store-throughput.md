@@ -63,3 +63,56 @@ behind, clients failed over and opened more, and it took 100 s to clear. No prom
 Connected identities at the consortium's rate per trainer run normally, and survive the loss of a replica.
 At 3.3 times that rate the API process is saturated and throughput falls. Not built: a second API process per replica,
 or a client stall timeout that grows across calls.
+
+## Endpoints and their limits
+
+| Request | Roles | Response |
+|---|---|---|
+| `PUT /v1/updates/{id}?sequence&base_version&payload_hash&payload_size&offset&nonce&rebased_version` | trainer | Signed `Acknowledgement`. The body is the payload from `offset`. Idempotent at any replica |
+| `GET /v1/uploads/{id}` | trainer | `{offset}`: bytes of an interrupted upload that this replica holds, for 60 s |
+| `POST /v1/warm-up` | trainer | 204. Discards up to 256 KiB, which takes a connection past TCP's slow start |
+| `GET /v1/updates/{id}` | any | `Outcome`: `unknown`, `pending`, `merged` or `rejected`, as of the call. It is [redacted](../docs/security.md#who-sees-what) for another bank |
+| `GET /v1/versions/{version}/updates` | any | `VersionUpdates`: every update ID, and the outcomes that the caller may attribute |
+| `GET /v1/head?after&timeout&is_starving&update_id` | any | `HeadResponse`, once the head is above `after`, starvation differs from `is_starving`, or `timeout` (at most 60 s) passes |
+| `POST /v1/witness` | any | 204 if the store has the given signed head and acknowledgement; otherwise it halts |
+| `GET /v1/manifests?first&last` | any | Up to 1,024 encoded manifests |
+| `GET /v1/blobs/{kind}/{hash}` | any for `chain`, `delta`, `chunk`; replica and aggregator for `update`; those and admin for a record | The bytes. Accepts `Range: bytes=N-`. For a `chunk`, `?is_compressed=true` returns the format byte 1, a zlib stream of byte 3 of each value, then all bytes 0, all bytes 1 and all bytes 2; a range refers to this form |
+| `GET /v1/snapshots/{version}` | any | The newest `Snapshot` from which `version` can be rebuilt |
+| `GET /v1/roster` | any | Signed `Roster` |
+| `PUT /v1/roster` | admin | 204. The body is a signed `Roster` whose parent is the current one |
+| `PUT`, `DELETE /v1/pins/{version}` | admin | 204 |
+| `POST /v1/evaluation` with a signed `EvaluationReport` | trainer | `EvaluationReceipt` |
+| `DELETE /v1/evaluation` | admin | 204 |
+| `POST /v1/rollbacks` | admin | Takes `version` and the `head_version` that the admin saw, which identifies a retry. Returns the number of the version that will restore it |
+| `POST /v1/recover` | admin | 204. Resumes a halted store in a new epoch |
+| `POST /v1/seal` | aggregator | `SealedBuffer`, sealing first if the buffer is full |
+| `POST /v1/proposals` | aggregator | 204 once the proposed manifest hash is committed |
+| `GET /v1/verifications` | any | Each member's signed `VerificationReport`, and the first version whose updates are retained |
+| `PUT /v1/verifications` | replica, aggregator | 204. Replaces the caller's report, at most twice a second and 12 KiB. A `number` that is not the next one gets `report_conflict` (409) |
+| `GET /v1/status` | any | `Status`, also without a quorum |
+| `GET /metrics` | any | Prometheus text |
+| `GET /`, `/dashboard/{name}`, `/v1/dashboard` | any | The dashboard and its data |
+| `/v1/peer/...` | replica | Replication, health and the etcd supervisor |
+
+| Reason | Status | Cause |
+|---|---|---|
+| `certificate_required` | 401 | No client certificate. One from another authority fails the TLS handshake |
+| `not_a_member`, `role_forbidden` | 403 | The roster does not list the certificate, or its role may not call the endpoint |
+| `bad_request` | 400 | Invalid path, query or body; `message` names the field |
+| `not_found`, `not_retained` | 404, 410 | No such object, or retention has removed it |
+| `id_mismatch` | 400 | The ID or the payload hash does not match |
+| `payload_malformed`, `payload_not_finite`, `layout_mismatch` | 400 | The payload fails validation |
+| `payload_too_large` | 413 | Above the [size limit](../docs/formats.md) |
+| `future_base`, `too_stale` | 409 | `base_version` is above the head, or more than S behind |
+| `sequence_mismatch` | 409 | `expected` is the last acknowledged sequence number |
+| `update_pending` | 409 | The trainer's previous update has no outcome yet |
+| `offset_mismatch` | 409 | `expected` is the byte count that the replica holds |
+| `buffer_not_full`, `proposal_mismatch` | 409 | Fewer than K updates; the proposal differs from recomputation |
+| `roster_conflict`, `roster_invalid`, `signature_invalid` | 409, 400, 400 | Not a child of the current roster; breaks a roster rule; bad signature |
+| `upload_interrupted` (transient) | 409 | No byte for 20 s, or a newer request of the trainer took over |
+| `rate_limited` (transient) | 429 | Above the trainer's share of `bank_submits_per_second` (at least 1) or 16,384 manifests a second, or the replica is overloaded. Wait and repeat at the same replica |
+| `disk_full` (transient) | 507 | Free space is below `min_free_disk_bytes` |
+| `unavailable`, `halted` (transient) | 503 | No quorum or still catching up; awaiting `volary store recover` |
+
+A 33rd connection of a member closes its least recently used one. A connection is closed unless its first request, within
+10 s, proves membership.
