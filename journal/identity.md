@@ -62,3 +62,29 @@ A set of all update IDs would grow by 3.5 million entries a day at 40 updates/s,
 table. It checked 86,000 outcomes/s on one core (2,000 versions of 480 updates), about 40 s per day of such a chain,
 without the download. Recomputation runs first and from the head downward, because retention deletes payloads while the
 audit runs.
+
+## Authentication, revocation and input from peers
+
+Every connection is TLS 1.3 with certificates on both sides, from the consortium's own authority (ECDSA P-256). A
+request needs a certificate whose fingerprint the current roster lists.
+
+- A bank generates its keys and sends only a signing request. The admin states the bank and the role.
+- Clients check in the handshake that the server is a replica, before they send anything.
+- etcd's peer port admits only replicas. Its client port listens on loopback and accepts only its own replica.
+- Each roster names its predecessor by hash and is signed by one of that roster's admins. Each version names its roster.
+- An extended certificate keeps the key and fingerprint of its original, so revoking one revokes both.
+- A signature holds for one model only. A successor's signed head cannot halt its predecessor, or the reverse.
+
+Revoking a member removes it from the roster. Each replica closes that member's open connections as it learns of the
+change, and refuses new ones with `not_a_member`. The member's pending update is rejected as `revoked`, unless it was
+already sealed. Merged updates stay in the model, and the member keeps the versions that it downloaded.
+
+etcd's peer port also admits only the certificates that the roster lists for replicas. A trainer sends updates only to
+those certificates. It asks a majority of the replicas for the roster when it starts and at least every 10 minutes, and
+remembers removed replicas. A removed replica that lies can therefore receive a running trainer's updates for up to
+10 minutes, and for longer only if the trainer reaches no other replica.
+
+Nothing is unpickled. Messages are decoded against typed schemas, payloads are validated completely before they are
+acknowledged, and models are safetensors. The dashboard loads no outside asset, inserts data as text only, and sends a
+Content Security Policy that forbids inline scripts. `volary dashboard` listens on loopback under a random path, and
+forwards only the dashboard's own read-only request.

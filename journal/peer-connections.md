@@ -51,7 +51,7 @@ From etcd's changelog for 3.5, these fixes concern calls that the store makes:
 3.5.28 is therefore the minimum, and 3.6.9, of the same day. Two later fixes are covered otherwise: a snapshot that a
 power loss destroys (3.5.35) leads to a rejoin, and `--force-new-cluster` (3.5.36) runs on a copy.
 
-Debian 12 has 3.4.23 and Debian 13 has 3.5.16; conda-forge offered 3.4.16. Debian's next suite has 3.5.30, which needs
+Debian 12 has 3.4.23 and Debian 13 has 3.5.16. Debian's next suite has 3.5.30, which needs
 only glibc 2.34, so the installer takes it from the configured mirror. Other systems get the project's release archive;
 that path was tested only against a local directory.
 

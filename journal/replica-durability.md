@@ -104,3 +104,17 @@ size depends on the roster alone. Each replica derives its own SQLite index of m
 | Every replica lacks a sealed payload | Its trainer is asked to upload it again. After 20 s the seal is amended and the update is rejected as `payload_unavailable` |
 | A pending seal has another release's rule version | A replica amends the seal to its own after 20 s, or at once if a majority has upgraded to it |
 | A client presents a signed head or acknowledgement that the store lacks | The replica confirms the loss in the blobs, and the store halts. `volary store recover` starts a new epoch and commits empty versions past every witnessed number |
+
+## Size of a replica
+
+Every replica stores every update, so plan for the update rate times the update size. For 50M parameters, 40 updates/s
+and K = 480, with the default [retention](../docs/configuration.md#replica):
+
+| Resource | Need |
+|---|---|
+| Link | 1 Gbps: 40 MB/s in, and about as much out |
+| Disk for updates | 32 versions x 480 x 1 MB = 15 GB, on a disk that honours fsync |
+| Disk for snapshots and deltas | Up to 33 snapshots x 200 MB = 7 GB, 512 deltas x 1.5 MB = 0.8 GB, and up to 200 MB per pin |
+| Disk for the chain, kept forever | About 90 bytes per update in records, 300 MB a day, plus the rule's state and an index of outcomes |
+
+These figures are computed from the defaults.

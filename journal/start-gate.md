@@ -120,7 +120,87 @@ old disk, corrupt log, and SIGKILL of all members. A third of the recoveries is 
 | 3.5.30 | 5 | 0 | 4 | 100 | 28,220 | 0 | 2.1 |
 | 3.4.23 | 5 | 80 ms | 5 | 60 | 3,974 | 0 | 3.1 |
 
-No 3.6 binary was available from Debian or conda-forge. Its gateway settings were checked in its source, and the one
+No 3.6 binary was available. Its gateway settings were checked in its source, and the one
 renamed flag in third-party lists of its flags.
 
 SIGKILL keeps the page cache, so these runs do not test fsync. Torn records are tested on synthetic logs.
+
+## The supervisor's behaviour in each event
+
+### First start
+
+Run `volary store init store.toml` once at each founding replica, then `volary store run store.toml`. The first start
+waits until **every** replica answers that it has no data, and a majority is initialized. Later starts need only a
+majority.
+
+Repeating `init` on a replica of an existing store is harmless: it leaves data as it is, and an empty replica still
+joins the existing store. Do not run it at every start, though. If all disks were lost, it would create a new store.
+
+### Crash
+
+The service manager restarts the replica, and the replica restarts its etcd member: after an exit, after 15
+unanswered status requests in a row, and after 8 s without a commit while a majority runs.
+The kernel kills etcd when its replica dies.
+
+If the failed replica led etcd, requests fail with the transient reason `unavailable` until the others have elected a
+leader. The election timeout is 1 to 2 s. Clients retry by themselves.
+
+### Power loss
+
+Start the replicas in any order. Each one compares the position of its etcd log with those of the others, and waits up
+to 3 s for the ones that do not answer. Members with an older log start only in a number that cannot elect a leader
+without the newest. If the member with the newest log does not come up, the rest start after 15 s.
+
+### Wiped disk
+
+Restore the configuration, credentials and genesis directory, and start the replica with an empty `data_directory`.
+
+1. The replica waits until the others have a majority without it.
+2. It has its old etcd member removed, joins as a learner, and is promoted when it has caught up.
+3. It fetches the chain and the payloads of pending updates. Until then its state is `starting`.
+4. It serves clients while it fetches the snapshots and the payloads for audits. Until then its state is `repairing`.
+
+Touch another replica's disk only when all are `ready`. `volary status`, `volary audit` and the metrics
+`volary_under_replicated_versions` and `volary_unrecoverable_versions` report the versions that some or all replicas
+lack. A pinned version that is unrecoverable keeps every replica `repairing` until you unpin it.
+
+The procedure continues after an interruption at any step. Two replicas of five may run it at once. From the removal to
+the promotion, a store of 3 depends on both other replicas.
+
+If none of the replicas in the genesis roster still runs, list current ones in `seed_urls`.
+
+### Old or damaged disk
+
+A replica recovers as from a wiped disk in the cases below. It moves etcd's old files to `etcd/retired/`, and to
+`etcd/previous/` once it votes again. Only the next replacement deletes them.
+
+| Cause | Detected by |
+|---|---|
+| `etcd/` was copied, restored or moved to another file system | The inode and ctime of a token file in `etcd/member/` |
+| The log is corrupt, truncated or zeroed | Its checksums, and the commit index that the replica records every 5 s |
+| Block-level or VM rollback, while the leader stayed up | etcd's `tocommit` panic |
+| etcd's database is unreadable | Three exits in a row with no external cause, such as a full disk |
+
+`chown -R`, `chmod -R` and hard-link backups of a stopped replica also change the token's ctime. Apply them to one
+replica at a time.
+
+A corrupt blob is detected by its hash and fetched from another replica.
+
+Not detected locally:
+
+- A block-level rollback while every other copy of a write is unreachable. That exceeds a minority, and clients
+  halt the store. Run `volary etcd distrust` after reverting a VM snapshot.
+- A flipped bit inside a value in etcd's database file, which has no checksums for values. Use a file system with
+  checksums.
+
+### Maintenance and membership
+
+etcd needs no manual maintenance. Its history is compacted every 10 s, and its database is defragmented when more than
+half of it, and at least 64 MiB, is free. A `NOSPACE` alarm is disarmed automatically. Allow 1 GiB for `etcd/`: most
+of it is log segments of 64 MB.
+
+etcd's membership follows the roster. A revoked replica's member is removed after 5 s, or before its successor is
+promoted, once a majority of the remaining replicas confirms that their roster does not list it. The new replica joins
+as a learner. Wait until it is `ready` before the next change. The store removes a `ready` replica only while a
+majority of the others is `ready`.
+Keep the old replica's disk until its successor is `ready`.
