@@ -65,3 +65,11 @@ small tensor for dense work. CPU milliseconds at 50M with a 1.5 MB delta, three 
 | First rebase with one changed value | 76 to 80 | 88 to 100 |
 | First rebase with dense work | 61 to 76 | 56 to 68 |
 | Later rebases | 55 to 76 | 53 to 64 |
+
+## Attack features of the simulator only
+
+| Feature | In the simulator | In the test bed |
+|---|---|---|
+| `placement=bursts` | Attackers send nothing for `burst_period_seconds` (250, about 10 rounds), then all enter one buffer | The scenario is refused |
+| Published weights | `feedback_backdoor` adapts the overlap of its shards to its weight in the version record | The overlap stays at 2 |
+| `is_omniscient=true` | Attackers read the honest updates of the buffer | A colluder stands in for the victims |

@@ -42,21 +42,3 @@ Only the chosen one was built and measured.
 | Update ID of a predictable payload | A 128-bit nonce in the header. A 0.5.0 replica ignores it and answers `id_mismatch`; the trainer then checks that the ID is unknown and sends the update without one |
 | Record hash: under a rule without state, only the trainers are unknown | A salt, derived from the update headers and the parent's salt. Records and IDs from 0.5.0 have neither |
 | Sealed buffers, status, metrics | Already restricted to aggregators, or free of trainer names |
-
-## What a member can still infer
-
-A member with a merchant list can guess "this bank had fraud at this merchant". The table shows how many of its
-500 most confident guesses are right (`python -m benchmarks.attribution`: reference model, `clusters` data, about 200
-versions, three seeds).
-
-| The member also knows | 10 banks, K = 12 | 25 banks, K = 40 |
-|---|---|---|
-| The largest bank, which it always names | 19 to 26% | 25 to 30% |
-| Each bank's home country, whose embedding row changes when that bank contributes | 42 to 49% | 17 to 30% |
-| Each version's trainers, as an admin does | 69 to 75% | 67 to 72% |
-
-So a feature whose values are typical of one bank, such as a country or currency, identifies that bank in the deltas of
-a small consortium. Leave it out, or raise K: with K = 27 of 30 trainers, the second row falls to 17 to 25%. Other
-attacks may do better.
-
-These figures are from rule version 5.

@@ -286,3 +286,18 @@ was reduced to 3 replicas and 24 trainers, which merged 16 updates/s. Each figur
 | Payloads, deltas and snapshots | 40 MB | 41 MB | 41 MB |
 
 The run had 862 faults and no violation.
+
+## The scenarios
+
+| Scenario | Content | Needs |
+|---|---|---|
+| `faults.toml` | 5 replicas, 64 trainers with periods of 0.3 to 30 s, every kind of fault that `overload.toml` lacks | 9 minutes; 8 cores for the full rate, 2 to pass |
+| `random_faults.toml` | The same load, with overlapping random faults | 3.5 minutes, 8 cores |
+| `overload.toml` | 5 replicas, 30 trainers, K = 24: misuse by 3 trainers, slow replicas and a CPU shortage | 5 minutes, 8 cores |
+| `long_faults.toml` | 3 replicas, 1M parameters, random faults of up to a minute that outlast the retention | 7.5 minutes, 8 cores |
+| `slow_trainers.toml` | Exactly K trainers with 15-minute periods, 50M parameters, a 2 Mbit/s bank | 8 minutes, 20 GB of memory |
+| `dropped_peer_connections.toml` | Every replica's connections are dropped, also with one replica down | 4 minutes |
+| `returning_banks.toml` | Two 2 Mbit/s banks return from a 200 s partition, one with an old disk | 11 minutes |
+| `returning_banks_congested.toml` | The same at a tenth of the rates | 13 minutes |
+| `withholding_relays.toml` | All relays of a needed bank withhold, and its trainers then restart | 9 minutes, 20 GB of memory |
+| `soak.toml` | Trainer churn and abandoned uploads | 31 minutes, 8 cores |

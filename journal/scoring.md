@@ -37,3 +37,22 @@ parameters.
 
 The export runs onnxruntime on 1,000 generated records before it writes, so a model format that the graph builder does
 not know fails instead of giving other scores. The largest difference on trained models was 3.1e-5.
+
+## Results
+
+`python benchmarks/scoring.py --generator NAME --seed 11` gave these figures with 1M parameters, on one core of a busy
+AMD EPYC machine. The holdout has 28,000 records, and the rates are those of 150,000 new records of the same bank.
+
+| Generator | Fraud rate | Mean sigmoid of the score | Mean probability | Expected calibration error |
+|---|---|---|---|---|
+| `clusters` | 2.13% | 6.74% | 2.18% | 0.11% |
+| `rules` | 1.12% | 16.93% | 1.09% | 0.04% |
+| `profiles` | 2.12% | 13.16% | 2.13% | 0.05% |
+| `journeys` | 1.63% | 17.05% | 1.60% | 0.08% |
+
+| One record from raw values | Median | p99 |
+|---|---|---|
+| `score_record` | 0.10 to 0.13 ms | 0.21 to 0.56 ms |
+| `encode_records` and onnxruntime | 0.05 to 0.10 ms | 0.17 to 0.24 ms |
+
+Each number that is passed as formatted text, such as `$1,234.50` or `NULL`, adds about 0.7 ms.

@@ -19,3 +19,10 @@ A rehearsal with 10 trainers of 50M parameters showed that federated evaluation,
 fit 40 trainers in 32 GiB. A trainer has 0.72 GB resident without a holdout. With one it peaks at 1.52 GB, and all
 trainers peak on the same version. `scenarios/full_size.toml` therefore turns it off. An attacker has 0.79 GB, and up to
 1.4 GB while it encodes.
+
+## Outages and results
+
+After a crash or a power loss, repeat the machine's command. The report lists the outage as the fault `machine_outage`,
+which replaces that machine's faults of that time. The history is in the work directory and is synced twice a second;
+events lost there can cause false violations. The results total about 60 MiB at most, so full logs and a large model
+stay in the work directories.

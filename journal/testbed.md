@@ -71,3 +71,56 @@ and 85 on 32 cores for the second half, so the run cannot say how much of this i
 On the same commit `scenarios/attack.toml` with `sign_flip` ended 1.4, 1.8 and 1.9 AUPRC points below `--attack none`
 (seeds 0, 1, 2), and 0.1, 0.7 and 1.0 points below it in balanced accuracy.
 On `80f1a6f`, with the revised rule, seed 2 ends 0.7 points below (0.814 against 0.821), at an attacker weight of 0.06.
+
+## Every event and figure of a run
+
+A version's `time` is when the first client saw it.
+
+| Event | Fields | Written when |
+|---|---|---|
+| `start`, `stop` | `start`: `format_version`, `buffer_size`, `max_staleness`, `replica_count`, `attackers` | The trainers start and stop |
+| `submit` | `trainer`, `update_id`, `base_version`, `payload_size`, `sequence` | Before an upload |
+| `ack`, `refusal` | `trainer`, `update_id`; `reason` | The store answers it |
+| `outcome` | `reader`, `update_id`, `state`, `version` | A client learns an outcome |
+| `read` | `reader`, `version`, `hash` | A client accepts a head |
+| `applied` | `reader`, `version` | A trainer's copy of the model reaches a version |
+| `node`, `fault` | `node`, `role`, `is_up`; `kind`, `target` | The launcher starts, stops or disturbs a node |
+
+`report.json` repeats the run's settings (`trainer_count`, `max_staleness` and so on) and holds these figures. One
+without samples is `null`.
+
+| Key | Meaning |
+|---|---|
+| `violations`, `unexpected_exits` | Empty in a passing run. A violation has `promise`, `code` and `message` |
+| `auprc`, `balanced_accuracy` | Of the last version on the test set, from 0 to 1. `final_mean_*` are means over the last fifth of the run |
+| `central_auprc`, `best_single_bank_auprc` | The same model trained to a plateau at four falling rates on all records pooled, and on the best bank's alone. Both keep their best checkpoint on the test set, which favours them |
+| `target_auprc`, `seconds_to_target` | 80% of `central_auprc`, and the commit time of the first version from which every evaluated version reaches it |
+| `seconds_to_90_percent`, `max_auprc_drawdown` | The same time for 90%, and the largest fall below the best earlier version after 80% was first reached |
+| `fast_link_acknowledgement_p99_seconds` | Of honest trainers with at least 100 Mbit/s. Each item of `faults` has it for its own interval |
+| `rare_pattern_recall`, `target_pattern_recall` | At 1% false positives: on the patterns that only the slowest fifth of the banks hold, and on the one that a backdoor hides |
+| `late_pattern_recall` | Likewise, on the pattern of `data.late_pattern_seconds` |
+| `federated_evaluation` | The store's estimates beside the test set's AUPRC, their error, the best version and the alarm times |
+| `curve` | Every evaluated version. Evaluation uses at most one core and a tenth of the machine, and skips versions to stay there |
+| `merged_updates_per_second` | Updates with a weight above zero, over the duration |
+| `max_commit_gap_seconds` | The longest time without a merge, from start to stop. `max_available_commit_gap_seconds` counts only time in which a store majority and K honest trainers were up |
+| `acknowledgement_p99_seconds`, `submit_to_commit_p99_seconds` | From `submit`, so with the upload and any failover |
+| `commit_to_applied_p99_seconds` | Over banks and versions: until one of the bank's trainers holds that version or a later one |
+| `honest_mean_weight`, `attacker_mean_weight` | Per update; a rejection counts as 0. `attacker_update_share` is the attackers' share of all buffered updates |
+| `rejections`, `refusals` | Counts by reason |
+| `pending_update_ids` | Acknowledged, in no version, and confirmed as pending by the store after the stop |
+| `links` | By site: rate, and bytes sent and received with packet headers. Shaped runs only |
+| `cpu_seconds`, `max_resident_bytes` | By role. A replica's CPU time includes its etcd member and step worker |
+
+## Names and shaping
+
+A trainer's ID is `<bank>/<trainer>`. A name that is not valid in a [member ID](../docs/cli.md#membership), or that the test
+bed's own nodes use, becomes its ASCII words and a hash, such as `Credit-Agricole-66d2f144`.
+
+Each bank, replica and aggregator gets a network namespace, joined to a router namespace by a veth pair with a token
+bucket filter on both ends. A bank's trainers share its link, and their relays talk over the bank's loopback. Links add
+no propagation delay.
+
+Shaping needs `ip`, `tc` and `unshare`, and either root or unprivileged user namespaces. If one is missing the run
+fails with the reason. The launcher first moves into a private namespace, so it never changes the machine's own network.
+Beyond about 400 banks, raise the machine's `net.ipv4.neigh.default.gc_thresh3`. Other benchmarks can use the same
+links through `volary.testbed.network`.

@@ -1,1 +1,1 @@
-"""Long fault runs. docs/guarantees.md has their results."""
+"""Long fault runs. journal/fault-testing.md has their results."""

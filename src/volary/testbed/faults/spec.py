@@ -1,4 +1,4 @@
-"""The `[[faults]]` and `[random_faults]` tables of a scenario. docs/faults.md describes every kind."""
+"""The `[[faults]]` and `[random_faults]` tables of a scenario. docs/faults.md lists every kind."""
 
 from collections.abc import Iterable
 from enum import StrEnum

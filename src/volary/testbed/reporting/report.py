@@ -1,4 +1,4 @@
-"""report.json: the figures of a run. docs/testbed.md defines each one."""
+"""report.json: the figures of a run. journal/testbed.md defines each one."""
 
 import bisect
 import itertools
