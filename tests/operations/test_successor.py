@@ -108,3 +108,13 @@ def test_own_model_takes_the_exported_tensors_that_fit(create_successor):
     )
     with pytest.raises(InputError, match="never overwritten"):
         create_successor()
+
+
+def test_successor_schema_is_reviewed_and_keeps_the_category_format(create_successor):
+    Path("next.toml").write_text('numeric_columns = ["amount"]\ncategorical_columns = ["card_number"]')
+    with pytest.raises(InputError, match="allow_identifiers"):
+        create_successor("--schema next.toml")
+    Path("next.toml").write_text('numeric_columns = ["distance", "amount"]')
+    create_successor("--schema next.toml")
+    schemas = [load_model(Path(name))[0].specification.schema for name in ("old.safetensors", "new.safetensors")]
+    assert [schema.category_format for schema in schemas] == [2, 2]

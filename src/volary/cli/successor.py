@@ -14,9 +14,7 @@ from volary.cli.common import (
     run_with_client,
 )
 from volary.cli.samples import SampleOption, report_unstandardized_columns
-from volary.configuration import load_config
-from volary.fraud.input.schema import FeatureSchema
-from volary.fraud.model.files import add_sample_statistics, load_model
+from volary.fraud.model.files import add_sample_statistics, load_model, load_new_schema
 from volary.fraud.model.network import encode_specification
 from volary.fraud.model.warm_start import change_schema
 from volary.operations.model_files import InitialModel, load_initial_model
@@ -59,9 +57,9 @@ def _load_warm_start(export: Path, schema: Path | None, model: Path | None, samp
     if schema is not None and model is not None:
         raise InputError("--schema and --model exclude each other")
     if schema is not None:
-        successor = change_schema(
-            load_model(export)[0], add_sample_statistics(load_config(schema, FeatureSchema), samples)
-        )
+        predecessor, _ = load_model(export)
+        new_schema = load_new_schema(schema, predecessor.specification.schema)
+        successor = change_schema(predecessor, add_sample_statistics(new_schema, samples))
         if successor.standardizer is not None:
             report_unstandardized_columns(successor.specification.schema)
         elif samples:

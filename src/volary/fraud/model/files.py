@@ -5,6 +5,7 @@ from pathlib import Path
 
 import numpy as np
 import safetensors
+from msgspec.structs import replace
 
 from volary.configuration import load_config
 from volary.files import write_file_atomically
@@ -34,13 +35,20 @@ def create_initial_model(
     """Return the tensors of version 0 and `Genesis.application` for the TOML schema at `schema_path`."""
     if seed > _MAX_SEED:
         raise InputError(f"seed is {seed}, expected at most {_MAX_SEED}")
-    schema = load_config(schema_path, FeatureSchema)
-    try:
-        schema = prepare_new_schema(schema)
-    except ValueError as error:
-        raise InputError(f"{schema_path}: {error}") from error
+    schema = load_new_schema(schema_path)
     specification = design_model(add_sample_statistics(schema, sample_paths), parameter_count, seed)
     return FraudModel(specification).tensors, encode_specification(specification)
+
+
+def load_new_schema(path: Path, predecessor: FeatureSchema | None = None) -> FeatureSchema:
+    """`category_format` defaults to that of `predecessor`, whose trained embedding rows depend on it."""
+    schema = load_config(path, FeatureSchema)
+    if predecessor is not None and schema.category_format is None:
+        schema = replace(schema, category_format=predecessor.category_format or 1)
+    try:
+        return prepare_new_schema(schema)
+    except ValueError as error:
+        raise InputError(f"{path}: {error}") from error
 
 
 def add_sample_statistics(schema: FeatureSchema, sample_paths: Sequence[Path]) -> FeatureSchema:
