@@ -28,7 +28,7 @@ class Identity:
     def __init__(self, index, client, payload, history, on_idle):
         self.index, self.trainer = index, get_trainer_id(index)
         self.period = random.Random(index).paretovariate(1.0)
-        self.turn = random.Random(-index).random() * self.period
+        self.due_time = random.Random(-index).random() * self.period
         self._client, self._payload, self._payload_hash = client, payload, compute_hash(payload)
         self._history, self._on_idle = history, on_idle
         self._sequence, self._update_id, self._version = 0, None, -1
@@ -90,11 +90,11 @@ class Identity:
 
 
 async def generate_load(run, indices, options, history_path, wait_for_start):
-    """Poisson arrivals, each from the idle identity whose turn is next; periods are Pareto-distributed."""
+    """Poisson arrivals, each from the idle identity with the earliest due time; periods are Pareto-distributed."""
     idle, has_idle = [], asyncio.Event()
 
     def add_idle(identity):
-        heapq.heappush(idle, (identity.turn, identity.index, identity))
+        heapq.heappush(idle, (identity.due_time, identity.index, identity))
         has_idle.set()
 
     async def submit_updates(group):
@@ -107,8 +107,8 @@ async def generate_load(run, indices, options, history_path, wait_for_start):
             while not idle:
                 has_idle.clear()
                 await has_idle.wait()
-            turn, _, identity = heapq.heappop(idle)
-            identity.turn = turn + identity.period
+            due_time, _, identity = heapq.heappop(idle)
+            identity.due_time = due_time + identity.period
             group.create_task(identity.submit_update())
 
     async with contextlib.AsyncExitStack() as stack:

@@ -1,4 +1,4 @@
-"""Sharing of a bank's link: each object is downloaded by one trainer, and uploads take turns.
+"""Sharing of a bank's link: each object is downloaded by one trainer, and uploads are serialized.
 
 A relay is never trusted, and only saves bandwidth: its bytes are verified, and below a minimum rate the next source
 is started beside it. It is skipped only after it has lost that race, since on a congested link every relay is slow.
@@ -32,7 +32,7 @@ logger = logging.getLogger(__name__)
 GRACE_SECONDS = 6.0
 """A relay may fall this far behind the minimum rate, which covers its own failover between replicas. It
 grows with this trainer's stall timeout at the store, which reflects the same link."""
-MAX_CREDIT_SECONDS = 60.0
+MAX_SLACK_SECONDS = 60.0
 """During a catch-up, the time by which a relay was ahead of the minimum rate extends its later deadlines by up to this
 much. The link is saturated then, so single downloads stall, and replacing their relays would add more downloads."""
 MAX_LEASE_WAIT_SECONDS = 22.0
@@ -83,7 +83,7 @@ class Relay:
             parse_url(url)
         self.cache = BlobCache(client, config.cache_size or max(_MIN_CACHE_SIZE, model_size // 4))
         self.is_catching_up = False
-        self._credit_seconds: dict[str, float] = {}
+        self._slack_seconds: dict[str, float] = {}
         self._config = config
         self._client = client
         self._member_id = member_id
@@ -156,7 +156,7 @@ class Relay:
         """Return the first verified result. A group starts once all earlier sources have failed or are overdue."""
         running: dict[asyncio.Task[bytes | None], _Source] = {}
         if not self.is_catching_up:
-            self._credit_seconds.clear()
+            self._slack_seconds.clear()
         try:
             data = None
             for group in groups:
@@ -169,7 +169,7 @@ class Relay:
                     break
             for source in running.values():
                 if source.peer is not None and source.is_overdue:
-                    self._credit_seconds.pop(source.peer.url, None)
+                    self._slack_seconds.pop(source.peer.url, None)
                     _record_failure(source.peer, TimeoutError("below the minimum rate"), source.start_time)
             return data
         finally:
@@ -194,7 +194,7 @@ class Relay:
         grace_seconds = GRACE_SECONDS * self._client.replicas.get_stall_timeout() / STALL_TIMEOUT_SECONDS
         due_time = min(source.progress_time, source.start_time + source.reported_size / self._get_min_rate())
         grace_seconds += _PROGRESS_GRANULARITY / self._get_min_rate()
-        return due_time + grace_seconds + self._credit_seconds.get(source.peer.url, 0.0)
+        return due_time + grace_seconds + self._slack_seconds.get(source.peer.url, 0.0)
 
     async def _fetch_from_source(self, source: _Source, kind: BlobKind, name: str, size: int) -> bytes | None:
         """Return None if a peer fails. An error of the own download is raised."""
@@ -215,15 +215,15 @@ class Relay:
                 reason is Reason.UNAVAILABLE and self._client.replicas.failure_count > store_failure_count
             )
             if not is_shared_outage and (not is_miss or time.monotonic() - source.start_time > HOLD_SECONDS):
-                self._credit_seconds.pop(source.peer.url, None)
+                self._slack_seconds.pop(source.peer.url, None)
                 _record_failure(source.peer, error, source.start_time)
             return None
         source.peer.record_success()
-        self._add_credit(source.peer.url, len(result) / self._get_min_rate() - (time.monotonic() - source.start_time))
+        self._add_slack(source.peer.url, len(result) / self._get_min_rate() - (time.monotonic() - source.start_time))
         return result
 
-    def _add_credit(self, url: str, seconds: float) -> None:
-        self._credit_seconds[url] = min(max(0.0, self._credit_seconds.get(url, 0.0) + seconds), MAX_CREDIT_SECONDS)
+    def _add_slack(self, url: str, seconds: float) -> None:
+        self._slack_seconds[url] = min(max(0.0, self._slack_seconds.get(url, 0.0) + seconds), MAX_SLACK_SECONDS)
 
     async def _send_request(self, url: str, request: Request) -> bytes | int:
         """Return the response body, or the relay's progress if it asks to repeat the request."""

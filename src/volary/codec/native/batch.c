@@ -205,7 +205,7 @@ INLINE void add_contribution(Workspace *workspace, const Contribution *contribut
     if (!decode_block(&contribution->block, &workspace->entries)) return;
     const Transform *transform = contribution->transform;
     float factor = (float)(transform->scale / unit), count_weight = (float)(transform->count_weight / count_unit);
-    float count_gain = (float)MIN(transform->count_gain / count_unit, 0x1p95);
+    float count_slope = (float)MIN(transform->count_slope / count_unit, 0x1p95);
     size_t count = contribution->block.count;
     uint32_t ceiling = contribution->ceiling;
     for (size_t start = 0; start < count; start += CHUNK_SIZE) {
@@ -213,7 +213,7 @@ INLINE void add_contribution(Workspace *workspace, const Contribution *contribut
         uint64_t terms[CHUNK_SIZE];
         for (size_t i = 0; i < size; i++) {
             float value = workspace->entries.values[start + i], magnitude = clip_magnitude(value, ceiling);
-            float share = MIN(magnitude * count_gain, count_weight);
+            float share = MIN(magnitude * count_slope, count_weight);
             terms[i] = pack_pair((int32_t)(copysignf(magnitude, value) * factor), (int32_t)share);
         }
 #pragma GCC unroll 8

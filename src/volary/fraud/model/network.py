@@ -148,7 +148,7 @@ class FraudModel:
         """Uniform draws need no transcendental function, so every machine computes the same bytes."""
         rng = np.random.Generator(np.random.PCG64(self.specification.seed))
         weights = [weight for _, weight in self.layers]
-        deviations = [math.sqrt(gain / len(weight)) for gain, weight in zip((2, 2, 0.25), weights, strict=True)]
+        deviations = [math.sqrt(scale / len(weight)) for scale, weight in zip((2, 2, 0.25), weights, strict=True)]
         for tensor, deviation in zip([self.embedding, *weights], [_EMBEDDING_DEVIATION, *deviations], strict=True):
             rng.random(dtype=np.float32, out=tensor)
             tensor -= 0.5
