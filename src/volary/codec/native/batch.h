@@ -22,7 +22,7 @@ typedef struct {
 /* How one tensor of one update enters a kernel: as scale * clip(value, -limit, limit). */
 typedef struct {
     double scale, limit;
-    double count_weight, count_slope; /* the merge counts an entry as min(count_weight, count_slope * |clipped value|) */
+    double count_weight, count_slope; /* an entry counts as min(count_weight, count_slope * |clipped value|) */
 } Transform;
 
 typedef struct {
