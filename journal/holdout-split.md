@@ -43,3 +43,14 @@ restores it, either at the usual resampling or once half is gone. With a window 
 in about 7 days.
 
 Polling was chosen over inotify, which does not see writes by other machines to a network file system.
+
+## Memory and refresh time
+
+| 40 million records, 20 features | Parquet | CSV |
+|---|---|---|
+| Peak memory of sampling, while the previous sample is in use | 985 MiB | 946 MiB |
+| Peak memory of `volary evaluate` | 583 MiB | 544 MiB |
+| New sample after a file of 100,000 records is added | 1.5 s | 1.4 s |
+
+Command: `python benchmarks/stream_records.py DIRECTORY --format parquet|csv`. The figures are from one
+core of an AMD EPYC machine.

@@ -150,3 +150,18 @@ step: at twice the learning rate, `rules` ended at 76.2, and at 82.3 once their 
 so the factor is 0.25.
 
 Adam's rate of 0.017 instead of 0.01 gained 0.1 to 0.8 on three generators and cost ULB 0.3; 0.03 cost ULB 1.7. The default is 0.015.
+
+## The current recipe
+
+| Local training | Why |
+|---|---|
+| A quarter of each batch is fraud | Local fraud rates differ |
+| The logistic loss asks for a margin of 7.5 log odds between the classes | A pattern's few holders must keep raising its score while all other banks lower it |
+| The loss's slope grows with the error, up to 5.4 times. A fraud counts 0.4 times | Banks resist a shift of the scores more for the same norm, so a backdoor moves them less |
+| A category that occurs n times in the sample is hidden with probability 1/n | The model would memorize records. A category that occurs once never changes its embedding row |
+| With repeated passes over the frauds, the embedding rate falls to 2%. A category keeps 1.5 times its share of frauds, not counting the first | The same. The other rows' steps are also noise that would widen the rule's bound for attackers |
+| The output weights have a quarter of the learning rate | They would limit the rate of all other layers |
+| Before format 4, the first layer's step is damped along the mean input, and up to 3 times as large for narrow columns | Inputs are neither centred nor scaled. One learning rate then suits most tables |
+| 90% of the trainer's mean step is withheld until the update ends | Gradients are then taken nearer to the global model, so non-IID banks converge nearer to the pooled minimum |
+| After 32 steps of an update, the embeddings stop and the layers are pulled back | Longer local work would fit one bank. More steps therefore help only early in training |
+| Gradients are clipped, and a step changes only the embedding rows that it read | Updates stay bounded and sparse |

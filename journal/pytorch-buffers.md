@@ -26,3 +26,21 @@ The consortium's layout, not the module, decides which buffers are shared. An ol
 but its buffers cannot be repaired: version 0 never held them.
 
 Two exports of one version differed because safetensors writes its metadata in a random order. The header is now sorted.
+
+## Handling of each tensor
+
+| Tensor | Handling |
+|---|---|
+| Parameters | Shared as float32 and changed in place. Rounding to bf16 or float16 never counts as work |
+| Tied parameters | Shared once, under the first name |
+| Frozen parameters | Part of the global model. This trainer sends no change to them |
+| `running_mean`, `running_var` | Shared. The variance is stored as `running_log_var`, so no merge can make it negative |
+| Other floating-point buffers, and a single integer or boolean that starts at 0 | Shared, as `NAME:state` |
+| Other integer buffers, and buffers with infinite values | Constants of version 0, up to 7 MiB when compressed. Changing one is an `InputError` |
+| The vectors of `spectral_norm` | Recomputed from the weights whenever a version is loaded |
+| Buffers with `persistent=False`, `num_batches_tracked`, extra state, optimizer state | Local, never changed |
+
+Shared buffers are sent as values, with no residual, and each version moves towards their robust mean.
+
+If release 0.5.0 or earlier wrote version 0, it holds only parameters and running statistics. The other buffers then stay
+local, and a warning names them.

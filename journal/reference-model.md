@@ -87,3 +87,50 @@ The third input gained 6 points on `clusters` and 2 on `rules` with local Adam. 
 The statistics could be shared like BatchNorm's. That would need no sample, but a mean of 10 with a deviation of 1 takes many
 versions to settle through 3-bit values, and every bank would disclose its own. They are instead fixed at creation from one sample,
 and rounded to two digits of the deviation. The test bed takes the first trainers' records, not the pooled data.
+
+## The forward pass of each format
+
+| Parameters | Embedding table | Hidden layers | Hidden layers without categorical columns |
+|---|---|---|---|
+| 1M | about 120,000 × 8 | 128, 64 | about 950, 950 |
+| 50M | about 1,770,000 × 28 | 896, 448 | about 7,000, 7,000 |
+
+The model's `application` metadata states its format. Let t = asinh((value - offset) / unit).
+
+| Format | Forward pass | Why |
+|---|---|---|
+| 1 | The numeric inputs are t / 4 (limited to ±2), sin t and 1 - cos t | They need no statistic |
+| 2 | An embedding row longer than 1 is read as if scaled to that norm | Limits what colluding banks can do with rows that only they read |
+| 3 | Also, the output layer uses the absolute values of its weights | A backdoor cannot add an output unit that cancels a pattern |
+| 4 | The numeric inputs are instead 0.4 times: the standard score z of t (limited to ±6, and 0 if missing), max(abs(z) - 1, 0), and 0.5 if missing | See above |
+
+A score is the output plus 2. From format 3 on, the offset is at most -1 minus the output bias, so a record that activates no unit
+scores -1 or less. Many legitimate records share that lowest score.
+
+AUPRC is the average precision, with equal scores treated as one threshold.
+
+## The first generators, and the baselines of release 0.5.0
+
+Each bank has a fraud rate of 1% to 2.5% and holds 3 of 12 common patterns, in its own proportions. Two rare patterns
+occur only at 2 to 4 slow banks each. Record counts per trainer are log-normal and differ up to 40-fold. In the default
+generator, `clusters`, a pattern is a cluster in 4 of 15 signals plus 8 compromised merchants, among 20,000
+Zipf-distributed ones. A record's pattern serves only to measure recall.
+
+The central baseline trains the same model with the same loss and `adam` on all banks' records until AUPRC stops rising, then again at a
+fifth of the learning rate. For the best single bank, a short run ranks the 48 banks with the most fraud, and the best 3
+get the full procedure. Both keep the checkpoint that scores best on the test set, which favours the baselines.
+
+| AUPRC, 1M parameters | Central | Best single bank | Plain federated averaging, without the store |
+|---|---|---|---|
+| Synthetic, 8 banks, seeds 0 to 2 | 0.814 to 0.819 | 0.311 to 0.378 | 0.753 to 0.793 after 100 versions |
+| ULB, 24 banks | 0.784 | 0.801 | 0.807 after 20 versions |
+
+```sh
+python benchmarks/reference_model.py --seed 0
+python benchmarks/split_ulb.py creditcard.parquet ulb
+python benchmarks/reference_model.py --data-directory ulb --version-count 20
+```
+
+ULB is the credit card data set that Worldline and the ULB Machine Learning Group collected and labelled; it is not part
+of this repository. Its last 30% of rows are the test set, on which logistic regression scores 0.705. That set holds 108
+frauds, so differences under about 0.04 are within sampling error, and one bank's records are nearly enough.

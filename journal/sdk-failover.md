@@ -40,3 +40,11 @@ and its largest item is the acknowledgement's signature check.
 - Failed replicas were first retried in the order in which their penalties ended. During an election all replicas
   fail, so the paused one could be tried first again. Replicas that stalled now go last.
 - Replica choice first used the global `random`, which training scripts seed identically at every bank.
+
+## The client's current behaviour
+
+- Each client prefers the replicas in its own random order, keeps its connections, and follows the roster's replicas.
+- A request fails over after 2.5 s in which no byte was acknowledged or received. Transfers resume where they stopped.
+  Upload progress comes from Linux's `TCP_INFO`; on other systems a slow upload is retried with longer timeouts.
+- It checks the peer's role in the TLS handshake, and every signature and hash. It never returns a head below one
+  that it has seen, and presents its newest head and acknowledgement on start and after each failure.

@@ -85,3 +85,33 @@ The server's step can be several times the mean update, so a shared variance can
 trainers but not an exported file, and keeping the statistics local leaves the exported model without any. The adapter
 shares the logarithm, which is valid whatever is merged. The price is that the exported file is not a plain
 `state_dict`. The other two options were not measured.
+
+## What happens to work in each situation
+
+An update carries the largest 1.5% of the change. The rest stays in a residual, which decays by 0.9 with each update.
+
+| Situation | Result |
+|---|---|
+| The previous update is pending | `submit()` returns None. Training continues from the current parameters, and the next submit carries all of the work |
+| The work began over S versions ago | `submit()` returns None, discards it with the residual, and logs a warning |
+| Its payload or buffer was discarded | The next update carries it, and declares its base version, unless it is nearly too stale |
+| Refused as stale, or rejected for another reason | The update is dropped; `volary outcome` gives the reason |
+| An admin has [rolled back](../docs/operations.md#rollback) | The next call discards the work and the residual, and loads the restored model. Your optimizer's state is not reset |
+| The store is unreachable | The same bytes are retried until there is an outcome, also after a restart |
+| The block ends | Unsubmitted work and the residual are saved, with their base version, for the next start |
+| The process is killed | The outbox survives. Unsubmitted work and the residual are lost, and never counted twice |
+
+Above 8M parameters, if the deltas between two calls exceed a quarter of the model's size, `synchronize()` moves the
+work to the residual and loads the plain version.
+
+The state directory has these files:
+
+| File | Content | If it is lost |
+|---|---|---|
+| `record` | The newest signed head and acknowledgement, and the current and removed replicas | This trainer can no longer detect a store that lost data |
+| `outbox` | The update that awaits its outcome | An unacknowledged update is lost. The sequence number recovers from the store |
+| `model` | A checkpoint of the global model, or of a partial download | It is downloaded again |
+| `deltas/` | Deltas since the checkpoint that took over 0.5 s to download | They are downloaded again |
+| `history-1/` | Earlier versions of a large model | A rollback needs a download |
+| `residual` | Unsent work, between a clean exit and the next start | That work is lost |
+| `acknowledgements.jsonl` | Each signed acknowledgement, for `volary audit`. It grows by about 1 KB per update and may be rotated | Audit cannot check those updates |

@@ -113,3 +113,24 @@ that bound, written before a version is applied. In the steady state it shares t
 
 An old copy of the directory has too low a bound. It is recognized if the store has a later sequence number, and the
 trainer then waits for the head as before.
+
+## Current routes and timeouts
+
+Nothing of the model is downloaded before the first `synchronize()`. The SDK then takes the route with the fewest
+bytes: deltas, or the chunks of a snapshot that it lacks plus later deltas. Parameters that already equal version 0
+count as held. Chunks travel losslessly compressed. If 8 or more chunks are missing, the SDK also considers older
+snapshots, up to half of the missing bytes in extra deltas, so an interrupted download continues after a newer snapshot
+has appeared. On a terminal, a long download shows a progress bar. If the head takes over 5 s to download
+after a restart, the trainer resumes at the version that it had and catches up while it trains.
+
+- An object's hash selects the trainer that downloads it. The others verify the hash of what it serves.
+- A chunk comes from any trainer that has cached it or is downloading it, and a trainer prefers the snapshot that
+  another has begun. Trainers that start within a few minutes of each other therefore share one download.
+- If a relay falls 6 s behind half of the roster's `downlink_bytes_per_second`, the next source starts beside it. The
+  relay is skipped for a while if it then finishes second, is silent for 3 s, or serves wrong bytes.
+- During a catch-up, which is a series of downloads of over 15 s at that rate, deltas are looked up like chunks.
+- A relay serves only its own bank's trainers that are in the roster, and never an update.
+- Large updates on a slow link take turns. A turn lasts at most 8 s, and a trainer waits at most 22 s for one,
+  or 8 s while the store is starving.
+- The cache holds a quarter of the model by default. A trainer that joins a bank later downloads its own snapshot;
+  copy another trainer's `model` file into its state directory to avoid that.

@@ -47,3 +47,24 @@ column `user_id`, so it now runs only on new schemas.
 A ten-digit number may be Unix seconds, MMDDhhmmss (ISO 8583), YYMMDDhhmm or YYYYMMDDhh. Unix times of 2010 to 2033
 overlap only with YYMMDDhhmm of 2013 to 2019, so that range is read without a format and the rest is refused.
 `strptime` reads the number 13000 as 13:00:0 under `%H%M%S`, so leading zeros are restored first.
+
+## What the reader accepts
+
+A path names a Parquet or CSV file, a directory or a glob such as `daily/**/*.parquet`. CSV may be compressed (`.gz`,
+`.bz2`, `.xz`, `.zst`, `.lz4`). Directories are read recursively, in the order of the file names, and Hive directories
+such as `country=DE` supply their columns. Empty files, names that start with `.` or `_`, and suffixes such as `.tmp` and
+`.crc` are skipped. Export a Delta Lake, Hudi or Iceberg table first, because its directory also holds deleted records.
+
+| Input | Result |
+|---|---|
+| Other column order, extra columns, other case in column names | Same result |
+| Comma, semicolon, tab or `\|` as delimiter; byte order mark; CRLF; title rows; empty rows | Same result |
+| `1,234.50`, `1.234,50`, `$12`, `(12.50)`, `12.50-` | Same result. The first unambiguous number fixes the file's decimal mark |
+| Timestamps of ISO 8601, spreadsheets, Oracle, Db2, SQL Server and SAS; Unix times of 2010 to 2033 | Same result. Only the time of day counts, so the order of day and month does not matter |
+| Null, empty, `NaN`, `NULL`, `N/A`, `#N/A`, `\N` | A missing value, which has its own encoding. `NA` and `None` are missing only in numeric columns |
+| Categories `742`, `0742` and `742.0`; `TRUE`, `t` and `1`; other case, Unicode form, typographic quotes and dashes, or padding | One category |
+| Another encoding, only numbers such as `1.234`, other timestamps, a stray or backslash-escaped quotation mark | Error that names the [option](../docs/configuration.md#trainer) to set |
+| Infinity, text in a numeric column, a missing label, a category such as `4.1E+15` or, in CSV, `2.066` | Error with column and row |
+| A missing or repeated column, a wrong number of fields, a failed checksum, another file format | Error with the cause |
+
+Row numbers of CSV files are those that a spreadsheet shows. An error names the file's path, but no value in the file.
