@@ -32,20 +32,3 @@ and 23 as unverified.
 
 It is 0, with the verdict `incomplete`. Aggregators are optional, and a gap can never be closed, so any other status would
 make every scheduled audit of an upgraded store fail for ever. `--require-verified-from` sets where gaps count.
-
-## The audit's findings
-
-| Finding | Meaning |
-|---|---|
-| `chain_broken` | A version does not name its predecessor, or the chain does not end in the signed head |
-| `roster_invalid` | A roster was not signed by an admin of the one before it, or a seal names a roster outside that chain |
-| `seal_invalid` | A seal's version, K, f, S or rule differs from what was authorized |
-| `duplicate_outcome`, `duplicate_trainer` | An update has two outcomes, or a trainer has two updates in one version |
-| `inadmissible_merge` | A stale update, or one of a non-member, was merged |
-| `invalid_outcome` | A weight is outside (0, 1], or a rejection has no reason or a false `stale` or `revoked` |
-| `buffer_too_small` | A version merged from fewer than K admissible updates |
-| `wrong_version` | Recomputation from the updates gives other bytes |
-| `reported_mismatch` | The named member has raised an [alarm](../docs/security.md#checking-the-replicas) |
-| `not_verified` | Nobody has recomputed a version that `--require-verified-from` requires |
-| `under_replicated`, `unrecoverable` | A minority of the replicas, or none, can rebuild a retained version |
-| `update_lost` | An acknowledged update is neither in a version nor pending |
