@@ -1,4 +1,5 @@
 import asyncio
+import socket
 
 import pytest
 import uvloop
@@ -32,3 +33,17 @@ def test_connection_that_is_cancelled_as_its_handshake_ends_logs_nothing(tmp_pat
     with run_cluster(tmp_path) as cluster, asyncio.Runner(loop_factory=loop_factory) as runner:
         runner.run(interrupt_connection(cluster))
     assert ("Fatal error" in caplog.text) == is_logged
+
+
+def test_interrupted_connection_detaches_its_socket():
+    """Otherwise both uvloop and aiohttp close the descriptor, which a new connection may have taken in between."""
+
+    async def interrupt_and_get_descriptor(connection):
+        coroutine = asyncio.get_running_loop().create_connection(asyncio.Protocol, sock=connection)
+        coroutine.send(None)
+        coroutine.close()
+        return connection.fileno()
+
+    connection, peer = socket.socketpair()
+    with connection, peer, asyncio.Runner(loop_factory=create_event_loop) as runner:
+        assert runner.run(interrupt_and_get_descriptor(connection)) == -1
