@@ -177,7 +177,7 @@ def run_phases(nodes, options, trainer_ids):
     replica_upgrade_time = time.time()
     for member_id in REPLICA_URLS:
         nodes.restart_node(NEW_CHECKOUT, member_id)
-        pins.append(pin_head(old_checkout))
+        pins.append(pin_head(NEW_CHECKOUT))
     print("All replicas are upgraded", file=sys.stderr)
     time.sleep(options.phase_seconds)
     print("Upgrading the trainers", file=sys.stderr)
