@@ -1,13 +1,16 @@
 PYTHON ?= python3
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(PATH)
 export OPENBLAS_NUM_THREADS := 1
+export OMP_NUM_THREADS := 1
+# The tests start hundreds of processes, each of which would otherwise compile the modules that it imports.
+unexport PYTHONDONTWRITEBYTECODE
 
 NATIVE_SOURCES := $(shell find src -name '*.[ch]')
 INSTALL := .venv/bin/python -m pip install --quiet --constraint requirements.lock
 # One extra worker uses the time in which the others wait. A file stays at one worker, so its fixtures are built once.
 PYTEST := pytest --numprocesses $$(($$(nproc) + 1)) --maxprocesses 6 --dist loadfile --no-loadscope-reorder
 
-.PHONY: install demo lint test test-minimum-versions lock
+.PHONY: install demo lint test-tools test test-minimum-versions lock
 
 install: .venv/installed
 	@scripts/install-etcd.sh
@@ -21,15 +24,17 @@ lint: .venv/installed-for-tests
 	ruff format --check .
 	mypy
 
-test: install lint
+test-tools:
+	@scripts/install-etcd.sh
 	@scripts/install-chromium.sh
+
+test:
+	@$(MAKE) --no-print-directory --jobs 2 lint test-tools
 	$(PYTEST)
 
 # The same tests, in a second environment that has each dependency at the minimum version in pyproject.toml.
 test-minimum-versions: export PATH := $(CURDIR)/.tools/minimum/bin:$(PATH)
-test-minimum-versions:
-	@scripts/install-etcd.sh
-	@scripts/install-chromium.sh
+test-minimum-versions: test-tools
 	rm -rf .tools/minimum
 	$(PYTHON) -m venv .tools/minimum
 	python scripts/list-minimum-versions.py > .tools/minimum/requirements.txt
@@ -39,12 +44,15 @@ test-minimum-versions:
 lock: .venv/installed-for-tests
 	.venv/bin/python -m pip freeze --exclude-editable | sed 's/+cpu$$//' > requirements.lock
 
-.venv/installed: pyproject.toml requirements.lock $(NATIVE_SOURCES)
-	test -x .venv/bin/python || $(PYTHON) -m venv .venv
+.venv/bin/python:
+	$(PYTHON) -m venv .venv
+
+.venv/installed .venv/installed-for-tests: pyproject.toml requirements.lock $(NATIVE_SOURCES) | .venv/bin/python
+
+.venv/installed:
 	$(INSTALL) --editable .
-	.venv/bin/python -m compileall -q src
 	touch $@
 
-.venv/installed-for-tests: .venv/installed
-	$(INSTALL) --editable '.[dev,torch]'
-	touch $@
+.venv/installed-for-tests:
+	$(INSTALL) --no-compile --editable '.[dev,torch]'
+	touch $@ .venv/installed

@@ -14,7 +14,7 @@ from tests.codec.fuzz_build import compute_digest
 
 ROOT = Path(__file__).parents[2]
 ROUND_COUNT = int(os.environ.get("FUZZ_ROUND_COUNT", "26"))
-SANITIZER_FLAGS = ["-O1", "-g", "-fsanitize=address,undefined,float-cast-overflow", "-fno-sanitize-recover=all"]
+SANITIZER_FLAGS = ["-O1", "-g1", "-fsanitize=address,undefined,float-cast-overflow", "-fno-sanitize-recover=all"]
 
 
 def run_command(*command, **environment):
