@@ -7,8 +7,8 @@ unexport PYTHONDONTWRITEBYTECODE
 
 NATIVE_SOURCES := $(shell find src -name '*.[ch]')
 INSTALL := .venv/bin/python -m pip install --quiet --constraint requirements.lock
-# One extra worker uses the time in which the others wait. A file stays at one worker, so its fixtures are built once.
-PYTEST := pytest --numprocesses $$(($$(nproc) + 1)) --maxprocesses 6 --dist loadfile --no-loadscope-reorder
+# One extra worker uses the time in which the others wait. tests/conftest.py defines the groups.
+PYTEST := pytest --numprocesses $$(($$(nproc) + 1)) --maxprocesses 6 --dist loadgroup --no-loadscope-reorder
 
 .PHONY: install demo lint test-tools test test-minimum-versions lock
 

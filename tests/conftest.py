@@ -2,6 +2,20 @@ import logging
 
 import pytest
 
+REAL_TIME_FILES = {"test_attack_run.py", "test_faults.py", "test_machines.py", "test_runs.py", "test_walkthrough.py"}
+"""Each runs a consortium of processes on a real-time schedule, and can saturate two cores."""
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    """Keep each file at one worker, so that its fixtures are built once.
+
+    REAL_TIME_FILES share one worker, so that they do not starve each other. They take longest, so they start first.
+    """
+    items.sort(key=lambda item: item.path.name not in REAL_TIME_FILES)
+    for item in items:
+        item.add_marker(pytest.mark.xdist_group("real_time" if item.path.name in REAL_TIME_FILES else item.path.stem))
+
 
 @pytest.fixture(autouse=True)
 def restore_root_logger():
