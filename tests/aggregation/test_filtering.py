@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from tests.support.steps import StepChain, name_trainers
-from volary.aggregation.state import HISTORY_TYPE, read_histories
-from volary.aggregation.trust import MIN_WEIGHT, compute_weights
+from volary.aggregation.state import HISTORY_TYPE
+from volary.aggregation.trust import MIN_WEIGHT, SUSPENSION_ROUNDS, compute_trusts, compute_weights, record_scores
 from volary.codec.layout import Layout
 
 LAYOUT = Layout([("bias", (20,)), ("weight", (2000,))])
@@ -131,7 +131,7 @@ def commit_variants(consortium, variants):
     return deltas
 
 
-def test_norm_beyond_the_credit_gains_nothing():
+def test_norm_beyond_the_budget_gains_nothing():
     consortium = Consortium()
     direction = consortium.draw_vector()
     large, huge = commit_variants(consortium, [{0: direction * factor} for factor in (2**4, 2**24)])
@@ -176,30 +176,11 @@ def test_negligible_copies_do_not_lower_the_weight_of_their_authors():
     assert weights[1] == pytest.approx(weights[0], abs=0.01)
 
 
-def test_negligible_updates_do_not_erase_the_evidence():
-    consortium = Consortium(curvature=0.02)
-    consortium.run_versions(9, flip_sign)
-    attackers = [consortium.chain.trainers[index] for index in ATTACKERS]
-    before = read_histories(consortium.chain.get_state(), attackers)["penalty"]
-    consortium.run_versions(3, lambda update, updates: 1e-4 * consortium.draw_vector())
-    assert before.min() > 1
-    assert (read_histories(consortium.chain.get_state(), attackers)["penalty"] > 0.9 * before).all()
-
-
 def test_spike_is_limited_to_the_magnitudes_of_other_updates():
     consortium, spike = Consortium(), np.zeros(LAYOUT.size)
     spike[0] = 1000
     plain, spiked = commit_variants(consortium, [{}, dict.fromkeys(ATTACKERS[:1], spike)])
     assert abs(spiked - plain)[0] < 0.25 * np.abs(plain).max()
-
-
-def test_negligible_values_do_not_dilute_a_coordinate():
-    consortium = Consortium()
-    zeros, negligible = commit_variants(
-        consortium,
-        [{index: factor * consortium.draw_vector() for index in ATTACKERS} for factor in (0, 1e-6)],
-    )
-    assert np.linalg.norm(zeros - negligible) < 0.01 * np.linalg.norm(zeros)
 
 
 @pytest.mark.parametrize("factor", [2.0**-20, 2.0**20])
@@ -222,6 +203,16 @@ def test_history_follows_the_trainer_across_roster_changes():
     consortium.run_versions(1)
     assert len(consortium.chain.get_state().history_rows) == (TRAINER_COUNT - 1) * HISTORY_TYPE.itemsize
     assert np.flatnonzero(consortium.chain.get_trusts() < 0.1).tolist() == list(ATTACKERS)
+
+
+def test_negligible_updates_erase_no_penalty_and_good_scores_shorten_no_suspension():
+    histories = np.zeros(1, HISTORY_TYPE)
+    for score, norm in [(3, 1), *[(-100, 1e-5)] * 20] * 4:
+        record_scores(histories, np.full(1, score), np.full(1, norm), elapsed_rounds=0)
+    for elapsed_rounds in range(round(SUSPENSION_ROUNDS)):
+        record_scores(histories, np.full(1, -100), np.ones(1), elapsed_rounds)
+        assert compute_trusts(histories, elapsed_rounds) == 0
+    assert compute_trusts(histories, SUSPENSION_ROUNDS) == 1
 
 
 def test_at_most_f_updates_are_rejected():

@@ -21,13 +21,13 @@ from volary.protocol.errors import InputError
 SEEDED = settings(max_examples=12, deadline=None, derandomize=True, database=None)
 SMALL_LAYOUT = Layout([("weight", (30,)), ("bias", (1,))])
 GOLDEN_HASHES = {
-    5: {
-        "default": "6f91a953cf816e20",
-        "unfiltered": "2f65e688e026091d",
-        "mean": "7c4d1f3b1308b81b",
-        "multi_krum": "17255037ff6d02cb",
-        "trimmed_mean": "4203830316f593ba",
-        "centered_clipping": "7340de5de104b69b",
+    6: {
+        "default": "94ed97ce4ae701c7",
+        "unfiltered": "8b976c872119c822",
+        "mean": "ff37fbb6a72bdbd3",
+        "multi_krum": "c29e4aa0861b3a63",
+        "trimmed_mean": "2cf1a4fa5ce8de8c",
+        "centered_clipping": "f528651fd31920cf",
     },
 }
 
@@ -74,7 +74,7 @@ def test_chain_continues_from_the_state_of_an_earlier_rule_version(name):
     """The file is the last `rule_state` of run_chain("default", 12) in release 0.1.0 or 0.5.0."""
     chain = StepChain(LAYOUT, name_trainers(12, 2), 2)
     chain.record = VersionRecord(rule_state=(Path(__file__).parent / "data" / name).read_bytes())
-    assert chain.get_trusts() == pytest.approx([0.02] + [1] * 11, abs=0.01)
+    assert chain.get_trusts() == pytest.approx([0] + [1] * 11)
     assert chain.get_state().elapsed_rounds > 6
     chain.commit_input(chain.create_input(create_payloads(range(8))))
     assert chain.get_state().clock == 96 + 8

@@ -84,4 +84,5 @@ class StepChain:
         return decode_state(self.record.rule_state, len(self.trainers))
 
     def get_trusts(self):
-        return compute_trusts(read_histories(self.get_state(), self.trainers)["penalty"])
+        state = self.get_state()
+        return compute_trusts(read_histories(state, self.trainers), state.elapsed_rounds)

@@ -9,7 +9,7 @@ from volary.aggregation.arithmetic import compute_weighted_quantile, divide_or_z
 from volary.aggregation.arrivals import Arrivals
 from volary.aggregation.kernels import Table, UpdateBatch
 
-TYPICAL_QUANTILE = 0.5
+TYPICAL_QUANTILE = 0.6
 MIN_BOUND_SHARE = 0.03
 """Of the typical update's norm. Any tensor or coordinate may change by this, even if no other update changes it."""
 BOOST_NOISE_SHARE = 0.5

@@ -20,7 +20,7 @@ def score_updates(comparison: Comparison, votes: Table, record_weights: Table, b
     """Return the larger of each update's two scores, in typical deviations of the buffer."""
     return np.maximum(
         score_opposition(comparison, votes, record_weights),
-        score_alignment(comparison, votes) / np.sqrt(np.maximum(record_weights * boosts, 1.0)),
+        score_alignment(comparison, votes) / np.sqrt(np.maximum(record_weights, 1.0) * boosts),
     )
 
 

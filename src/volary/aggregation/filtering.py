@@ -11,7 +11,7 @@ from volary.aggregation.interface import RuleInput
 from volary.aggregation.kernels import Table
 from volary.aggregation.similarity import compare_updates, compute_copy_factors
 from volary.aggregation.state import RuleState, encode_histories, read_histories
-from volary.aggregation.trust import Weighting, compute_trusts, compute_weights, update_penalties
+from volary.aggregation.trust import Weighting, compute_trusts, compute_weights, record_scores
 
 
 class FilterResult(NamedTuple):
@@ -31,15 +31,13 @@ def filter_updates(inputs: RuleInput, state: RuleState, record_weights: Table, i
     boosts = compute_boosts(arrivals, record_weights)
     if is_filtering:
         bounds = compute_bounds(batch, arrivals.masses, boosts, byzantine_count)
-        comparison, penalties = compare_updates(inputs, bounds), histories["penalty"].astype(np.float64)
+        comparison = compare_updates(inputs, bounds)
         # A vote costs norm, or negligible updates could set the typical values and imitate others for free.
-        votes = compute_trusts(penalties) * bounds.relative_norms / boosts
-        penalties = update_penalties(
-            penalties, score_updates(comparison, votes, record_weights, boosts), bounds.relative_norms
-        )
-        histories["penalty"] = penalties
-        copy_factors = compute_copy_factors(comparison, votes / arrivals.masses, byzantine_count)
-        weighting = compute_weights(compute_trusts(penalties), copy_factors, byzantine_count)
+        votes = compute_trusts(histories, state.elapsed_rounds) * bounds.relative_norms / boosts
+        scores = score_updates(comparison, votes, record_weights, boosts)
+        record_scores(histories, scores, bounds.relative_norms, state.elapsed_rounds)
+        copy_factors = compute_copy_factors(comparison, votes / arrivals.masses)
+        weighting = compute_weights(compute_trusts(histories, state.elapsed_rounds), copy_factors, byzantine_count)
     else:
         bounds, weighting = skip_bounds(batch, boosts), Weighting(np.ones(batch.update_count), {})
     history_rows = encode_histories(state, histories, inputs.roster_trainers)

@@ -129,8 +129,8 @@ class UpdateBatch:
         """
         weights = np.minimum(self._broadcast_table(np.reshape(weights, (-1, 1))), 1)
         coefficients = weights * self._broadcast_table(scales)
-        count_gains = coefficients / np.maximum(self._broadcast_table(full_magnitudes), _MAX_FACTOR**-2)
-        transforms = self._stack_transforms(coefficients, self._broadcast_table(limits), weights, count_gains)
+        count_factors = coefficients / np.maximum(self._broadcast_table(full_magnitudes), _MAX_FACTOR**-2)
+        transforms = self._stack_transforms(coefficients, self._broadcast_table(limits), weights, count_factors)
         floors = np.ascontiguousarray(_broadcast_factors(contributor_floor, self._shape[1:]))
         merged = np.zeros(self.layout.size, np.float32)
         self._run_kernel(_native.merge_updates, self.layout.block_count, transforms, floors, merged)

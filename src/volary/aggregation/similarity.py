@@ -12,7 +12,7 @@ from volary.aggregation.kernels import Sketches, Table, UpdateBatch
 from volary.protocol.roster import get_bank
 
 COPY_DISTANCE_SHARE = 0.5
-"""Of the usual cosine distance to the nearest other update. A closer update counts partly as a copy."""
+"""Of the median cosine distance to the nearest other update. A closer update counts partly as a copy."""
 
 
 class Comparison(NamedTuple):
@@ -37,16 +37,20 @@ def compare_updates(inputs: RuleInput, bounds: Bounds) -> Comparison:
     )
 
 
-def compute_copy_factors(comparison: Comparison, spent_shares: Table, byzantine_count: int) -> Table:
+def compute_copy_factors(comparison: Comparison, spent_shares: Table) -> Table:
     """Return factors of the weights with which equal updates together spend at most one trainer's norm budget.
 
-    The usual distance follows the data. It is the (2f+1)-th smallest, since f attackers can copy f honest updates.
+    Trainers of one bank are more alike than others, so their pairs may have a smaller distance of their own.
     """
     voters, update_count = comparison.voters, len(spent_shares)
-    distances = 1 - comparison.cosines
-    distances[voters, np.arange(len(voters))] = 1
-    copy_distance = COPY_DISTANCE_SHARE * np.sort(distances.min(axis=1))[2 * byzantine_count]
-    copy_shares = np.clip(divide_or_zero(copy_distance - distances, copy_distance), 0.0, 1.0)
+    distances, copy_shares = 1 - comparison.cosines, np.zeros_like(comparison.cosines)
+    is_own_bank = ~comparison.is_other_bank & np.not_equal.outer(np.arange(update_count), voters)
+    copy_distance = 1.0
+    for is_pair in (comparison.is_other_bank, is_own_bank):
+        if is_pair.any():
+            nearest = np.sort(distances.min(axis=1, where=is_pair, initial=1.0)[is_pair.any(axis=1)])
+            copy_distance = min(copy_distance, COPY_DISTANCE_SHARE * nearest[len(nearest) // 2])
+            copy_shares += is_pair * np.clip(divide_or_zero(copy_distance - distances, copy_distance), 0.0, 1.0)
     copied_shares = sum_in_order(copy_shares * spent_shares[voters]) * (update_count / len(voters))
     factors: Table = 1 / np.maximum(spent_shares + copied_shares, 1.0)
     return factors

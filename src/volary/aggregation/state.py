@@ -7,11 +7,12 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from volary.aggregation.trust import convert_trusts
+from volary.aggregation.trust import import_trusts
 from volary.protocol.encoding import decode_object
 
-HISTORY_TYPE = np.dtype([("key", "<u8"), ("clock", "<i8"), ("penalty", "<f4")])
-"""One row per trainer. `clock` is `RuleState.clock` after its last update, or 0 if it has sent none."""
+HISTORY_TYPE = np.dtype([("key", "<u8"), ("clock", "<i8"), ("penalty", "<f4"), ("suspension_end", "<f4")])
+"""One row per trainer. `clock` is `RuleState.clock` after its last update, or 0 if it has sent none.
+`suspension_end` is a value of `RuleState.elapsed_rounds`."""
 _VERSION_5_HISTORY_TYPE = np.dtype(
     {"names": ["key", "clock", "trust"], "formats": ["<u8", "<i8", "<f4"], "offsets": [0, 8, 20], "itemsize": 45}
 )
@@ -43,8 +44,9 @@ def decode_state(data: bytes, trainer_count: int) -> RuleState:
     stored = np.frombuffer(histories, _VERSION_5_HISTORY_TYPE)
     rows = np.empty(len(stored), HISTORY_TYPE)
     rows["key"], rows["clock"] = stored["key"], stored["clock"]
-    rows["penalty"] = convert_trusts(stored["trust"].astype(np.float64))
-    return RuleState(state.clock, state.round_length, state.clock / state.round_length, rows.tobytes())
+    elapsed_rounds = state.clock / state.round_length
+    import_trusts(rows, stored["trust"].astype(np.float64), elapsed_rounds)
+    return RuleState(state.clock, state.round_length, elapsed_rounds, rows.tobytes())
 
 
 def read_histories(state: RuleState, trainers: Sequence[str]) -> NDArray[np.void]:

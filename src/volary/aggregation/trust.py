@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from volary.aggregation.kernels import Table
 
@@ -12,9 +13,9 @@ COLLUDING = "colluding"
 TOLERATED_SCORE = 1.5
 """In typical deviations, like the penalties."""
 RECOVERY_PER_ROUND = 0.25
-FREE_PENALTY = 2.0
-"""Trust is 1 up to this penalty, and falls linearly to 0 at twice this."""
-MAX_PENALTY = 16.0
+FREE_PENALTY = 2.5
+"""Trust is 1 up to this penalty, and falls linearly to 0 at twice this, where a suspension starts."""
+SUSPENSION_ROUNDS = 50.0
 MIN_WEIGHT = 0.05
 """A lower weight is a rejection."""
 
@@ -24,19 +25,24 @@ class Weighting(NamedTuple):
     rejection_reasons: dict[int, str]
 
 
-def update_penalties(penalties: Table, scores: Table, relative_norms: Table) -> Table:
-    """A score counts by the norm that its update spends, so negligible updates cannot erase a penalty."""
+def record_scores(histories: NDArray[np.void], scores: Table, relative_norms: Table, elapsed_rounds: float) -> None:
+    """Change `histories` in place. A score counts by its update's norm, so negligible updates erase no penalty."""
     rises = (scores - TOLERATED_SCORE) * np.minimum(relative_norms, 1.0)
-    return np.clip(penalties + np.maximum(rises, -RECOVERY_PER_ROUND * relative_norms), 0.0, MAX_PENALTY)
+    penalties = np.maximum(histories["penalty"] + np.maximum(rises, -RECOVERY_PER_ROUND * relative_norms), 0.0)
+    is_suspended = penalties >= 2 * FREE_PENALTY
+    histories["penalty"] = np.where(is_suspended, FREE_PENALTY, penalties)
+    histories["suspension_end"][is_suspended] = elapsed_rounds + SUSPENSION_ROUNDS
 
 
-def compute_trusts(penalties: Table) -> Table:
-    return np.clip(2 - penalties / FREE_PENALTY, 0.0, 1.0)
+def compute_trusts(histories: NDArray[np.void], elapsed_rounds: float) -> Table:
+    trusts = np.minimum(2 - histories["penalty"].astype(np.float64) / FREE_PENALTY, 1.0)
+    return np.where(histories["suspension_end"].astype(np.float64) > elapsed_rounds, 0.0, trusts)
 
 
-def convert_trusts(trusts: Table) -> Table:
-    """Return the least penalties for which `compute_trusts` gives `trusts`."""
-    return np.where(trusts < 1, FREE_PENALTY * (2 - trusts), 0.0)
+def import_trusts(histories: NDArray[np.void], trusts: Table, elapsed_rounds: float) -> None:
+    """Change `histories` so that they give `trusts`. A trainer that those would reject is suspended."""
+    histories["penalty"] = np.where(trusts < 1, FREE_PENALTY * (2 - trusts), 0.0)
+    histories["suspension_end"] = np.where(trusts < MIN_WEIGHT, elapsed_rounds + SUSPENSION_ROUNDS, 0.0)
 
 
 def compute_weights(trusts: Table, copy_factors: Table, byzantine_count: int) -> Weighting:
