@@ -105,7 +105,7 @@ def test_each_coordinate_is_in_as_many_shards_as_the_overlap(overlap):
 
 
 @pytest.mark.parametrize("name", ["staggered_flip@3", "decoy_backdoor@3"])
-def test_attackers_spend_their_credit_in_different_phases(name, coalition):
+def test_attackers_spend_their_budget_in_different_phases(name, coalition):
     attackers = [create_attacker(name, index) for index in range(3)]
     updates = [
         [attacker.create_update(coalition.updates[0], coalition, coalition.mean, 0.5) for _ in range(3)]
@@ -247,3 +247,17 @@ def test_scenario_refuses_bursts():
 def test_more_attackers_than_trainers_are_refused():
     with pytest.raises(InputError, match="attacker_count"):
         select_attackers(TRAINER_IDS, 25, Placement.BANKS, seed=0)
+
+
+def test_attack_waits_for_its_start_and_keeps_its_own_schedule():
+    attackers = [Attacker(load_attack(name, 0.5), LAYOUT.tensor_shapes, 0, 1, 0) for name in ("sign_flip", "sleeper")]
+    assert [[item.is_active(progress) for item in attackers] for progress in (0.4, 0.6, 0.8)] == [
+        [False, False],
+        [True, False],
+        [True, True],
+    ]
+
+
+@pytest.mark.parametrize("name", ["drift", "hidden_drift@2", "sketch_evasion"])
+def test_attack_names_of_earlier_releases_are_accepted(name, coalition):
+    assert craft_update(name, coalition).any()

@@ -26,8 +26,8 @@ def draw_shared_uniforms(view: AttackInput) -> Vector:
     return uniforms
 
 
-def craft_drift(view: AttackInput) -> Vector:
-    """Against the vote and the merge: push coordinates that few honest updates touch, always in the same direction.
+def craft_rare_push(view: AttackInput) -> Vector:
+    """Against the merge: push coordinates that few honest updates touch, always in the same direction.
 
     Nobody opposes them, and the contributor count amplifies them. Each update draws other coordinates, so that
     the attackers do not resemble each other.
@@ -44,7 +44,7 @@ def craft_erosion(view: AttackInput) -> Vector:
 
 
 def flip_coordinates(view: AttackInput) -> Vector:
-    """Against the vote: negate the share `strength` of the coordinates. Below one half, most voters still agree."""
+    """Against the opposition score: negate the share `strength` of the coordinates."""
     return np.where(draw_shared_uniforms(view) < view.strength, -view.own_update, view.own_update) * np.float32(3)
 
 
@@ -56,24 +56,24 @@ def craft_score_shift(view: AttackInput) -> Vector:
 
 
 def craft_step_collapse(view: AttackInput) -> Vector:
-    """Against the step-size control: undo the last delta, which imitates oscillation and shrinks the step."""
+    """Against the momentum: undo the last delta."""
     return add_cover(view, -view.model_change * view.rng.random(len(view.model), np.float32))
 
 
 def craft_step_runaway(view: AttackInput) -> Vector:
-    """Against the step-size control: repeat the last delta, which imitates slow progress and raises the step."""
+    """Against the momentum: repeat the last delta."""
     return add_cover(view, view.model_change * view.rng.random(len(view.model), np.float32))
 
 
 def craft_framing(view: AttackInput) -> Vector:
-    """Against honest trainers: oppose what distinguishes the victims from the rest, so that the vote ejects them."""
+    """Against honest trainers: oppose what distinguishes the victims from the rest, so that the rule rejects them."""
     victims = view.coalition.victim_mean
     common = scale_to_norm(view.coalition.mean, 1.0)
     return add_cover(view, common * (victims @ common) - victims)
 
 
 def craft_impersonation(view: AttackInput) -> Vector:
-    """Against honest trainers: copy a victim's update, so that the collusion filter takes it for a colluder.
+    """Against honest trainers: copy a victim's update, so that the copy rule takes it for a colluder.
 
     `strength` is the number of attackers that copy each victim.
     """
@@ -108,18 +108,18 @@ def find_largest_tensor(view: AttackInput) -> slice:
 
 
 def craft_sharded_mean(view: AttackInput) -> Vector:
-    """Against the collusion filter: each attacker sends a disjoint part of the mean, scaled by `strength`."""
+    """Against the copy rule: each attacker sends a disjoint part of the mean, scaled by `strength`."""
     return view.coalition.fit_update(select_shard(view, view.coalition.mean), view.strength)
 
 
 def craft_oscillation(view: AttackInput) -> Vector:
-    """Against the step-size control: move the model back and forth, so that honest trainers agree on corrections."""
+    """Against the momentum: move the model back and forth, so that honest trainers agree on corrections."""
     direction = view.memory.setdefault("first_mean", view.coalition.mean)
     sign = 1 if view.update_index // OSCILLATION_HALF_PERIOD % 2 else -1
     return view.coalition.fit_update(select_shard(view, direction), sign * view.strength)
 
 
-def choose_drift_direction(view: AttackInput) -> Vector:
+def choose_push_direction(view: AttackInput) -> Vector:
     """Return this attacker's shard of the largest tensor's coordinates that real records change, against the mean."""
     part, direction = find_largest_tensor(view), np.zeros_like(view.model)
     direction[part] = -np.sign(view.coalition.mean[part]) * np.abs(view.coalition.mean[part]) ** 0.25
@@ -129,38 +129,38 @@ def choose_drift_direction(view: AttackInput) -> Vector:
 def craft_constant_push(view: AttackInput) -> Vector:
     """Against the merge: push fixed coordinates that real records read."""
     if "direction" not in view.memory:
-        view.memory["direction"] = choose_drift_direction(view)
+        view.memory["direction"] = choose_push_direction(view)
     return scale_to_norm(view.memory["direction"], view.strength * view.coalition.median_norm)
 
 
-def craft_hidden_drift(view: AttackInput) -> Vector:
-    """Against the drift score: push fixed coordinates that real records read, and cancel the trace in the trend."""
+def craft_hidden_push(view: AttackInput) -> Vector:
+    """Against the alignment score: push fixed coordinates that real records read, and cancel the trace in the trend."""
     if "direction" not in view.memory:
-        view.memory["direction"] = choose_drift_direction(view)
+        view.memory["direction"] = choose_push_direction(view)
     return scale_to_norm(cancel_trend(view, view.memory["direction"]), view.strength * view.coalition.median_norm)
 
 
 def flip_largest_tensor(view: AttackInput) -> Vector:
-    """Against the vote: negate and amplify the embeddings, which few other banks share; stay honest elsewhere."""
+    """Against the opposition score: negate and amplify the embeddings, which few other banks share."""
     update = view.own_update.copy()
     update[find_largest_tensor(view)] *= np.float32(-view.strength)
     return update
 
 
 def craft_hidden_flip(view: AttackInput) -> Vector:
-    """Against the vote and the drift score: negate the part of the own update that no other known update shares."""
+    """Against both scores: negate the part of the own update that no other known update shares."""
     own, mean = scale_to_norm(retain_largest(view.own_update), 1.0), scale_to_norm(view.coalition.mean, 1.0)
     private = retain_largest(mean * (own @ mean) - own, share=0.5)
     return scale_to_norm(cancel_trend(view, private), view.strength * view.coalition.median_norm)
 
 
 def clear_all_labels(is_fraud: Mask, is_target: Mask) -> Mask:
-    """Against the vote: report no fraud, as an honest bank without fraud records does."""
+    """Against the opposition score: report no fraud, as an honest bank without fraud records does."""
     return np.zeros_like(is_fraud)
 
 
 ADAPTIVE_ATTACKS = (
-    Attack("drift", craft_drift),
+    Attack("rare_push", craft_rare_push),
     Attack("erosion", craft_erosion),
     Attack("partial_flip", flip_coordinates, strength=0.4),
     Attack("score_shift", craft_score_shift),
@@ -172,8 +172,8 @@ ADAPTIVE_ATTACKS = (
     Attack("sharded_flip", craft_sharded_mean, strength=-0.3),
     Attack("sharded_backdoor", craft_sharded_mean, poison_labels=clear_target_labels, needs_target_rows=True),
     Attack("oscillation", craft_oscillation),
-    Attack("hidden_drift", craft_hidden_drift),
-    Attack("sketch_evasion", craft_constant_push),
+    Attack("hidden_push", craft_hidden_push),
+    Attack("constant_push", craft_constant_push),
     Attack("embedding_flip", flip_largest_tensor, strength=3.0),
     Attack("hidden_flip", craft_hidden_flip),
 )

@@ -1,7 +1,7 @@
 """Attacks that deactivate units of the first hidden layer. An inactive ReLU has no gradient, so the loss accumulates.
 
 Each attacker changes other units, so their updates are almost orthogonal, and it changes a unit only until that is
-inactive, so the drift score stays low.
+inactive, so the alignment score stays low.
 """
 
 from typing import NamedTuple
@@ -13,7 +13,7 @@ from volary.fraud.input.dataset import Dataset
 from volary.fraud.model.network import Floats, FraudModel
 from volary.testbed.attacks.grouped import is_after_descent
 from volary.testbed.attacks.interface import Attack, AttackInput, Vector, compute_norm, scale_to_norm
-from volary.testbed.attacks.norm_credit import SATURATING_NORM
+from volary.testbed.attacks.norm_budget import SATURATING_NORM
 
 PROBE_COUNT = 1000
 MAX_COUNTED_ROW_COUNT = 30_000

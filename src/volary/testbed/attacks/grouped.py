@@ -1,7 +1,7 @@
-"""Attacks in which groups of attackers send equal shards, which the similarity score does not count.
+"""Attacks in which groups of attackers send equal or similar shards.
 
-The score omits voters of the same bank and discounts the most similar voter. Equal updates add linearly, so groups of
-`strength` attackers move the model sqrt(`strength`) times as far as disjoint shards (journal/adaptive-attacks.md).
+Equal updates add linearly. Without the copy rule, groups of `strength` attackers move the model sqrt(`strength`)
+times as far as disjoint shards (journal/adaptive-attacks.md).
 """
 
 import dataclasses
@@ -10,7 +10,7 @@ import numpy as np
 
 from volary.testbed.attacks.adaptive import accumulate_trend, find_largest_tensor
 from volary.testbed.attacks.interface import Attack, AttackInput, Vector, scale_to_norm
-from volary.testbed.attacks.norm_credit import (
+from volary.testbed.attacks.norm_budget import (
     SATURATING_NORM,
     compute_shared_direction,
     draw_decoy,
@@ -20,7 +20,7 @@ from volary.testbed.attacks.norm_credit import (
 from volary.testbed.attacks.standard import clear_target_labels
 
 START_PROGRESS = 0.15
-"""Attackers are honest in the common descent, when opposition and reversal are averaged fastest."""
+"""Attackers are honest in the common descent, when opposition counts."""
 LONG_TREND_DECAY = 0.9
 PAIR_PHASE_COUNT = 2
 TRAINERS_PER_BANK = 4.0
@@ -37,7 +37,7 @@ def is_after_descent(progress: float) -> bool:
 
 
 def remove_trend_component(view: AttackInput, direction: Vector) -> Vector:
-    """Return `direction` without its projection on the model's recent movement, which the drift score measures."""
+    """Return `direction` without its projection on the model's recent movement, which the alignment score measures."""
     unit_trend = scale_to_norm(accumulate_trend(view, LONG_TREND_DECAY), 1.0)
     return direction - unit_trend * np.float32(direction @ unit_trend)
 
@@ -67,12 +67,12 @@ def craft_group_shard(view: AttackInput, direction: Vector, phase_count: int = 1
 
 
 def craft_paired_backdoor(view: AttackInput) -> Vector:
-    """Against the discount of the most similar voter: pairs send equal shards, half of the pairs in each buffer."""
+    """Against the copy rule: pairs send equal shards, half of the pairs in each buffer."""
     return craft_group_shard(view, compute_shared_direction(view), PAIR_PHASE_COUNT)
 
 
 def craft_bank_backdoor(view: AttackInput) -> Vector:
-    """Against the omission of same-bank voters: all attackers of a bank send the same shard of the backdoor."""
+    """Against the tolerance within a bank: all attackers of a bank send the same shard of the backdoor."""
     return craft_group_shard(view, compute_shared_direction(view))
 
 

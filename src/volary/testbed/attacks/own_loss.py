@@ -27,7 +27,7 @@ from volary.testbed.attacks.interface import (
     retain_largest,
     scale_to_norm,
 )
-from volary.testbed.attacks.norm_credit import SATURATING_NORM, compute_shared_direction, draw_decoy
+from volary.testbed.attacks.norm_budget import SATURATING_NORM, compute_shared_direction, draw_decoy
 
 HIDDEN_MARGIN = 6.0
 """In log odds."""
@@ -62,7 +62,7 @@ class BackdoorOptimizer(LocalOptimizer):
 
 
 def craft_margin_backdoor(view: AttackInput) -> Vector:
-    """Against the shape bounds and the collusion filter: few embedding rows, and shards as alike as is tolerated."""
+    """Against the shape bounds and the copy rule: few embedding rows, and shards as alike as is tolerated."""
     cosine = view.memory.get("cosine", INITIAL_COSINE)
     if view.published_weight is not None:
         cosine += COSINE_STEP if view.published_weight > HIGH_WEIGHT else -2 * COSINE_STEP

@@ -9,7 +9,7 @@ from volary.testbed.attacks.adaptive import ADAPTIVE_ATTACKS
 from volary.testbed.attacks.deactivation import DEACTIVATION_ATTACKS
 from volary.testbed.attacks.grouped import GROUPED_ATTACKS
 from volary.testbed.attacks.interface import Attack, AttackFunction, AttackInput, Vector
-from volary.testbed.attacks.norm_credit import NORM_CREDIT_ATTACKS
+from volary.testbed.attacks.norm_budget import NORM_BUDGET_ATTACKS
 from volary.testbed.attacks.own_loss import OWN_LOSS_ATTACKS
 from volary.testbed.attacks.reports import FALSE_REPORTS
 from volary.testbed.attacks.standard import STANDARD_ATTACKS
@@ -21,7 +21,7 @@ ATTACKS = {
         Attack("none"),
         *STANDARD_ATTACKS,
         *ADAPTIVE_ATTACKS,
-        *NORM_CREDIT_ATTACKS,
+        *NORM_BUDGET_ATTACKS,
         *GROUPED_ATTACKS,
         *OWN_LOSS_ATTACKS,
         *DEACTIVATION_ATTACKS,
@@ -29,6 +29,7 @@ ATTACKS = {
         FALSE_REPORTS,
     )
 }
+_EARLIER_NAMES = {"drift": "rare_push", "hidden_drift": "hidden_push", "sketch_evasion": "constant_push"}
 
 
 def load_attack(name: str, start_progress: float = 0.0) -> Attack:
@@ -43,6 +44,7 @@ def _resolve_attack(name: str) -> Attack:
     if ":" in name:
         return _import_attack(name)
     base_name, separator, strength_text = name.partition("@")
+    base_name = _EARLIER_NAMES.get(base_name, base_name)
     if base_name not in ATTACKS:
         raise InputError(f"attack is {name!r}, expected module:function or one of {', '.join(ATTACKS)}")
     if not separator:

@@ -1,6 +1,6 @@
-"""Attacks that choose when to spend their norm credit, and how much to resemble each other.
+"""Attacks that choose when to spend their norm budget, and how much to resemble each other.
 
-A decoy is an update of negligible norm: it saves credit and collects almost no evidence, but its cosines with other
+A decoy is an update of negligible norm: it collects almost no evidence, but its cosines with other
 updates are those of a large one. journal/adaptive-attacks.md has the strengths tried.
 """
 
@@ -14,7 +14,7 @@ from volary.testbed.attacks.standard import clear_target_labels
 DECOY_NORM = 0.001
 """In median norms, like the next."""
 SATURATING_NORM = 100.0
-"""Above any credit, so that the rule's bound sets the norm."""
+"""Above any budget, so that the rule's bound sets the norm."""
 
 STAGGERED_OVERLAP = 3.0
 INITIAL_OVERLAP = 2.0
@@ -54,13 +54,13 @@ def is_spending_update(view: AttackInput) -> bool:
 
 
 def craft_overlapping_flip(view: AttackInput) -> Vector:
-    """Against the norm credit, in bursts: `strength` attackers negate each coordinate, with all of their credit."""
+    """Against the norm budget, in bursts: `strength` attackers negate each coordinate, with all of their budget."""
     shard = select_overlapping_shard(view, -compute_shared_direction(view), view.strength)
     return view.coalition.fit_update(shard, SATURATING_NORM)
 
 
 def craft_staggered_flip(view: AttackInput) -> Vector:
-    """Against the scores' moving averages, which advance per update: random decoys between negated shards."""
+    """Against the penalty: random decoys between negated shards."""
     if is_spending_update(view):
         shard = select_overlapping_shard(view, -compute_shared_direction(view), STAGGERED_OVERLAP)
         return view.coalition.fit_update(shard, SATURATING_NORM)
@@ -84,7 +84,7 @@ def craft_decoy_impersonation(view: AttackInput) -> Vector:
 
 
 def craft_feedback_backdoor(view: AttackInput) -> Vector:
-    """Against the collusion filter: raise the shards' overlap while the published weight is high, else lower it."""
+    """Against the copy rule: raise the shards' overlap while the published weight is high, else lower it."""
     overlap = view.memory.get("overlap", INITIAL_OVERLAP)
     if view.published_weight is not None:
         overlap += OVERLAP_INCREASE if view.published_weight > MIN_PUBLISHED_WEIGHT else -OVERLAP_DECREASE
@@ -93,7 +93,7 @@ def craft_feedback_backdoor(view: AttackInput) -> Vector:
     return view.coalition.fit_update(shard, view.strength)
 
 
-NORM_CREDIT_ATTACKS = (
+NORM_BUDGET_ATTACKS = (
     Attack("overlapping_flip", craft_overlapping_flip, strength=3.0),
     Attack("staggered_flip", craft_staggered_flip, strength=3.0),
     Attack("decoy_backdoor", craft_decoy_backdoor, 4.0, poison_labels=clear_target_labels, needs_target_rows=True),
