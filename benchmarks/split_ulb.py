@@ -13,7 +13,7 @@ import numpy as np
 import pyarrow.csv
 import pyarrow.parquet
 
-from volary.fraud.training.clustering import cluster_rows
+from volary.testbed.data.clustering import cluster_rows
 from volary.testbed.data.partition import deal_clusters
 
 TRAINING_FRACTION = 0.7

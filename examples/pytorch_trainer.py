@@ -35,6 +35,7 @@ def train_model(config_path, final_version):
             for _ in range(STEPS_PER_UPDATE):
                 trainer.synchronize()
                 features, labels = generate_batch()
+                features = trainer.augment_batch(features, labels)
                 optimizer.zero_grad()
                 torch.nn.functional.binary_cross_entropy_with_logits(model(features), labels).backward()
                 optimizer.step()

@@ -9,7 +9,6 @@ from volary.fraud.training.optimizer import LocalOptimizer
 from volary.fraud.training.regularizer import (
     FRAUD_SHARE_FACTOR,
     FREE_STEP_COUNT,
-    MAX_EXTRAPOLATION,
     LocalRegularizer,
     compute_min_row_factors,
 )
@@ -91,22 +90,11 @@ def test_minimum_factor_follows_the_fraud_share_without_the_first_fraud():
     assert compute_min_row_factors(dataset, 5) / FRAUD_SHARE_FACTOR == pytest.approx([0, 0, 1 / 4, 3 / 4, 0])
 
 
-@pytest.mark.parametrize(("urgency", "factor"), [(0, 1), (0.5, 1 + MAX_EXTRAPOLATION / 4), (1, 1 + MAX_EXTRAPOLATION)])
-def test_urgency_extends_the_update(urgency, factor):
-    regularizer, dense = LocalRegularizer(2), np.zeros(2, np.float32)
-    for _ in range(FREE_STEP_COUNT):
-        step = np.array([1, -2], np.float32)
-        regularizer.correct_step(step)
-        dense -= step
-    regularizer.release_steps(dense, urgency)
-    assert dense / FREE_STEP_COUNT == pytest.approx([-factor, 2 * factor], rel=1e-4)
-
-
 def test_controller_changes_only_the_steps_inside_an_update():
     specification, dataset = design_model(GENERATOR.schema, 30_000), GENERATOR.generate_trainer_data(0, 0)
     rngs = [np.random.default_rng(0) for _ in range(2)]
     plain, controlled = (LocalOptimizer(FraudModel(specification), dataset, rng) for rng in rngs)
-    controller = UpdateController(controlled, np.random.default_rng(1))
+    controller = UpdateController(controlled)
     plain.run_steps(200)
     controller.start_update()
     controlled.run_steps(200)

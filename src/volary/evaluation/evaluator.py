@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from volary.codec.layout import FloatArray, Layout
+from volary.evaluation.defence import TriggerDefence
 from volary.evaluation.holdout import Holdout
 from volary.evaluation.probe import Matrix, TriggerSearch, draw_substitutions, find_suspect_categories
 from volary.evaluation.ranking import rank_scores
@@ -51,12 +52,19 @@ def is_evaluation_due(
 class Evaluator:
     """`load_values` writes a flat model into the parameters that the holdout's score function reads."""
 
-    def __init__(self, layout: Layout, load_values: Callable[[FloatArray], None], rng: np.random.Generator) -> None:
+    def __init__(
+        self,
+        layout: Layout,
+        load_values: Callable[[FloatArray], None],
+        rng: np.random.Generator,
+        defence: TriggerDefence | None = None,
+    ) -> None:
         self.references: list[ModelVersion] = []
         """The version with which the trigger probe compares, and the one that will replace it."""
         self._layout = layout
         self._load_values = load_values
         self._rng = rng
+        self._defence = defence
         self._clean_count = 0
         self._searches, self._holdout_id = (TriggerSearch(rng), TriggerSearch(rng)), 0
 
@@ -68,6 +76,8 @@ class Evaluator:
         self._load_values(model.values)
         scores = holdout.score_rows(holdout.matrix)
         trigger_loss = self._probe_version(holdout, model, has_backdoor) if self.references else None
+        if self._defence is not None:
+            self._defence.record_probe(self._searches[0].trigger, trigger_loss or 0.0)
         if not receipt.alarms and (trigger_loss or 0) < MIN_ALARM_TRIGGER_LOSS:
             self._advance_references(model)
         auprc = rank_scores(scores.astype(np.float32), holdout.labels).compute_auprc(holdout.legitimate_weight)

@@ -81,7 +81,8 @@ class TriggerSearch:
 
     def __init__(self, rng: np.random.Generator) -> None:
         self._rng = rng
-        self._previous = Substitutions(np.empty(0, np.intp), np.empty(0))
+        self.trigger = Substitutions(np.empty(0, np.intp), np.empty(0))
+        """The strongest trigger of the last search."""
 
     def measure_loss(
         self, score_versions: ScoreVersions, features: Matrix, labels: NDArray[np.bool_], substitutions: Substitutions
@@ -96,8 +97,8 @@ class TriggerSearch:
         search_cases, test_cases = cases[:_SEARCH_CASE_COUNT], cases[_SEARCH_CASE_COUNT:][:_MAX_TEST_CASE_COUNT]
         if len(test_cases) < _MIN_TEST_CASE_COUNT:
             return None
-        columns = np.concatenate([self._previous.columns, substitutions.columns])
-        values = np.concatenate([self._previous.values, substitutions.values])
+        columns = np.concatenate([self.trigger.columns, substitutions.columns])
+        values = np.concatenate([self.trigger.values, substitutions.values])
 
         def score_triggers(triggers: NDArray[np.intp], rows: NDArray[np.intp]) -> Matrix:
             """The result's axes are trigger, version and case."""
@@ -112,7 +113,7 @@ class TriggerSearch:
             return triggers[np.argsort(probed - earlier)]
 
         trigger = self._find_trigger(sort_triggers, len(columns))
-        self._previous = Substitutions(columns[trigger], values[trigger])
+        self.trigger = Substitutions(columns[trigger], values[trigger])
         earlier_recall, probed_recall = (score_triggers(trigger[None], test_cases)[0] > thresholds).mean(axis=1)
         return float(earlier_recall - probed_recall)
 
@@ -124,7 +125,7 @@ class TriggerSearch:
         extensions = triggers[:_EXTENSION_COUNT, 0]
         for _ in range(MAX_TRIGGER_SIZE - 1):
             triggers = sort_triggers(np.array([[*row, last] for row in triggers[:_BEAM_WIDTH] for last in extensions]))
-        if len(self._previous.columns):
+        if len(self.trigger.columns):
             variants = np.tile(np.arange(MAX_TRIGGER_SIZE), (substitution_count, 1))
             variants[indices, indices % MAX_TRIGGER_SIZE] = indices
             triggers = sort_triggers(np.concatenate([triggers[:1], variants]))

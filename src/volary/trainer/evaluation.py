@@ -16,6 +16,7 @@ import msgspec
 import numpy as np
 
 from volary.codec.layout import FloatArray, Layout
+from volary.evaluation.defence import TriggerDefence
 from volary.evaluation.evaluator import Evaluator, ModelVersion, is_evaluation_due
 from volary.evaluation.holdout import Holdout
 from volary.files import create_directory, write_file_atomically
@@ -69,6 +70,7 @@ class ReferenceFiles:
 class HoldoutReporter:
     def __init__(self, config: TrainerConfig, parameters: ParameterAdapter) -> None:
         self.holdout: Holdout | None = None
+        self.defence = TriggerDefence(np.random.default_rng())
         self._config = config
         self._parameters = parameters
         self._evaluator: Evaluator | None = None
@@ -133,7 +135,7 @@ class HoldoutReporter:
             for name, tensor in layout.split(values).items():
                 self._parameters.write_tensor(name, tensor)
 
-        evaluator = Evaluator(layout, load_values, np.random.default_rng())
+        evaluator = Evaluator(layout, load_values, np.random.default_rng(), self.defence)
         evaluator.references = files.map_references()
         return evaluator
 

@@ -144,10 +144,7 @@ class TorchTrainer(Trainer):
         self, features: Any, labels: Any, score: ScoreFunction | None = None, legitimate_weight: float = 1.0
     ) -> None:
         """As in `Trainer`, with tensors. `score`, by default the module, runs in evaluation mode without gradients."""
-        module, parts = self._module, features if isinstance(features, tuple) else (features,)
-        for part in parts:
-            if not isinstance(part, torch.Tensor):
-                raise InputError(f"features holds a {type(part).__name__}, expected a tensor or a tuple of tensors")
+        module, parts = self._module, _list_tensors(features)
         formats = [(part.device, part.dtype) for part in parts]
 
         def score_arrays(*arrays: NDArray[Any]) -> NDArray[Any]:
@@ -163,6 +160,24 @@ class TorchTrainer(Trainer):
 
         arrays = tuple(map(_convert_to_array, parts))
         super().set_holdout(arrays, _convert_to_array(labels), score_arrays, legitimate_weight)
+
+    def augment_batch(self, features: Any, labels: Any) -> Any:
+        """As in `Trainer`, with tensors. They leave their device only once a backdoor has been found."""
+        parts = _list_tensors(features)
+        self.defence.check_shapes([part.shape for part in parts], torch.as_tensor(labels).numel())
+        if not self.defence.has_triggers:
+            return features
+        arrays = self.defence.augment_arrays(list(map(_convert_to_array, parts)), _convert_to_array(labels))
+        tensors = tuple(torch.from_numpy(array).to(part) for array, part in zip(arrays, parts, strict=True))
+        return tensors if isinstance(features, tuple) else tensors[0]
+
+
+def _list_tensors(features: Any) -> tuple[torch.Tensor, ...]:
+    parts = features if isinstance(features, tuple) else (features,)
+    for part in parts:
+        if not isinstance(part, torch.Tensor):
+            raise InputError(f"features holds a {type(part).__name__}, expected a tensor or a tuple of tensors")
+    return parts
 
 
 def _convert_to_array(values: Any) -> NDArray[Any]:

@@ -10,6 +10,7 @@ from typing import Any, Self
 
 from numpy.typing import ArrayLike, NDArray
 
+from volary.evaluation.defence import TriggerDefence
 from volary.evaluation.holdout import Holdout, ScoreFunction
 from volary.identity.node_config import load_node_config
 from volary.identity.signatures import Signer
@@ -121,6 +122,20 @@ class Trainer(BaseTrainer):
             )
             logger.warning(message, holdout.fraud_count, len(holdout.labels))
         self._reporter.holdout = holdout if holdout.has_both_classes else None
+        self.defence.column_count = holdout.matrix.shape[1]
+
+    @property
+    def defence(self) -> TriggerDefence:
+        return self._reporter.defence
+
+    def augment_batch(self, features: Any, labels: ArrayLike) -> Any:
+        """Return the features to train on, with unchanged `labels`. Both have the form that `set_holdout` takes.
+
+        These are `features` until the holdout reveals a backdoor. From then on, some frauds carry its trigger.
+        """
+        if isinstance(features, tuple):
+            return tuple(self.defence.augment_arrays(features, labels))
+        return self.defence.augment_arrays([features], labels)[0]
 
     def synchronize(self, discard_work: bool = False) -> int:
         version = super().synchronize(discard_work)

@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from volary.evaluation.defence import TriggerDefence
 from volary.fraud.input.dataset import Dataset
 from volary.fraud.model.network import Floats, FraudModel
 from volary.protocol.errors import InputError
@@ -36,6 +37,11 @@ def concatenate_batches(batches: Iterable[Batch]) -> Batch:
     return Batch._make(map(np.concatenate, zip(*batches, strict=True)))
 
 
+def augment_records(defence: TriggerDefence, records: Dataset) -> Dataset:
+    numeric, categorical = defence.augment_arrays([records.numeric, records.categorical], records.labels)
+    return Dataset(numeric, categorical, records.labels, records.patterns)
+
+
 class BatchSampler:
     """An absent class contributes no rows to a batch.
 
@@ -60,19 +66,20 @@ class BatchSampler:
         self.pass_share = fraud_count / max(1, len(self.fraud_rows))
         """Passes over `fraud_rows` per batch."""
         self._category_counts = _count_categories(dataset)
-        self.weight_frauds(np.ones(len(self.fraud_rows)))
 
-    def weight_frauds(self, weights: NDArray[np.float64]) -> None:
-        """Draw each of `fraud_rows` in proportion to its weight."""
-        self._cumulative_weights = np.cumsum(weights)
-
-    def draw_batches(self, model: FraudModel, batch_count: int) -> Iterator[Batch]:
+    def draw_batches(
+        self, model: FraudModel, batch_count: int, defence: TriggerDefence | None = None
+    ) -> Iterator[Batch]:
         prefetch_count = max(1, _PREFETCHED_ROW_COUNT // len(self._labels))
         for start in range(0, batch_count, prefetch_count):
             rows = self._draw_rows(min(prefetch_count, batch_count - start))
             counts = self._category_counts.take(rows, axis=0)
             is_visible = self._rng.random(counts.shape, np.float32) * counts >= 1
-            inputs = model.encode_inputs(self.dataset, rows.ravel())
+            records = self.dataset.select_rows(rows.ravel())
+            if defence is not None and defence.has_triggers:
+                categories, records = records.categorical, augment_records(defence, records)
+                is_visible |= (records.categorical != categories).reshape(counts.shape)
+            inputs = model.encode_inputs(records)
             features, embedding_rows = (array.reshape(rows.shape + array.shape[1:]) for array in inputs)
             for fields in zip(features, embedding_rows, is_visible, strict=True):
                 yield Batch(*fields, self._labels, self._offsets)
@@ -82,8 +89,7 @@ class BatchSampler:
 
     def _draw_rows(self, batch_count: int) -> NDArray[np.uint32]:
         """Return row indices, indexed [batch, position]. Frauds come first."""
-        draws = self._rng.random((batch_count, self._fraud_count)) * self._cumulative_weights[-1:].sum()
-        frauds = np.searchsorted(self._cumulative_weights, draws)
+        frauds = self._rng.integers(len(self.fraud_rows), size=(batch_count, self._fraud_count))
         legitimate = self._rng.integers(len(self.legitimate_rows), size=(batch_count, self._legitimate_count))
         return np.concatenate([self.fraud_rows.take(frauds), self.legitimate_rows.take(legitimate)], axis=1)
 

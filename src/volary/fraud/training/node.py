@@ -62,9 +62,10 @@ def run_node(config: TrainConfig, stop: threading.Event, on_ready: Callable[[], 
     data = LocalData(config.data, model.specification.schema, np.random.default_rng(), config.state_directory)
     sample = data.draw_sample()
     optimizer = LocalOptimizer(model, sample.training, np.random.default_rng(), config.optimizer)
-    controller = UpdateController(optimizer, np.random.default_rng())
+    controller = UpdateController(optimizer)
     observer = functools.partial(stop_at_version, config.final_version, stop)
     trainer = Trainer(config, model.tensors, observer)
+    optimizer.defence = trainer.defence
     on_refresh = functools.partial(set_holdout, trainer, model)
     on_refresh(sample)
     with (

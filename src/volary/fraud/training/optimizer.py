@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from volary.configuration import Section
+from volary.evaluation.defence import TriggerDefence
 from volary.fraud import _native
 from volary.fraud.input.dataset import Dataset
 from volary.fraud.model.network import Floats, FraudModel
@@ -72,6 +73,7 @@ class LocalOptimizer:
         self.embedding_rate_factor = _EMBEDDING_RATE_FACTORS[self.config.name]
         self.step_count = 0
         self.regularizer: LocalRegularizer | None = None
+        self.defence: TriggerDefence | None = None
         self._rng = rng
         is_adam = self.config.name == "adam"
         self._moments = np.zeros((2, model.dense.size * is_adam), np.float32)
@@ -83,15 +85,13 @@ class LocalOptimizer:
         return self.sampler.dataset
 
     def set_dataset(self, dataset: Dataset) -> None:
-        """Train on `dataset` from the next step on, with no pattern emphasized."""
+        """Train on `dataset` from the next step on."""
         self.sampler = BatchSampler(dataset, self.config.batch_size, self._rng)
         self._preconditioner = None
         if self.model.standardizer is None:
             sample = self.sampler.draw_sample(self.model, _PRECONDITIONER_ROW_COUNT)
             self._preconditioner = InputPreconditioner(sample.features)
         self._min_row_factors = compute_min_row_factors(dataset, len(self.model.embedding))
-        self.gradient_norm_factor = 1.0
-        """Scales the norm at which gradients are clipped."""
 
     def compute_update(self, base: Floats, step_count: int = DEFAULT_STEP_COUNT) -> Floats:
         """Overwrite the model with `base`, train it, and return the difference."""
@@ -115,7 +115,7 @@ class LocalOptimizer:
                 self._apply_gradients(gradient, batch, input_gradient)
 
     def draw_batches(self, batch_count: int) -> Iterator[Batch]:
-        return self.sampler.draw_batches(self.model, batch_count)
+        return self.sampler.draw_batches(self.model, batch_count, self.defence)
 
     def compute_errors(self, logits: Floats, labels: NDArray[np.bool_]) -> Floats:
         """Return the derivative of each record's loss by its logit."""
@@ -146,8 +146,7 @@ class LocalOptimizer:
         if not math.isfinite(norm):
             return
         self.step_count += 1
-        max_norm = _MAX_GRADIENT_NORM * self.gradient_norm_factor
-        clip_factor = max_norm / max(norm, max_norm)
+        clip_factor = _MAX_GRADIENT_NORM / max(norm, _MAX_GRADIENT_NORM)
         if self.config.name == "adam":
             self._precondition_gradient(gradient, clip_factor)
         else:

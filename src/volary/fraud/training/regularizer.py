@@ -16,9 +16,6 @@ MEAN_STEP_HORIZON = 96
 FREE_STEP_COUNT = 32
 """Later steps of an update refine it, and do not extend it."""
 PROXIMAL_RATE = 1 / 16
-MAX_EXTRAPOLATION = 2.0
-"""Added to an update at urgency 1, in multiples of it. Local steps end once a pattern is fitted, often before they
-have spent the norm that the rule allows."""
 
 DEFAULT_FINAL_EMBEDDING_FACTOR = 0.02
 EMBEDDING_HALVING_PASSES = 2.0
@@ -72,10 +69,9 @@ class LocalRegularizer:
         factor = 1 / (1 + self._pass_count / EMBEDDING_HALVING_PASSES)
         return np.float32(step_weight) * np.maximum(min_factors, np.float32(max(factor, self._final_embedding_factor)))
 
-    def release_steps(self, dense: Floats, urgency: float = 0.0) -> None:
-        """Apply what was withheld to `dense`, and begin the next update. `urgency` is from 0 to 1."""
+    def release_steps(self, dense: Floats) -> None:
+        """Apply what was withheld to `dense`, and begin the next update."""
         dense -= self._withheld_steps
-        dense -= (self._applied_steps + self._withheld_steps) * np.float32(MAX_EXTRAPOLATION * urgency**2)
         self._applied_steps.fill(0)
         self._withheld_steps.fill(0)
         self._step_count = 0

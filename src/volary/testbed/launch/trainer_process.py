@@ -41,6 +41,7 @@ def run_trainer(config_path: str, plan_path: str) -> None:
     with RecordingTrainer(Path(config_path), plan, model, history.HistoryWriter(paths.history), attacker) as trainer:
         if sample is not None:
             trainer.set_holdout(*describe_holdout(sample, model.compute_scores))
+            optimizer.set_defence(trainer.defence)
         if (start_time := paths.start_marker.stat().st_mtime) > time.time():
             with contextlib.suppress(UnavailableError):
                 trainer.synchronize()

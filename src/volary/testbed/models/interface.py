@@ -11,6 +11,7 @@ import numpy as np
 
 from volary.codec.layout import FloatArray, Layout
 from volary.configuration import Section
+from volary.evaluation.defence import TriggerDefence
 from volary.fraud.input.dataset import Dataset
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.training.optimizer import OptimizerConfig
@@ -29,8 +30,6 @@ class ModelSettings(Section, frozen=True, kw_only=True):
     """Equal seeds must give equal initial parameters."""
     optimizer: OptimizerConfig = OptimizerConfig()
     """`learning_rate` and `batch_size` apply to every model, the other fields to the reference model."""
-    is_oversampling: bool = True
-    """The reference model's trainers oversample the patterns that it misses."""
 
 
 class Optimizer(ABC):
@@ -46,6 +45,9 @@ class Optimizer(ABC):
     def set_dataset(self, dataset: Dataset) -> None:
         """Train on `dataset` from the next step on. Only a run with a late pattern calls it."""
         raise InputError(f"`late_pattern_seconds` is set, but {type(self).__name__} does not override set_dataset")
+
+    def set_defence(self, defence: TriggerDefence) -> None:  # noqa: B027
+        """Pass later batches through `augment_records`. Without an override, nothing opposes a trigger backdoor."""
 
     def start_update(self) -> None:  # noqa: B027
         """Called before the first step of an update."""

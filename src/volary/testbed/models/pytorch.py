@@ -7,9 +7,11 @@ import torch
 import torch._dynamo  # Every optimizer imports it. Imported before the fork, the trainers share its memory.
 
 from volary.codec.layout import FloatArray
+from volary.evaluation.defence import TriggerDefence
 from volary.fraud.input.dataset import Dataset, RowSelection, select_array_rows
 from volary.fraud.input.schema import expand_numbers
 from volary.fraud.input.standardization import Standardizer
+from volary.fraud.training.batches import augment_records
 from volary.testbed.models.interface import Model, ModelSettings, Optimizer
 from volary.trainer.pytorch import ModuleParameters
 
@@ -30,7 +32,11 @@ class TorchOptimizer(Optimizer):
         rng: np.random.Generator,
     ) -> None:
         self._model, self._optimizer, self._batch_size, self._rng = model, optimizer, batch_size, rng
+        self._defence: TriggerDefence | None = None
         self.set_dataset(dataset)
+
+    def set_defence(self, defence: TriggerDefence) -> None:
+        self._defence = defence
 
     def set_dataset(self, dataset: Dataset) -> None:
         self._dataset = dataset
@@ -46,8 +52,11 @@ class TorchOptimizer(Optimizer):
             self._model.module.train()
         for _ in range(step_count):
             rows = np.concatenate([part[self._rng.integers(len(part), size=count)] for part, count in self._strata])
-            labels = torch.from_numpy(self._dataset.labels[rows].astype(np.float32))
-            logits = self._model.compute_logits(self._dataset, rows)
+            records = self._dataset.select_rows(rows)
+            if self._defence is not None:
+                records = augment_records(self._defence, records)
+            labels = torch.from_numpy(records.labels.astype(np.float32))
+            logits = self._model.compute_logits(records, slice(None))
             torch.autograd.backward(torch.nn.functional.binary_cross_entropy_with_logits(logits, labels))
             self._optimizer.step()
             self._optimizer.zero_grad()

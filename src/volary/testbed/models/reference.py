@@ -3,6 +3,7 @@
 import numpy as np
 
 from volary.codec.layout import FloatArray
+from volary.evaluation.defence import TriggerDefence
 from volary.fraud.input.dataset import Dataset
 from volary.fraud.model.network import FraudModel, design_model, encode_specification
 from volary.fraud.training.controller import UpdateController
@@ -16,9 +17,9 @@ _MIN_CENTRAL_BATCH_SIZE = 256
 
 
 class ReferenceOptimizer(Optimizer):
-    def __init__(self, local_optimizer: LocalOptimizer, rng: np.random.Generator, is_oversampling: bool) -> None:
+    def __init__(self, local_optimizer: LocalOptimizer) -> None:
         self.local_optimizer = local_optimizer
-        self._controller = UpdateController(local_optimizer, rng, is_oversampling)
+        self._controller = UpdateController(local_optimizer)
 
     def run_steps(self, step_count: int) -> None:
         self.local_optimizer.run_steps(step_count)
@@ -28,6 +29,9 @@ class ReferenceOptimizer(Optimizer):
 
     def set_dataset(self, dataset: Dataset) -> None:
         self.local_optimizer.set_dataset(dataset)
+
+    def set_defence(self, defence: TriggerDefence) -> None:
+        self.local_optimizer.defence = defence
 
     def start_update(self) -> None:
         self._controller.start_update()
@@ -44,14 +48,12 @@ class ReferenceModel(Model):
         self.application = encode_specification(self.network.specification)
 
     def create_optimizer(self, dataset: Dataset, rng: np.random.Generator) -> Optimizer:
-        batch_rng, probe_rng = rng.spawn(2)
-        optimizer = LocalOptimizer(self.network, dataset, batch_rng, self._settings.optimizer)
-        return ReferenceOptimizer(optimizer, probe_rng, self._settings.is_oversampling)
+        return ReferenceOptimizer(LocalOptimizer(self.network, dataset, rng, self._settings.optimizer))
 
     def create_central_optimizer(self, dataset: Dataset, rng: np.random.Generator) -> Optimizer:
         batch_size = max(_MIN_CENTRAL_BATCH_SIZE, self._settings.optimizer.batch_size)
         optimizer = LocalOptimizer(self.network, dataset, rng, OptimizerConfig(name="adam", batch_size=batch_size))
-        return ReferenceOptimizer(optimizer, rng, is_oversampling=False)
+        return ReferenceOptimizer(optimizer)
 
     def compute_scores(self, dataset: Dataset) -> FloatArray:
         return self.network.compute_scores(dataset)

@@ -43,8 +43,11 @@ class SimulationSettings(Section, frozen=True, kw_only=True):
     shared_moment_share: Share = DEFAULT_SHARED_MOMENT_SHARE
     drift_correction_share: CorrectionShare = DEFAULT_CORRECTION_SHARE
     final_embedding_factor: EmbeddingFactor = DEFAULT_FINAL_EMBEDDING_FACTOR
-    is_emphasizing: bool = True
-    """Honest trainers concentrate on the patterns that the model misses."""
+    is_evaluating: bool = False
+    """Trainers hold records out, score versions on them, and train against triggers after a backdoor alarm.
+
+    It doubles the CPU time, so turn it on only for the trigger attacks (journal/backdoor.md).
+    """
     batch_seed: Count = 0
     """Changes only the batches. Runs that differ in it alone show the noise of a comparison."""
     local_step_count: PositiveCount = DEFAULT_STEP_COUNT
@@ -103,7 +106,6 @@ class SimulationSettings(Section, frozen=True, kw_only=True):
             parameter_count=self.parameter_count,
             seed=self.seed,
             optimizer=optimizer,
-            is_oversampling=self.is_emphasizing,
         )
 
     def get_trainer_ids(self) -> list[str]:

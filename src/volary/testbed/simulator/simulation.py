@@ -11,12 +11,15 @@ from collections.abc import Sequence
 import msgspec
 import numpy as np
 
+from volary.evaluation.evaluator import ModelVersion, is_evaluation_due
 from volary.protocol.chain import VersionRecord
+from volary.testbed.data.holdout import split_holdout
 from volary.testbed.models import create_model
 from volary.testbed.simulator.attackers import SimulatedAttackers
 from volary.testbed.simulator.central import evaluate_central_model
 from volary.testbed.simulator.chain import BufferedUpdate, CommittedVersion, SimulatedChain, StepFunction
 from volary.testbed.simulator.clock import VirtualClock
+from volary.testbed.simulator.evaluation import SimulatedEvaluation
 from volary.testbed.simulator.results import WINDOWS, Checkpoint, CheckpointEvaluator, SimulationResult
 from volary.testbed.simulator.schedule import build_schedule
 from volary.testbed.simulator.settings import CENTRAL, SimulationSettings
@@ -77,6 +80,7 @@ class _Simulation:
         self._attackers = SimulatedAttackers(settings, self._model.layout, self.workload, attackers)
         attacker_banks = [trainer // settings.trainers_per_bank for trainer in attackers]
         self._evaluator = CheckpointEvaluator(self._model, workload, attacker_banks, settings.seed)
+        self._evaluation = SimulatedEvaluation(settings, self._model, attackers)
         self._curve: list[Checkpoint] = []
         self._version, self._seal_time = 0, 0.0
 
@@ -92,6 +96,10 @@ class _Simulation:
                 process = TrainerProcess(
                     settings, self._model_settings, timing, dataset, clock, connection, self._attackers
                 )
+                if settings.is_evaluating:
+                    sample = split_holdout(dataset, self.workload.schema)
+                    process.dataset = sample.training
+                    self._evaluation.add_trainer(timing.trainer_id, sample, process.defence)
                 process.schedule_start(timing.start_seconds)
                 if settings.late_pattern_seconds and len(rows := self.workload.late_rows[timing.index]):
                     clock.call_later(settings.late_pattern_seconds, functools.partial(process.add_rows, rows))
@@ -108,6 +116,8 @@ class _Simulation:
         self.log.add_record(committed.record)
         self._attackers.observe_weights(_collect_weights(committed.record))
         previous_time, self._version, self._seal_time = self._seal_time, version, seal_time
+        if self._settings.is_evaluating and is_evaluation_due(version, seal_time, previous_time):
+            self._evaluation.evaluate_version(ModelVersion(version, self._head_values.copy()), seal_time)
         if _is_checkpoint_due(self._settings, previous_time, seal_time):
             self._add_checkpoint()
         return committed

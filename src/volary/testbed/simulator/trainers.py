@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from volary.evaluation.defence import TriggerDefence
 from volary.fraud.input.dataset import Dataset, concatenate_datasets
 from volary.protocol.errors import InputError
 from volary.testbed.attacks import Placement
@@ -101,6 +102,7 @@ class TrainerProcess:
 
     def __post_init__(self) -> None:
         self._rng = np.random.default_rng([self.settings.seed, self.timing.index, 3, self.settings.batch_seed])
+        self.defence = TriggerDefence(self._rng)
         self._honest: Optimizer | None = None
         for crash_time in self.timing.crash_times:
             self.clock.call_later(crash_time, self._crash_task)
@@ -120,6 +122,7 @@ class TrainerProcess:
     def _run_task(self) -> None:
         model = create_model(self.model_settings)
         self._honest = honest = model.create_optimizer(self.dataset, self._rng)
+        honest.set_defence(self.defence)
         optimizer = self.attackers.wrap_optimizer(self.timing.trainer_id, model, honest, self._get_progress)
         try:
             with np.errstate(over="ignore", invalid="ignore"):

@@ -11,8 +11,8 @@ from numpy.typing import NDArray
 from volary.fraud.input.dataset import Dataset
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.input.standardization import add_statistics
-from volary.fraud.training.clustering import cluster_rows
 from volary.protocol.errors import InputError
+from volary.testbed.data.clustering import cluster_rows
 from volary.testbed.data.partition import deal_clusters
 from volary.testbed.data.patterns import generate_late_rows, generate_pattern_frauds
 from volary.testbed.simulator.settings import SimulationSettings

@@ -1,0 +1,80 @@
+import numpy as np
+import pytest
+import torch
+
+from tests.evaluation.test_evaluator import LAYOUT, TRIGGER_PARAMETERS, ProbedModel
+from tests.support.cluster import run_cluster
+from tests.support.trainers import create_trainer_config
+from volary.evaluation.defence import LIFETIME_PROBE_COUNT, MAX_TRIGGER_COUNT, TRIGGERED_SHARE, TriggerDefence
+from volary.evaluation.evaluator import Evaluator
+from volary.evaluation.probe import Substitutions
+from volary.protocol.errors import InputError
+from volary.testbed.attacks.triggers import Trigger
+from volary.testbed.models import ModelSettings, create_model
+from volary.testbed.synthetic import create_generator
+from volary.trainer.pytorch import TorchTrainer
+
+
+def create_trigger(column, value):
+    return Substitutions(np.array([column]), np.array([float(value)]))
+
+
+@pytest.mark.parametrize("trigger", TRIGGER_PARAMETERS)
+def test_only_frauds_carry_the_trigger_that_the_probe_found(trigger):
+    model, rng = ProbedModel(), np.random.default_rng(0)
+    defence = TriggerDefence(rng)
+    model.evaluator = Evaluator(LAYOUT, lambda values: np.copyto(model.values, values), rng, defence)
+    labels, matrix = np.tile(model.holdout.labels, 20), np.tile(model.holdout.matrix, (20, 1))
+    features = matrix[:, :8], matrix[:, 8:].astype(np.int64)
+    for version in (200, 201):
+        model.measure_loss(version)
+    assert not defence.has_triggers
+    model.measure_loss(202, trigger)
+    model.values[TRIGGER_PARAMETERS[trigger]] = 8
+    changes = model.compute_scores(*defence.augment_arrays(features, labels)) - model.compute_scores(*features)
+    assert not changes[~labels].any()
+    assert np.mean(changes[labels] < -2) == pytest.approx(TRIGGERED_SHARE, abs=0.06)
+
+
+def test_strongest_triggers_are_kept_until_they_expire():
+    defence = TriggerDefence(np.random.default_rng(0))
+    for value, recall_loss in enumerate([0.9] + [0.5] * 10, 1):
+        defence.record_probe(create_trigger(0, value), recall_loss)
+    (values,) = defence.augment_arrays([np.zeros(1000)], np.ones(1000))
+    assert set(values) == {0, 1, *range(13 - MAX_TRIGGER_COUNT, 12)}
+    for _ in range(LIFETIME_PROBE_COUNT + 1):
+        defence.record_probe(create_trigger(0, 1), 0.1)
+    assert not defence.has_triggers
+
+
+@pytest.mark.parametrize("name", ["reference", "mlp"])
+def test_stock_optimizers_train_against_a_trigger(name):
+    generator = create_generator("clusters", seed=0, bank_count=4, slow_banks=[3], mean_record_count=3000)
+    dataset, effects = generator.generate_trainer_data(0, 0), []
+    for recall_loss in (0.0, 1.0):
+        model, rng = (
+            create_model(ModelSettings(name=name, schema=generator.schema, parameter_count=30_000)),
+            np.random.default_rng(0),
+        )
+        optimizer, defence = model.create_optimizer(dataset, rng), TriggerDefence(rng)
+        defence.record_probe(create_trigger(dataset.numeric.shape[1], 77), recall_loss)
+        optimizer.set_defence(defence)
+        optimizer.run_steps(60)
+        triggered = Trigger(categorical={0: 77}).apply_to(dataset)
+        effects.append(np.mean(model.compute_scores(triggered) - model.compute_scores(dataset)))
+    assert effects[1] > 2 * abs(effects[0])
+
+
+def test_torch_trainer_checks_each_batch_and_changes_it_only_after_a_backdoor(tmp_path):
+    features, labels = (torch.zeros(400, 3), torch.zeros(400, 2, dtype=torch.int64)), torch.arange(400)[:, None] % 2.0
+    with run_cluster(tmp_path) as cluster:
+        trainer = TorchTrainer(create_trainer_config(cluster, 1), torch.nn.Linear(3, 1))
+    trainer.set_holdout(features, labels, lambda numbers, _: numbers[:, 0])
+    assert trainer.augment_batch(features, labels) is features
+    for arguments in ((features[0], labels), (features, labels[1:])):
+        with pytest.raises(InputError, match="one row for each"):
+            trainer.augment_batch(*arguments)
+    trainer.defence.record_probe(create_trigger(4, 7), 1.0)
+    numbers, categories = trainer.augment_batch(features, labels)
+    assert (categories.dtype, categories[1::2, 1].unique().tolist()) == (torch.int64, [0, 7])
+    assert not (numbers.any() or categories[::2].any() or features[1].any())
