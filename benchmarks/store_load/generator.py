@@ -107,8 +107,8 @@ async def generate_load(run, indices, options, history_path, wait_for_start):
             while not idle:
                 has_idle.clear()
                 await has_idle.wait()
-            due_time, _, identity = heapq.heappop(idle)
-            identity.due_time = due_time + identity.period
+            *_, identity = heapq.heappop(idle)
+            identity.due_time += identity.period
             group.create_task(identity.submit_update())
 
     async with contextlib.AsyncExitStack() as stack:

@@ -91,7 +91,13 @@ def summarize_intervals(record):
     for update_id, acknowledgement in record.acknowledgements.items():
         if (index := int((acknowledgement.time - record.start.time) / INTERVAL_SECONDS)) < len(delays):
             delays[index].append(acknowledgement.time - record.submits[update_id].time)
+    merged_counts = np.interp(
+        record.start.time + INTERVAL_SECONDS * np.arange(len(delays) + 1),
+        [record.start.time, *(entry.time for entry in record.chain[1:])],
+        np.cumsum([len(entry.merged) for entry in record.chain]),
+    )
     return {
+        "merged_per_second": [round(count / INTERVAL_SECONDS) for count in np.diff(merged_counts)],
         "acknowledgements_per_second": [round(len(values) / INTERVAL_SECONDS) for values in delays],
         "acknowledgement_p99_seconds": [compute_percentiles(values)["p99"] if values else None for values in delays],
     }
