@@ -45,7 +45,7 @@ to 3, of the reference model, the MLP and the residual network. Seed 1 was used 
 
 | Figure | Honest reports | With 10 liars |
 |---|---|---|
-| Error of a change, mean and 95th percentile, points | 0.3 to 1.5; 0.7 to 3.5 | 0.4 to 1.4; 1.1 to 3.4 |
+| Error of a change, mean and 95th percentile, points | 0.4 to 1.5; 0.9 to 3.5 | 0.5 to 1.4; 1.5 to 3.4 |
 | Best version below the true best, points | 0 to 1.1, once 2.7 | 0 to 1.6, once 2.4 |
 | Alarm after a fall of 3 points | 29 and 55 s | 55 and 277 s |
 | Alarm after a backdoor got through (5 runs) | 41 to 64 s | 41 to 96 s |
@@ -55,6 +55,7 @@ That is too short to show under one false alarm a day. Under rule version 5, lia
 
 In the test bed (`attack.toml`, unfiltered, 300 s), `combination_trigger` took recall from 0.66 to 0.01 with no alarm.
 That run oscillates, with honest losses of 0.3 to 0.45, and the measured loss did not rise. The cause is not known.
+`numeric_trigger` raised the alarm 67 s after the attack began.
 
 On `attack.toml` with seeds 4 and 5, the time to target was 11.6 and 11.2 s, against 14.4 and 10.8 s without evaluation.
 Reports take 0.55 kbit/s per trainer. Trainer CPU per update rose from 59 to 71 ms, which misses the 10% target. These
