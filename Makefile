@@ -1,14 +1,13 @@
 PYTHON ?= python3
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(PATH)
 export OPENBLAS_NUM_THREADS := 1
-export OMP_NUM_THREADS := 1
 # The tests start hundreds of processes, each of which would otherwise compile the modules that it imports.
 unexport PYTHONDONTWRITEBYTECODE
 
 NATIVE_SOURCES := $(shell find src -name '*.[ch]')
 INSTALL := .venv/bin/python -m pip install --quiet --constraint requirements.lock
 # One extra worker uses the time in which the others wait. tests/conftest.py defines the groups.
-PYTEST := pytest --numprocesses $$(($$(nproc) + 1)) --maxprocesses 6 --dist loadgroup --no-loadscope-reorder
+PYTEST := OMP_NUM_THREADS=1 pytest --numprocesses $$(($$(nproc) + 1)) --maxprocesses 6 --dist loadgroup --no-loadscope-reorder
 
 .PHONY: install demo lint test-tools test test-minimum-versions lock
 
