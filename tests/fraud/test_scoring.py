@@ -89,7 +89,9 @@ def test_command_scorer_and_onnx_agree(tmp_path, format_version, schema_name):
     np.testing.assert_allclose(scorer.score_record(records[0]), expected[0], atol=1e-4)
     run_command("export-onnx", calibrated_path, onnx_path := tmp_path / "model.onnx")
     onnx.checker.check_model(onnx_path, full_check=True)
-    session = onnxruntime.InferenceSession(onnx_path)
+    options = onnxruntime.SessionOptions()
+    options.intra_op_num_threads = 1
+    session = onnxruntime.InferenceSession(onnx_path, options)
     outputs = session.run(["score", "probability"], scorer.encode_records(records))
     np.testing.assert_allclose(np.transpose(outputs), expected, atol=1e-4, rtol=1e-5)
     assert session.get_modelmeta().custom_metadata_map["version"] == "7"

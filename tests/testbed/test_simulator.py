@@ -125,7 +125,9 @@ def test_time_to_target_requires_the_target_to_hold():
 
 
 @pytest.mark.parametrize("data", ["clusters", "rules", "profiles", "journeys", "checkouts"])
-def test_slow_patterns_occur_only_at_slow_banks(data):
+def test_slow_patterns_occur_only_at_slow_banks(monkeypatch, data):
+    for name in ("TEST_ROW_COUNT", "RECALL_ROW_COUNT"):
+        monkeypatch.setattr(f"volary.testbed.simulator.workload.{name}", 20_000)
     settings = msgspec.structs.replace(SMALL_RUN, data=data)
     workload = create_workload(settings)
     for pattern in workload.slow_patterns:
