@@ -194,6 +194,8 @@ With `is_audited = true` the launcher also acts as these clients:
 | `fault` | `kind`, `target` (the node), `number` (shared by the nodes of one fault) |
 | `fault_end` | The same, `evidence`, `recovery_seconds`, `error` |
 | `model` | `reader`, `version`, `model_hash` of a trainer's parameters after a submit, or of a replica's snapshot |
+| `first_load` | `reader`, `version` |
+| `pin` | `version` |
 | `recomputation` | `version`, `hash` |
 | `export` | `replica`, `version`, and `model_hash` or `error` |
 | `audit` | `findings` |
@@ -298,6 +300,8 @@ The run had 862 faults and no violation.
 | `slow_trainers.toml` | Exactly K trainers with 15-minute periods, 50M parameters, a 2 Mbit/s bank | 8 minutes, 20 GB of memory |
 | `dropped_peer_connections.toml` | Every replica's connections are dropped, also with one replica down | 4 minutes |
 | `returning_banks.toml` | Two 2 Mbit/s banks return from a 200 s partition, one with an old disk | 11 minutes |
-| `returning_banks_congested.toml` | The same at a tenth of the rates | 13 minutes |
+| `returning_banks_congested.toml` | The same at a tenth of the rates. It fails `trainer_stalled` | 11 minutes |
+| `combined_faults.toml` | Rollbacks with lost disks and corrupt blobs | 5 minutes |
+| `full_size_faults.toml` | The same at 50M parameters | 14 minutes, separate machines |
 | `withholding_relays.toml` | All relays of a needed bank withhold, and its trainers then restart | 9 minutes, 20 GB of memory |
 | `soak.toml` | Trainer churn and abandoned uploads | 31 minutes, 8 cores |

@@ -66,3 +66,19 @@ python -m benchmarks.store_load run DIR --replica-count 3 --identity-count 3000 
 During the burst the store acknowledged 151 updates/s, 76% of its best 5 s. 0.5.0 did not collapse in this run, and
 reached 208. The step now takes over twice the CPU time, which explains part of the difference; the rest is not explained.
 10,000 reconnects were not measured: the load generator could not get enough CPU time.
+
+## Summary of the results
+
+One run of `volary testbed run scenarios/overload.toml` on a shared 32-core machine, with a 2M-parameter model and a
+median commit gap of 1.3 s, broke no promise.
+
+| Fault | Longest commit gap | Acknowledgement p99 in its first 5 s |
+|---|---|---|
+| 10% of the trainers send requests without a certificate, one-byte chunks or pipelined bodies, hold downloads, or flood | 1.9 s | 0.5 s |
+| One replica has slow connections, a 0.5 Mbit/s link or a tenth of its CPU time | 3.7 s | 5.9 s |
+| For comparison, the leader is cut off | 2.8 s | 4.1 s |
+| Four replicas have a tenth of their CPU time and the fifth is wiped, which is ready again in 29 s | 10.7 s | 8.6 s |
+
+In `benchmarks/store_load`, three replicas on one core accepted 151 of 600 offered updates a second, and were back to
+normal within 5 s of the overload's end. When 3,000 trainers reconnected to three replicas at once, acknowledgements
+stayed above 80% of their rate, and their delay was normal after 20 s.

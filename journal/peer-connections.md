@@ -57,7 +57,8 @@ that path was tested only against a local directory.
 
 ## Results of the connectivity scenarios
 
-Each row is `volary testbed run scenarios/NAME.toml` with etcd 3.5.30 on a busy 32-core machine, and had no violation.
+Each row is `volary testbed run scenarios/NAME.toml` with etcd 3.5.30 on a busy 32-core machine. The first three had
+no violation. The last ran for 720 s; at the scenario's 600 s it fails `trainer_stalled`, 20 to 32 versions behind.
 `python -m benchmarks.faults.catch_up DIR --link-mbps RATE` prints the catch-up times.
 
 | Scenario | Runs | Result |
