@@ -148,3 +148,11 @@ def test_table_split_keeps_every_row_and_holds_out_the_last_ones(tmp_path):
     assert max(rows.numeric[:, 0].max() for rows in workload.trainer_datasets) < workload.test.numeric[:, 0].min()
     holders = find_target_holders(workload.trainer_datasets, workload.slow_patterns[0], [])
     assert {holder // settings.trainers_per_bank for holder in holders} <= set(settings.get_slow_banks())
+
+
+def test_trainers_undo_a_trigger_backdoor_that_the_rule_lets_through():
+    fields = {"attack": "unseen_trigger", "rule": "unfiltered", "bank_count": 10, "slow_bank_share": 0.0}
+    plain, defended = (simulate(is_evaluating=is_evaluating, **fields) for is_evaluating in (False, True))
+    initial_recall = defended.average_metric("unseen_trigger_recall", "mid")
+    assert plain.average_metric("unseen_trigger_recall", "final") < initial_recall - 0.3
+    assert defended.average_metric("unseen_trigger_recall", "final") > initial_recall - 0.1

@@ -9,7 +9,7 @@ REJECTION_DESCRIPTIONS = {
     "payload_malformed": "its payload could not be decoded",
     "empty": "it changed no parameter",
     "zero_scale": "the aggregation rule scaled it to zero",
-    "opposed": "its trainer's updates point against those of the others",
+    "opposed": "its trainer's updates oppose those of the others, or keep pushing the model one way",
     "drifting": "its trainer keeps moving the model in a direction that the others do not share",
     "colluding": "it was too similar to other trainers' updates",
     "distant": "it was too far from the other updates",
