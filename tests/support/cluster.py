@@ -143,7 +143,7 @@ class Cluster(contextlib.AsyncExitStack):
     def create_update(self, trainer, sequence=1, base_version=0):
         rng = np.random.default_rng([*trainer.encode(), sequence])
         payload = encode_update(self.layout, rng.normal(0.01, 0.01, self.layout.size).astype(np.float32))
-        return UpdateHeader(trainer, sequence, base_version, compute_hash(payload)), payload
+        return UpdateHeader(trainer, sequence, base_version, compute_hash(payload), "", base_version), payload
 
     async def commit_versions(self, count=1):
         """Submit one update of each of the first K trainers, `count` times. Return the last VerifiedHead."""

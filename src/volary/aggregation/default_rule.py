@@ -34,6 +34,9 @@ class DefaultRule:
         flatten_spectra(batch.layout, change, inputs.seal.seed, batch.thread_count)
         learning_rate = compute_learning_rate(elapsed_rounds, ages)
         lookahead = compute_lookahead(change, inputs.seal.delta_byte_budget, round_share, elapsed_rounds)
+        # An average delays trainers without a lookahead until they oscillate, so a lower rate limits the noise instead.
+        lookahead *= inputs.lookahead_share
+        learning_rate *= (1 + inputs.lookahead_share) / 2
         average_step(inputs, change, learning_rate * round_share, lookahead)
         merge_model_state(inputs, votes, change)
         delta = encode_delta(batch.layout, change, inputs.seal.delta_byte_budget)

@@ -34,6 +34,8 @@ class RuleInput:
     """By trainer of the whole roster. A trainer without a declared count is absent."""
     parent_lookahead: float
     parent_delta: bytes
+    lookahead_share: float = 1.0
+    """The share of all but f updates that name a rebased version. Trainers of 0.5.0 do not, and use no lookahead."""
 
     @property
     def byzantine_count(self) -> int:

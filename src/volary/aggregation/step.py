@@ -121,7 +121,10 @@ def _apply_rule(inputs: StepInput, rule: Rule, entries: Sequence[BufferEntry], b
         delta = encode_rollback_delta(inputs.seal.version) if inputs.seal.rollback else b""
         return RuleOutput(delta, np.zeros(0), inputs.parent_record.rule_state)
     base_versions = np.array([entry.base_version for entry in entries], np.float64)
-    rebased_versions = np.array([inputs.rebased_versions.get(entry.update_id, 0) for entry in entries], np.float64)
+    rebased_versions = np.array(
+        [inputs.rebased_versions.get(entry.update_id, entry.base_version) for entry in entries], np.float64
+    )
+    rebased_count = int((rebased_versions >= base_versions).sum())
     rule_input = RuleInput(
         batch=batch,
         payloads=[inputs.payloads[entry.update_id] for entry in entries],
@@ -134,6 +137,7 @@ def _apply_rule(inputs: StepInput, rule: Rule, entries: Sequence[BufferEntry], b
         record_counts=inputs.roster.get_record_counts(),
         parent_lookahead=inputs.parent.lookahead or 0.0,
         parent_delta=_read_parent_delta(inputs),
+        lookahead_share=min(1.0, rebased_count / max(1, len(entries) - inputs.seal.max_byzantine_count)),
     )
     return rule.aggregate_updates(rule_input)
 
