@@ -125,6 +125,8 @@ async def test_transfer_moves_from_a_slow_replica_to_a_fast_one(tmp_path, monkey
     monkeypatch.setattr(failover, "STALL_TIMEOUT_SECONDS", 60)
     monkeypatch.setattr(failover, "MIN_HEDGE_DELAY_SECONDS", 0.5)
     monkeypatch.setattr(hedging, "TRIAL_SECONDS", 0.3)
+    # Both proxies lead to one replica. Another replica would hold none of the slow upload's bytes.
+    monkeypatch.setattr("volary.client.store_client.MIN_RESUMABLE_SIZE", 2**30)
     async with Cluster(tmp_path, tensors=LARGE_TENSORS) as cluster:
         slow, fast = await start_proxies(cluster, 2)
         client = await connect_in_order(cluster, [slow.url, fast.url])
