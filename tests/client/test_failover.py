@@ -72,3 +72,35 @@ async def test_stall_lengthens_later_timeouts_and_urgent_calls_avoid_the_replica
         await replicas.call_any(attempt, timeout=30, is_urgent=is_urgent)
         assert len(timeouts) == expected_attempt_count
     assert timeouts[2] > timeouts[0]
+
+
+async def test_call_passes_two_silent_replicas_without_a_stall_timeout(monkeypatch):
+    monkeypatch.setattr(hedging, "SILENCE_SECONDS", 0.02)
+    replicas = ReplicaSet(URLS)
+    *dead_endpoints, live = replicas.rank_endpoints()
+
+    async def attempt(url, stall_timeout):
+        if url != live.url:
+            hedging.current_meter.get().is_silent = lambda: True
+            await asyncio.Event().wait()
+        return await transfer_bytes(url, 2**18)
+
+    assert await replicas.call_any(attempt, timeout=30) == live.url
+    assert replicas.rank_endpoints()[0] is live
+    assert [(endpoint.has_stalled, endpoint.slowness_end) for endpoint in dead_endpoints] == [(True, 0)] * 2
+
+
+async def test_outage_of_the_clients_own_link_penalizes_no_replica(monkeypatch):
+    monkeypatch.setattr(hedging, "SILENCE_SECONDS", 0.02)
+    replicas, link_restored = ReplicaSet(URLS), asyncio.Event()
+    first, _, last = replicas.rank_endpoints()
+
+    async def attempt(url, stall_timeout):
+        hedging.current_meter.get().is_silent = lambda: not link_restored.is_set()
+        if url == last.url:
+            link_restored.set()
+        await link_restored.wait()
+        return await transfer_bytes(url, 2**18)
+
+    assert await replicas.call_any(attempt, timeout=30) == first.url
+    assert replicas.failure_count == 0

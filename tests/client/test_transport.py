@@ -1,11 +1,14 @@
 import asyncio
 import socket
+import ssl
 from concurrent.futures import ThreadPoolExecutor
 
 import psutil
+import pytest
 
 from tests.support.cluster import Cluster
-from volary.client.transport import Request, Transport
+from volary.client.hedging import TransferMeter, current_meter
+from volary.client.transport import Request, StallError, Transport
 from volary.identity.certificates import REPLICA_DNS_NAME
 from volary.identity.tls import create_client_context, create_server_context
 
@@ -32,3 +35,21 @@ def test_socket_is_closed_although_the_server_never_ends_the_tls_shutdown(tmp_pa
         connection, client_address = server.result()
         with connection:
             assert client_address not in [entry.laddr for entry in psutil.Process().net_connections()]
+
+
+@pytest.mark.parametrize("drops_packets", [False, True])
+async def test_only_a_host_that_drops_packets_is_silent(drops_packets):
+    """A server that delays the TLS handshake is not. A full accept queue drops SYN packets."""
+    transport, meter = Transport(ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), REPLICA_DNS_NAME), TransferMeter()
+    current_meter.set(meter)
+    with socket.create_server(("127.0.0.1", 0), backlog=0) as listener, socket.socket() as other_client:
+        if drops_packets:
+            other_client.connect(listener.getsockname())
+        url = f"https://127.0.0.1:{listener.getsockname()[1]}"
+        request = asyncio.create_task(transport.send_request(url, Request("GET", "/"), stall_timeout=0.4))
+        while not request.done():
+            was_silent = meter.is_silent()
+            await asyncio.sleep(0)
+    await transport.aclose()
+    assert isinstance(request.exception(), StallError)
+    assert was_silent == drops_packets

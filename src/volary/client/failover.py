@@ -204,8 +204,15 @@ class ReplicaSet:
     ) -> T:
         """Only a call that takes twice as long as the recent ones is hedged, so slow links and overload cause few."""
         delay = max(MIN_HEDGE_DELAY_SECONDS, 2 * self._call_duration.get_value())
-        finished = await run_hedged(call, endpoint, alternatives, delay)
-        if finished.target is not endpoint:
+        silent_urls = set[str]()
+
+        def record_silence(silent_endpoint: Endpoint) -> None:
+            silent_urls.add(silent_endpoint.url)
+            silent_endpoint.record_failure(has_stalled=True)
+            self.failure_count += 1
+
+        finished = await run_hedged(call, endpoint, alternatives, delay, record_silence)
+        if finished.target is not endpoint and endpoint.url not in silent_urls:
             endpoint.slowness_end = time.monotonic() + add_jitter(_MAX_PENALTY_SECONDS)
         result = finished.task.result()
         if not finished.meter.is_held:

@@ -1,4 +1,4 @@
-"""Tells a slow replica from a slow link of the client's own, by briefly running the same call at another replica.
+"""Tells a slow or dead replica from a slow link of the client, by briefly running the same call at another replica.
 
 On a shared bottleneck both transfers get similar rates, so the first one continues (journal/overload.md).
 """
@@ -7,7 +7,7 @@ import asyncio
 import contextvars
 import itertools
 import time
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import Callable, Coroutine, Iterator, Sequence
 from typing import Any, Generic, TypeVar
 
 from volary.concurrency import cancel_tasks
@@ -16,6 +16,11 @@ Target = TypeVar("Target")
 T = TypeVar("T")
 
 TRIAL_SECONDS = 1.5
+SILENCE_SECONDS = 0.3
+"""A call that gets no TCP acknowledgement for this long also starts at the next replica, as in RFC 8305.
+
+The kernel of an overloaded replica still acknowledges, so overload causes no such calls.
+"""
 _SAMPLE_COUNT = 4
 _MIN_SAMPLE_BYTES = 1024
 _IDLE_SAMPLE_WEIGHT = 0.2
@@ -31,6 +36,8 @@ class TransferMeter:
     def __init__(self) -> None:
         self.finished_size = 0
         self.get_current_size: Callable[[], int] = int
+        self.is_silent: Callable[[], bool] = bool
+        """Whether the server's host has acknowledged no packet of the current request."""
         self.is_held = False
         """The server may hold the current request, so its duration says nothing about the server."""
 
@@ -50,6 +57,9 @@ class Attempt(Generic[Target, T]):
         context.run(current_meter.set, self.meter)
         self.task = asyncio.create_task(call(target), context=context)
 
+    def has_response(self) -> bool:
+        return self.task.exception() is None if self.task.done() else not self.meter.is_silent()
+
     async def wait_until_overdue(self, seconds: float) -> None:
         """Return when the task is done or has transferred bytes for `seconds`."""
         interval, size = seconds / _SAMPLE_COUNT, self.meter.get_size()
@@ -61,11 +71,25 @@ class Attempt(Generic[Target, T]):
 
 
 async def run_hedged(
-    call: Callable[[Target], Coroutine[Any, Any, T]], target: Target, alternatives: Sequence[Target], delay: float
+    call: Callable[[Target], Coroutine[Any, Any, T]],
+    target: Target,
+    alternatives: Sequence[Target],
+    delay: float,
+    on_silence: Callable[[Target], None],
 ) -> Attempt[Target, T]:
-    """Return the finished attempt. While `call(target)` runs, try one of `alternatives` after each doubling `delay`."""
+    """Return the finished attempt. While `call(target)` runs, try one of `alternatives` after each doubling `delay`.
+
+    `on_silence` is called with each target that was still silent when a later one had responded.
+    """
     attempts = [Attempt(call, target)]
     try:
+        index = await _race_until_response(attempts, (Attempt(call, alternative) for alternative in alternatives))
+        for attempt in attempts[:index]:
+            if not attempt.task.done():
+                on_silence(attempt.target)
+        attempts.insert(0, attempts.pop(index))
+        await cancel_tasks(attempt.task for attempt in attempts[1:])
+        del attempts[1:]
         for alternative in itertools.cycle(alternatives):
             await attempts[0].wait_until_overdue(delay)
             if attempts[0].task.done():
@@ -81,6 +105,21 @@ async def run_hedged(
     except asyncio.CancelledError:
         await cancel_tasks(attempt.task for attempt in attempts)
         raise
+
+
+async def _race_until_response(attempts: list[Attempt[Target, T]], new_attempts: Iterator[Attempt[Target, T]]) -> int:
+    """Extend `attempts` while all are silent. Return the index of the first one with a response, or 0 if none has."""
+    while True:
+        for _ in range(_SAMPLE_COUNT):  # Counting samples gives a lagging event loop the iterations to connect.
+            await asyncio.wait([attempts[0].task], timeout=SILENCE_SECONDS / _SAMPLE_COUNT)
+            if attempts[0].task.done():
+                return 0
+            for index, attempt in enumerate(attempts):
+                if attempt.has_response():
+                    return index
+        if (new_attempt := next(new_attempts, None)) is None:
+            return 0
+        attempts.append(new_attempt)
 
 
 async def _run_trial(first: Attempt[Target, T], second: Attempt[Target, T]) -> bool:

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import errno
-import functools
 import socket
 import ssl
 import struct
@@ -20,7 +19,7 @@ from aiohttp.connector import Connection
 from aiohttp.http import HttpProcessingError
 from yarl import URL
 
-from volary.client.hedging import TransferMeter, current_meter
+from volary.client.hedging import SILENCE_SECONDS, TransferMeter, current_meter
 from volary.client.proxies import list_proxies
 from volary.identity.certificates import read_fingerprint
 from volary.protocol.encoding import Buffer
@@ -34,8 +33,8 @@ MIN_RESUMABLE_SIZE = 2**16
 
 _SAMPLES_PER_TIMEOUT = 4
 _KEEPALIVE_SECONDS = 70.0
-_TCP_INFO_BYTE_COUNTS = slice(120, 136)
-"""`tcpi_bytes_acked` and `tcpi_bytes_received` in Linux's `struct tcp_info`."""
+_TCP_INFO = struct.Struct("=24xI40xI48xQQ")
+"""`tcpi_unacked`, `tcpi_rtt`, `tcpi_bytes_acked` and `tcpi_bytes_received` in Linux's `struct tcp_info`."""
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
 _WRITE_SIZE = 2**18
 
@@ -71,6 +70,8 @@ class _Watchdog:
 
     def __init__(self, timeout: asyncio.Timeout, request: Request, stall_timeout: float) -> None:
         self.transport: asyncio.Transport | None = None
+        self.is_connected = False
+        """The TCP handshake has ended. `transport` is set only after the TLS handshake."""
         self.received_size = 0
         self.server_fingerprints = request.server_fingerprints
         self.is_resumable = request.body is not None and len(request.body) >= MIN_RESUMABLE_SIZE
@@ -80,11 +81,12 @@ class _Watchdog:
         self._progress: tuple[int, int] | None = None
         self._idle_sample_count = 0
         self._initial_byte_count = self._byte_count = 0
+        self._is_acknowledgement_due = False
         self._loop = asyncio.get_running_loop()
         self._timer = self._loop.call_later(self._interval, self._sample_progress)
 
     def attach_transport(self, transport: asyncio.Transport | None) -> None:
-        self.transport = transport
+        self.transport, self.is_connected = transport, True
         self._initial_byte_count = self._read_byte_count()
         if self._wait_seconds:
             self._timer.cancel()
@@ -92,6 +94,9 @@ class _Watchdog:
 
     def get_transferred_size(self) -> int:
         return max(self.received_size, self._read_byte_count() - self._initial_byte_count)
+
+    def is_silent(self) -> bool:
+        return not self.is_connected or (self.get_transferred_size() == 0 and self._is_acknowledgement_due)
 
     def cancel_timer(self) -> None:
         self._timer.cancel()
@@ -110,9 +115,12 @@ class _Watchdog:
 
     def _read_byte_count(self) -> int:
         if hasattr(socket, "TCP_INFO") and (connection := self._get_socket()) is not None:
-            with contextlib.suppress(OSError):
-                info: bytes = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_BYTE_COUNTS.stop)
-                self._byte_count = sum(memoryview(info[_TCP_INFO_BYTE_COUNTS]).cast("Q"))
+            with contextlib.suppress(OSError, struct.error):
+                info: bytes = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+                unacknowledged_count, round_trip_microseconds, *byte_counts = _TCP_INFO.unpack(info)
+                self._byte_count = sum(byte_counts)
+                is_round_trip_short = round_trip_microseconds / 1e6 < SILENCE_SECONDS / 2
+                self._is_acknowledgement_due = unacknowledged_count > 0 and is_round_trip_short
         return self._byte_count
 
     def _sample_progress(self) -> None:
@@ -137,7 +145,12 @@ class _AbortingProtocol(ResponseHandler):
 class _CheckingConnector(aiohttp.TCPConnector):
     def __init__(self, context: ssl.SSLContext) -> None:
         super().__init__(ssl=context, limit=0, keepalive_timeout=_KEEPALIVE_SECONDS)
-        self._factory = functools.partial(_AbortingProtocol, loop=self._loop)  # type: ignore[assignment]
+        self._factory = self._create_protocol  # type: ignore[assignment]
+
+    def _create_protocol(self) -> ResponseHandler:
+        """aiohttp calls it between the TCP handshake and the TLS handshake."""
+        _current_watchdog.get().is_connected = True
+        return _AbortingProtocol(self._loop)
 
     async def connect(self, *arguments: Any, **options: Any) -> Connection:
         connection = await super().connect(*arguments, **options)
@@ -236,12 +249,13 @@ class Transport:
                 token = _current_watchdog.set(watchdog)
                 meter = current_meter.get(TransferMeter())
                 meter.get_current_size, meter.is_held = watchdog.get_transferred_size, request.wait_seconds > 0
+                meter.is_silent = watchdog.is_silent
                 try:
                     return await self._exchange(proxy, url, request, watchdog)
                 finally:
                     if watchdog.transport is not None:
                         connected.set()
-                    meter.finished_size, meter.get_current_size = meter.get_size(), int
+                    meter.finished_size, meter.get_current_size, meter.is_silent = meter.get_size(), int, bool
                     watchdog.cancel_timer()
                     _current_watchdog.reset(token)
         except TimeoutError as error:
