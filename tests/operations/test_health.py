@@ -127,3 +127,23 @@ def test_expiring_certificate_is_named_until_its_member_presents_an_extended_one
         assert ("extend` for bank0/trainer" in run_volary("status admin.toml")) == is_expiring
         expiring = cluster.call(cluster.call(cluster.connect(OBSERVER_ID)).get_status()).expiring_certificates
         assert (expiring and (expiring.count, expiring.member_ids)) == ((1, ()) if is_expiring else None)
+
+
+async def test_later_exchanges_carry_only_new_contacts(monkeypatch):
+    clock, body_sizes = SimpleNamespace(now=0.0, monotonic=lambda: clock.now), []
+    monkeypatch.setattr("volary.store.contacts.time", clock)
+
+    async def fetch_resource(peer, path):
+        max_age = path.partition("max_age=")[2]
+        body_sizes.append(len(body := source.encode_contacts(float(max_age) if max_age else None)))
+        return body
+
+    source = Contacts(None)
+    reader = Contacts(SimpleNamespace(list_reachable_peers=lambda: ["source"], fetch_resource=fetch_resource))
+    for trainer_count in (100, 1):
+        for index in range(trainer_count):
+            source.record_trainer(f"north/{index}")
+        clock.now += 10
+        await reader.fetch_contacts()
+    assert [reader.get_trainer_ages()[f"north/{index}"] for index in (0, 99)] == [10, 20]
+    assert body_sizes[1] < body_sizes[0] / 10

@@ -18,6 +18,8 @@ from volary.store.peers import Peers
 
 EXCHANGE_INTERVAL = 3.0
 _MAX_EXCHANGE_AGE_SECONDS = 15.0
+_FULL_EXCHANGE_INTERVAL = 60.0
+"""In between, a peer sends only its own new contacts. Full exchanges take a fifth of a core at 10,000 trainers."""
 
 
 class _Handshake(NamedTuple):
@@ -36,13 +38,17 @@ class Contacts:
         self._peers = peers
         self._trainer_times: dict[str, float] = {}
         self._handshakes: dict[str, _Handshake] = {}
+        self._local_times: dict[str, float] = {}
+        """By member: its last handshake with, or request as a trainer to, this replica."""
         self._exchange_times: dict[str, float] = {}
+        self._full_exchange_times: dict[str, float] = {}
 
     def record_trainer(self, member_id: str) -> None:
-        self._trainer_times[member_id] = time.monotonic()
+        self._trainer_times[member_id] = self._local_times[member_id] = time.monotonic()
 
     def record_certificate(self, member_id: str, certificate: x509.Certificate) -> None:
-        self._handshakes[member_id] = _Handshake(time.monotonic(), certificate.not_valid_after_utc.timestamp())
+        self._local_times[member_id] = now = time.monotonic()
+        self._handshakes[member_id] = _Handshake(now, certificate.not_valid_after_utc.timestamp())
 
     def get_trainer_ages(self) -> dict[str, float]:
         now = time.monotonic()
@@ -57,10 +63,19 @@ class Contacts:
         min_time = time.monotonic() - _MAX_EXCHANGE_AGE_SECONDS
         return all(self._exchange_times.get(peer, -math.inf) > min_time for peer in self._peers.list_reachable_peers())
 
-    def encode_contacts(self) -> bytes:
-        now = time.monotonic()
-        handshakes = {key: (now - value.time, value.certificate_expiry_time) for key, value in self._handshakes.items()}
-        return encode_object(_SharedContacts(self.get_trainer_ages(), handshakes))
+    def encode_contacts(self, max_age: float | None = None) -> bytes:
+        """With `max_age`, include only the members that reached this replica within that many seconds."""
+        now, shared = time.monotonic(), _SharedContacts({}, {})
+        if max_age is None:
+            member_ids = self._trainer_times.keys() | self._handshakes.keys()
+        else:
+            member_ids = {key for key, contact_time in self._local_times.items() if now - contact_time <= max_age}
+        for member_id in member_ids:
+            if member_id in self._trainer_times:
+                shared.trainer_ages[member_id] = now - self._trainer_times[member_id]
+            if handshake := self._handshakes.get(member_id):
+                shared.handshakes[member_id] = (now - handshake.time, handshake.certificate_expiry_time)
+        return encode_object(shared)
 
     async def fetch_contacts(self) -> None:
         await asyncio.gather(*map(self._fetch_from_peer, self._peers.list_reachable_peers()))
@@ -68,10 +83,15 @@ class Contacts:
     async def _fetch_from_peer(self, peer: str) -> None:
         # Ages count back from the request's start. From its end, every exchange would make a contact more recent.
         start_time = time.monotonic()
+        is_full = start_time - self._full_exchange_times.get(peer, -math.inf) >= _FULL_EXCHANGE_INTERVAL
+        # The periods overlap by EXCHANGE_INTERVAL, which covers the request's delay.
+        query = "" if is_full else f"?max_age={start_time - self._exchange_times[peer] + EXCHANGE_INTERVAL:.3f}"
         with contextlib.suppress(UnavailableError, IntegrityError):
-            if body := await self._peers.fetch_resource(peer, "/v1/peer/contacts"):
+            if body := await self._peers.fetch_resource(peer, f"/v1/peer/contacts{query}"):
                 self._merge_contacts(decode_object(body, _SharedContacts), start_time)
                 self._exchange_times[peer] = start_time
+                if is_full:
+                    self._full_exchange_times[peer] = start_time
 
     def _merge_contacts(self, shared: _SharedContacts, start_time: float) -> None:
         for member_id, age in shared.trainer_ages.items():

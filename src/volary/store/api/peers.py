@@ -39,6 +39,10 @@ class _HistoryPath(msgspec.Struct):
     version_count: Count
 
 
+class _ContactsQuery(msgspec.Struct):
+    max_age: float | None = None
+
+
 class _KindPath(msgspec.Struct):
     kind: BlobKind
 
@@ -120,7 +124,7 @@ class PeerApi:
         return create_json_response(self.get_health())
 
     async def _get_contacts(self, request: web.Request, caller: Identity) -> web.Response:
-        return web.Response(body=self.contacts.encode_contacts())
+        return web.Response(body=self.contacts.encode_contacts(parse_fields(request.query, _ContactsQuery).max_age))
 
     async def _get_roster(self, request: web.Request, caller: Identity) -> web.Response:
         return web.Response(body=self.membership.data)
