@@ -7,7 +7,7 @@ blobs, so a damaged database is rebuilt, and queries raise UnavailableError unti
 import asyncio
 import functools
 import itertools
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
@@ -25,6 +25,20 @@ from volary.store.ledger.transactions import Ledger
 from volary.store.peers import Peers
 
 RECENT_VERSION_COUNT = 64
+_OUTCOME_TABLE_COUNT = 4
+"""Every trainer of a new version asks for its outcome, so scanning the record for each would take quadratic time."""
+
+
+def _create_outcome_table(version: int, record: VersionRecord) -> dict[str, Outcome]:
+    outcomes = [
+        Outcome(merged.update_id, UpdateState.MERGED, merged.trainer, version, merged.weight, scale=scale)
+        for merged, scale in zip(record.merged, record.scales or itertools.repeat(None), strict=False)
+    ]
+    outcomes += [
+        Outcome(rejected.update_id, UpdateState.REJECTED, rejected.trainer, version, None, rejected.reason)
+        for rejected in record.rejected
+    ]
+    return {outcome.update_id: outcome for outcome in outcomes}
 
 
 class ChainIndex:
@@ -36,6 +50,7 @@ class ChainIndex:
         self._database = IndexDatabase(path)
         self._catch_ups = Batcher(self._catch_up_once, concurrency=1, max_batch_size=2**31)
         self._recent: deque[tuple[Manifest, VersionRecord]] = deque(maxlen=RECENT_VERSION_COUNT)
+        self._outcome_tables: dict[int, dict[str, Outcome]] = {}
         self._write_in_progress: asyncio.Future[None] | None = None
         self._is_rebuilding = False
         self._hash = ""
@@ -69,20 +84,22 @@ class ChainIndex:
 
     def get_outcomes(self, update_ids: Iterable[str]) -> dict[str, Outcome]:
         """Return the outcomes by ID. Each record is read once."""
-        database, names, outcomes = self._get_database(), set(update_ids), {}
-        for version in {version for name in names for version in database.list_candidate_versions(name)}:
-            record = self._get_record(version)
-            for merged, scale in zip(record.merged, record.scales or itertools.repeat(None), strict=False):
-                if (name := merged.update_id) in names:
-                    outcomes[name] = Outcome(
-                        name, UpdateState.MERGED, merged.trainer, version, merged.weight, scale=scale
-                    )
-            for rejected in record.rejected:
-                if (name := rejected.update_id) in names:
-                    outcomes[name] = Outcome(
-                        name, UpdateState.REJECTED, rejected.trainer, version, None, rejected.reason
-                    )
+        database, ids_by_version = self._get_database(), defaultdict[int, list[str]](list)
+        for update_id in update_ids:
+            for version in database.list_candidate_versions(update_id):
+                ids_by_version[version].append(update_id)
+        outcomes: dict[str, Outcome] = {}
+        for version, names in ids_by_version.items():
+            table = self._get_outcome_table(version)
+            outcomes |= {name: table[name] for name in names if name in table}
         return outcomes
+
+    def _get_outcome_table(self, version: int) -> dict[str, Outcome]:
+        if (table := self._outcome_tables.get(version)) is None:
+            table = self._outcome_tables[version] = _create_outcome_table(version, self._get_record(version))
+            if len(self._outcome_tables) > _OUTCOME_TABLE_COUNT:
+                del self._outcome_tables[min(self._outcome_tables)]
+        return table
 
     def _get_record(self, version: int) -> VersionRecord:
         for manifest, record in reversed(self._recent):
@@ -121,6 +138,7 @@ class ChainIndex:
         if database.is_damaged:
             self._is_rebuilding, self._hash = True, ""
             self._recent.clear()
+            self._outcome_tables.clear()
             await self._run_write(database.recreate)
         if self._hash == head.hash:
             return requests
@@ -148,6 +166,7 @@ class ChainIndex:
         if database.get_hash(version + 1) is not None:
             await self._run_write(lambda: database.delete_versions(version + 1))
             self._recent.clear()
+            self._outcome_tables.clear()
         await self._run_write(lambda: self._write_page(page, needs_pack, is_first, is_last=True))
 
     def _write_page(self, page: Page, needs_pack: bool, is_first: bool, is_last: bool) -> None:

@@ -59,6 +59,8 @@ class WitnessChecker:
         self._chain = chain
         self._outcomes = outcomes
         self._verifier = verifier
+        self._roster_hash = ""
+        self._replica_fingerprints: set[str] = set()
 
     async def check_witness(self, witness: Witness) -> None:
         try:
@@ -72,9 +74,11 @@ class WitnessChecker:
 
     def _is_current_signer(self, signed: Signed) -> bool:
         """The key of a revoked replica must not be able to halt the store."""
-        fingerprint = read_fingerprint(signed.certificate)
-        replicas = self._ledger.view.roster.select_members(Role.REPLICA)
-        return any(fingerprint in member.fingerprints for member in replicas.values())
+        if (view := self._ledger.view).roster_hash != self._roster_hash:
+            replicas = view.roster.select_members(Role.REPLICA).values()
+            self._replica_fingerprints = {fingerprint for member in replicas for fingerprint in member.fingerprints}
+            self._roster_hash = view.roster_hash
+        return read_fingerprint(signed.certificate) in self._replica_fingerprints
 
     async def _check_head(self, head: Head) -> None:
         if self._is_accepted_loss(head.epoch) or self._chain.get_hash(head.version) == head.hash:
