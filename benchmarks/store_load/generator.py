@@ -21,6 +21,7 @@ from volary.testbed.checking.history import AckEvent, HistoryWriter, OutcomeEven
 from volary.trainer.sender import LARGE_UPDATE_SIZE
 
 CLIENT_TIMEOUT = 120
+CONNECT_CONCURRENCY = 12
 RESOLVED_STATES = (UpdateState.MERGED, UpdateState.REJECTED)
 
 
@@ -34,7 +35,8 @@ class Identity:
         self._sequence, self._update_id, self._version = 0, None, -1
 
     async def connect(self):
-        head = await self._client.poll_head()
+        """Open two connections, as a running trainer has: one for the long poll and one for transfers."""
+        head, _ = await asyncio.gather(self._client.poll_head(), self._client.poll_head())
         self._sequence, self._version = head.response.last_sequence, head.head.version
 
     async def drop_connections(self):
@@ -119,10 +121,11 @@ async def generate_load(run, indices, options, history_path, wait_for_start):
             identities.append(Identity(index, await stack.enter_async_context(client), payload, history, add_idle))
             add_idle(identities[-1])
             clients.append(client)
-        await map_concurrently(Identity.connect, identities, concurrency=1)
+        await map_concurrently(Identity.connect, identities, concurrency=CONNECT_CONCURRENCY)
         start_time = await asyncio.to_thread(wait_for_start)
-        await map_concurrently(Identity.connect, identities, concurrency=4)
+        await map_concurrently(Identity.connect, identities, concurrency=CONNECT_CONCURRENCY)
         gc.freeze()
+        gc.set_threshold(100_000)
         async with asyncio.TaskGroup() as group:
             loops = [group.create_task(identity.follow_head()) for identity in identities]
             if get_max_payload_size(run.layout) >= LARGE_UPDATE_SIZE:
