@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import ssl
+import threading
 import tracemalloc
 
 import numpy as np
@@ -142,3 +143,28 @@ async def test_members_share_the_download_rate_equally(tmp_path, monkeypatch, ma
             assert any(b"rate_limited" in body for body in await asyncio.gather(*tasks))
         else:
             assert not all(task.done() for task in tasks)
+
+
+@on_uvloop
+async def test_replica_serves_during_a_handshake_and_after_its_connection_is_aborted(tmp_path, monkeypatch):
+    step_started, step_released, run_step = threading.Event(), threading.Event(), ssl.SSLObject.do_handshake
+
+    def block_step(ssl_object):
+        if threading.current_thread() is not threading.main_thread():
+            step_started.set()
+            step_released.wait(60)
+        run_step(ssl_object)
+
+    async with Cluster(tmp_path) as cluster:
+        connection = await open_connection(cluster, OBSERVER_ID)
+        await exchange(connection, STATUS_REQUEST)
+        with monkeypatch.context() as patch:
+            patch.setattr(ssl.SSLObject, "do_handshake", block_step)
+            patch.setattr(connections, "AUTHENTICATION_TIMEOUT", 1.0)
+            handshake = asyncio.create_task(open_connection(cluster, AGGREGATOR_ID))
+            await wait_until(step_started.is_set, timeout=20)
+            assert b"replicas" in await exchange(connection, STATUS_REQUEST)
+            with pytest.raises(ConnectionError):
+                await handshake
+        step_released.set()
+        assert b"replicas" in await exchange(await open_connection(cluster, OBSERVER_ID), STATUS_REQUEST)

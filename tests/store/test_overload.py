@@ -116,3 +116,15 @@ async def test_slow_saves_lower_the_limit_and_shed_uploads_until_the_queue_drain
     await asyncio.gather(*tasks)
     limiter.check_capacity()
     assert limiter.limit < initial_limit
+
+
+async def test_second_request_of_an_account_follows_the_first_requests_of_others():
+    queue, served = FairQueue(1e9, quantum=1), []
+    for key in "abca":
+        await queue.run_metered(key, asyncio.sleep(0))
+    queue.charge_account("earlier", QUANTA_PER_ITERATION)
+    for key in "abc":
+        queue.enqueue_step(key, functools.partial(served.append, key))
+    while len(served) < 3:
+        await asyncio.sleep(0)
+    assert served == ["b", "c", "a"]

@@ -40,6 +40,8 @@ def run_replica(config_path: ConfigArgument) -> None:
     async def serve_forever() -> None:
         async with serve_store(config):
             gc.freeze()
+            # At the default of 700, requests reach the oldest generation, and collections take 15% of a busy core.
+            gc.set_threshold(10_000, 5, 5)
             await asyncio.Event().wait()
 
     run_until_signal(serve_forever)

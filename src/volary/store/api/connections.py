@@ -12,11 +12,13 @@ import socket
 import ssl
 import time
 from collections.abc import AsyncIterator, Callable
+from concurrent.futures import ThreadPoolExecutor
 
 from volary.concurrency import cancel_tasks
 from volary.identity.certificates import Identity
 from volary.protocol.roster import Role
 from volary.store.api.fair_queue import FairQueue, measure_step_seconds
+from volary.store.api.handshakes import InterceptedSslObject
 from volary.store.api.listener import accept_connections
 from volary.store.api.metered_socket import MAX_READ_SIZE, MIN_READ_SIZE, MeteredSocket
 from volary.store.ledger.membership import Membership
@@ -34,6 +36,8 @@ _QUANTUM_SECONDS = 0.005
 """Enough for a handshake or a submit."""
 _ANONYMOUS_CPU_SHARE = 0.1
 _MEMBER_HANDSHAKE_CPU_SHARE = 0.5
+_HANDSHAKE_THREAD_COUNT = 2
+_HANDSHAKES_PER_ITERATION = 12
 _HANDSHAKE_BURST_SECONDS = 2.5
 """A handshake is charged one quantum when it starts, so this allows 50 in progress. A member's is refunded."""
 _MAX_HANDSHAKE_CPU_SECONDS = 3 * _QUANTUM_SECONDS
@@ -53,9 +57,13 @@ class Connections:
 
     def __init__(self, context: ssl.SSLContext, membership: Membership, upload_bytes_per_second: float) -> None:
         self.context = context
+        context.sslobject_class = InterceptedSslObject
+        self.handshake_executor = ThreadPoolExecutor(_HANDSHAKE_THREAD_COUNT, "handshake")
         self.upload_bytes_per_second = upload_bytes_per_second
         self.member_queue = FairQueue(1.0, _QUANTUM_SECONDS)
-        self.anonymous_queue = FairQueue(_ANONYMOUS_CPU_SHARE, _QUANTUM_SECONDS, _HANDSHAKE_BURST_SECONDS)
+        self.anonymous_queue = FairQueue(
+            _ANONYMOUS_CPU_SHARE, _QUANTUM_SECONDS, _HANDSHAKE_BURST_SECONDS, _HANDSHAKES_PER_ITERATION
+        )
         self.handshakes: set[asyncio.Task[None]] = set()
         self._by_address: dict[str, list[Connection]] = {}
         self._by_member: dict[str, list[Connection]] = {}
@@ -72,6 +80,7 @@ class Connections:
             for connection in self._list_connections():
                 connection.abort()
             await cancel_tasks(self.handshakes)
+            await asyncio.to_thread(self.handshake_executor.shutdown)
 
     def _close_revoked_connections(self, membership: Membership) -> None:
         for connection in self._list_connections():
@@ -110,7 +119,9 @@ class Connection(asyncio.Protocol):
     """The protocol between the TLS layer and aiohttp. `request.transport.get_protocol()` returns it."""
 
     def __init__(self, connections: Connections, create_handler: Callable[[], asyncio.Protocol]) -> None:
-        self.socket = MeteredSocket(self._handle_open, self._enqueue_read, self._handle_close)
+        self.socket = MeteredSocket(
+            self._handle_open, self._enqueue_read, self._handle_close, connections.handshake_executor
+        )
         self.account = ""
         self.caller: Identity | None = None
         self.fingerprint = ""

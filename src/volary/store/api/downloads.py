@@ -17,13 +17,16 @@ GUARANTEED_DOWNLOAD_COUNT = 2
 """Each download holds its blob in memory. From MAX_DOWNLOAD_COUNT in progress, a member may have only this many."""
 
 _SLICE_SIZE = 64 * 1024
+_BURST_SECONDS = 0.05
+_SLICES_PER_ITERATION = 32
+"""With `_BURST_SECONDS`, it sustains the default rate while a busy event loop takes up to 50 ms per iteration."""
 
 
 class DownloadPacer:
     """Members alternate slice by slice, however many downloads each has. One that waits for its link uses no rate."""
 
     def __init__(self, bytes_per_second: float) -> None:
-        self._queue = FairQueue(bytes_per_second, _SLICE_SIZE)
+        self._queue = FairQueue(bytes_per_second, _SLICE_SIZE, _BURST_SECONDS, _SLICES_PER_ITERATION)
         self._counts: Counter[str] = Counter()
         self._unsent_sizes: Counter[str] = Counter()
         self._total_count = 0

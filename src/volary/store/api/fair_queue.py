@@ -1,11 +1,10 @@
 """Round-robin sharing of one resource, such as CPU time or bandwidth, among accounts.
 
-Invariant: a queue starts about QUANTA_PER_ITERATION of work per iteration of the event loop. Commits, replication and
+Invariant: a queue starts about `iteration_quanta` of work per iteration of the event loop. Commits, replication and
 etcd calls pass through no queue, so their delay does not depend on the number of clients (journal/overload.md).
 """
 
 import asyncio
-import contextlib
 import heapq
 import itertools
 import time
@@ -43,11 +42,18 @@ def measure_step_seconds(start_thread_time: float) -> float:
 class FairQueue:
     """Each account gets `quantum` per round, and all together `cost_per_second` at most.
 
-    Within a round, accounts have a fixed order. If they alternated step by step, all requests of a burst would finish
-    together, after their clients' timeouts.
+    Within a round, an account keeps its position until `run_metered` ends, and then goes last. If accounts alternated
+    step by step, all requests of a burst would finish after their timeouts. In a fixed order, the last ones would.
     """
 
-    def __init__(self, cost_per_second: float, quantum: float, burst_seconds: float = 0.02) -> None:
+    def __init__(
+        self,
+        cost_per_second: float,
+        quantum: float,
+        burst_seconds: float = 0.02,
+        iteration_quanta: int = QUANTA_PER_ITERATION,
+    ) -> None:
+        self._iteration_quanta = iteration_quanta
         self._quantum = quantum
         self._cost_per_second = cost_per_second
         self._burst_seconds = burst_seconds
@@ -63,17 +69,28 @@ class FairQueue:
     def enqueue_step(self, key: str, step: Callable[[], None], is_urgent: bool = False) -> None:
         """`step` calls `charge_account` itself. With `is_urgent` it precedes the other steps of its account.
 
-        It runs before this call returns if nothing is queued and the rate allows it.
+        It runs before this call returns if the account's share and the rate allow it.
         """
+        if self._admit_step(key):
+            step()
+            return
+        account = self._get_account(key)
+        if not account.steps:
+            self._add_to_backlog(account)
+        (account.steps.appendleft if is_urgent else account.steps.append)(step)
+
+    def _admit_step(self, key: str) -> bool:
+        """Return whether a step of `key` may run now, because no queued step belongs to an earlier round."""
         if self._dispatch_handle is None:
             self._dispatch_handle = asyncio.get_running_loop().call_soon(self._dispatch_steps)
         account = self._get_account(key)
-        if not account.steps:
-            account.usage = max(account.usage, self._round - 1)  # An idle account precedes the backlogged ones.
-            self._add_to_backlog(account)
-        (account.steps.appendleft if is_urgent else account.steps.append)(step)
-        if len(self._backlog) == len(account.steps) == 1 and self._has_capacity():
-            self._pop_step()()
+        if account.steps:
+            return False
+        account.usage = max(account.usage, self._round - 1)  # An idle account precedes the backlogged ones.
+        if not self._has_capacity() or (self._backlog and int(account.usage) > self._backlog[0][0]):
+            return False
+        self._round = max(self._round, int(account.usage))
+        return True
 
     def charge_account(self, key: str, cost: float) -> None:
         """A negative `cost` is a refund."""
@@ -101,10 +118,11 @@ class FairQueue:
         It must hold no lock that a background task needs, since it may wait behind the other steps of `key`.
         """
         error: BaseException | None = None
-        with contextlib.closing(awaitable.__await__()) as coroutine:
+        coroutine = awaitable.__await__()
+        try:
             while True:
                 try:
-                    if error is None:
+                    if error is None and not self._admit_step(key):
                         yield from self.acquire_share(key)
                 except asyncio.CancelledError as cancellation:
                     error = cancellation
@@ -121,6 +139,9 @@ class FairQueue:
                     yield awaited
                 except (Exception, asyncio.CancelledError) as thrown:
                     error = thrown
+        finally:
+            self._get_account(key).number = next(self._account_numbers)
+            coroutine.close()
 
     def _get_account(self, key: str) -> _Account:
         if key not in self._accounts:
@@ -133,11 +154,11 @@ class FairQueue:
         heapq.heappush(self._backlog, (int(account.usage), account.number, account))
 
     def _has_capacity(self) -> bool:
-        return self._iteration_usage < QUANTA_PER_ITERATION and time.monotonic() >= self._next_time
+        return self._iteration_usage < self._iteration_quanta and time.monotonic() >= self._next_time
 
     def _dispatch_steps(self) -> None:
         loop = asyncio.get_running_loop()
-        self._iteration_usage = max(0.0, self._iteration_usage - QUANTA_PER_ITERATION)
+        self._iteration_usage = max(0.0, self._iteration_usage - self._iteration_quanta)
         try:
             for _ in range(_MAX_STEPS_PER_ITERATION):
                 if not (self._backlog and self._has_capacity()):
