@@ -215,6 +215,14 @@ def test_negligible_updates_erase_no_penalty_and_good_scores_shorten_no_suspensi
     assert compute_trusts(histories, SUSPENSION_ROUNDS) == 1
 
 
+def test_f_opposed_updates_and_an_unusual_one_do_not_mask_each_other():
+    chain, rng = StepChain(LAYOUT, name_trainers(40), 10), np.random.default_rng(0)
+    direction = rng.standard_normal(LAYOUT.size)
+    factors = [-0.7] * 10 + [0.1] * 4 + [0.7] * 26
+    chain.commit_updates({i: factor * direction + rng.standard_normal(LAYOUT.size) for i, factor in enumerate(factors)})
+    assert chain.get_reasons() == dict.fromkeys(range(10), "opposed")
+
+
 def test_at_most_f_updates_are_rejected():
     trusts = np.array([0.0] * 6 + [1.0] * 10)
     weights, reasons = compute_weights(trusts, np.ones(16), byzantine_count=4)

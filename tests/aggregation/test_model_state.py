@@ -40,3 +40,9 @@ def test_stale_state_converges_without_overshoot():
         chain.commit_updates({0: update}, {0: 2})
         values.append(chain.model[0])
     assert 0.9 < values[-1] == max(values) <= 1
+
+
+def test_extreme_values_do_not_add_weight_to_the_largest_honest_one():
+    chain, updates = StepChain(LAYOUT, name_trainers(8), 2, "unfiltered"), np.ones((8, LAYOUT.size))
+    updates[:, IS_STATE] = np.array([1, 1, 1, 1, 1, 5, 100, 100])[:, None]
+    np.testing.assert_allclose(chain.commit_updates(dict(enumerate(updates)))[IS_STATE], 2, rtol=0.05)

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from volary.aggregation.arithmetic import compute_trimmed_mean
+from volary.aggregation.arithmetic import compute_trimmed_mean, compute_weighted_quantile
 from volary.aggregation.kernels import Table
 from volary.aggregation.similarity import Comparison
 
@@ -12,7 +12,7 @@ MIN_DEVIATION = 0.25
 """Over the banks in the buffer. Few banks give a poor estimate, and each has a large effect on the model."""
 EXPECTED_AGREEMENT_SHARE = 0.5
 TOLERATED_ALIGNMENT_FACTOR = 2.0
-MIN_CONSENSUS = 1.5
+MIN_CONSENSUS = 2.0
 """The typical agreement, in deviations, from which opposition counts. One deviation higher it counts in full."""
 
 
@@ -32,7 +32,9 @@ def score_opposition(comparison: Comparison, votes: Table, record_weights: Table
     """
     pair_votes = comparison.is_other_bank * (votes * record_weights)[comparison.voters]
     agreements = compute_trimmed_mean(comparison.cosines, pair_votes, TRIMMED_SHARE)
-    typical, deviation = _summarize_values(agreements, votes, comparison.bank_count)
+    # Only the upper half gives the deviation, or f opposed updates would widen it and mask each other.
+    typical, upper = (compute_weighted_quantile(agreements, votes, share) for share in (0.5, 1 - TRIMMED_SHARE))
+    deviation = max(upper - typical, MIN_DEVIATION / comparison.bank_count)
     consensus = min(max(typical / deviation - MIN_CONSENSUS, 0.0), 1.0)
     return consensus * (EXPECTED_AGREEMENT_SHARE * typical - agreements) / deviation
 
@@ -42,12 +44,8 @@ def score_alignment(comparison: Comparison, votes: Table) -> Table:
 
     An honest loss levels off along the model's movement, while a negated one steepens.
     """
-    typical, deviation = _summarize_values(comparison.delta_cosines, votes, comparison.bank_count)
-    return (comparison.delta_cosines - TOLERATED_ALIGNMENT_FACTOR * max(typical, 0.0)) / deviation
-
-
-def _summarize_values(values: Table, votes: Table, bank_count: int) -> tuple[float, float]:
-    """Return the typical value and the typical absolute deviation from it."""
-    typical = float(compute_trimmed_mean(values, votes, TRIMMED_SHARE))
-    deviation = float(compute_trimmed_mean(np.abs(values - typical), votes, TRIMMED_SHARE))
-    return typical, max(deviation, MIN_DEVIATION / bank_count)
+    cosines = comparison.delta_cosines
+    typical = float(compute_trimmed_mean(cosines, votes, TRIMMED_SHARE))
+    spread = float(compute_trimmed_mean(np.abs(cosines - typical), votes, TRIMMED_SHARE))
+    deviation = max(spread, MIN_DEVIATION / comparison.bank_count)
+    return (cosines - TOLERATED_ALIGNMENT_FACTOR * max(typical, 0.0)) / deviation

@@ -18,7 +18,7 @@ STALENESS_FACTOR = 3
 def merge_model_state(inputs: RuleInput, votes: Table, change: FloatArray) -> None:
     """Overwrite those tensors of `change` with the weighted mean.
 
-    The f lowest and the f highest values of each coordinate are clipped to the next one, which an honest value bounds.
+    The f lowest and the f highest values of each coordinate are omitted, so honest values bound the result.
     """
     layout, byzantine_count = inputs.batch.layout, inputs.byzantine_count
     if not layout.is_state.any():
@@ -27,6 +27,5 @@ def merge_model_state(inputs: RuleInput, votes: Table, change: FloatArray) -> No
         change[layout.slices[index]] = 0
     for coordinates, values in gather_coordinates(inputs.batch, layout.is_state, byzantine_count):
         values /= 1 + STALENESS_FACTOR * inputs.staleness[:, None]
-        ordered = np.sort(values, axis=0)
-        clipped = np.clip(values, ordered[byzantine_count], ordered[-1 - byzantine_count])
-        change[coordinates] = compute_weighted_mean(clipped.T, votes)
+        rows = np.argsort(values, axis=0, kind="stable")[byzantine_count : len(values) - byzantine_count]
+        change[coordinates] = compute_weighted_mean(np.take_along_axis(values, rows, axis=0).T, votes[rows].T)
