@@ -7,7 +7,7 @@ unexport PYTHONDONTWRITEBYTECODE
 NATIVE_SOURCES := $(shell find src -name '*.[ch]')
 INSTALL := .venv/bin/python -m pip install --quiet --constraint requirements.lock
 # One extra worker uses the time in which the others wait. tests/conftest.py defines the groups.
-PYTEST := OMP_NUM_THREADS=1 pytest --numprocesses $$(($$(nproc) + 1)) --maxprocesses 6 --dist loadgroup --no-loadscope-reorder
+PYTEST := OMP_NUM_THREADS=1 pytest --numprocesses $$(($$(env -u OMP_NUM_THREADS nproc) + 1)) --maxprocesses 6 --dist loadgroup --no-loadscope-reorder
 
 .PHONY: install demo lint test-tools test test-minimum-versions lock
 
