@@ -1,12 +1,13 @@
 """Which errors end a call, without a network."""
 
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 
 from volary.client import failover, hedging
 from volary.client.failover import ReplicaSet
-from volary.client.transport import StallError
+from volary.client.transport import HandshakeRefusedError, StallError
 from volary.protocol.errors import IntegrityError, Reason, RefusalError
 
 URLS = [f"https://127.0.0.1:{port}" for port in (1, 2, 3)]
@@ -104,3 +105,20 @@ async def test_outage_of_the_clients_own_link_penalizes_no_replica(monkeypatch):
 
     assert await replicas.call_any(attempt, timeout=30) == first.url
     assert replicas.failure_count == 0
+
+
+@pytest.mark.parametrize(
+    ("refusal_count", "is_urgent", "expected_delay_count"), [(1, False, 0), (2, False, 1), (2, True, 0)]
+)
+async def test_calls_that_are_not_urgent_wait_when_most_replicas_refuse_handshakes(
+    monkeypatch, refusal_count, is_urgent, expected_delay_count
+):
+    errors, delays = [HandshakeRefusedError("closed")] * refusal_count, []
+    monkeypatch.setattr(failover, "SYSTEM_RANDOM", SimpleNamespace(uniform=lambda low, high: delays.append(high) or 0))
+
+    async def attempt(url, stall_timeout):
+        if errors:
+            raise errors.pop()
+
+    await ReplicaSet(URLS).call_any(attempt, timeout=30, is_urgent=is_urgent)
+    assert len(delays) == expected_delay_count

@@ -12,6 +12,7 @@ import pytest
 import uvloop
 
 from tests.support.cluster import AGGREGATOR_ID, OBSERVER_ID, Cluster, wait_until
+from volary.client.transport import HandshakeRefusedError, Request, Transport
 from volary.concurrency import cancel_tasks
 from volary.identity.certificates import REPLICA_DNS_NAME
 from volary.identity.roster import parse_url
@@ -122,8 +123,8 @@ async def test_only_handshakes_of_non_members_use_up_the_anonymous_share(tmp_pat
         for member_id in [OBSERVER_ID] * 3 + [None]:
             await exchange(await open_connection(cluster, member_id), STATUS_REQUEST)
             await asyncio.sleep(0.1)
-        with pytest.raises(TimeoutError):
-            await asyncio.wait_for(open_connection(cluster, None), 0.5)
+        with pytest.raises(ConnectionError):
+            await open_connection(cluster, None)
 
 
 @pytest.mark.parametrize("max_download_count", [4, 256])
@@ -168,3 +169,13 @@ async def test_replica_serves_during_a_handshake_and_after_its_connection_is_abo
                 await handshake
         step_released.set()
         assert b"replicas" in await exchange(await open_connection(cluster, OBSERVER_ID), STATUS_REQUEST)
+
+
+@on_uvloop
+async def test_client_learns_that_its_handshake_was_queued_for_too_long(tmp_path, monkeypatch):
+    async with Cluster(tmp_path) as cluster:
+        monkeypatch.setattr(connections.Connection, "_process_read", lambda connection: None)
+        transport = Transport(create_client_context(cluster.consortium.credentials[OBSERVER_ID]), REPLICA_DNS_NAME)
+        async with contextlib.aclosing(transport):
+            with pytest.raises(HandshakeRefusedError):
+                await transport.send_request(cluster.urls[0], Request("GET", "/v1/status"), stall_timeout=5)

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
 from volary.client.hedging import run_hedged
-from volary.client.transport import MIN_RESUMABLE_SIZE, STALL_TIMEOUT_SECONDS, StallError
+from volary.client.transport import MIN_RESUMABLE_SIZE, STALL_TIMEOUT_SECONDS, HandshakeRefusedError, StallError
 from volary.concurrency import cancel_tasks
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError, VolaryError
 from volary.retry import SYSTEM_RANDOM, Backoff, add_jitter, is_transient
@@ -23,6 +23,8 @@ _DURATION_HALF_LIFE_SECONDS = 120.0
 _RESPONSE_TIME_MARGIN = 2.5
 _INITIAL_BUSY_DELAY_SECONDS = 0.2
 _MAX_PENALTY_SECONDS = 600.0
+_RECONNECT_SPREAD_SECONDS = 20.0
+"""When most replicas refuse handshakes, calls that are not urgent wait up to this long, so that submits go first."""
 _STALL_TIMEOUT_GROWTH = 1.5
 _MAX_STALL_TIMEOUT_SECONDS = 20.0
 _RACE_DELAY_SECONDS = 0.5
@@ -111,7 +113,7 @@ class ReplicaSet:
         once every replica was tried and `get_progress()` has not risen for `timeout` seconds.
         With `is_urgent`, a failed replica goes last until another call has found that it works again.
         """
-        backoff, progress = Backoff(timeout), get_progress()
+        backoff, progress, may_wait = Backoff(timeout), get_progress(), not is_urgent
 
         async def call_endpoint(endpoint: Endpoint) -> T:
             busy_backoff = Backoff(timeout, _INITIAL_BUSY_DELAY_SECONDS, self.get_stall_timeout())
@@ -141,6 +143,10 @@ class ReplicaSet:
                     errors[endpoint.url] = error
                     if _is_busy(error):
                         break
+                    refusal_count = sum(isinstance(other, HandshakeRefusedError) for other in errors.values())
+                    if may_wait and 2 * refusal_count > len(endpoints):
+                        may_wait = False
+                        await asyncio.sleep(SYSTEM_RANDOM.uniform(0, min(timeout, _RECONNECT_SPREAD_SECONDS)))
                     if isinstance(error, RefusalError) and not (
                         is_transient(error) or error.reason in _REPLICA_SPECIFIC_REASONS
                     ):

@@ -43,6 +43,10 @@ class StallError(UnavailableError):
     """No byte was acknowledged or received within the stall timeout."""
 
 
+class HandshakeRefusedError(UnavailableError):
+    """The server closed the connection during the TLS handshake, as a replica does when too many are queued."""
+
+
 @dataclass(slots=True)
 class Request:
     method: str
@@ -267,6 +271,8 @@ class Transport:
         except (aiohttp.ClientError, HttpProcessingError, OSError) as error:
             if isinstance(error, aiohttp.ClientConnectorError) and error.errno == errno.ECONNREFUSED:
                 raise UnavailableError("connection refused") from error
+            if isinstance(error, aiohttp.ClientConnectorError) and isinstance(error.os_error, ConnectionResetError):
+                raise HandshakeRefusedError("the server closed the connection during the TLS handshake") from error
             raise UnavailableError(f"{type(error).__name__}: {error}") from error
 
     async def _exchange(self, proxy: URL | None, url: str, request: Request, watchdog: _Watchdog) -> bytes:

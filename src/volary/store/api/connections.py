@@ -30,6 +30,8 @@ MAX_ANONYMOUS_CONNECTIONS = 1024
 MAX_UNADMITTED_BYTES = 16 * 1024
 """Bounds a request's headers, and the requests that are pipelined behind it."""
 AUTHENTICATION_TIMEOUT = 10.0
+HANDSHAKE_QUEUE_TIMEOUT = 0.5
+"""The connection is then closed, which tells its client that the replica is busy and not paused."""
 UNADMITTED_TIMEOUT = 2.0
 
 _QUANTUM_SECONDS = 0.005
@@ -183,6 +185,8 @@ class Connection(asyncio.Protocol):
 
     def _enqueue_read(self) -> None:
         """A started handshake waits for no other, and the newest starts first, before its client times out."""
+        if not self.socket.has_tls:
+            self._set_deadline(HANDSHAKE_QUEUE_TIMEOUT)
         if self._is_prepaid():
             self._process_read()
         else:
@@ -204,6 +208,7 @@ class Connection(asyncio.Protocol):
             if not self._is_prepaid():
                 self.queue.charge_account(self.account, cost)
         else:
+            self._set_deadline(AUTHENTICATION_TIMEOUT)
             self.queue.charge_account(self.account, _QUANTUM_SECONDS)
             handshake = asyncio.create_task(self._run_handshake())
             self._connections.handshakes.add(handshake)
