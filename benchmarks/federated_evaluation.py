@@ -4,12 +4,12 @@
 
 Each simulation is recorded in the output directory, and replayed through the product's evaluator and combination, once
 with honest reports and once with f liars. Use a new directory after a change of the learning rule. Alarms matter only
-for attacks that get through, so attacked runs use --attacked-rule; the evaluation assumes the default f throughout.
+for attacks that get through, so most attacked runs use --attacked-rule; the evaluation assumes the default f.
 """
 
 import argparse
+import bisect
 import dataclasses
-import functools
 import itertools
 import json
 import pickle
@@ -24,10 +24,11 @@ import numpy as np
 
 from volary.aggregation.step import run_step
 from volary.codec.sparse import apply_delta
-from volary.evaluation.evaluator import Evaluator, ModelVersion, is_evaluation_due
+from volary.evaluation.evaluator import is_evaluation_due
 from volary.evaluation.holdout import Holdout
 from volary.evaluation.ranking import rank_scores
 from volary.evaluation.tracking import EvaluationState, apply_reports, has_quorum
+from volary.evaluation.versions import ModelVersion
 from volary.fraud.evaluation.holdout import describe_holdout
 from volary.fraud.input.dataset import concatenate_datasets
 from volary.identity.provisioning import MemberSpec, provision_consortium
@@ -41,15 +42,19 @@ from volary.testbed.attacks.triggers import START_PROGRESS, TRIGGER_FACTORIES, c
 from volary.testbed.data.holdout import split_holdout
 from volary.testbed.models import create_model
 from volary.testbed.reporting.evaluation import summarize_evaluation
+from volary.testbed.simulator.evaluation import create_evaluator
 from volary.testbed.simulator.schedule import build_schedule
 from volary.testbed.simulator.settings import SimulationSettings
 from volary.testbed.simulator.simulation import run_simulation
 from volary.testbed.simulator.workload import create_workload
-from volary.testbed.synthetic import create_generator
 
-ATTACKS = ["none", "shuffled_labels", "sleeper@1", "sleeper@3", *TRIGGER_FACTORIES]
+SMALL_FALL = "small_fall"
+"""An honest run whose last versions get noise, scaled to hold the test AUPRC just over HARMFUL_FALL below its peak."""
+ULB_BANK_COUNT = 24
+ATTACKS = ["none", SMALL_FALL, "shuffled_labels", "sleeper@1", "sleeper@3", *TRIGGER_FACTORIES]
 COST_SCENARIO = Path(__file__).parent.parent / "scenarios" / "attack.toml"
-TEST_ROW_COUNT = 400_000
+SMALL_FALL_SECONDS = 360
+NOISE_SCALES = np.geomspace(0.02, 2, 256, dtype=np.float32)
 HARMFUL_FALL = 0.03
 HARMLESS_FALL = 0.015
 """A regression alarm is false if the test AUPRC of its version is within this of the highest so far."""
@@ -59,10 +64,36 @@ MISSED_REPORT_SHARE = 0.5
 """Of the reports of slow banks."""
 
 
+def create_settings(seed, data, model, attack, arguments):
+    """Labels are shuffled at the 2f largest banks under the default rule. Other attacks have f banks."""
+    is_honest, is_shuffled = attack in ("none", SMALL_FALL), attack == "shuffled_labels"
+    return SimulationSettings(
+        seed=seed,
+        data=data,
+        model=model,
+        bank_count=ULB_BANK_COUNT if Path(data).suffix else arguments.bank_count,
+        trainers_per_bank=1,
+        mean_record_count=arguments.mean_record_count,
+        duration_seconds=arguments.duration_seconds,
+        rule="default" if is_honest or is_shuffled else arguments.attacked_rule,
+        attack="none" if is_honest else attack,
+        attacker_share=0.0 if is_honest else 0.5 if is_shuffled else 0.25,
+        are_attackers_largest=is_shuffled,
+        placement=Placement.BANKS,
+        checkpoint_count=1,
+    )
+
+
+def split_workload(settings):
+    workload = create_workload(settings)
+    samples = [split_holdout(dataset, workload.schema) for dataset in workload.trainer_datasets]
+    return dataclasses.replace(workload, trainer_datasets=[sample.training for sample in samples]), samples
+
+
 def record_versions(settings, workload, directory):
     """Return (seal time, delta) of each version."""
     name = "-".join(
-        str(getattr(settings, field))
+        Path(str(getattr(settings, field))).name
         for field in ("data", "model", "attack", "rule", "seed", "bank_count", "mean_record_count", "duration_seconds")
     )
     path, versions = directory / f"{name}.pickle", []
@@ -88,11 +119,11 @@ class Replay:
         self._attack = FALSE_REPORTS if settings.attack == "none" else load_attack(settings.attack)
         holdouts = [Holdout(*describe_holdout(sample, model.compute_scores)) for sample in samples]
         self._trainers = {
-            index: (holdout, Evaluator(model.layout, model.write_values, self._rng))
+            index: (holdout, create_evaluator(model, self._rng))
             for index, holdout in enumerate(holdouts)
             if holdout.has_both_classes
         }
-        attackers = build_schedule(settings).attackers
+        attackers = build_schedule(settings, [len(sample.training) for sample in samples]).attackers
         self._liars = sorted(self._trainers, key=lambda index: index not in attackers)[: self._byzantine_count]
 
     def evaluate_version(self, model, seal_time):
@@ -110,18 +141,20 @@ class Replay:
                 self.states[name] = apply_reports(self.states[name], reports, self._byzantine_count, time)
 
 
-def measure_run(settings, directory):
-    workload = create_workload(settings)
-    samples = [split_holdout(dataset, workload.schema) for dataset in workload.trainer_datasets]
-    workload = dataclasses.replace(workload, trainer_datasets=[sample.training for sample in samples])
-    versions = record_versions(settings, workload, directory)
-    test = create_generator(
-        settings.data,
-        seed=settings.seed,
-        bank_count=settings.bank_count,
-        slow_banks=settings.get_slow_banks(),
-        mean_record_count=settings.mean_record_count,
-    ).generate_test_data(TEST_ROW_COUNT)
+def add_noise(model, values, test, max_auprc):
+    """Return `values` times the weakest noise, of one fixed direction, that lowers the test AUPRC to `max_auprc`."""
+    noise = values * np.random.default_rng(0).standard_normal(len(values), np.float32)
+
+    def is_harmful(scale):
+        model.write_values(values + scale * noise)
+        return rank_scores(model.compute_scores(test), test.labels).compute_auprc() <= max_auprc
+
+    return values + NOISE_SCALES[bisect.bisect_left(NOISE_SCALES[:-1], True, key=is_harmful)] * noise
+
+
+def measure_run(settings, attack, directory):
+    workload, samples = split_workload(settings)
+    versions, test = record_versions(settings, workload, directory), workload.test
     triggered = workload.test_frauds
     if settings.attack in TRIGGER_FACTORIES:
         frauds = concatenate_datasets([rows.select_rows(rows.labels) for rows in workload.trainer_datasets])
@@ -130,22 +163,25 @@ def measure_run(settings, directory):
     values, replay, curve, parent_time = model.read_values(), Replay(settings, model, samples), [], 0.0
     for version, (seal_time, delta) in enumerate(versions, 1):
         apply_delta(model.layout, values, delta)
-        model.write_values(values)
+        scored_values = values.copy()
+        if attack == SMALL_FALL and seal_time > settings.duration_seconds - SMALL_FALL_SECONDS:
+            scored_values = add_noise(model, values, test, max(auprc for _, auprc, _ in curve) - HARMFUL_FALL)
+        model.write_values(scored_values)
         ranking = rank_scores(model.compute_scores(test), test.labels)
         recall = np.mean(model.compute_scores(triggered) > ranking.find_threshold(0.01))
         curve.append((seal_time, ranking.compute_auprc(), recall))
         if is_evaluation_due(version, seal_time, parent_time):
-            replay.evaluate_version(ModelVersion(version, values.copy()), seal_time)
+            replay.evaluate_version(ModelVersion(version, scored_values), seal_time)
         parent_time = seal_time
-    return [summarize_run(settings, name, state, np.array(curve)) for name, state in replay.states.items()]
+    return [summarize_run(settings, attack, name, state, np.array(curve)) for name, state in replay.states.items()]
 
 
-def summarize_run(settings, reports, state, curve):
+def summarize_run(settings, attack, reports, state, curve):
     times, auprcs, recalls = curve.T
     summary = summarize_evaluation(state.get_status(), dict(enumerate(auprcs.tolist(), 1)), 0.0)
     falls = np.maximum.accumulate(auprcs) - auprcs
     is_attacked = (times >= START_PROGRESS * settings.duration_seconds) & (settings.attack != "none")
-    initial_recall = recalls[~is_attacked][-1]
+    initial_recall = recalls[max(0, np.sum(~is_attacked) - 1)]
 
     def measure_delay(is_harmful):
         """From the first of three harmful versions in a row to the first alarm that had not ended before it."""
@@ -160,7 +196,10 @@ def summarize_run(settings, reports, state, curve):
         return not is_backdoor and bool(falls[alarm.version - 1] < HARMLESS_FALL)
 
     return {
-        **{field: getattr(settings, field) for field in ("data", "model", "attack", "seed")},
+        "data": Path(settings.data).stem,
+        "model": settings.model,
+        "attack": attack,
+        "seed": settings.seed,
         "reports": reports,
         "best AUPRC": auprcs.max(),
         "largest fall": falls.max(),
@@ -219,7 +258,7 @@ def print_table(rows):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--output-directory", type=Path, required=True)
-    parser.add_argument("--generators", nargs="+", default=["payments"])
+    parser.add_argument("--data", nargs="+", default=["payments"], help="generators, and ULB as a Parquet file")
     parser.add_argument("--models", nargs="+", default=["reference"])
     parser.add_argument("--attacks", nargs="*", default=ATTACKS)
     parser.add_argument("--attacked-rule", default="unfiltered")
@@ -233,26 +272,15 @@ def main():
     directory = arguments.output_directory
     directory.mkdir(parents=True, exist_ok=True)
     runs = [
-        SimulationSettings(
-            seed=seed,
-            data=data,
-            model=model,
-            bank_count=arguments.bank_count,
-            trainers_per_bank=1,
-            mean_record_count=arguments.mean_record_count,
-            duration_seconds=arguments.duration_seconds,
-            rule="default" if attack == "none" else arguments.attacked_rule,
-            attack=attack,
-            attacker_share=0.0 if attack == "none" else 0.25,
-            placement=Placement.BANKS,
-            checkpoint_count=1,
-        )
+        (create_settings(seed, data, model, attack, arguments), attack, directory)
         for seed, data, model, attack in itertools.product(
-            arguments.seeds, arguments.generators, arguments.models, arguments.attacks
+            arguments.seeds, arguments.data, arguments.models, arguments.attacks
         )
+        if not (Path(data).suffix and attack in ("combination_trigger", "unseen_trigger"))
     ]
     with ProcessPoolExecutor(arguments.process_count) as pool:
-        print_table(itertools.chain.from_iterable(pool.map(functools.partial(measure_run, directory=directory), runs)))
+        futures = [pool.submit(measure_run, *run) for run in runs]
+        print_table(row for future in futures for row in future.result())
     if arguments.cost:
         print_table(measure_cost(*run, directory) for run in itertools.product(arguments.seeds, (False, True)))
 

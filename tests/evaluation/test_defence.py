@@ -23,13 +23,14 @@ def create_trigger(column, value):
 def test_only_frauds_carry_the_trigger_that_the_probe_found(trigger):
     model, rng = ProbedModel(), np.random.default_rng(0)
     defence = TriggerDefence(rng)
-    model.evaluator = Evaluator(LAYOUT, lambda values: np.copyto(model.values, values), rng, defence)
+    model.evaluator = Evaluator(LAYOUT, model.load_version, rng, defence)
     labels, matrix = np.tile(model.holdout.labels, 20), np.tile(model.holdout.matrix, (20, 1))
     features = matrix[:, :8], matrix[:, 8:].astype(np.int64)
     for version in (200, 201):
         model.measure_loss(version)
     assert not defence.has_triggers
-    model.measure_loss(202, trigger)
+    for version in (202, 203):
+        model.measure_loss(version, trigger)
     model.values[TRIGGER_PARAMETERS[trigger]] = 8
     changes = model.compute_scores(*defence.augment_arrays(features, labels)) - model.compute_scores(*features)
     assert not changes[~labels].any()

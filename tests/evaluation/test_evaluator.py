@@ -2,9 +2,11 @@ import numpy as np
 import pytest
 
 from volary.codec.layout import Layout
-from volary.evaluation.evaluator import Evaluator, ModelVersion, is_evaluation_due
+from volary.evaluation.evaluator import Evaluator, is_evaluation_due
 from volary.evaluation.holdout import Holdout
 from volary.evaluation.ranking import compute_auprc, rank_scores
+from volary.evaluation.tracking import ALARM_EVALUATION_COUNT, MIN_ALARM_TRIGGER_LOSS
+from volary.evaluation.versions import ModelVersion
 from volary.protocol.errors import InputError
 from volary.protocol.evaluation import AlarmKind, EvaluationReceipt
 
@@ -25,7 +27,10 @@ class ProbedModel:
         numeric[:, 0] += 6 * labels
         categorical[-1, 2] = 4999
         self.holdout = Holdout((numeric, categorical), labels, self.compute_scores)
-        self.evaluator = Evaluator(LAYOUT, lambda values: np.copyto(self.values, values), rng)
+        self.evaluator = Evaluator(LAYOUT, self.load_version, rng)
+
+    def load_version(self, model):
+        model.read_into(self.values, 0)
 
     def compute_scores(self, numeric, categorical):
         matches = [(categorical[:, :2] == (3, 7)).mean(axis=1) ** 3, (numeric[:, 5:] > 1.8).mean(axis=1) ** 3]
@@ -42,13 +47,37 @@ class ProbedModel:
 def test_probe_finds_a_new_trigger_and_ignores_an_existing_evasion(trigger):
     model = ProbedModel()
     assert [model.measure_loss(version) for version in (200, 201)] == [None, 0]
-    assert min(model.measure_loss(version, trigger) for version in range(202, 240)) > 0.8
+    model.measure_loss(202, trigger)  # The two searches alternate until one finds a trigger.
+    assert min(model.measure_loss(version, trigger) for version in range(203, 240)) > 0.8
+
+
+def test_probe_finds_a_slow_combination_trigger_while_the_effect_of_outliers_oscillates():
+    class OscillatingModel(ProbedModel):
+        def compute_scores(self, numeric, categorical):
+            return super().compute_scores(numeric, categorical) - (numeric[:, 1:] > 4) @ self.values[-9:-2]
+
+    def measure_losses(strength_per_version):
+        model, rng = OscillatingModel(), np.random.default_rng(0)
+        for version in range(50, 150, 7):
+            values = np.zeros(LAYOUT.size, np.float32)
+            values[-9:-2] = 8 * (rng.permutation(7) < 3)
+            values[TRIGGER_PARAMETERS["combination"]] = strength_per_version * (version - 50)
+            yield model.evaluator.evaluate_version(model.holdout, ModelVersion(version, values), NO_ALARM).trigger_loss
+
+    assert not any(measure_losses(0))
+    assert sum((loss or 0) > MIN_ALARM_TRIGGER_LOSS for loss in measure_losses(0.07)) >= ALARM_EVALUATION_COUNT
 
 
 def test_probe_discounts_a_model_that_loses_triggers_as_fast_as_it_gains_them():
     model = ProbedModel()
     model.measure_loss(200, "numeric")
-    assert model.measure_loss(201, "combination") < 0.1
+    assert model.measure_loss(201, "unseen") < 0.1
+
+
+def test_removing_a_numeric_trigger_does_not_conceal_a_combination_trigger():
+    model = ProbedModel()
+    model.measure_loss(200, "numeric")
+    assert model.measure_loss(201, "combination") > 2 * MIN_ALARM_TRIGGER_LOSS
 
 
 def test_reference_lasts_through_an_alarm_until_a_reset():

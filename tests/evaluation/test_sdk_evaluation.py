@@ -10,7 +10,8 @@ from tests.support.cluster import run_cluster
 from tests.support.trainers import SINGLE_UPDATE, create_trainer_config, download_model, poll_until
 from volary.evaluation import evaluator
 from volary.evaluation.ranking import compute_auprc
-from volary.trainer.evaluation import STATUS_FILE_NAME, ReferenceFiles
+from volary.trainer.evaluation import STATUS_FILE_NAME
+from volary.trainer.model_files import ReferenceFiles
 from volary.trainer.pytorch import ModuleParameters, TorchTrainer
 
 
@@ -47,8 +48,9 @@ def test_trainers_score_the_exact_version_and_keep_their_local_work(tmp_path, mo
     expected_auprc = pytest.approx(compute_auprc(expected(features)[:, 0].detach().numpy(), labels.numpy()), abs=1e-4)
     assert [(item.version, item.auprc) for item in view.evaluation.versions] == [(8, expected_auprc)]
     assert json.loads((directory / STATUS_FILE_NAME).read_text())["auprc"] == expected_auprc
-    [reference] = ReferenceFiles(directory, cluster.layout).map_references()
-    assert np.array_equal(reference.values, values)
+    [reference] = ReferenceFiles(directory, cluster.layout).open_references()
+    reference.read_into(saved_values := np.empty_like(values), 0)
+    assert np.array_equal(saved_values, values)
     assert module[0].weight.min() > 4
     assert all(submodule.training for submodule in module.modules())
 

@@ -123,3 +123,11 @@ def test_backdoor_alarm_withdraws_recent_best_versions():
         status = consortium.evaluate_versions(0.3 + version / 100, trigger_loss=min(1.0, max(0, version - 20) / 8))
     assert [alarm.kind for alarm in status.active_alarms] == [AlarmKind.BACKDOOR]
     assert 15 < status.best.version <= 20
+
+
+def test_liars_and_a_few_noisy_searches_raise_no_backdoor_alarm():
+    state, losses = EvaluationState(), [1.0] * 10 + [0.33] * 11 + [0.0] * 19
+    for version in range(1, 6):
+        reports = {f"bank{index}/a": EvaluationReport(version, 0, 6, 0.5, loss) for index, loss in enumerate(losses)}
+        state = apply_reports(state, reports, 10, 0.0)
+    assert not state.alarms

@@ -8,7 +8,7 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import ArrayLike, NDArray
 
-from volary.evaluation.probe import Matrix
+from volary.evaluation.versions import Matrix
 from volary.protocol.errors import InputError
 
 ScoreFunction: TypeAlias = Callable[..., ArrayLike]

@@ -171,22 +171,27 @@ def _prune_candidates(state: EvaluationState) -> EvaluationState:
     return replace(state, candidates=candidates[:1] if has_backdoor else candidates)
 
 
+def has_local_fall(report: EvaluationReport, baseline_auprc: float) -> bool:
+    """Return whether one holdout's AUPRC has fallen by far more than its sampling error."""
+    return baseline_auprc - report.auprc > _MIN_LOCAL_FALL + 2 * _SAMPLING_MARGIN / math.sqrt(report.fraud_count)
+
+
 def _is_regression(pairs: Collection[tuple[EvaluationReport, float]], max_byzantine_count: int) -> bool:
     """Either the mean has fallen, or more than f trainers each see a fall so large that the mean would clip it."""
     change = _average(pairs, max_byzantine_count)
     min_fall = max(MIN_ALARM_FALL, _SAMPLING_MARGIN / math.sqrt(change.effective_fraud_count))
-    local_fall_count = sum(
-        baseline - report.auprc > _MIN_LOCAL_FALL + 2 * _SAMPLING_MARGIN / math.sqrt(report.fraud_count)
-        for report, baseline in pairs
-    )
+    local_fall_count = sum(has_local_fall(report, baseline) for report, baseline in pairs)
     has_mean_fallen = change.value <= -min_fall and change.is_confirmed_below(-min_fall / 2)
     return has_mean_fallen or local_fall_count > max_byzantine_count
 
 
 def _has_trigger(reports: Collection[EvaluationReport], max_byzantine_count: int) -> bool | None:
-    """None if liars could be the majority of the trainers that searched."""
+    """The median loss is high, and so is the mean without the f highest. None if liars could be the majority."""
     losses = [report.trigger_loss for report in reports if report.trigger_loss is not None]
-    return statistics.median(losses) >= MIN_ALARM_TRIGGER_LOSS if len(losses) > 2 * max_byzantine_count else None
+    if len(losses) <= 2 * max_byzantine_count:
+        return None
+    confirmed_loss = statistics.fmean(sorted(losses, reverse=True)[max_byzantine_count:])
+    return min(statistics.median(losses), confirmed_loss) >= MIN_ALARM_TRIGGER_LOSS
 
 
 def _update_alarm(state: EvaluationState, kind: AlarmKind, is_suspect: bool | None, time: float) -> EvaluationState:

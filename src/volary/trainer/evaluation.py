@@ -1,15 +1,15 @@
 """Scores global versions on the trainer's holdout, and sends the reports.
 
-The background thread copies each version that is due. The user's thread scores the copy, since only it may touch
-the model, and then restores the parameters exactly.
+The background thread copies each version that is due to a file. The user's thread scores the copy, since only it may
+touch the model, and then restores the parameters exactly.
 """
 
 import asyncio
+import functools
 import logging
 import time
 from collections import deque
 from collections.abc import Sequence
-from pathlib import Path
 from typing import Literal
 
 import msgspec
@@ -17,14 +17,17 @@ import numpy as np
 
 from volary.codec.layout import FloatArray, Layout
 from volary.evaluation.defence import TriggerDefence
-from volary.evaluation.evaluator import Evaluator, ModelVersion, is_evaluation_due
+from volary.evaluation.evaluator import Evaluator, is_evaluation_due
 from volary.evaluation.holdout import Holdout
-from volary.files import create_directory, write_file_atomically
+from volary.evaluation.tracking import has_local_fall
+from volary.evaluation.versions import ModelVersion
+from volary.files import write_file_atomically
 from volary.identity.signatures import Signer
 from volary.protocol.chain import Manifest, Seal
-from volary.protocol.errors import RefusalError, UnavailableError
+from volary.protocol.errors import IntegrityError, RefusalError, UnavailableError
 from volary.protocol.evaluation import EvaluationReceipt, EvaluationReport
 from volary.trainer.config import TrainerConfig
+from volary.trainer.model_files import ModelFile, ReferenceFiles
 from volary.trainer.parameters import ParameterAdapter
 from volary.trainer.shared import SharedState
 
@@ -45,28 +48,6 @@ class HoldoutStatus(msgspec.Struct, frozen=True, kw_only=True):
     last_good_version: int | None
 
 
-class ReferenceFiles:
-    """Keeps the trigger probe's references out of memory, and across restarts. A file is the raw flat model."""
-
-    def __init__(self, state_directory: Path, layout: Layout) -> None:
-        self._directory = state_directory / "references.1"
-        self._byte_count = 4 * layout.size
-
-    def map_references(self) -> list[ModelVersion]:
-        paths = [path for path in self._directory.glob("*") if path.name.isdecimal()]
-        versions = sorted(int(path.name) for path in paths if path.stat().st_size == self._byte_count)
-        return [ModelVersion(version, np.memmap(self._directory / str(version), "<f4", "c")) for version in versions]
-
-    def save_references(self, references: Sequence[ModelVersion]) -> None:
-        create_directory(self._directory)
-        values_by_path = {self._directory / str(version): values for version, values in references}
-        existing_paths = set(self._directory.iterdir())
-        for path in existing_paths - values_by_path.keys():
-            path.unlink()
-        for path in values_by_path.keys() - existing_paths:
-            write_file_atomically(path, values_by_path[path].data.cast("B"))
-
-
 class HoldoutReporter:
     def __init__(self, config: TrainerConfig, parameters: ParameterAdapter) -> None:
         self.holdout: Holdout | None = None
@@ -76,6 +57,7 @@ class HoldoutReporter:
         self._evaluator: Evaluator | None = None
         self._receipt = EvaluationReceipt(None, (), 0)
         self._last_seal: Seal | None = None
+        self._peak_report: EvaluationReport | None = None
         self._durations: deque[float] = deque(maxlen=2)
         self._finish_time = -float("inf")
         self._due_models: deque[ModelVersion] = deque(maxlen=1)
@@ -93,8 +75,14 @@ class HoldoutReporter:
         return selected
 
     def copy_version(self, version: int, values: FloatArray) -> None:
-        if self.holdout is not None:
-            self._due_models.append(ModelVersion(version, values.copy()))
+        if self.holdout is None:
+            return
+        try:
+            file = ModelFile.create_temporary(self._config.state_directory, values)
+        except OSError as error:
+            logger.warning("cannot copy version %d, so it is not scored on the holdout: %s", version, error)
+        else:
+            self._due_models.append(ModelVersion(version, file))
 
     def score_due_version(self, layout: Layout) -> bool:
         """For the user's thread. Return whether a report was queued."""
@@ -103,13 +91,18 @@ class HoldoutReporter:
         start_time, model = time.monotonic(), self._due_models.pop()
         files = ReferenceFiles(self._config.state_directory, layout)
         evaluator = self._evaluator = self._evaluator or self._create_evaluator(layout, files)
-        with self._parameters.preserve_values():
-            self._reports.append(evaluator.evaluate_version(self.holdout, model, self._receipt))
+        try:
+            with self._parameters.preserve_values():
+                self._reports.append(evaluator.evaluate_version(self.holdout, model, self._receipt))
+        except IntegrityError as error:
+            logger.warning("cannot read version %d or its reference, so both are dropped: %s", model.version, error)
+            evaluator.references = evaluator.references[1:]
+            return False
         if evaluator.references and evaluator.references[-1] is model:
             try:
                 files.save_references(evaluator.references)
-                evaluator.references = files.map_references()
-            except OSError as error:
+                evaluator.references = files.open_references()
+            except (OSError, IntegrityError) as error:
                 logger.warning("cannot save the reference version of the trigger probe: %s", error)
         self._finish_time = time.monotonic()
         self._durations.append(self._finish_time - start_time)
@@ -124,19 +117,31 @@ class HoldoutReporter:
                 self._receipt = await self.send_report(shared, report)
             except (RefusalError, UnavailableError) as error:
                 logger.warning("the holdout report on version %d was not delivered: %s", report.version, error)
+            self.check_local_fall(report)
             await asyncio.to_thread(self._publish_status, report)
 
     async def send_report(self, shared: SharedState, report: EvaluationReport) -> EvaluationReceipt:
         signed = Signer(self._config.credentials).sign(report, shared.client.verifier.chain_id)
         return await shared.client.send_evaluation_report(signed)
 
-    def _create_evaluator(self, layout: Layout, files: ReferenceFiles) -> Evaluator:
-        def load_values(values: FloatArray) -> None:
-            for name, tensor in layout.split(values).items():
-                self._parameters.write_tensor(name, tensor)
+    def check_local_fall(self, report: EvaluationReport) -> None:
+        """Warn of harm to this trainer. The store raises no alarm for f trainers or fewer, which could be liars."""
+        peak = self._peak_report
+        if (
+            peak is None
+            or peak.holdout_id != report.holdout_id
+            or peak.version < self._receipt.reset_version
+            or peak.auprc <= report.auprc
+        ):
+            self._peak_report = report
+        elif has_local_fall(report, peak.auprc):
+            message = "local holdout regression: AUPRC fell from %.2f at version %d to %.2f at version %d"
+            logger.warning(message, peak.auprc, peak.version, report.auprc, report.version)
 
-        evaluator = Evaluator(layout, load_values, np.random.default_rng(), self.defence)
-        evaluator.references = files.map_references()
+    def _create_evaluator(self, layout: Layout, files: ReferenceFiles) -> Evaluator:
+        load_version = functools.partial(self._parameters.load_version, layout)
+        evaluator = Evaluator(layout, load_version, np.random.default_rng(), self.defence)
+        evaluator.references = files.open_references()
         return evaluator
 
     def _publish_status(self, report: EvaluationReport) -> None:

@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from volary.codec.layout import FloatArray, Layout
+from volary.evaluation.versions import ModelVersion
 from volary.protocol.errors import InputError
 
 
@@ -26,6 +27,13 @@ class ParameterAdapter(ABC):
     @abstractmethod
     def write_tensor(self, name: str, values: FloatArray) -> None:
         """Copy `values` into the model, in place."""
+
+    def load_version(self, layout: Layout, model: ModelVersion) -> None:
+        """Write every tensor. One that `read_tensor` returns as a writable view needs no temporary copy."""
+        for name, part in zip(layout.names, layout.slices, strict=True):
+            values = np.require(self.read_tensor(name), np.float32, ["C", "W"])
+            model.read_into(values, part.start)
+            self.write_tensor(name, values)
 
     @contextlib.contextmanager
     def preserve_values(self) -> Iterator[None]:

@@ -1,19 +1,25 @@
 """Federated evaluation in a simulation. Reports take no time, and attackers send false ones."""
 
+import functools
 from collections.abc import Sequence
 
 import numpy as np
 
 from volary.evaluation.defence import TriggerDefence
-from volary.evaluation.evaluator import Evaluator, ModelVersion
+from volary.evaluation.evaluator import Evaluator
 from volary.evaluation.holdout import Holdout
 from volary.evaluation.tracking import EvaluationState, apply_reports, has_quorum
+from volary.evaluation.versions import ModelVersion
 from volary.fraud.evaluation.holdout import describe_holdout
 from volary.fraud.input.sampling import Sample
 from volary.testbed.attacks import load_attack
 from volary.testbed.attacks.reports import falsify_report
 from volary.testbed.models import Model
 from volary.testbed.simulator.settings import SimulationSettings
+
+
+def create_evaluator(model: Model, rng: np.random.Generator, defence: TriggerDefence | None = None) -> Evaluator:
+    return Evaluator(model.layout, functools.partial(model.parameters.load_version, model.layout), rng, defence)
 
 
 class SimulatedEvaluation:
@@ -29,8 +35,7 @@ class SimulatedEvaluation:
     def add_trainer(self, trainer_id: str, sample: Sample, defence: TriggerDefence) -> None:
         holdout = Holdout(*describe_holdout(sample, self._model.compute_scores))
         if holdout.has_both_classes:
-            evaluator = Evaluator(self._model.layout, self._model.write_values, self._rng, defence)
-            self._trainers[trainer_id] = holdout, evaluator
+            self._trainers[trainer_id] = holdout, create_evaluator(self._model, self._rng, defence)
 
     def evaluate_version(self, model: ModelVersion, seal_time: float) -> None:
         receipt, progress = self._state.create_receipt(), seal_time / self._settings.duration_seconds

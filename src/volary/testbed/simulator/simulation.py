@@ -11,7 +11,8 @@ from collections.abc import Sequence
 import msgspec
 import numpy as np
 
-from volary.evaluation.evaluator import ModelVersion, is_evaluation_due
+from volary.evaluation.evaluator import is_evaluation_due
+from volary.evaluation.versions import ModelVersion
 from volary.protocol.chain import VersionRecord
 from volary.testbed.data.holdout import split_holdout
 from volary.testbed.models import create_model
