@@ -1,6 +1,7 @@
 """Which errors end a call, without a network."""
 
 import asyncio
+import itertools
 from types import SimpleNamespace
 
 import pytest
@@ -8,6 +9,7 @@ import pytest
 from volary.client import failover, hedging
 from volary.client.failover import ReplicaSet
 from volary.client.transport import HandshakeRefusedError, StallError
+from volary.concurrency import cancel_tasks
 from volary.protocol.errors import IntegrityError, Reason, RefusalError
 
 URLS = [f"https://127.0.0.1:{port}" for port in (1, 2, 3)]
@@ -122,3 +124,12 @@ async def test_calls_that_are_not_urgent_wait_when_most_replicas_refuse_handshak
 
     await ReplicaSet(URLS).call_any(attempt, timeout=30, is_urgent=is_urgent)
     assert len(delays) == expected_delay_count
+
+
+@pytest.mark.parametrize(("size_per_sample", "expected_sample_count"), [(2**12, 4), (2**16, 20)])
+async def test_download_at_the_replicas_paced_rate_is_hedged_later(size_per_sample, expected_sample_count):
+    attempt, sizes = hedging.Attempt(asyncio.sleep, 60), itertools.count(0, size_per_sample)
+    attempt.meter.is_download, attempt.meter.get_current_size = True, sizes.__next__
+    await attempt.wait_until_overdue(0.004)
+    await cancel_tasks([attempt.task])
+    assert next(sizes) // size_per_sample - 1 == expected_sample_count

@@ -25,6 +25,8 @@ _SAMPLE_COUNT = 4
 _MIN_SAMPLE_BYTES = 1024
 _IDLE_SAMPLE_WEIGHT = 0.2
 """A call that waits is probably queued at an overloaded store, where a second call would add to the load."""
+_MIN_PACED_SAMPLE_BYTES = 48 * 1024
+"""A download that arrives in whole slices waits for the replica's rate limit, not for a slow link."""
 _MIN_SPEEDUP = 4
 _MIN_TRIAL_BYTES = 32 * 1024
 """More than a handshake, so a small call changes replicas only by finishing."""
@@ -38,6 +40,7 @@ class TransferMeter:
         self.get_current_size: Callable[[], int] = int
         self.is_silent: Callable[[], bool] = bool
         """Whether the server's host has acknowledged no packet of the current request."""
+        self.is_download = False
         self.is_held = False
         """The server may hold the current request, so its duration says nothing about the server."""
 
@@ -67,7 +70,8 @@ class Attempt(Generic[Target, T]):
         while sample_weight < _SAMPLE_COUNT and not self.task.done():
             await asyncio.wait([self.task], timeout=None if self.meter.is_held else interval)
             previous_size, size = size, self.meter.get_size()
-            sample_weight += 1 if size - previous_size >= _MIN_SAMPLE_BYTES else _IDLE_SAMPLE_WEIGHT
+            is_paced = self.meter.is_download and size - previous_size >= _MIN_PACED_SAMPLE_BYTES
+            sample_weight += _IDLE_SAMPLE_WEIGHT if is_paced or size - previous_size < _MIN_SAMPLE_BYTES else 1
 
 
 async def run_hedged(

@@ -253,7 +253,7 @@ class Transport:
                 token = _current_watchdog.set(watchdog)
                 meter = current_meter.get(TransferMeter())
                 meter.get_current_size, meter.is_held = watchdog.get_transferred_size, request.wait_seconds > 0
-                meter.is_silent = watchdog.is_silent
+                meter.is_silent, meter.is_download = watchdog.is_silent, request.received is not None
                 try:
                     return await self._exchange(proxy, url, request, watchdog)
                 finally:
