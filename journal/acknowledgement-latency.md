@@ -30,3 +30,25 @@ with 1,500-byte packets. A proxy would hide slow start, so the delay is a TUN de
 These are the runs at a load average near 45 from other work. Every run at 75 or more had a p99 of 14 to 70 s and lost
 throughput. 0.5.0 did too in both paired runs, and the delay processes need CPU time as well, but the two worst runs had
 no pair, so a cause in the product is not excluded. The generator does not reproduce the SDK's burst at start-up.
+
+## Two replicas die
+
+A client found each dead replica by a stall timeout of 2.5 s or more, and a quarter of them then chose the other dead one.
+A shorter timeout would also fire under overload. The kernel of a busy replica still acknowledges packets, so a call that
+gets no TCP acknowledgement for 0.3 s now also starts at the next replica, and the first one with a response continues.
+
+Five replicas ran on three idle 8-core machines and the generator on a fourth, with round trips of 30 and 60 ms, 50M
+parameters and 40 updates/s. Two replicas were killed and their packets dropped, which left one on each machine.
+
+| Design | Acknowledgement p99 in each 5 s from the failure |
+|---|---|
+| Stall timeouts | 3.6, 7.4, 7.5, 0.60 s |
+| **The next replica after 0.3 s of silence**, four runs | 3.6, 1.2, 0.84, 0.70 s |
+| | 3.9, 1.6, 0.84, 0.67 s |
+| | 4.1, 1.1, 0.86, 0.95 s (the failure came just after the load began) |
+| | 4.3, 6.2, 1.2, 0.90 s |
+
+The target of 1 s is missed for 10 to 15 s. An upload that was under way still waits for its stall timeout, and a new
+connection needs 1.1 s. In the last run nearly all acknowledgements stopped for 5 s, probably for an etcd election.
+A paused process is not detected sooner, since its kernel acknowledges. One 8-core machine cannot run this measurement:
+there the p99 was 3 to 13 s before the failure.
