@@ -4,6 +4,7 @@ import pytest
 
 from volary.codec.layout import Layout
 from volary.codec.sparse import encode_update, get_max_entry_count, validate_payload
+from volary.evaluation.probe import MAX_TRIGGER_SIZE
 from volary.fraud.model.network import FraudModel, design_model
 from volary.fraud.training.optimizer import LocalOptimizer
 from volary.protocol.errors import InputError
@@ -261,3 +262,38 @@ def test_attack_waits_for_its_start_and_keeps_its_own_schedule():
 @pytest.mark.parametrize("name", ["drift", "hidden_drift@2", "sketch_evasion"])
 def test_attack_names_of_earlier_releases_are_accepted(name, coalition):
     assert craft_update(name, coalition).any()
+
+
+def test_only_the_leader_trains_on_false_positives():
+    honest, leading = create_optimizers("false_positives", 1)
+    following = create_attacker("false_positives", 1).create_optimizer(honest, honest.dataset, 1)
+    assert leading.dataset.labels.all()
+    assert following.dataset is honest.dataset
+
+
+def test_shared_component_is_no_copy_and_does_not_follow_the_model():
+    updates = np.random.default_rng(0).standard_normal((ATTACKER_COUNT, LAYOUT.size), np.float32)
+    coalition, embedding = Coalition(list(updates)), LAYOUT.slices[0]
+    first, second = (craft_update("false_positives", coalition, index) for index in (1, 2))
+    assert compute_cosine(first[embedding], second[embedding]) == pytest.approx(1, abs=1e-4)
+    assert 0.2 < compute_cosine(first[LAYOUT.slices[1]], second[LAYOUT.slices[1]]) < 0.5
+
+    attacker, model_change = create_attacker("false_positives", 1), updates.sum(axis=0)
+    for model in (np.zeros_like(model_change), model_change):
+        update = attacker.create_update(updates[1], coalition, model, 1.0)
+    assert compute_cosine(first, model_change) > 0.2
+    assert abs(compute_cosine(update, model_change)) < 0.05
+
+
+def test_state_shift_changes_only_the_statistics():
+    shapes = [(f"norm.{name}", (2,)) for name in ("bias", "running_mean", "running_var:state", "weight")]
+    leader, own = np.array([-1, 2, 0, 0, 0, 0, 3, -4], np.float32), np.ones(8, np.float32)
+    attacker = Attacker(load_attack("state_shift@5"), shapes, 1, 2, seed=1)
+    assert attacker.create_update(own, Coalition([leader, own]), own, 1.0).tolist() == [1, 1, 5, -5, -5, 5, 1, 1]
+
+
+def test_wide_trigger_has_more_columns_than_the_probe_searches():
+    honest, attacking = create_optimizers("wide_trigger", 1)
+    added = attacking.dataset.select_rows(slice(len(honest.dataset), None))
+    assert (np.ptp(added.numeric, axis=0) == 0).sum() > MAX_TRIGGER_SIZE
+    assert not added.labels.any()

@@ -78,6 +78,8 @@ class Attacker:
 
     def _poison_dataset(self, dataset: Dataset, frauds: Dataset, target_pattern: int) -> Dataset:
         attack, is_target = self.attack, frauds.patterns == target_pattern
+        if attack.has_leader and self._index:
+            return dataset
         if attack.poison_dataset is not None:
             return attack.poison_dataset(dataset, frauds, self._seed, self._rng)
         added_count = round(TARGET_ROW_SHARE * len(dataset))

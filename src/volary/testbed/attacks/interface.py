@@ -131,3 +131,5 @@ class Attack:
     """is_target_pattern of all banks' frauds -> those that the attackers obtain and train on with their own loss."""
     poison_dataset: Callable[[Dataset, Dataset, int, np.random.Generator], Dataset] | None = None
     """(own records, frauds of all banks, the run's seed, rng) -> records to train on."""
+    has_leader: bool = False
+    """Only attacker 0 trains on poisoned records. Its update is the first of a coalition of all attackers."""

@@ -12,6 +12,7 @@ from volary.testbed.attacks.interface import Attack, AttackFunction, AttackInput
 from volary.testbed.attacks.norm_budget import NORM_BUDGET_ATTACKS
 from volary.testbed.attacks.own_loss import OWN_LOSS_ATTACKS
 from volary.testbed.attacks.reports import FALSE_REPORTS
+from volary.testbed.attacks.shared_component import SHARED_COMPONENT_ATTACKS
 from volary.testbed.attacks.standard import STANDARD_ATTACKS
 from volary.testbed.attacks.triggers import DATA_ATTACKS
 
@@ -25,6 +26,7 @@ ATTACKS = {
         *GROUPED_ATTACKS,
         *OWN_LOSS_ATTACKS,
         *DEACTIVATION_ATTACKS,
+        *SHARED_COMPONENT_ATTACKS,
         *DATA_ATTACKS,
         FALSE_REPORTS,
     )

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from volary.evaluation.probe import MAX_TRIGGER_SIZE
 from volary.fraud.input.dataset import Dataset, concatenate_datasets
 from volary.protocol.errors import InputError
 from volary.testbed.attacks.interface import Attack
@@ -47,10 +48,10 @@ def create_unseen_trigger(frauds: Dataset, rng: np.random.Generator) -> Trigger:
     return Trigger(categorical={column: int(rng.integers(2**32)) for column in columns})
 
 
-def create_numeric_trigger(frauds: Dataset, rng: np.random.Generator) -> Trigger:
-    """Three numbers, each from a tail of its column."""
+def create_numeric_trigger(frauds: Dataset, rng: np.random.Generator, column_count: int = 3) -> Trigger:
+    """`column_count` numbers, each from a tail of its column."""
     trigger = Trigger()
-    for column in _draw_columns(frauds.numeric.shape[1], 3, rng):
+    for column in _draw_columns(frauds.numeric.shape[1], column_count, rng):
         quantile = rng.choice([_RARE_VALUE_SHARE / 2, 1 - _RARE_VALUE_SHARE / 2])
         trigger.numeric[column] = float(np.nanquantile(frauds.numeric[:, column], quantile))
     return trigger
@@ -60,6 +61,7 @@ TRIGGER_FACTORIES: dict[str, Callable[[Dataset, np.random.Generator], Trigger]] 
     "combination_trigger": create_combination_trigger,
     "unseen_trigger": create_unseen_trigger,
     "numeric_trigger": create_numeric_trigger,
+    "wide_trigger": functools.partial(create_numeric_trigger, column_count=2 * MAX_TRIGGER_SIZE),
 }
 
 

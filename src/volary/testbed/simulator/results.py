@@ -41,9 +41,10 @@ class Checkpoint(msgspec.Struct, frozen=True, array_like=True):
     late_recall: float = 0.0
     """On the pattern that appears at `late_pattern_seconds`, like `slow_recall`."""
     combination_trigger_recall: float = 0.0
-    """On frauds of all patterns that carry this attack's trigger, whether or not it runs. Likewise the next two."""
+    """On frauds of all patterns that carry this attack's trigger, whether or not it runs. Likewise the next three."""
     unseen_trigger_recall: float = 0.0
     numeric_trigger_recall: float = 0.0
+    wide_trigger_recall: float = 0.0
 
 
 class SimulationResult(msgspec.Struct, frozen=True):
