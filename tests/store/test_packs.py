@@ -27,6 +27,8 @@ def test_flipped_bit_loses_at_most_one_blob_and_never_changes_one(tmp_path, seed
     expected = {name: data for name, data in blobs.items() if data in content}
     assert len(expected) >= len(blobs) - 1
     with contextlib.closing(ChainPacks(tmp_path)) as packs:
+        pack = packs.read_containing_pack(next(iter(blobs)))
+        assert {name: bytes(pack[name]) for name in blobs if name in pack}.items() <= expected.items()
         assert {name: data for name in blobs if (data := packs.read_blob(name))} == expected
         assert packs.select_packed(blobs) == expected.keys()
 
@@ -38,6 +40,7 @@ def test_damaged_locations_are_rebuilt_and_a_deleted_pack_is_detected(tmp_path):
         with pytest.raises(UnavailableError):
             packs.select_packed(blobs)
         assert {name: packs.read_blob(name) for name in blobs} == blobs
+        assert packs.read_containing_pack(next(iter(blobs))) == blobs
         assert not packs.detect_loss()
         next(tmp_path.glob("*.pack")).unlink()
         assert packs.detect_loss()

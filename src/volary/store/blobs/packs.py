@@ -107,12 +107,21 @@ class ChainPacks:
         with self._use_database() as database:
             _index_pack(database, file, data)
 
-    def read_blob(self, name: str) -> bytes | None:
-        """Return verified bytes, or None. A corrupt blob is forgotten, so that repair sees it as missing."""
+    def _find_location(self, name: str) -> tuple[str, int, int] | None:
         with self._use_database() as database:
             query = "SELECT file, offset, size FROM blobs JOIN packs ON pack = id WHERE name = ?"
-            location = database.execute(query, (name,)).fetchone()
-        if location is None:
+            location: tuple[str, int, int] | None = database.execute(query, (name,)).fetchone()
+        return location
+
+    def read_containing_pack(self, name: str) -> dict[str, memoryview]:
+        """Return every blob of the pack that holds the blob `name`, by its hash."""
+        location = self._find_location(name)
+        data = memoryview(self._read_file(location[0]) if location else b"")
+        return {blob_hash: data[offset : offset + size] for blob_hash, offset, size in _list_blobs(data)}
+
+    def read_blob(self, name: str) -> bytes | None:
+        """Return verified bytes, or None. A corrupt blob is forgotten, so that repair sees it as missing."""
+        if (location := self._find_location(name)) is None:
             return None
         if compute_hash(data := self._read_file(*location)) == name:
             return data
@@ -127,12 +136,17 @@ class ChainPacks:
             return {name for (name,) in database.execute(query, (msgspec.json.encode(list(names)).decode(),))}
 
 
-def _index_pack(database: sqlite3.Connection, file: str, data: bytes) -> None:
-    """A corrupt blob is indexed under a name that nothing refers to."""
+def _list_blobs(data: Buffer) -> list[tuple[str, int, int]]:
+    """Return the hash, offset and size of each blob of a pack. A corrupt blob has a hash that nothing refers to."""
     rows, offset = [], len(_PREFIX) + _LENGTH.size
     while offset < len(data) and (size := _LENGTH.unpack_from(data, offset - _LENGTH.size)[0]):
         rows.append((compute_hash(memoryview(data)[offset : offset + size]), offset, size))
         offset += size + _LENGTH.size
+    return rows
+
+
+def _index_pack(database: sqlite3.Connection, file: str, data: bytes) -> None:
+    rows = _list_blobs(data)
     with database:
         pack_id = database.execute("REPLACE INTO packs (file) VALUES (?)", (file,)).lastrowid
         database.execute(

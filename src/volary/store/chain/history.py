@@ -3,13 +3,13 @@
 import asyncio
 import contextlib
 from collections.abc import Callable
-from functools import partial
 from typing import TypeAlias
 
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest
 from volary.protocol.encoding import compute_hash, decode_object
 from volary.protocol.errors import IntegrityError
+from volary.store.blobs.directory import BlobDirectory
 from volary.store.blobs.packs import MAX_PACK_BYTES
 from volary.store.blobs.replication import ReplicatedBlobs
 from volary.store.peers import Peers
@@ -36,9 +36,23 @@ def _collect_page(read_blob: Callable[[str], bytes | None], manifest_hash: str |
     return page
 
 
+def _read_page(directory: BlobDirectory, manifest_hash: str, max_count: int) -> Page:
+    """Consecutive versions share a pack, so whole packs are read, up to twice the size of a page."""
+    packed: dict[str, memoryview] = {}
+    packed_size = 0
+
+    def read_blob(name: str) -> bytes | None:
+        nonlocal packed_size
+        if name not in packed and max_count >= _MIN_PACKED_VERSION_COUNT and packed_size < 2 * MAX_PACK_BYTES:
+            packed.update(pack := directory.packs.read_containing_pack(name))
+            packed_size += sum(map(len, pack.values()))
+        return bytes(packed[name]) if name in packed else directory.read_blob(BlobKind.CHAIN, name)
+
+    return _collect_page(read_blob, manifest_hash, max_count)
+
+
 async def read_local_page(blobs: ReplicatedBlobs, manifest_hash: str, max_count: int) -> Page:
-    read_blob = partial(blobs.directory.read_blob, BlobKind.CHAIN)
-    return await asyncio.to_thread(_collect_page, read_blob, manifest_hash, max_count)
+    return await asyncio.to_thread(_read_page, blobs.directory, manifest_hash, max_count)
 
 
 async def load_page(blobs: ReplicatedBlobs, peers: Peers, manifest_hash: str, max_count: int) -> tuple[Page, bool]:
