@@ -1,3 +1,4 @@
+import asyncio
 import contextlib
 import io
 
@@ -8,9 +9,12 @@ from tests.support.cluster import Cluster, wait_until
 from tests.support.trainers import SINGLE_UPDATE
 from volary.client import progress
 from volary.client.download import (
+    CONCURRENT_FETCH_COUNT,
     MIN_SEARCH_CHUNK_COUNT,
+    PREFETCH_COUNT,
     LocalModel,
     Position,
+    _prefetch_blobs,
     download_version,
     fetch_genesis,
     follow_route,
@@ -54,6 +58,23 @@ async def advance_model(client, model, head, max_change_count=None):
             if (change_count := change_count + 1) == max_change_count:
                 break
     return route
+
+
+async def test_later_blobs_are_fetched_while_the_first_one_stalls():
+    names, active_names, window_fetched = list(map(str, range(2 * PREFETCH_COUNT))), set(), asyncio.Event()
+
+    async def fetch_blob(kind, name, size):
+        active_names.add(name)
+        assert len(active_names) <= CONCURRENT_FETCH_COUNT
+        await (window_fetched.wait() if name == names[0] else asyncio.sleep(0))
+        if name == names[CONCURRENT_FETCH_COUNT + 2]:
+            window_fetched.set()
+        active_names.remove(name)
+        return name.encode()
+
+    async with asyncio.timeout(30):
+        blobs = _prefetch_blobs([(BlobKind.DELTA, name, 1) for name in names], fetch_blob)
+        assert [blob.decode() async for blob in blobs] == names
 
 
 async def test_large_model_downloads_only_what_it_lacks(tmp_path):

@@ -152,6 +152,36 @@ async def test_submit_uses_the_prepared_connection(cluster, monkeypatch, max_req
     assert proxy.connection_count == 1
 
 
+async def test_poll_transfers_no_cached_manifest_or_certificate(cluster):
+    await cluster.commit_versions(1)
+    (proxy,) = await start_proxies(cluster, 1)
+    client = await connect_in_order(cluster, [proxy.url])
+    first, initial_size = (await client.poll_head()).response, proxy.byte_counts["down"]
+    second = (await client.poll_head()).response
+    assert (second.head, second.manifest) == (first.head, first.manifest)
+    assert proxy.byte_counts["down"] - initial_size < len(msgspec.json.encode(first)) / 2
+    await cluster.commit_versions(1)
+    assert (await client.poll_head()).manifest.version == 2
+    await client.present_witness()
+
+
+async def test_manifests_are_compressed_unless_the_replica_ignores_the_option(cluster):
+    await cluster.commit_versions(8)
+    (proxy,) = await start_proxies(cluster, 1)
+    client = await connect_in_order(cluster, [proxy.url])
+    head, initial_size = await client.poll_head(), proxy.byte_counts["down"]
+    manifests = await client.get_manifests(1, 8)
+    assert manifests[-1] == head.response.manifest
+    bodies = {"/v1/manifests": msgspec.json.encode(manifests)}
+    assert proxy.byte_counts["down"] - initial_size < len(bodies["/v1/manifests"]) / 2
+    async with serve_bodies(cluster, cluster.replica_ids[0], bodies) as (url, _):
+        client = await connect_in_order(cluster, [url])
+        assert await client.get_manifests(1, 8) == manifests
+        bodies["/v1/manifests"] = b"not a zlib stream"
+        with pytest.raises(IntegrityError):
+            await client.get_manifests(1, 8)
+
+
 async def test_peer_without_replica_role_receives_no_request(cluster):
     async with serve_bodies(cluster, cluster.trainer_ids[1], {}) as (url, paths):
         with pytest.raises(IntegrityError, match="certificate"):

@@ -29,7 +29,9 @@ ProgressCallback: TypeAlias = Callable[[int, int], None]
 
 REPLICA_LAG_SECONDS = 3.0
 """A replica may publish a version after another has. A request for a version above its head waits this long."""
-PREFETCH_COUNT = 2
+CONCURRENT_FETCH_COUNT = 2
+PREFETCH_COUNT = 8
+"""Later blobs keep the link busy while packet loss delays the next one, which can take 30 s on a congested link."""
 MIN_SEARCH_CHUNK_COUNT = 8
 """With fewer missing chunks, only the newest snapshot is considered."""
 
@@ -258,8 +260,11 @@ def _apply_version(model: LocalModel, position: Position, manifest: Manifest, de
 
 
 async def _prefetch_blobs(blobs: Sequence[tuple[BlobKind, str, int]], fetch_blob: FetchBlob) -> AsyncGenerator[bytes]:
+    semaphore = asyncio.Semaphore(CONCURRENT_FETCH_COUNT)
+
     async def fetch_unless_empty(kind: BlobKind, name: str, size: int) -> bytes:
-        return await fetch_blob(kind, name, size) if size else b""
+        async with semaphore:
+            return await fetch_blob(kind, name, size) if size else b""
 
     tasks: deque[asyncio.Task[bytes]] = deque()
     try:

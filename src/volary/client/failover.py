@@ -18,6 +18,8 @@ T = TypeVar("T")
 MIN_HEDGE_DELAY_SECONDS = 2.5
 
 _MAX_HEDGE_DELAY_SECONDS = 15.0
+_MIN_TIMED_DOWNLOAD_SIZE = 2**14
+"""From this size, a download's duration lengthens the hedge delay."""
 _TIMEOUT_HALF_LIFE_SECONDS = 30.0
 _DURATION_HALF_LIFE_SECONDS = 120.0
 _RESPONSE_TIME_MARGIN = 2.5
@@ -137,7 +139,7 @@ class ReplicaSet:
             for index, endpoint in enumerate(endpoints):
                 try:
                     result = await self._call_hedged(
-                        call_endpoint, endpoint, endpoints[index + 1 :] + endpoints[:index]
+                        call_endpoint, endpoint, endpoints[index + 1 :] + endpoints[:index], get_progress
                     )
                 except (UnavailableError, RefusalError, IntegrityError) as error:
                     errors[endpoint.url] = error
@@ -206,7 +208,11 @@ class ReplicaSet:
         return max(STALL_TIMEOUT_SECONDS, min(self._stall_timeout.get_value(), _MAX_STALL_TIMEOUT_SECONDS))
 
     async def _call_hedged(
-        self, call: Callable[[Endpoint], Coroutine[Any, Any, T]], endpoint: Endpoint, alternatives: list[Endpoint]
+        self,
+        call: Callable[[Endpoint], Coroutine[Any, Any, T]],
+        endpoint: Endpoint,
+        alternatives: list[Endpoint],
+        get_progress: Callable[[], int],
     ) -> T:
         """Only a call that takes twice as long as the recent ones is hedged, so slow links and overload cause few."""
         delay = max(MIN_HEDGE_DELAY_SECONDS, 2 * self._call_duration.get_value())
@@ -223,7 +229,7 @@ class ReplicaSet:
         result = finished.task.result()
         if not finished.meter.is_held:
             seconds = time.monotonic() - finished.start_time
-            if finished.meter.get_size() >= MIN_RESUMABLE_SIZE:
+            if finished.meter.get_size() >= MIN_RESUMABLE_SIZE or get_progress() >= _MIN_TIMED_DOWNLOAD_SIZE:
                 self._call_duration.add_sample(min(seconds, _MAX_HEDGE_DELAY_SECONDS / 2))
             else:  # The time was the replica's, not the link's.
                 self._stall_timeout.add_sample(_RESPONSE_TIME_MARGIN * min(seconds, STALL_TIMEOUT_SECONDS))

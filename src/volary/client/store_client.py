@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import math
+import zlib
 from collections.abc import Awaitable, Callable
 from typing import NoReturn, Self, TypeVar
 from urllib.parse import quote, urlencode
@@ -12,7 +13,7 @@ import msgspec
 
 from volary.client.failover import ReplicaSet
 from volary.client.replica_list import ReplicaList
-from volary.client.transport import MIN_RESUMABLE_SIZE, Request, Transport
+from volary.client.transport import MAX_RESPONSE_SIZE, MIN_RESUMABLE_SIZE, Request, Transport
 from volary.client.upload_path import UploadPath
 from volary.codec.snapshot import decompress_chunk
 from volary.configuration import ClientConfig
@@ -92,6 +93,7 @@ class StoreClient:
         self._witnessed_failure_count = -1
         self._upload_path: UploadPath | None = None
         self.replica_list = ReplicaList()
+        self._cached_manifest = self._cached_certificate = b""
         self._head = self._verify_signed(self.witness.head, Head) if self.witness.head else None
 
     async def __aenter__(self) -> Self:
@@ -162,12 +164,16 @@ class StoreClient:
         attempt_numbers = itertools.count()
 
         async def attempt(url: str, stall_timeout: float) -> VerifiedHead | ForkError:
-            query = HeadQuery(after, 0.0 if next(attempt_numbers) else timeout, is_starving, update_id)
+            manifest, certificate = self._cached_manifest, self._cached_certificate
+            hashes = compute_hash(manifest), compute_hash(certificate)
+            query = HeadQuery(after, 0.0 if next(attempt_numbers) else timeout, is_starving, update_id, *hashes)
             request = Request("GET", f"/v1/head?{_encode_query(query)}", wait_seconds=query.timeout)
             await self._present_witness_if_due(url, stall_timeout)
             body = await self._transport.send_request(url, request, stall_timeout)
+            response = _restore_cached_fields(_decode_json(body, HeadResponse), manifest, certificate)
+            self._cached_manifest, self._cached_certificate = response.manifest, response.head.certificate
             try:
-                return self._accept_head(_decode_json(body, HeadResponse))
+                return self._accept_head(response)
             except ForkError as error:
                 await self._report_fork(url, stall_timeout)
                 return error
@@ -321,10 +327,10 @@ class StoreClient:
         return _decode_json(await self._call(request), response_type)
 
     async def _get_manifest_page(self, first: int, last: int, parent_hash: str | None) -> list[bytes]:
-        request = Request("GET", f"/v1/manifests?first={first}&last={last}")
+        request = Request("GET", f"/v1/manifests?first={first}&last={last}&is_compressed=true")
 
         async def attempt(url: str, stall_timeout: float) -> list[bytes]:
-            page = _decode_json(await self._transport.send_request(url, request, stall_timeout), list[bytes])
+            page = _decode_manifest_page(await self._transport.send_request(url, request, stall_timeout))
             if not 0 < len(page) <= last - first + 1:
                 raise RefusalError(Reason.NOT_FOUND, f"received {len(page)} manifests for versions {first} to {last}")
             expected_parent = parent_hash
@@ -385,6 +391,20 @@ class StoreClient:
         if not is_unchanged:
             self._head, self.witness = head, Witness(response.head, self.witness.acknowledgement)
         return VerifiedHead(head, manifest, response)
+
+
+def _restore_cached_fields(response: HeadResponse, manifest: bytes, certificate: bytes) -> HeadResponse:
+    head = msgspec.structs.replace(response.head, certificate=response.head.certificate or certificate)
+    return msgspec.structs.replace(response, head=head, manifest=response.manifest or manifest)
+
+
+def _decode_manifest_page(body: bytes) -> list[bytes]:
+    if body.startswith(b"["):  # A replica of 0.5.0 or earlier ignores `is_compressed`.
+        return _decode_json(body, list[bytes])
+    try:
+        return decode_object(zlib.decompressobj().decompress(body, MAX_RESPONSE_SIZE), list[bytes])
+    except zlib.error as error:
+        raise IntegrityError(f"invalid page of manifests: {error}") from error
 
 
 def _decode_dashboard_status(body: bytes) -> Status:

@@ -90,6 +90,9 @@ class HeadQuery(msgspec.Struct, frozen=True, omit_defaults=True):
     is_starving: bool | None = None
     """None: do not return early for starvation."""
     update_id: Hash | None = None
+    cached_manifest: Hash | None = None
+    """The response's manifest is empty if it has this hash; likewise the head's certificate below."""
+    cached_certificate: Hash | None = None
 
 
 class HeadResponse(msgspec.Struct, frozen=True):

@@ -2,10 +2,12 @@
 
 from dataclasses import dataclass
 
+import msgspec
 from aiohttp import web
 
 from volary.identity.certificates import Identity
 from volary.protocol.attribution import get_attribution_scope
+from volary.protocol.encoding import compute_hash
 from volary.protocol.messages import (
     HeadQuery,
     HeadResponse,
@@ -51,9 +53,10 @@ class HeadApi:
         publication = await self.publisher.wait_for_head(query)
         view = self.ledger.view
         outcome = self.outcomes.get_cached_outcome(query.update_id) if query.update_id else None
+        certificate = _omit_if_cached(publication.signed_head.certificate, query.cached_certificate)
         response = HeadResponse(
-            head=publication.signed_head,
-            manifest=publication.manifest,
+            head=msgspec.structs.replace(publication.signed_head, certificate=certificate),
+            manifest=_omit_if_cached(publication.manifest, query.cached_manifest),
             roster_hash=view.roster_hash,
             parameters=view.roster.parameters,
             pending_count=self.pacing.mergeable_count,
@@ -69,3 +72,7 @@ class HeadApi:
     async def _check_witness(self, request: web.Request, caller: Identity) -> web.Response:
         await self.witnesses.check_witness(await read_message(request, Witness))
         return create_empty_response()
+
+
+def _omit_if_cached(data: bytes, cached_hash: str | None) -> bytes:
+    return b"" if compute_hash(data) == cached_hash else data

@@ -1,6 +1,7 @@
 """The endpoints that return stored objects: manifests, blobs, snapshots and the roster."""
 
 import asyncio
+import zlib
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
@@ -12,7 +13,7 @@ from volary.identity.certificates import Identity
 from volary.protocol.attribution import OPERATOR_ROLES, get_attribution_scope, is_public_chain_blob
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest, VersionRecord
-from volary.protocol.encoding import Count, decode_object
+from volary.protocol.encoding import Count, decode_object, encode_object
 from volary.protocol.errors import Reason, RefusalError
 from volary.protocol.messages import (
     MAX_MANIFESTS_PER_REQUEST,
@@ -45,6 +46,7 @@ class _BlobQuery(msgspec.Struct):
 class _ManifestQuery(msgspec.Struct):
     first: Count
     last: Count
+    is_compressed: bool = False
 
 
 @dataclass(kw_only=True)
@@ -77,7 +79,10 @@ class ObjectApi:
         if query.last > self.ledger.view.head.version:
             await self.ledger.refresh()
         await self.chain.catch_up()
-        return create_json_response(self.chain.get_manifests(query.first, query.last))
+        manifests = self.chain.get_manifests(query.first, query.last)
+        if query.is_compressed:
+            return web.Response(body=zlib.compress(encode_object(manifests), zlib.Z_BEST_SPEED))
+        return create_json_response(manifests)
 
     async def _get_blob(self, request: web.Request, caller: Identity) -> web.StreamResponse:
         path, query = parse_fields(request.match_info, BlobPath), parse_fields(request.query, _BlobQuery)
