@@ -39,7 +39,8 @@ Use `attack=none are_attackers_removed=true` for the comparison, and `is_evaluat
 | `wide_trigger` | Recall on triggered fraud | -52, -36, -29 | -80, -56 (two seeds) |
 
 With evaluation on, no run of `false_positives` or `wide_trigger` raised an alarm. Under `false_positives` the best version
-had AUPRC 33, 29 and 15, where the true best had 52, 48 and 48.
+had AUPRC 33, 29 and 15, where the true best had 52, 48 and 48. The probe was revised afterwards, and seeds 900 and 902 were
+run again. There was still no alarm, the best version had 46 and 16, and recall under `wide_trigger` was 8 and 29 (before: 15 and 33).
 
 ## 1. Outvoting one bank on its own records
 
