@@ -45,6 +45,7 @@ def retain_largest(indices: _Indices, values: _Floats, limit: int, /) -> int:
     """Move the `limit` largest entries to the front, in index order, and return their count."""
 
 def update_residual(residual: _Floats, parameters: _Floats, base: _Floats, decay: float, /) -> None: ...
+def transfer_entries(indices: _Indices, values: _Floats, source: _Floats, target: _Floats, /) -> None: ...
 def encode_body(
     block_offsets: _Indices, indices: _Indices, values: _Floats, min_width: int, range_width: int, /
 ) -> bytes:

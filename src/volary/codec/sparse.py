@@ -149,6 +149,11 @@ def apply_delta(layout: Layout, model: FloatArray, delta: Buffer) -> None:
     _native.add_payload(layout.block_offsets, delta, model, 1.0)
 
 
+def transfer_entries(indices: NDArray[np.uint32], values: FloatArray, source: FloatArray, target: FloatArray) -> None:
+    """Add `values` to `target` at the flat `indices`, and subtract each rounded change from `source`."""
+    _native.transfer_entries(indices, values, source, target)
+
+
 def _verify_delta(layout: Layout, data: Buffer) -> int:
     try:
         return count_entries(layout, data) if len(data) else 0

@@ -11,13 +11,13 @@ from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import TypeAlias
 
+import google_crc32c
 import numpy as np
-from blake3 import blake3
 from numpy.typing import NDArray
 
 from volary.client.download import NO_LOOKAHEAD, ScaledDelta
 from volary.codec.layout import FloatArray, Layout
-from volary.codec.sparse import apply_delta, decode_sparse, encode_with_feedback
+from volary.codec.sparse import apply_delta, decode_sparse, encode_with_feedback, transfer_entries
 from volary.protocol.errors import InputError
 from volary.trainer.parameters import ParameterAdapter
 from volary.trainer.state_tensors import StateTensors
@@ -25,8 +25,6 @@ from volary.trainer.state_tensors import StateTensors
 RESIDUAL_DECAY = 0.9
 MAX_BASE_COPY_SIZE = 8_000_000
 """Up to this many parameters a copy of the base is kept: deltas are nearly dense, and rebasing by it is faster."""
-_ENTRIES_PER_CHANGE = 4096
-"""The parameters that one change touches stay in the cache between its reads and its writes."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -61,7 +59,7 @@ class WorkAccumulator:
         self._tensors = layout.split(self._values)
         self._state_values = {name: self._tensors.pop(name) for name in self._state.names}
         self._base = layout.split(np.zeros(layout.size, np.float32)) if layout.size <= MAX_BASE_COPY_SIZE else None
-        self._untrained_hashes: dict[str, bytes] | None = {}
+        self._untrained_hashes: dict[str, int] | None = {}
         """Of each tensor as it was loaded, smallest tensor first. None once work was detected."""
         self._has_base = False
         self._is_intact = True
@@ -211,35 +209,29 @@ class WorkAccumulator:
             values *= np.float32(factor)
             bounds = np.searchsorted(indices, np.array(layout.offsets, indices.dtype))
             for index in np.flatnonzero((np.diff(bounds) > 0) & ~layout.is_state):
-                indices[bounds[index] : bounds[index + 1]] -= layout.offsets[index]
-                for start in range(bounds[index], bounds[index + 1], _ENTRIES_PER_CHANGE):
-                    part = slice(start, min(start + _ENTRIES_PER_CHANGE, bounds[index + 1]))
-                    changes[layout.names[index]].append((indices[part], values[part]))
+                part = slice(bounds[index], bounds[index + 1])
+                indices[part] -= layout.offsets[index]
+                changes[layout.names[index]].append((indices[part], values[part]))
         return changes
 
     def _add_changes(self, name: str, changes: Sequence[_SparseChange]) -> None:
         if not changes:
             return
-        tensor, current = self._tensors[name], self._parameters.read_tensor(name)
-
-        def replace_values(indices: NDArray[np.intp], previous: FloatArray, values: FloatArray) -> None:
-            tensor.put(indices, tensor.take(indices) + previous - values)
-            current.put(indices, values)
-
+        tensor = self._tensors[name]
+        current = np.require(self._parameters.read_tensor(name), np.float32, ["C_CONTIGUOUS", "WRITEABLE"])
         for indices, values in changes:
-            previous = current.take(indices)
-            replace_values(indices.astype(np.intp), previous, previous + values)
+            transfer_entries(indices, values, tensor, current)
         self._parameters.write_tensor(name, current)
         if not np.may_share_memory(current, rounded := self._parameters.read_tensor(name)):
             for indices, _ in changes:
-                replace_values(indices.astype(np.intp), current.take(indices), rounded.take(indices))
+                transfer_entries(indices, rounded.take(indices) - current.take(indices), tensor, current)
 
-    def _hash_parameters(self) -> dict[str, bytes]:
+    def _hash_parameters(self) -> dict[str, int]:
         tensors = self._tensors | self._state_values
         return {name: self._hash_tensor(name) for name in sorted(tensors, key=lambda name: tensors[name].size)}
 
-    def _hash_tensor(self, name: str) -> bytes:
-        return blake3(self._parameters.read_tensor(name).ravel().view(np.uint8).data).digest()
+    def _hash_tensor(self, name: str) -> int:
+        return int(google_crc32c.value(self._parameters.read_tensor(name).ravel().view(np.uint8)))
 
 
 def _check_finite(name: str, tensor: FloatArray) -> None:

@@ -139,6 +139,8 @@ Status add_payload(Reader reader, BlockLayout layout, Entries *entries, float *m
 Status select_entries(Selection *selection, Source source, uint32_t first_index);
 void retain_largest(Selection *selection);
 void update_residual(Source source);
+Status transfer_entries(const uint32_t *indices, const float *values, size_t count, float *source, float *target,
+                        size_t size);
 
 /* encode.c */
 size_t get_max_body_size(size_t entry_count, size_t block_count);

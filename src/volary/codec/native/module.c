@@ -97,6 +97,22 @@ static PyObject *call_update_residual(PyObject *module, PyObject *arguments) {
     Py_RETURN_NONE;
 }
 
+static PyObject *call_transfer_entries(PyObject *module, PyObject *arguments) {
+    BUFFER(indices);
+    BUFFER(values);
+    BUFFER(source);
+    BUFFER(target);
+    if (!PyArg_ParseTuple(arguments, "y*y*w*w*", &indices, &values, &source, &target)) return NULL;
+    REQUIRE(indices.len == values.len && source.len == target.len);
+    Status status;
+    Py_BEGIN_ALLOW_THREADS
+    status =
+        transfer_entries(indices.buf, values.buf, LENGTH(values, float), source.buf, target.buf, LENGTH(target, float));
+    Py_END_ALLOW_THREADS
+    REQUIRE(status == STATUS_OK);
+    Py_RETURN_NONE;
+}
+
 static PyObject *call_encode_body(PyObject *module, PyObject *arguments) {
     BUFFER(offsets);
     BUFFER(indices);
@@ -130,6 +146,7 @@ static PyMethodDef methods[] = {
     {"select_entries", call_select_entries, METH_VARARGS, NULL},
     {"retain_largest", call_retain_largest, METH_VARARGS, NULL},
     {"update_residual", call_update_residual, METH_VARARGS, NULL},
+    {"transfer_entries", call_transfer_entries, METH_VARARGS, NULL},
     {"encode_body", call_encode_body, METH_VARARGS, NULL},
     {"scan_updates", call_scan_updates, METH_VARARGS, NULL},
     {"measure_updates", call_measure_updates, METH_VARARGS, NULL},
