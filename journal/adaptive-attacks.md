@@ -381,3 +381,14 @@ The two attacks that were kept include the shared rows. The search against react
 
 **The test bed weakened its own attacks.** Attackers kept the full embedding rate while the honest rate fell, so the table took 0.85
 of their norm, and the new bounds discarded most of that. They now train it at 0.15 of the rate.
+
+## Attacks on rule version 6
+
+A [separate search](independent-search.md) followed the rewrite. Two defences against its findings failed.
+
+Against shifted BatchNorm statistics, balanced accuracy was 70 instead of 85. The trimmed mean that was adopted gives 73, and clipping each
+state tensor's norm before clipping its coordinates gave 74.5.
+
+**Wrong guess:** that outvoting one bank about its own records needs similar updates. A score for the fourth-nearest cosine at other banks did suspend these
+attackers, but left the lowest honest bank 30% to 60% of its weight, and 10% on ULB. Disjoint shards do the same damage with no
+similarity at all. It is ten votes against the bank's three, on records that nobody else holds.

@@ -264,3 +264,52 @@ so it is also stronger than in release 0.4.0. Attackers are the fastest trainers
 
 The attackers keep their full weight in the last five rows. On `checkouts` the holders fall to 0.5 to 0.9, which the higher tolerance
 mostly prevents. It was not adopted, because no other attack was run against it.
+
+## Release 0.6.0: one defence for any model
+
+Everything above protected only the reference trainer, and only against attackers who hide a whole pattern. A **trigger** backdoor hides
+any fraud that carries a few rare values. No honest record has them, so nothing opposes it. Figures are recall on triggered fraud on
+`payments` at the end of the run, for the `combination`, `unseen` and `numeric` triggers, as means of 2 or 3 tuning seeds. Without
+attackers they are about 77, 73 and 75. The PyTorch column is one seed. Differences under 8 points are noise.
+
+| Design | Reference model | `mlp` | Cost without attackers |
+|---|---|---|---|
+| Bounds only | 13, 2, 15 | | |
+| A. Three random values in half of the records (bounds only) | 6, 2, 16 | No gain | 1.3 points of AUPRC on ULB |
+| B. The [filter](trust.md#rule-version-6-a-rewrite), with suspensions | 46, 31, 48 | 5, 1, 10 | None |
+| C. B, and each trainer searches its batches for the values that best hide its frauds, and trains against them | 54, 50, 65 | 20, 21, 27 | 2 points on `clusters` and `rules`, where slow banks' recall falls from 69 to 37 |
+| D. B without suspensions, and the holdout probe's trigger after the consortium's alarm, in both classes | 45, 50, 57 | 47, 58, 53 | None |
+| D, in frauds only | 45, 60, 70 | 61, 82, 74 | None |
+| **D, in frauds only, from a local recall loss of 0.3** | 53, 87, 84 | See the [matrix](robustness-matrix.md) | At most 0.2 points; 3 of slow banks' recall on `rules` |
+| The same from 0.15 | 64, 97, 71 | | 1 point on `clusters` and `rules`; 17 of that recall |
+| B, and every trainer is told the trigger | 74, 76, 74 | | |
+
+**Wrong guess:** that the strongest trigger in a poisoned model is the backdoor. Every model has thousands of three-value evasions through
+its real evidence, and design C spent its effort on those: under 15% of its triggers had the attackers' columns. Searching categories
+and numbers separately, preferring values that act only together, and keeping a pool each added a few points. Training against real
+evidence is also label noise, and a legitimate record with three extreme values can be another bank's rare fraud pattern.
+
+The probe compares with an earlier version, which cancels the natural evasions. It already runs for the alarm, so design D costs no
+search. The alarm itself is a poor switch: the filter lets a backdoor through only in part, and the alarm then fired in 3 of 9 runs.
+
+The filter catches trigger attackers on the reference model because a new direction that nobody opposes gives a high alignment. It does
+not undo what they have already taught, and under AdamW it does not see them.
+
+A backdoor that is present before the probe's first reference, or that grows by less than 0.3 between references, is not opposed. The
+probe often misses a combination of three ordinary categories.
+
+### Oversampling and reactivation are removed
+
+Two seeds, against the run with the attackers absent:
+
+| | With both | Without either |
+|---|---|---|
+| Honest AUPRC: `payments`, `clusters` | 66.1, 79.3 | 66.2, 80.6 |
+| `unit_deactivation`, AUPRC: `payments`, `clusters` | -0.1, -2.2 | +0.3, 0.0 |
+| The same on `profiles`, with and without reactivation alone | -0.1 | -0.2 |
+| `backdoor`, recall of the pattern: `payments`, `clusters` | -5, -11 | -4, **-26** |
+| `margin_backdoor`, likewise | -3, +3 | -1, -7 |
+
+Reactivation gains nothing any more. Oversampling still helps against a backdoor on `clusters`, where about 22 trainers hold the pattern:
+with the final record weights that attack costs 34 points of its recall, against 8 in release 0.5.0. That is a regression. It was
+accepted because oversampling costs every honest run there 1.3 to 5.6 points of AUPRC, gains nothing on `payments`, and protects one model.

@@ -219,3 +219,88 @@ The last row is the candidate fix. It has not been run on the generators or unde
 On `rules`, slow banks' recall is 6 to 24 points below the unfiltered run, although they keep nearly all of their weight. A shape
 tolerance of 1.4 regains 5 mid-run and 3 at the end, and a least share of 10% nothing. Without reactivation it is 13 and 3 higher.
 The rest is probably the norm bound, which cuts the extended updates of a missed pattern's holders.
+
+## Rule version 6: a rewrite
+
+The sections above describe rule versions 1 to 5. Under the new server optimizer that filter cost `payments` 2 to 3.5 points against
+`unfiltered`, and left the lowest honest bank 53% of its weight. It had about 55 constants; the new one has 17. Figures here are final
+AUPRC points on `payments`, means of seeds 1 and 2 (3 and 4 where named), against the run with the attackers absent. `issuers` was not
+run until the defaults were fixed. [The final matrix](robustness-matrix.md) has other seeds, and what each mechanism gains alone.
+
+### Bounds first
+
+Clipping each tensor to a quantile of the buffer replaced the token bucket, the saved credit, the shape shares and their slack. Nothing
+can be saved, so decoys gain no norm. With these bounds alone, 29 of 38 attacks cost at most 2 points on average. The others
+were of three kinds, and each got one mechanism:
+
+| Kind | Bounds only | Signal | With the mechanism |
+|---|---|---|---|
+| Equal updates: `alie`, `bank_flip` | -4.5, -3.4 | Nearest cosine 1.0; honest at most 0.5 | -0.6, -0.6 |
+| Against the descent: `ipm`, `sign_flip` | -8.9, -3.9 | Mean cosine -0.06; honest 0.01 to 0.11 | -0.1, 0.0 |
+| Along the model's movement: `false_base`; `sleeper` on `clusters` | -4.4; -1.6 | Cosine with the parent's delta 0.06 to 0.18; honest typically below 0 | -0.7; -0.4 for a flip from 25% of the run |
+
+The parent's delta is already a moving average, and is sketched under the seal's seed. That removed both trends and their public hash.
+
+| Quantile of the bound | 0.25 | 0.5 | 0.7 | No bound |
+|---|---|---|---|---|
+| Honest AUPRC | 65.3 | 66.6 | 67.4 | 67.3 |
+
+At 0.7 `hidden_flip` cost 0.6 more than at 0.5, so the default is 0.6.
+
+| Largest boost of a slow trainer, 100 trainers | 1 | 4 | 32 | 32, twice the pool |
+|---|---|---|---|---|
+| `payments`: AUPRC, slow banks' recall | 65.3, 54 | 66.4, 74 | 66.6, 76 | 66.3, 77 |
+| `clusters` | 80.5, 43 | 80.1, 56 | 79.8, 56 | 77.3, 55 |
+
+A large boost is noise, and how much noise is tolerable grows with the consortium, so the limit is 0.5 x sqrt(round length). With 240
+trainers twice that limit raised the recall from 69 to 70, against 69 unfiltered. A pattern that appeared at 10 banks there reached a
+recall of 83 with and without the filter.
+
+### What hurt honest trainers
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| With 6 banks, one kept 25% | Few banks give a deviation that is too small | A least deviation of 0.25 / banks: 95% with the other fixes |
+| The largest bank kept 42% (seed 3) | Updates sum to 0 only under the record weights, so the small banks always agreed against it | Voters count by record weight: 93% to 97% |
+| Small slow banks kept 83% | Their boost raises their alignment, but their record weight hid the boost | Divide by sqrt(boost x max(1, record weight)) |
+| Honest trainers of one bank halved each other's weight in a unit test | Attackers' distance from their own bank set the usual one | The distance within a bank is at most that between banks |
+
+### Tried and dropped
+
+| Option | Result |
+|---|---|
+| Opposition at convergence too | The lowest honest bank keeps 21% to 41% on ULB at any useful threshold |
+| Agreement divided by the update's own root mean square cosine | Catches `hidden_flip`, but the lowest honest bank keeps 17% to 77% |
+| Record weights also in the typical value | The 10 largest trainers, flipping signs, become the typical value: AUPRC 4 |
+| Opposition only while the typical update follows the delta | The same attackers set the delta: AUPRC 3 |
+| A tolerated score of 1.0 instead of 1.5 | No attack gets cheaper; the lowest honest bank keeps 63% to 81% |
+| A penalty that only decays, with no suspension | A rejected flipper no longer moves the model, so it returned within a few rounds. A suspension also adds about 10 points of recall under triggers |
+| A recovery of 0.05 per round instead | As good against triggers, but the lowest honest bank keeps 77% to 80% |
+| A copy distance of 0.7 instead of 0.5 | No gain against `backdoor`; the lowest honest bank keeps 78% |
+
+**Wrong guess:** that a filter could contain attackers with the largest record weights. At a cap of 4, the 10 largest trainers outweigh
+all other fast trainers. `bank_flip` and `hidden_flip` by them cost 20 and 25 points, 9 and 5 at a cap of 2, and 6 and 3 at 1.5. Honest
+AUPRC was 67.0, 67.0 and 65.4, so the cap became 2.
+
+### Not solved
+
+- On ULB, trainers without frauds send nearly equal updates, with cosines up to 0.98. The copy rule leaves such a bank 55% of its
+  weight. No threshold separates them from copies.
+- Under AdamW, updates at convergence are almost pure noise: honest cosines are below 0.05, and a late sign flipper's cosine with
+  the delta is 0.00. Only the bounds apply to it.
+- `erosion` and `hidden_flip` keep their weight, since neither score sees them.
+
+### Masking, found on the first measurement seed
+
+On `payments` seed 800, whole banks that flipped signs or labels from the start cost 33 and 56 points, and kept 76% and 93% of their
+weight. In the first buffers they hold a quarter of the votes. With one unusual honest update they passed the trim, and widened the
+deviation from about 0.04 to 0.10, which also closed the consensus gate. Whole banks, six seeds including 800, 250 s:
+
+| Deviation of the agreement | `label_flip`: AUPRC, weight | `sign_flip` | Lowest honest bank without attackers |
+|---|---|---|---|
+| Trimmed mean of the absolute deviations | 16.6, 0.75 | 50.8, 0.16 | 0.95 |
+| Their median | 56.7, 0.22 | 58.1, 0.03 | 0.95 |
+| **Upper quartile minus median** | 58.2, 0.06 | 58.1, 0.03 | 0.94 |
+
+Starting new trainers at the free penalty also helped, but on top of this change it cost honest weight. The measurement then moved to
+seeds 801 to 803. `issuers` had been run once by then, and was not used to choose the fix.
