@@ -1,6 +1,7 @@
 #!/bin/sh
 # Creates one virtual environment per peer in DIRECTORY (default .tools/peers): their protobuf versions conflict.
 # Each also gets Volary's dependencies, because the peers' processes import the test bed from src/.
+# Their minimum versions are omitted, because Flower requires an older Typer.
 set -eu
 
 repository=$(cd "$(dirname "$0")/../.." && pwd)
@@ -12,7 +13,7 @@ create_environment() {
     shift
     "$python" -m venv "$environment"
     "$python" -c 'import sys, tomllib; print(*tomllib.load(sys.stdin.buffer)["project"]["dependencies"], sep="\n")' \
-        <"$repository/pyproject.toml" >"$environment/volary-requirements.txt"
+        <"$repository/pyproject.toml" | sed 's/>=.*//' >"$environment/volary-requirements.txt"
     "$environment/bin/pip" install --quiet --requirement "$environment/volary-requirements.txt" \
         "$(grep '^numpy==' "$repository/requirements.lock")" grpcio==1.86.1 "$@"
 }
