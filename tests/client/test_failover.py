@@ -61,6 +61,19 @@ async def test_client_with_a_slow_link_of_its_own_keeps_its_transfer(short_trial
     assert await replicas.call_any(lambda url, _: transfer_bytes(url, 2**16), timeout=30) == first_url
 
 
+async def test_duration_of_a_small_download_lengthens_the_hedge_delay(short_trials, monkeypatch):
+    replicas, delays = ReplicaSet(URLS[:1]), []
+
+    async def run_hedged(call, target, alternatives, delay, on_silence):
+        delays.append(delay)
+        return await hedging.run_hedged(call, target, alternatives, delay, on_silence)
+
+    monkeypatch.setattr(failover, "run_hedged", run_hedged)
+    for _ in range(2):
+        await replicas.call_any(lambda *_: asyncio.sleep(0.1), timeout=30, get_progress=lambda: 30_000)
+    assert delays[0] < 0.1 < delays[1]
+
+
 async def test_stall_lengthens_later_timeouts_and_urgent_calls_avoid_the_replica():
     replicas, timeouts = ReplicaSet(URLS), []
     dead = replicas.rank_endpoints()[0]
