@@ -18,6 +18,7 @@ from pathlib import Path
 
 from benchmarks.store_load.local import FIRST_PORT, kill_replica, start_replica
 from benchmarks.store_load.setup import OBSERVER_ID, Run, get_trainer_id, prepare_run
+from volary.aggregation.state import HISTORY_TYPE
 from volary.client.store_client import StoreClient
 from volary.configuration import load_config
 from volary.identity.genesis import read_genesis_directory, read_initial_roster
@@ -34,6 +35,7 @@ from volary.store.metadata.interface import Transaction
 from volary.testbed.network import ShapedNetwork, enter_private_network
 
 REPLICA_COUNT = 3
+TRAINER_COUNT = 1200
 BLOBS_PER_PACK = 256
 
 
@@ -45,7 +47,8 @@ def generate_chain_blobs(genesis_directory, options):
     rng, trainers = random.Random(0), list(map(get_trainer_id, range(options.update_count)))
     for version in range(1, options.version_count + 1):
         merged = [MergedUpdate(rng.randbytes(32).hex(), trainer, version - 1, rng.random()) for trainer in trainers]
-        record = encode_object(VersionRecord(tuple(merged), (), rng.randbytes(options.rule_state_bytes)))
+        salt, scales = rng.randbytes(32).hex(), tuple(rng.random() for _ in merged)
+        record = encode_object(VersionRecord(tuple(merged), (), rng.randbytes(options.rule_state_bytes), salt, scales))
         seal = Seal(version, 0, rng.randbytes(32), 0, roster_hash, len(trainers), 0, 128, "default", 0, time.time())
         hashes = (compute_hash(manifest), genesis_hash, compute_hash(record))
         manifest = encode_object(Manifest(version, *hashes, seal, compute_hash(b"")))
@@ -98,7 +101,7 @@ def main():
     parser.add_argument("directory", type=Path)
     parser.add_argument("--version-count", type=int, default=20_000)
     parser.add_argument("--update-count", type=int, default=480, help="per version")
-    parser.add_argument("--rule-state-bytes", type=int, default=64_000)
+    parser.add_argument("--rule-state-bytes", type=int, default=TRAINER_COUNT * HISTORY_TYPE.itemsize)
     parser.add_argument("--replica-mbps", type=float, default=1000)
     parser.add_argument("--repeat-count", type=int, default=3)
     options = parser.parse_args()
