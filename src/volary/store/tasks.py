@@ -11,7 +11,7 @@ import time
 from collections.abc import Awaitable, Callable
 from typing import NoReturn
 
-from volary.concurrency import RETRYABLE_ERRORS, cancel_tasks, run_periodically
+from volary.concurrency import RETRYABLE_ERRORS, Notifier, cancel_tasks, run_periodically
 from volary.identity.expiry import ExpiryMonitor
 from volary.identity.genesis import read_genesis_directory, read_initial_roster
 from volary.protocol.blobs import BlobKind
@@ -43,6 +43,7 @@ class ReplicaTasks:
     def __init__(self, replica: Replica) -> None:
         self._replica = replica
         self._caught_up_rejoin_count = -1
+        self._repaired = Notifier()
 
     async def run(self) -> NoReturn:
         """Run until cancelled. An unexpected error in any task ends the replica, which then restarts cleanly."""
@@ -65,7 +66,9 @@ class ReplicaTasks:
             run_periodically(self._when_ready(replica.archive.apply_retention), RETENTION_INTERVAL),
             run_periodically(self._when_ready(self._repair_retained_payloads), INVENTORY_INTERVAL),
             run_periodically(self._when_ready(replica.chain_repair.repair_chain), INVENTORY_INTERVAL),
-            run_periodically(self._when_ready(replica.inventory_checker.update_inventory), INVENTORY_INTERVAL),
+            run_periodically(
+                self._when_ready(replica.inventory_checker.update_inventory), INVENTORY_INTERVAL, self._repaired
+            ),
             run_periodically(self._when_ready(self._pack_chain_blobs), PACK_INTERVAL),
             run_periodically(self._when_ready(self._scrub_blobs), SCRUB_INTERVAL),
             run_periodically(self._when_ready(self._scrub_history), SCRUB_INTERVAL),
@@ -144,6 +147,8 @@ class ReplicaTasks:
     async def _repair_retained_payloads(self) -> None:
         if not self._replica.is_disk_full:
             await self._replica.retained_payloads.repair_payloads()
+        if not self._replica.inventory_checker.is_complete:
+            self._repaired.notify_all()
 
     async def _pack_chain_blobs(self) -> None:
         await asyncio.to_thread(self._replica.blobs.directory.pack_chain_blobs)
