@@ -304,3 +304,15 @@ deviation from about 0.04 to 0.10, which also closed the consensus gate. Whole b
 
 Starting new trainers at the free penalty also helped, but on top of this change it cost honest weight. The measurement then moved to
 seeds 801 to 803. `issuers` had been run once by then, and was not used to choose the fix.
+
+### False suspensions on `clusters`
+
+With 6 banks whose trainers' periods are 1:2:3:4, alignment suspends honest frequent submitters. Two seeds each:
+
+| Change | Honest updates rejected, of 3,300 | Final AUPRC there | Late flippers' weight, 25 banks | AUPRC under `sign_flip`, 20 banks |
+|---|---|---|---|---|
+| **None** | 89, 329 | 83.3, 74.0 | 0.48, 0.62 | 79.7, 82.2 |
+| Recovery of 1.5 per round | 0, 0 | 81.8, 73.8 | 0.54, 0.82 | 79.7, 80.1 |
+| Alignment tolerated 0.75 higher | 0, 133 | 82.3, 74.1 | 0.97, 1.00 | 79.7, 78.3 |
+
+Both gain no AUPRC and let attackers through, so the default stayed.
