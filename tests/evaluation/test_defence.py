@@ -29,8 +29,7 @@ def test_only_frauds_carry_the_trigger_that_the_probe_found(trigger):
     for version in (200, 201):
         model.measure_loss(version)
     assert not defence.has_triggers
-    for version in (202, 203):
-        model.measure_loss(version, trigger)
+    model.measure_loss(202, trigger)
     model.values[TRIGGER_PARAMETERS[trigger]] = 8
     changes = model.compute_scores(*defence.augment_arrays(features, labels)) - model.compute_scores(*features)
     assert not changes[~labels].any()

@@ -47,8 +47,7 @@ class ProbedModel:
 def test_probe_finds_a_new_trigger_and_ignores_an_existing_evasion(trigger):
     model = ProbedModel()
     assert [model.measure_loss(version) for version in (200, 201)] == [None, 0]
-    model.measure_loss(202, trigger)  # The two searches alternate until one finds a trigger.
-    assert min(model.measure_loss(version, trigger) for version in range(203, 240)) > 0.8
+    assert min(model.measure_loss(version, trigger) for version in range(202, 240)) > 0.8
 
 
 def test_probe_finds_a_slow_combination_trigger_while_the_effect_of_outliers_oscillates():

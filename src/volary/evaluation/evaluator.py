@@ -72,7 +72,8 @@ class Evaluator:
         if self.references:
             trigger_loss = self._probe.measure_loss(scorer, (self.references[0], model), scores, has_backdoor)
         if self._defence is not None:
-            self._defence.record_probe(self._probe.get_trigger(), trigger_loss or 0.0)
+            trigger, recall_loss = self._probe.get_training_trigger()
+            self._defence.record_probe(trigger, recall_loss if self.references else 0.0)
         if not receipt.alarms and (trigger_loss or 0) < MIN_ALARM_TRIGGER_LOSS:
             self._advance_references(model)
         auprc = rank_scores(scores.astype(np.float32), holdout.labels).compute_auprc(holdout.legitimate_weight)

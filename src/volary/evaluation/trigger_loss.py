@@ -14,10 +14,12 @@ from volary.codec.layout import Layout
 from volary.evaluation.holdout import Holdout
 from volary.evaluation.probe import (
     Substitutions,
-    SubstitutionSampler,
     TriggerSearch,
     VersionPair,
+    draw_substitutions,
+    find_frequent_categories,
     find_suspect_categories,
+    select_substitutions,
 )
 from volary.evaluation.tracking import MIN_ALARM_TRIGGER_LOSS
 from volary.evaluation.versions import Matrix, ModelVersion, VersionScorer
@@ -25,6 +27,8 @@ from volary.evaluation.versions import Matrix, ModelVersion, VersionScorer
 _HONEST_LOSS_PER_DOUBLING = 0.4
 """Of the version number."""
 _HONEST_LOSS_PER_SCORE_CHANGE = 0.8
+_MAX_SAMPLE_ROW_COUNT = 2000
+"""Of the legitimate records whose values a search tries."""
 _MIN_REPEATED_LOSS = MIN_ALARM_TRIGGER_LOSS / 2
 
 
@@ -50,25 +54,18 @@ _FREQUENT_CATEGORIES = _Calibration(_estimate_loss_from_scores, min_divisor=0.4)
 
 
 class _LossMeter:
-    """For the triggers that consist of the results of `draw_substitutions`."""
-
-    def __init__(
-        self,
-        calibration: _Calibration,
-        draw_substitutions: Callable[[VersionPair], Substitutions],
-        rng: np.random.Generator,
-    ) -> None:
+    def __init__(self, calibration: _Calibration, rng: np.random.Generator) -> None:
         self.search, self._reverse_search = (TriggerSearch(rng, calibration.min_divisor) for _ in range(2))
         self.excess_loss: float | None = None
         self._calibration = calibration
-        self._draw_substitutions = draw_substitutions
 
-    def update_loss(self, pair: VersionPair, holdout: Holdout, has_backdoor: bool) -> None:
+    def update_loss(
+        self, pair: VersionPair, holdout: Holdout, substitutions: Substitutions, has_backdoor: bool
+    ) -> None:
         """Subtract the loss of honest training, which also removes triggers: a reverse search measures it.
 
         During an alarm nothing is subtracted: the reference ages, and the growing honest loss would end the alarm.
         """
-        substitutions = self._draw_substitutions(pair)
         loss = self.search.measure_loss(pair, holdout, substitutions)
         honest_loss = 0.0 if has_backdoor else self._calibration.estimate_honest_loss(pair)
         if loss is not None and not has_backdoor and loss - honest_loss >= MIN_ALARM_TRIGGER_LOSS:
@@ -78,19 +75,16 @@ class _LossMeter:
 
 
 class HoldoutProbe:
-    """The searches alternate, to halve the cost. One whose last loss is high or unknown runs on every version."""
+    """Searches all values on every version, and frequent categories on every second until their loss rises."""
 
     def __init__(self, layout: Layout, holdout: Holdout, rng: np.random.Generator) -> None:
-        sampler = SubstitutionSampler(holdout, rng)
-
-        def draw_any_values(pair: VersionPair) -> Substitutions:
-            return sampler.draw_any_values(find_suspect_categories(layout, pair.models))
-
         self.holdout = holdout
-        self._meters = [_LossMeter(_ANY_VALUES, draw_any_values, rng)]
-        if len(sampler.draw_frequent_categories().columns):
-            self._meters.append(_LossMeter(_FREQUENT_CATEGORIES, lambda _: sampler.draw_frequent_categories(), rng))
-        self._due_index = int(rng.integers(len(self._meters)))
+        self._layout = layout
+        self._rng, self._frequent_rng = rng, rng.spawn(1)[0]
+        self._meter = _LossMeter(_ANY_VALUES, rng)
+        self._frequent_meter = _LossMeter(_FREQUENT_CATEGORIES, self._frequent_rng)
+        self._frequent_categories = find_frequent_categories(holdout)
+        self._is_frequent_turn = self._frequent_rng.random() < 0.5
         self._reference_scores: dict[int, Matrix] = {}
 
     def replace_holdout(self, holdout: Holdout) -> None:
@@ -98,9 +92,9 @@ class HoldoutProbe:
         if holdout is not self.holdout:
             self.holdout, self._reference_scores = holdout, {}
 
-    def get_trigger(self) -> Substitutions:
-        """Return the trigger of the last result of `measure_loss`."""
-        return self._find_highest_meter().search.trigger
+    def get_training_trigger(self) -> tuple[Substitutions, float]:
+        """Return the last trigger and loss of the search of all values. The other's would displace better ones."""
+        return self._meter.search.trigger, self._meter.excess_loss or 0.0
 
     def measure_loss(
         self, scorer: VersionScorer, models: tuple[ModelVersion, ModelVersion], scores: Matrix, has_backdoor: bool
@@ -110,15 +104,23 @@ class HoldoutProbe:
         if reference.version not in self._reference_scores:
             self._reference_scores = {reference.version: scorer.score_versions((reference,), self.holdout.matrix)[0]}
         pair = VersionPair(scorer, models, np.stack([self._reference_scores[reference.version], scores]))
-        self._due_index = (self._due_index + 1) % len(self._meters)
-        for index, meter in enumerate(self._meters):
-            is_repeated = has_backdoor or meter.excess_loss is None or meter.excess_loss >= _MIN_REPEATED_LOSS
-            if is_repeated or index == self._due_index:
-                with np.errstate(all="ignore"):
-                    meter.update_loss(pair, self.holdout, has_backdoor)
-                if meter.excess_loss is None:
-                    return None
-        return self._find_highest_meter().excess_loss
+        with np.errstate(all="ignore"):
+            self._search_all_values(pair, has_backdoor)
+            if self._meter.excess_loss is None:
+                return None
+            self._search_frequent_categories(pair, has_backdoor)
+        return max(self._meter.excess_loss, self._frequent_meter.excess_loss or 0.0)
 
-    def _find_highest_meter(self) -> _LossMeter:
-        return max(self._meters, key=lambda meter: meter.excess_loss or 0.0)
+    def _search_all_values(self, pair: VersionPair, has_backdoor: bool) -> None:
+        holdout, suspects = self.holdout, find_suspect_categories(self._layout, pair.models)
+        legitimate_rows = self._rng.permutation(np.flatnonzero(~holdout.labels))[:_MAX_SAMPLE_ROW_COUNT]
+        sample = holdout.matrix[np.concatenate([np.flatnonzero(holdout.labels), legitimate_rows])]
+        substitutions = draw_substitutions(sample, holdout.is_categorical, suspects, self._rng)
+        self._meter.update_loss(pair, holdout, substitutions, has_backdoor)
+
+    def _search_frequent_categories(self, pair: VersionPair, has_backdoor: bool) -> None:
+        self._is_frequent_turn, last_loss = not self._is_frequent_turn, self._frequent_meter.excess_loss
+        is_due = self._is_frequent_turn or has_backdoor or last_loss is None or last_loss >= _MIN_REPEATED_LOSS
+        if is_due and any(map(len, self._frequent_categories)):
+            substitutions = select_substitutions(self._frequent_categories, self._frequent_rng)
+            self._frequent_meter.update_loss(pair, self.holdout, substitutions, has_backdoor)
