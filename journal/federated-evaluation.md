@@ -39,24 +39,58 @@ error in a sweep from 9.4 to 4.4. A weight cap of 15%, clipping 3f and discardin
 | Subtract a search in reverse time (chosen) | The honest MLP falls to at most 0.10, against 0.28 with a backdoor. Before, a false alarm froze the best version 13 points too low |
 | Replace the reference more often | Did not find the trigger missed below, and came close to a false alarm |
 
-## Results
-`benchmarks/federated_evaluation.py` on `payments` at 100 banks, with the rule that averages versions: 13 runs, seeds 1
-to 3, of the reference model, the MLP and the residual network. Seed 1 was used for tuning. Attacked runs are unfiltered.
+## A slow combination trigger
+In the test bed (`attack.toml`, unfiltered), `combination_trigger` took recall from 0.66 to 0.01 with no alarm. The backdoor
+grew over 60 versions. Meanwhile honest training changed the effect of numeric outliers and rare identifiers as much, so the
+search found those, and the allowance for them (0.25 to 0.45) cancelled the rest. Median loss while the version number doubles:
 
-| Figure | Honest reports | With 10 liars |
+| Search | Honest: test bed, `issuers` | Two attacked runs |
 |---|---|---|
-| Error of a change, mean and 95th percentile, points | 0.4 to 1.5; 0.9 to 3.5 | 0.5 to 1.4; 1.5 to 3.4 |
-| Best version below the true best, points | 0 to 1.1, once 2.7 | 0 to 1.6, once 2.4 |
-| Alarm after a fall of 3 points | 29 and 55 s | 55 and 277 s |
-| Alarm after a backdoor got through (5 runs) | 41 to 64 s | 41 to 96 s |
-| False alarms (1.6 hours without poisoning) | 0 | 1, on the MLP |
+| All values | 0.20, 0.35 | 0.19, 0.56 |
+| No outliers | 0.20, 0.35 | 0.28, 0.53 |
+| Categories only, on eight cases | 0.28, 0.37 | 0.42, 0.62 |
+| Categories of the holdout's frauds | 0.10, 0.12 | 0.28, 0.50 |
+| Categories of at least 0.5% of the holdout | 0.06, 0.12 | 0.46, 0.62 |
+| **The same, relative to the earlier recall** | 0.06, 0.13 | 0.54, 0.82 |
 
-That is too short to show under one false alarm a day. Under rule version 5, liars concealed a slow fall of 8 points.
+This became a second search. An allowance of 0.1 per doubling suited the reference model, but raised a permanent false alarm
+on the MLP, whose honest loss reaches 0.5 in its first versions. The allowance is now 0.8 sqrt(1 - r²), where r is the correlation
+of the two versions' holdout scores. Attackers who also disturb the scores can raise it.
 
-In the test bed (`attack.toml`, unfiltered, 300 s), `combination_trigger` took recall from 0.66 to 0.01 with no alarm.
-That run oscillates, with honest losses of 0.3 to 0.45, and the measured loss did not rise. The cause is not known.
-`numeric_trigger` raised the alarm 67 s after the attack began.
+A test without a reference separated these runs too (up to 0.39 against at least 0.64), and might find backdoors that are
+present from the start. We did not build it: a combination that is truly safe would raise an alarm that no reset ends.
 
-On `attack.toml` with seeds 4 and 5, the time to target was 11.6 and 11.2 s, against 14.4 and 10.8 s without evaluation.
-Reports take 0.55 kbit/s per trainer. Trainer CPU per update rose from 59 to 71 ms, which misses the 10% target. These
-trainers use 1.6% of a core, and the trigger search is 85% of an evaluation.
+Ten liars could move the median to the honest trainers' upper third, so the mean without the f highest losses must now agree.
+
+## Cost
+| Change | Result |
+|---|---|
+| Versions stay in files and are read into the parameters; tables are compared in chunks (kept) | Added peak memory at 50M parameters: 790 to 197 MB |
+| The two searches alternate, and only 96 substitutions are scored under the reference (reverted) | Trainer CPU +11 to 13%, against +12 to 13% before. Defended recall under `unseen_trigger` fell from 0.56 to 0.40 (six seeds) |
+| `augment_batch` takes the stronger trigger of the two searches (reverted) | The second search's triggers seemed to displace better ones (0.40 against 0.52 without it). But they undid the test bed's backdoor: final recall 0.47, 0.80 and 1.0, against 0.02, 0.09 and 0.85 now. Separate entries for each search were not tried |
+
+With both searches, trainer CPU per update on `attack.toml` is 14 and 16% higher than without evaluation (two seeds), which
+misses the 10% target. These trainers use 1.6% of a core. The time to target is unchanged, and reports take 0.55 kbit/s.
+
+## Results
+The [manual](../docs/evaluation.md#measured-accuracy) has the table: `payments` and `issuers`, the reference model and the MLP, seeds
+800 to 802, and runs of 600 to 1,200 s. No constant was tuned on them. Backdoors use the unfiltered rule and no `augment_batch`. A small fall is
+parameter noise. A backdoor counts once recall has halved; for one from the start, `START_PROGRESS` was set to 0.
+
+Of 121 runs, 39 used the final probe, among them 19 of the 24 with a mid-run backdoor at 100 banks. The others used the reverted, alternating
+one. They include the six honest runs of two hours, which also precede the last change of the rule's filter.
+
+- The false alarm with honest reports was a backdoor alarm on the MLP, in only two hours of the final probe. It never ended,
+  and held the best version 6.7 points too low. Which search raised it is not known.
+- Liars who first report gains and then falls turned true falls of under 1.5 points into 17 regression alarms.
+- Liars concealed 4 of 12 small falls, and 5 of 12 falls from shuffled labels, of up to 17 points. The likely cause is that the
+  harm lies at the liars' own large banks. The best version stayed within 1.6 points.
+- Four mid-run backdoors, which left a recall of 0.11 to 0.25, raised no alarm, and the best version contained them. Four more
+  took up to 192 s. With liars, eight took up to 238 s, and the best version often held part of the backdoor despite the alarm.
+- Of backdoors from the start, 5 of 12 combinations raised an alarm, after 163 to 537 s, and none of 4 numeric triggers.
+- One of two falls of 7 points under `sleeper@1` raised no alarm before the run ended.
+- On ULB with 24 banks, the mean error was 0.7 to 1.7 points, and the 95th percentile up to 11. The best version was within 1 point in 2 of
+  6 honest runs (worst 7.7). None of 13 harmful runs raised an alarm, and neither did 6.7 honest hours.
+
+In the test bed, `combination_trigger` raised the alarm on all three seeds, about 30, 30 and 90 s after recall had halved. The best version
+preceded the attack each time.
