@@ -12,21 +12,24 @@ from tests.support.testbed import create_environment, read_lines
 from volary.configuration import load_config
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Role
-from volary.testbed.checker import find_commit_gaps
+from volary.testbed.checker import find_commit_gaps, find_violations
 from volary.testbed.checking.history import (
+    AckEvent,
     ChainEntry,
     HistoryWriter,
     MergedEntry,
     NodeEvent,
+    ReadEvent,
     StartEvent,
     StopEvent,
+    SubmitEvent,
     read_history,
 )
 from volary.testbed.checking.record import RunRecord
 from volary.testbed.launch.cluster import list_replica_ids
 from volary.testbed.machines.outages import record_outage
 from volary.testbed.machines.plan import place_sites
-from volary.testbed.machines.report import merge_histories
+from volary.testbed.machines.report import correct_clock_offset, merge_histories
 from volary.testbed.machines.results import archive_logs, extract_logs, restore_update_ids, shorten_update_ids
 from volary.testbed.machines.schedule import plan_faults
 from volary.testbed.reporting.report import CurvePoint, Report, find_max_drawdown
@@ -76,6 +79,21 @@ def test_commit_gaps_exclude_the_startup_and_an_outage_with_a_torn_write(tmp_pat
     start = StartEvent(buffer_size=1, max_staleness=1, replica_count=1, time=1000)
     history = merge_histories([read_history(path), trainer_events], start, StopEvent(time=1200))
     assert list(find_commit_gaps(RunRecord(history, []))) == [(1000, 1020)]
+
+
+@pytest.mark.parametrize("clock_offset", [-0.3, 0.0, 0.3])
+@pytest.mark.parametrize(("submit_time", "expected_skip"), [(9.98, False), (10.02, True)])
+def test_clock_offset_neither_causes_nor_hides_a_skipped_update(clock_offset, submit_time, expected_skip):
+    reference = [SubmitEvent("a/1", "a1", 0, time=9.9), AckEvent("a/1", "a1", time=10)]
+    history = [SubmitEvent("b/1", "b1", 0, time=submit_time + clock_offset)]
+    for version, read_delay in ((1, 0), (2, 5), (3, 0)):
+        reference.append(ReadEvent("a/1", version, "hash", time=11 * version))
+        history.append(ReadEvent("b/1", version, "hash", time=11 * version + read_delay + clock_offset))
+    start = StartEvent(buffer_size=1, max_staleness=1, replica_count=1, time=0)
+    merged = merge_histories([reference, correct_clock_offset(history, reference)], start, StopEvent(time=40))
+    chain = [ChainEntry(0, "hash", None, 0), ChainEntry(1, "hash", "hash", 11, (MergedEntry("b1", "b/1", 0, 1.0),))]
+    codes = {violation.code for violation in find_violations(RunRecord(merged, chain))}
+    assert ("update_skipped" in codes) == expected_skip
 
 
 def test_full_size_scenario_has_balanced_machines():

@@ -2,6 +2,7 @@
 
 import heapq
 import shutil
+import statistics
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
@@ -12,10 +13,12 @@ from threadpoolctl import threadpool_limits
 from volary.files import write_file_atomically
 from volary.fraud.input.dataset import concatenate_datasets
 from volary.testbed.checking.history import (
+    AckEvent,
     FaultEndEvent,
     FaultEvent,
     HistoryEvent,
     NodeEvent,
+    ReadEvent,
     StartEvent,
     StopEvent,
     SubmitEvent,
@@ -48,6 +51,23 @@ def load_baselines(prepared_directory: Path) -> Baselines:
     return msgspec.json.decode(path.read_bytes(), type=Baselines)
 
 
+def correct_clock_offset(history: Sequence[HistoryEvent], reference: Sequence[HistoryEvent]) -> list[HistoryEvent]:
+    """Move submits and acknowledgements, which the checker orders across machines, to the clock of `reference`.
+
+    A replica answers all waiting polls at a commit, so the machines' first reads of a version are nearly simultaneous.
+    """
+    read_times, reference_times = (
+        {event.version: event.time for event in reversed(events) if isinstance(event, ReadEvent) and event.version}
+        for events in (history, reference)
+    )
+    differences = [read_times[version] - reference_times[version] for version in read_times.keys() & reference_times]
+    offset = statistics.median(differences or [0.0])
+    return [
+        replace(event, time=event.time - offset) if isinstance(event, SubmitEvent | AckEvent) else event
+        for event in history
+    ]
+
+
 def merge_histories(
     histories: Sequence[Sequence[HistoryEvent]], start: StartEvent, stop: StopEvent
 ) -> list[HistoryEvent]:
@@ -76,8 +96,9 @@ def report_run(prepared_directory: Path, results_directory: Path, output_directo
     results_by_path = read_results(plan, results_directory)
     scenario, results = plan.scenario, list(results_by_path.values())
     workload, observer = plan.load_workload(), results[plan.observer_index]
+    histories = [correct_clock_offset(result.history, observer.history) for result in results]
     history = merge_histories(
-        [*(result.history for result in results), list(find_omitted_faults(plan, results))],
+        [*histories, list(find_omitted_faults(plan, results))],
         replace(create_start_event(scenario, workload.topology), time=observer.start_time),
         StopEvent(time=observer.start_time + scenario.duration_seconds),
     )
