@@ -57,13 +57,13 @@ that path was tested only against a local directory.
 
 ## Results of the connectivity scenarios
 
-Each row is `volary testbed run scenarios/NAME.toml` with etcd 3.5.30 on a busy 32-core machine. The first three had
-no violation. The last ran for 720 s; at the scenario's 600 s it fails `trainer_stalled`, 20 to 32 versions behind.
+Each row is `volary testbed run scenarios/NAME.toml` with etcd 3.5.30 on a busy 32-core machine. None had a violation.
+The last one failed `trainer_stalled` until its [overhead was reduced](sdk-relay.md#overhead-during-a-catch-up).
 `python -m benchmarks.faults.catch_up DIR --link-mbps RATE` prints the catch-up times.
 
 | Scenario | Runs | Result |
 |---|---|---|
 | `dropped_peer_connections` | 3 | The longest commit gap is 13.4 to 13.8 s, at 35 to 42 updates/s |
-| `withholding_relays` | 2 | The longest commit gap is 30 to 32 s |
-| `returning_banks` | 2 | The banks hold the missed deltas after 63 to 73 s, which is 1.2 to 1.3 times their transfer time. They reach the head after 129 to 158 s |
-| `returning_banks_congested` | 3 | The banks hold the missed deltas after 135 to 160 s, or 1.4 to 1.7 times. New deltas take half of the link, so the banks are still 2 to 10 versions behind after 480 s. They submit updates meanwhile |
+| `withholding_relays` | 3 | The longest commit gap is 28 to 32 s |
+| `returning_banks` | 3 | The banks hold the missed deltas after 63 to 85 s, which is 1.2 to 1.3 times their transfer time. They reach the head after 129 to 165 s |
+| `returning_banks_congested` | 4 | The banks hold the missed deltas after 124 to 141 s, or 1.3 to 1.5 times. New deltas take half of the link, so the banks reach the head only after 296 to 332 s. They submit updates meanwhile |

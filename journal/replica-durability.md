@@ -54,21 +54,28 @@ shared an oversubscribed machine. The result is still 3 to 4 times the link's li
 another, because each starts at the previous one's parent hash, and indexing takes about 2 µs per update on one core.
 Copying a peer's index would remove the second cost, but would also copy undetected damage.
 
+With small versions, the serving peer spent over half of the CPU time per version, on a query and two file opens per
+blob. Reading whole packs cut that from 1.0 to 0.2 s per 10,000 versions. A replica also waited up to 1 s for its next
+inventory after it had fetched the payloads. Alternated at 10,000 small versions, the rejoin took 7.6, 7.5 and 9.0 s
+before both changes, and 6.6, 5.3 and 5.4 s after them.
+
+A slope from a short chain overstates the cost per version. The 512 retained deltas take about 1 s at two fsyncs each,
+however long the chain is. The benchmark's deltas are empty, so its figures omit that second.
+
 Packs also bound the file count, which grew by 5 million a year in one directory.
 
 ## Rejoin time and disk use
 
-`python -m benchmarks.rejoin DIR` times a wiped replica of three from its start until it is `ready`, at 1 Gbit/s. Each
-row has three runs on a machine with more runnable processes than cores.
+`python -m benchmarks.rejoin DIR --version-count 10000` times a wiped replica of three from its start until it is `ready`,
+at 1 Gbit/s, on a busy machine. The rule's state has 24 bytes per trainer.
 
-| Versions | Updates and rule state per version | Rejoin | Transfer alone | Chain and index | Replica memory |
+| Updates and rule state per version | Runs | Rejoin | Transfer alone | Chain and index | Replica memory |
 |---|---|---|---|---|---|
-| 10,000 | 4 and 1 kB | 6.2 to 6.5 s | 0.2 s | 45 MB | 135 MB |
-| 100,000 | 4 and 1 kB | 39 to 42 s | 1.8 s | 455 MB | 130 MB |
-| 10,000 | 480 and 64 kB | 28 to 35 s | 8.8 s | 1.3 GB | 300 MB |
+| 8 and 200 bytes | 8 | 4.9 to 6.7 s | 0.2 s | 44 MB | 130 MB |
+| 480 and 28.8 kB | 3 | 24 to 25 s | 6.4 s | 980 MB | 300 MB |
 
-A rejoin is limited by one core. Extrapolated from the last row, a year at 40 updates/s and 12 s per version takes 340 GB
-per replica, and a rejoin then takes about 2 hours. At 50M parameters, the default retention adds a constant 23 GB.
+A rejoin is limited by one core, not by the link. Extrapolated from the last row, a year with 1,200 trainers, 40 updates/s
+and 12 s per version takes 260 GB per replica. A rejoin then takes about 1.6 hours, and its transfer alone 28 minutes. At 50M parameters, the default retention adds a constant 23 GB.
 
 ## Retention of each object
 

@@ -96,9 +96,39 @@ fetched again, and polls took a quarter of the link. At 2 Mbit/s and a third of 
 
 The third row's cause was unexpected: during the partition every relay answers `unavailable`, so the bank came back with
 penalties of minutes on its relays. The last row was meant to close the remaining gap of 6 to 10 versions. One bank of
-two reached the head, after 469 s, which does not show a gain. The link carries about 20 kB/s of deltas against 12.5 kB/s
-of new ones, so reaching the moving head takes over 3 times the transfer time even without waste. Only smaller deltas,
-or fewer bytes in polls and acknowledgements, would change that.
+two reached the head, after 469 s, which does not show a gain.
+
+## Overhead during a catch-up
+
+With those changes the scenario still failed `trainer_stalled` at its 600 s. A packet capture behind the token bucket and
+a log of every request to the store gave these rates for a returning bank, in windows of 40 to 120 s:
+
+| Use of the 25 kB/s link | kB/s | Change |
+|---|---|---|
+| Idle | 2 to 4 | Later deltas load while one stalls: two at a time, up to eight ahead |
+| Hedged downloads that were cancelled | 2 to 3.5 in the first minute | The duration of a download counts towards the hedge delay from 16 KiB, not from 64 KiB |
+| Deltas that two trainers downloaded | 2 in the first minute | None. It is the price of replacing an overdue relay |
+| Packet headers and TCP acknowledgements | 1.5 | None |
+| Manifests, 850 bytes for each trainer and version | 1.3 | Compressed to about 250 bytes |
+| Head polls of 2.3 kB | 1.3, and 6 at the head | A poll omits the cached manifest and certificate: 1.0, and 3.6 at the head |
+| Signed acknowledgements | 0.6 | None |
+| Retransmitted bytes that arrived twice, and evaluation | under 0.2 | None |
+
+The bank also opened a connection every 3 to 4 s. The wrong guess was that all of the loss was bytes: the largest lasting
+item was an idle link. Single downloads took up to 38 s, probably after losses in the link's short queue, and only one
+later delta could start meanwhile.
+
+Each row gives both returning banks with seed 7104. Rates cover 10 to 290 s after the partition.
+
+| Changes, cumulative | Received, kB/s | Deltas applied, kB/s | Missed deltas held after | Head reached after |
+|---|---|---|---|---|
+| None | 21.4 and 22.9 | 16.2 and 15.0 | 149 and 178 s | Not within 360 s |
+| Prefetching, polls and manifests. Not measured separately | 24.8 and 24.6 | 19.7 and 19.3 | 138 s | 326 and 332 s |
+| The hedge delay | 24.7 and 24.6 | 20.3 and 20.1 | 131 and 124 s | 307 and 296 s |
+
+The last row's gain is within the spread between seeds: three others reached the head after 306 to 332 s. Sharing
+manifests through the relay was not built, since it would save little more than compression and needs another untrusted
+path. Even a link without overhead would need twice the transfer time to reach the moving head.
 
 ## A restart while behind
 
