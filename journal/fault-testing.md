@@ -289,6 +289,24 @@ was reduced to 3 replicas and 24 trainers, which merged 16 updates/s. Each figur
 
 The run had 862 faults and no violation.
 
+### Power loss at 50M parameters
+
+`full_size_faults.toml` ran once at commit fdd9a1e, on ten 8-core machines with no added delay. A power loss dropped the
+unsynced writes of a replica, and of 5 of the 13 trainers on the affected machine; the other 8 were only killed.
+
+| Time | Power loss | Commit gap |
+|---|---|---|
+| 540 s | One replica, and 13 of the 60 trainers | 14.5 s, against about 10 s without faults |
+| 610 to 613 s | All five replicas. Three restarted by 633 s, and ran alone for a minute | 52.6 s, of which 27.9 s with a majority up |
+
+The run had 1,980 acknowledgements, 82 versions and 3 rollbacks. At 2.4 updates/s, only one acknowledged update was pending when
+all replicas lost power, so this is weaker evidence about fsync than the runs at 1M.
+
+**The run first failed** with one `update_skipped`: version 27 held an update whose submit was recorded 58 ms after the
+acknowledgement of one in version 28. The replicas' logs showed that the two trainers' clocks were 283 ms apart, so the true order was
+the reverse. A tolerance would also hide real skips. The report instead estimates each machine's offset from its first reads of
+the versions, which gave 281 ms. The same record then has no violation.
+
 ## The scenarios
 
 | Scenario | Content | Needs |

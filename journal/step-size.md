@@ -123,3 +123,30 @@ onto. Reference model without `synchronize()`, seeds 1 and 2, AUPRC at 450 s and
 | The same with 0.35 (0.4 was chosen) | 61.5, 0.1 | 78.0, 0.2 |
 
 Such a loop still loses slow banks' patterns: their recall is 50 against 61 on `payments`, and 3 against 34 on `rules`.
+
+## Small consortia
+
+`benchmarks.upgrade` lost 2 to 5 points on `clusters`, with 24 trainers whose work periods are 1, 2, 3 and 4 s. A consortium
+that began on 0.6.0 lost 2.1 and 2.8, so the upgrade was not the cause.
+
+**Wrong guess:** the filter, which suspends some of those honest trainers. Seed 45 loses as much without one rejection. The
+controller of 0.5.0 lowered the rate in noise, but the schedule's final rate was tuned on 100 trainers. This table has the same
+consortium in the simulator, with the mean AUPRC of the last 300 of 2,700 s for seeds 43 and 45:
+
+| One change | `clusters` | `payments` |
+|---|---|---|
+| None | 83.3, 75.2 | 67.5, 52.6 |
+| No outlier scores | 82.2, 75.2 | |
+| No boost for slow trainers | 83.1, 75.1 | 67.9, 54.3 |
+| No flattened spectra | 82.8, 77.4 | |
+| An average over 12 rounds | 81.7, 74.2 | |
+| Half the rate throughout, which costs `payments` 1 to 2 points at 300 s | 85.0, 77.5 | 67.8, 54.5 |
+| A final rate of 0.55 | 84.6, 76.7 | 68.2, 53.6 |
+
+On five new seeds, with `clusters`, `profiles`, the stock MLP and `sign_flip`, that final rate gained 0.1 to 2.0 points.
+
+Multiplying the final rate by sqrt(trainers / 100), below 100 trainers, cut the benchmark's loss on seed 45 from 3.4 and 5.0 to 2.2.
+Seed 43 lost 1.7, against 0.2 and 2.1. **It is not in the rule**, because the simulator's test of the trigger defence then fails.
+That test's result depends on its batches. Over five batch seeds, recall on triggered fraud returns from 70 to 66, 33, 21, 62 and 54
+today, and to 36, 48, 75, 96 and 61 with the lower rate. If the defence also always keeps the newest trigger, it returns to 57, 65,
+74, 51 and 61. The test runs only the first seed.

@@ -316,3 +316,15 @@ With 6 banks whose trainers' periods are 1:2:3:4, alignment suspends honest freq
 | Alignment tolerated 0.75 higher | 0, 133 | 82.3, 74.1 | 0.97, 1.00 | 79.7, 78.3 |
 
 Both gain no AUPRC and let attackers through, so the default stayed.
+
+## Few banks
+
+```sh
+python benchmarks/simulation_sweep.py results.jsonl seed=51,52 data=payments bank_count=6,12 slow_bank_share=0 \
+    mean_record_count=30000 parameter_count=50000 attacker_share=0.25 attack=sign_flip are_attackers_removed=false,true
+```
+
+With 12 banks, the attackers cost at most 0.1 points of AUPRC against their removal. With 6 they keep a weight of 1.00, and cost
+12.6 and 6.1. The cause is the floor on the deviation, 0.25 over the number of banks. At 0.06 they cost 1.5 and 0, but a run on
+`clusters` with no attacker and uneven work periods then rejects 20% of its updates instead of 4%, and loses 0.7. The floor is
+unchanged, since three runs do not settle that trade-off.
