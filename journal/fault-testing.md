@@ -318,7 +318,7 @@ the versions, which gave 281 ms. The same record then has no violation.
 | `slow_trainers.toml` | Exactly K trainers with 15-minute periods, 50M parameters, a 2 Mbit/s bank | 8 minutes, 20 GB of memory |
 | `dropped_peer_connections.toml` | Every replica's connections are dropped, also with one replica down | 4 minutes |
 | `returning_banks.toml` | Two 2 Mbit/s banks return from a 200 s partition, one with an old disk | 11 minutes |
-| `returning_banks_congested.toml` | The same at a tenth of the rates. It fails `trainer_stalled` | 11 minutes |
+| `returning_banks_congested.toml` | The same at a tenth of the rates | 11 minutes |
 | `combined_faults.toml` | Rollbacks with lost disks and corrupt blobs | 5 minutes |
 | `full_size_faults.toml` | The same at 50M parameters | 14 minutes, separate machines |
 | `withholding_relays.toml` | All relays of a needed bank withhold, and its trainers then restart | 9 minutes, 20 GB of memory |
