@@ -113,3 +113,15 @@ cause a false `update_skipped`; none occurred.
 A rehearsal with 40 trainers showed that a trainer that restarts behind 2 Mbit/s delays its whole bank, by up to 22 s,
 while it downloads old deltas again. The full run had the SDK's later disk cache of slow deltas, and at most 7.8 s after
 its restarts.
+
+## Figures of releases 0.1.0 to 0.5.0 that were not measured again
+
+A new 2 Mbps bank started training after 15 minutes and reached the head after 32 (`python -m benchmarks.sdk_slow_bank join`).
+
+`python -m benchmarks.naive_alternatives cas|upload|download`, 50M, one run each on the loaded machine.
+
+| Failure | Naive | Volary |
+|---|---|---|
+| One compare-and-swap per update, 40 offered/s | 3.7 merged/s, 70 attempts each; all 1,200 trainers end up waiting | Every update merges |
+| Upload at 2 Mbps | 837 s dense, or 70 versions | 5.0 s at the format's limit |
+| One version to a 2 Mbps bank's six trainers | 5,071 s for six models (projected from 60 s) | 837 s with the relay alone (projected), 40 s with deltas alone, 6.2 s with both |

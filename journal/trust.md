@@ -328,3 +328,9 @@ With 12 banks, the attackers cost at most 0.1 points of AUPRC against their remo
 12.6 and 6.1. The cause is the floor on the deviation, 0.25 over the number of banks. At 0.06 they cost 1.5 and 0, but a run on
 `clusters` with no attacker and uneven work periods then rejects 20% of its updates instead of 4%, and loses 0.7. The floor is
 unchanged, since three runs do not settle that trade-off.
+
+### A lower least deviation in the first rounds
+
+With 6 banks, the least deviation keeps the consensus gate closed, and sign flippers keep their weight. Starting it at a tenth, and
+reaching the full value after 3.6 rounds, was tried on seeds 51 to 53. The flippers' weight went from 0.00, 1.00, 0.68 to 0.00, 0.04, 0.18
+on `clusters`, but only from 1.00 to 0.91, 0.44, 0.95 on `payments`, where one honest run also had a trainer suspended. Not adopted.
