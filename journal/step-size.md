@@ -150,3 +150,6 @@ Seed 43 lost 1.7, against 0.2 and 2.1. **It is not in the rule**, because the si
 That test's result depends on its batches. Over five batch seeds, recall on triggered fraud returns from 70 to 66, 33, 21, 62 and 54
 today, and to 36, 48, 75, 96 and 61 with the lower rate. If the defence also always keeps the newest trigger, it returns to 57, 65,
 74, 51 and 61. The test runs only the first seed.
+
+Repeated with the released rule and `--initial-seconds 90`, seeds 43 and 45 lost 2.8 and 3.8. Each had one sample 12 or 15 points
+low while the trainers still ran 0.5.0; the cause of those dips is not isolated. `payments` with seed 9103 lost 0.9.
