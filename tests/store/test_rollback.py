@@ -10,6 +10,7 @@ from tests.support.cluster import AGGREGATOR_ID, Cluster, run_cluster, wait_unti
 from tests.support.proxy import Proxy
 from tests.support.trainers import SINGLE_UPDATE, RecordedTrainer, download_model, poll_until
 from volary.client.download import LocalModel, fetch_genesis, follow_route, plan_route
+from volary.client.store_client import StoreClient
 from volary.codec.sparse import apply_delta
 from volary.operations.audit import AuditScope, audit_store
 from volary.operations.chain_checker import FindingCode
@@ -151,8 +152,15 @@ def test_history_restores_recent_and_pinned_versions(
             poll_until(lambda version=version: trainer.synchronize() == version)
         if is_damaged:
             (trainer.config.state_directory / model_history.DIRECTORY_NAME / "7.delta").write_bytes(b"")
-        byte_count = cluster.link.byte_counts["down"]
+        blob_sizes, get_blob = [], StoreClient.get_blob
+
+        async def record_download(client, kind, name, received=None):
+            """The proxy would miss a download from the replica's own URL, which the trainer learns from the roster."""
+            blob_sizes.append(len(data := await get_blob(client, kind, name, received)))
+            return data
+
+        monkeypatch.setattr(StoreClient, "get_blob", record_download)
         cluster.call(roll_back(cluster.admin, restored_version))
         poll_until(lambda: trainer.synchronize() == 11)
+        assert round(sum(blob_sizes) / MODEL_SIZE) == download_count
         assert np.array_equal(trainer.flat, cluster.call(download_model(cluster, restored_version)))
-        assert round((cluster.link.byte_counts["down"] - byte_count) / MODEL_SIZE) == download_count
