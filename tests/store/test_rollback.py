@@ -7,7 +7,6 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.cluster import AGGREGATOR_ID, Cluster, run_cluster, wait_until
-from tests.support.proxy import Proxy
 from tests.support.trainers import SINGLE_UPDATE, RecordedTrainer, download_model, poll_until
 from volary.client.download import LocalModel, fetch_genesis, follow_route, plan_route
 from volary.client.store_client import StoreClient
@@ -35,7 +34,6 @@ def shorten_intervals(monkeypatch):
 def cluster(tmp_path):
     parameters = replace(SINGLE_UPDATE, downlink_bytes_per_second=20_000)
     with run_cluster(tmp_path, parameters=parameters, tensors=TENSORS) as cluster:
-        cluster.link = cluster.call(cluster.enter_async_context(Proxy(cluster.urls[0])))
         cluster.admin = cluster.call(cluster.connect(cluster.admin_id))
         yield cluster
 
@@ -144,7 +142,7 @@ def test_history_restores_recent_and_pinned_versions(
     cluster, monkeypatch, restored_version, is_damaged, download_count
 ):
     monkeypatch.setattr(model_history, "VERSIONS_PER_SEGMENT", 3)
-    with RecordedTrainer(cluster, 1, replica_urls=(cluster.link.url,), history_versions=2) as trainer:
+    with RecordedTrainer(cluster, 1, history_versions=2) as trainer:
         trainer.synchronize()
         for version in range(1, 11):
             cluster.call(cluster.commit_versions())
