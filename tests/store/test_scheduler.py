@@ -15,13 +15,14 @@ from volary.store.ledger.view import Control
     ("upgraded_count", "seal_rule_version", "is_sealed", "is_overdue", "is_write_expected"),
     [
         (2, RULE_VERSION - 1, False, False, False),
-        (2, RULE_VERSION - 1, False, True, True),
+        (2, RULE_VERSION - 1, False, True, False),
         (3, RULE_VERSION - 1, False, False, True),
         (1, RULE_VERSION, False, False, True),
         (2, RULE_VERSION - 1, True, False, False),
-        (2, RULE_VERSION - 1, True, True, True),
+        (2, RULE_VERSION - 1, True, True, False),
         (3, RULE_VERSION - 1, True, False, True),
         (3, RULE_VERSION + 1, True, False, False),
+        (3, RULE_VERSION + 1, True, True, True),
     ],
 )
 async def test_rule_version_rises_once_a_majority_is_upgraded(
@@ -37,6 +38,7 @@ async def test_rule_version_rises_once_a_majority_is_upgraded(
     view = SimpleNamespace(
         head=SimpleNamespace(version=7),
         seal=SimpleNamespace(rule_version=seal_rule_version),
+        max_rule_version=seal_rule_version,
         control=Control(),
         is_sealed=is_sealed,
         can_seal=lambda: not is_sealed,

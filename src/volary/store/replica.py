@@ -104,7 +104,9 @@ class Replica:
         )
         self.collector = PayloadCollector(config.retention.update_versions, ledger, chain, self.outcomes, blobs)
         self.step_process = StepProcess(blobs.directory, config.step_thread_count)
-        self.committer = Committer(ledger, chain, blobs, self.repair, self.pacing, self.step_process)
+        self.committer = Committer(
+            ledger, chain, blobs, self.repair, self.pacing, self.step_process, self.list_replica_health
+        )
         self.scheduler = CommitScheduler(ledger, self.committer, self.list_replica_health)
 
     def _create_monitoring(self) -> None:

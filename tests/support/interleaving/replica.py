@@ -8,12 +8,14 @@ import numpy as np
 from tests.support.interleaving.infrastructure import InlineStepProcess, Membership, NullSignatures, ScheduledPeers
 from tests.support.interleaving.invariants import RETAINED_DELTA_VERSIONS, RETAINED_PAYLOAD_VERSIONS
 from tests.support.interleaving.loop import Process
+from volary.aggregation.step import RULE_VERSION
 from volary.codec.layout import Layout
 from volary.codec.snapshot import describe_snapshot
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Genesis, Manifest, VersionRecord
 from volary.protocol.encoding import compute_hash, encode_object
 from volary.protocol.errors import UnavailableError
+from volary.protocol.messages import ReplicaHealth
 from volary.protocol.roster import decode_roster
 from volary.store.blobs.replication import ReplicatedBlobs
 from volary.store.chain.index import ChainIndex
@@ -61,11 +63,14 @@ class SimulatedReplica:
         self.archive.build_model = lambda _: asyncio.sleep(
             schedule.loop.draw_delay(), np.zeros(LAYOUT.size, np.float32)
         )
-        self.rollbacks = Rollbacks(ledger, chain, self.archive, list_health=list)
+        self.rollbacks = Rollbacks(ledger, chain, self.archive, self._list_health)
         self.repair = PayloadRepair(ledger, self.outcomes, blobs)
         self.collector = PayloadCollector(RETAINED_PAYLOAD_VERSIONS, ledger, chain, self.outcomes, blobs)
         step_process = InlineStepProcess(disk, schedule.step_results, member_id.encode() * schedule.has_faulty_steps)
-        self.committer = Committer(ledger, chain, blobs, self.repair, pacing, step_process)
+        self.committer = Committer(ledger, chain, blobs, self.repair, pacing, step_process, self._list_health)
+
+    def _list_health(self):
+        return [ReplicaHealth(self.member_id, "", "repairing", rule_version=RULE_VERSION)]
 
     async def _load_roster(self, roster_hash):
         return decode_roster(await self.blobs.read_blob(BlobKind.CHAIN, roster_hash))

@@ -8,6 +8,7 @@ import logging
 import secrets
 import time
 from collections import Counter
+from collections.abc import Callable, Sequence
 
 from volary.aggregation.step import RULE_VERSION, StepResult
 from volary.aggregator.recomputation import list_entries
@@ -17,12 +18,13 @@ from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest, Seal, VersionRecord
 from volary.protocol.encoding import compute_hash, decode_object
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
-from volary.protocol.messages import Proposal, SealedBuffer
+from volary.protocol.messages import Proposal, ReplicaHealth, SealedBuffer
 from volary.protocol.roster import decode_roster
 from volary.store.blobs.directory import Blob
 from volary.store.blobs.replication import BlobMissingError, ReplicatedBlobs
 from volary.store.chain.index import ChainIndex
 from volary.store.commit.pacing import Pacing
+from volary.store.commit.rule_adoption import check_rule_adopted
 from volary.store.commit.step_process import StepProcess
 from volary.store.ledger.transactions import Ledger
 from volary.store.submit.payload_repair import PayloadRepair
@@ -42,6 +44,7 @@ class Committer:
         repair: PayloadRepair,
         pacing: Pacing,
         step_process: StepProcess,
+        list_health: Callable[[], Sequence[ReplicaHealth]],
     ) -> None:
         self._ledger = ledger
         self._chain = chain
@@ -49,6 +52,7 @@ class Committer:
         self._repair = repair
         self._pacing = pacing
         self._step_process = step_process
+        self._list_health = list_health
         self._commits = Batcher(self._commit_batch, concurrency=1, max_batch_size=2**31)
         self._computed: tuple[SealedBuffer, StepResult] | None = None
         self.refused_proposals: Counter[str] = Counter()
@@ -57,6 +61,7 @@ class Committer:
         """Return the buffer that awaits its step, sealing it first if it is full. None: it is not full."""
         self._ledger.view.check_writable()
         if self._ledger.view.can_seal():
+            check_rule_adopted(self._ledger.view, self._list_health())
             await self._ledger.seal_buffer(
                 seed=secrets.token_bytes(32),
                 delta_byte_budget=self._pacing.get_delta_byte_budget(),

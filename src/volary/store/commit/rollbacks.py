@@ -14,6 +14,7 @@ from volary.protocol.encoding import decode_object
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
 from volary.protocol.messages import ReplicaHealth, RollbackRequest
 from volary.store.chain.index import ChainIndex
+from volary.store.commit.rule_adoption import check_rule_adopted
 from volary.store.ledger.transactions import Ledger
 from volary.store.retention.archive import Archive
 
@@ -57,6 +58,7 @@ class Rollbacks:
             if health.state == "ready" and health.inventory is None:
                 message = f"{health.member_id} runs release 0.5.0 or older, which cannot roll back; upgrade it first"
                 raise RefusalError(Reason.BAD_REQUEST, message)
+        check_rule_adopted(view, self.list_health())
 
     async def _describe_rollback(self, version: int, admin_id: str) -> Rollback:
         await self.chain.catch_up()

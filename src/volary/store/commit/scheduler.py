@@ -1,8 +1,4 @@
-"""Decides when this replica seals or steps. The ranking only saves work: racing replicas produce the same version.
-
-An earlier release cannot continue from the state of a later rule version. During an upgrade, the chain therefore stays
-with the earlier one until a majority runs the later one: every majority can then still commit.
-"""
+"""Decides when this replica seals or steps. The ranking only saves work: racing replicas produce the same version."""
 
 import time
 from collections.abc import Callable, Sequence
@@ -11,6 +7,7 @@ from volary.aggregation.step import RULE_VERSION
 from volary.protocol.chain import rank_candidates
 from volary.protocol.messages import ReplicaHealth
 from volary.store.commit.committer import Committer
+from volary.store.commit.rule_adoption import is_rule_adopted
 from volary.store.latency import select_slow_replicas
 from volary.store.ledger.transactions import Ledger
 
@@ -18,7 +15,7 @@ SEAL_STAGGER_SECONDS = 0.3
 STEP_STAGGER_SECONDS = 3.0
 """Per rank among the ready replicas that are not slow. A failed one leaves the ranking after one missed heartbeat."""
 FOREIGN_RULE_TIMEOUT = 20.0
-"""During an upgrade, how long a seal or step of another rule version is left to the replicas that run it."""
+"""During an upgrade, how long a step of a later rule version is left to the replicas that run it."""
 
 
 class CommitScheduler:
@@ -31,24 +28,18 @@ class CommitScheduler:
         self._list_health = list_health
         self._opportunity: tuple[str, int, int] | None = None
         self._opportunity_time = 0.0
-        self._is_rule_adopted = False
 
     async def advance_chain(self) -> None:
         view = self._ledger.view
-        self._is_rule_adopted = self._is_rule_adopted or self._can_adopt_rule()
-        is_seal_due = view.can_seal() and self._is_due("seal", SEAL_STAGGER_SECONDS)
-        if is_seal_due and (self._is_rule_adopted or self._is_overdue()):
+        if not is_rule_adopted(view, self._list_health()):
+            return
+        if view.can_seal() and self._is_due("seal", SEAL_STAGGER_SECONDS):
             await self._committer.seal_buffer()
         if view.is_sealed and not view.control.is_halted and self._is_due("step", STEP_STAGGER_SECONDS):
             if view.seal.rule_version == RULE_VERSION:
                 await self._committer.commit_sealed_buffer(view.seal)
-            elif (self._is_rule_adopted and view.seal.rule_version < RULE_VERSION) or self._is_overdue():
+            elif view.seal.rule_version < RULE_VERSION or self._is_overdue():
                 await self._ledger.replace_rule_version(view.seal, RULE_VERSION)
-
-    def _can_adopt_rule(self) -> bool:
-        view, replicas = self._ledger.view, self._list_health()
-        upgraded_count = sum(health.rule_version == RULE_VERSION for health in replicas)
-        return view.seal.rule_version == RULE_VERSION or 2 * upgraded_count > len(replicas)
 
     def _is_overdue(self) -> bool:
         return time.monotonic() - self._opportunity_time >= FOREIGN_RULE_TIMEOUT

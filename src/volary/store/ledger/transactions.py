@@ -25,6 +25,7 @@ from volary.store.ledger.view import (
     KEY_PREFIX,
     PINS_KEY,
     ROSTER_KEY,
+    RULE_VERSION_KEY,
     SEAL_KEY,
     VERIFICATION_PREFIX,
     Control,
@@ -136,7 +137,7 @@ class Ledger:
         elif view.count_mergeable_updates() < seal.buffer_size:
             seal = msgspec.structs.replace(seal, is_discarded=True)
         comparisons = view.require_unchanged(HEAD_KEY, SEAL_KEY, ROSTER_KEY, CONTROL_KEY)
-        return await self._write(comparisons, (SEAL_KEY, encode_versioned(seal)))
+        return await self._write(comparisons, (SEAL_KEY, encode_versioned(seal)), *self._create_rule_version_puts(seal))
 
     async def seal_rollback(self, rollback: Rollback, seed: bytes, rule_version: int, unix_time: float) -> bool:
         """Seal every pending update for rejection, in place of any current seal. The view retains the restored version.
@@ -150,7 +151,12 @@ class Ledger:
             view.require_unchanged(HEAD_KEY, ROSTER_KEY, CONTROL_KEY, PINS_KEY, EVALUATION_KEY),
             (SEAL_KEY, encode_versioned(seal)),
             (CONTROL_KEY, encode_object(msgspec.structs.replace(view.control, rollback_pairs=pairs))),
+            *self._create_rule_version_puts(seal),
         )
+
+    def _create_rule_version_puts(self, seal: Seal) -> list[tuple[str, bytes]]:
+        is_higher = seal.rule_version > self.view.saved_rule_version
+        return [(RULE_VERSION_KEY, encode_object(seal.rule_version))] if is_higher else []
 
     def _create_seal(self, seed: bytes, delta_byte_budget: int, rule_version: int, unix_time: float) -> Seal:
         view, parameters = self.view, self.view.roster.parameters
@@ -198,7 +204,9 @@ class Ledger:
     async def replace_rule_version(self, seal: Seal, rule_version: int) -> bool:
         """Let a release with another rule version finish `seal`, whose own release may no longer run anywhere."""
         amended = msgspec.structs.replace(seal, rule_version=rule_version)
-        return await self._write_if_sealed(seal, (SEAL_KEY, encode_versioned(amended)))
+        return await self._write_if_sealed(
+            seal, (SEAL_KEY, encode_versioned(amended)), *self._create_rule_version_puts(amended)
+        )
 
     async def commit_version(self, seal: Seal, manifest_hash: str) -> bool:
         """The commit point. The manifest, record and delta are already on a majority."""

@@ -25,6 +25,7 @@ ROSTER_KEY = KEY_PREFIX + "roster"
 CONTROL_KEY = KEY_PREFIX + "control"
 PINS_KEY = KEY_PREFIX + "pins"
 EVALUATION_KEY = KEY_PREFIX + "evaluation"
+RULE_VERSION_KEY = KEY_PREFIX + "rule_version"
 INBOX_PREFIX = KEY_PREFIX + "inbox/"
 VERIFICATION_PREFIX = KEY_PREFIX + "verification/"
 
@@ -112,6 +113,8 @@ class LedgerView:
         """By update ID: entries after the head's cut."""
         self.verification_reports: dict[str, Signed] = {}
         """By member ID."""
+        self.saved_rule_version = 0
+        """The highest rule version of any seal. A replica of an earlier release overwrites the seal, but not this."""
         self._key_revisions: dict[str, int] = {}
 
     @property
@@ -121,6 +124,11 @@ class LedgerView:
     @property
     def is_sealed(self) -> bool:
         return self.seal.version > self.head.version
+
+    @property
+    def max_rule_version(self) -> int:
+        """Releases up to 0.6.0 do not write `saved_rule_version`."""
+        return max(self.saved_rule_version, self.seal.rule_version)
 
     @property
     def is_skipping_versions(self) -> bool:
@@ -157,6 +165,8 @@ class LedgerView:
             self.roster = rosters[self.roster_hash]
         elif entry.key == CONTROL_KEY:
             self.control = decode_object(entry.value, Control)
+        elif entry.key == RULE_VERSION_KEY:
+            self.saved_rule_version = decode_object(entry.value, int)
         elif entry.key == PINS_KEY:
             self.pins = decode_object(entry.value, tuple[int, ...])
         elif entry.key == EVALUATION_KEY:

@@ -1,0 +1,65 @@
+"""No request makes a replica seal with its rule version while most replicas run an earlier one."""
+
+import pytest
+
+from tests.support.cluster import AGGREGATOR_ID, Cluster, wait_until
+from volary.aggregation.step import RULE_VERSION
+from volary.protocol.errors import UnavailableError
+from volary.protocol.messages import ReplicaHealth, RollbackRequest
+from volary.store.commit.scheduler import CommitScheduler
+from volary.store.replica import Replica
+
+
+@pytest.fixture
+def peer_rule_versions(monkeypatch):
+    """The rule versions that two other replicas report."""
+    rule_versions = [RULE_VERSION - 1, RULE_VERSION - 1]
+
+    def list_replica_health(replica):
+        peers = [
+            ReplicaHealth(f"peer{index}/replica", "", "repairing", rule_version=rule_version)
+            for index, rule_version in enumerate(rule_versions)
+        ]
+        return [replica.get_health(), *peers]
+
+    monkeypatch.setattr(Replica, "list_replica_health", list_replica_health)
+    monkeypatch.setattr("volary.store.commit.scheduler.FOREIGN_RULE_TIMEOUT", 0)
+    return rule_versions
+
+
+async def fill_buffer(cluster, sequence, base_version):
+    for trainer in cluster.trainer_ids[:3]:
+        await (await cluster.connect(trainer)).submit_update(*cluster.create_update(trainer, sequence, base_version))
+
+
+async def test_minority_does_not_seal(tmp_path, peer_rule_versions):
+    async with Cluster(tmp_path) as cluster:
+        replica = cluster.replicas[0]
+        await fill_buffer(cluster, 1, 0)
+        with pytest.raises(UnavailableError, match="majority"):
+            await (await cluster.connect(AGGREGATOR_ID, timeout=0)).request_seal()
+        with pytest.raises(UnavailableError, match="majority"):
+            await (await cluster.connect(cluster.admin_id, timeout=0)).request_rollback(RollbackRequest(0, 0))
+        await replica.scheduler.advance_chain()
+        assert replica.ledger.view.seal.version == 0
+        peer_rule_versions[0] = RULE_VERSION
+        await wait_until(lambda: replica.ledger.view.head.version == 1)
+
+
+async def test_adoption_survives_restart_and_seal_of_earlier_release(tmp_path, peer_rule_versions, monkeypatch):
+    peer_rule_versions[0] = RULE_VERSION
+    async with Cluster(tmp_path) as cluster:
+        await cluster.commit_versions()
+        with monkeypatch.context() as patch:
+            patch.setattr(CommitScheduler, "_is_due", lambda *_: False)
+            await fill_buffer(cluster, 2, 1)
+            ledger = cluster.replicas[0].ledger
+            await ledger.refresh()
+            assert await ledger.seal_buffer(
+                seed=bytes(32), delta_byte_budget=4096, rule_version=RULE_VERSION - 1, unix_time=0.0
+            )
+            await cluster.stop_replica(0)
+        peer_rule_versions[0] = None
+        await cluster.start_replicas(0)
+        await wait_until(lambda: cluster.replicas[0].ledger.view.head.version == 2)
+        assert cluster.replicas[0].ledger.view.seal.rule_version == RULE_VERSION
