@@ -7,8 +7,10 @@ import os
 import shutil
 import signal
 import socket
+import time
 
 import numpy as np
+import psutil
 
 from tests.support.cluster import find_etcd, wait_until
 from volary.concurrency import cancel_tasks
@@ -81,7 +83,17 @@ class SupervisedReplica:
         shutil.rmtree(self.config.data_directory)
 
     def copy_directory(self):
-        return shutil.copytree(self.directory, self.directory.with_name("backup"))
+        """Copy the directory as it is at one moment. A running member's checkpoints and etcd wait meanwhile."""
+        with contextlib.ExitStack() as stack:
+            if self.is_up:
+                stack.enter_context(self.supervisor._directory._lock)
+                assert self.supervisor.pid is not None
+                process = psutil.Process(self.supervisor.pid)
+                process.suspend()
+                stack.callback(process.resume)
+                while process.status() != psutil.STATUS_STOPPED:
+                    time.sleep(0.001)
+            return shutil.copytree(self.directory, self.directory.with_name("backup"))
 
     def restore_directory(self, backup):
         shutil.rmtree(self.directory)

@@ -8,6 +8,7 @@ import pytest
 
 import volary
 from tests.support.cluster import run_cluster
+from tests.support.live_copies import copy_live_directory
 from tests.support.proxy import Proxy
 from tests.support.trainers import SINGLE_UPDATE, RecordedTrainer, download_model, poll_until
 from volary.protocol.messages import UpdateState
@@ -18,7 +19,6 @@ from volary.trainer.follower import ModelFollower
 
 TENSORS = {"weight": np.random.default_rng(0).standard_normal(1_000_000, np.float32)}
 MODEL_SIZE = TENSORS["weight"].nbytes
-TEMPORARY_FILES = shutil.ignore_patterns("*.tmp")
 
 
 @pytest.fixture
@@ -66,7 +66,7 @@ def test_crash_repeats_no_slow_delta_download(cluster, monkeypatch, tmp_path, is
         trainer.synchronize()
         head = cluster.call(cluster.commit_versions())
         poll_until(lambda: trainer.synchronize() == 1)
-        state_at_crash = shutil.copytree(trainer.config.state_directory, tmp_path / "crashed")
+        state_at_crash = copy_live_directory(trainer.config.state_directory, tmp_path / "crashed")
     assert not (trainer.config.state_directory / "deltas").exists()
     shutil.rmtree(trainer.config.state_directory)
     if is_damaged:
@@ -112,7 +112,7 @@ def test_crash_during_a_catch_up_resumes_at_no_lower_version(cluster, monkeypatc
     monkeypatch.setattr(ModelFollower, "_fetch_blob", fetch_blob_slowly)
     with trainer:
         poll_until(lambda: trainer.synchronize() == 1)
-        state_at_crash = shutil.copytree(trainer.config.state_directory, tmp_path / "crashed", ignore=TEMPORARY_FILES)
+        state_at_crash = copy_live_directory(trainer.config.state_directory, tmp_path / "crashed")
     withheld_name = None
     with RecordedTrainer(cluster, 1, state_directory=state_at_crash) as trainer:
         assert trainer.synchronize() in (1, 2)
