@@ -45,6 +45,8 @@ _HANDSHAKE_BURST_SECONDS = 2.5
 _MAX_HANDSHAKE_CPU_SECONDS = 3 * _QUANTUM_SECONDS
 _NORMAL_HANDSHAKE_SECONDS = 1.0
 _MAX_UNSENT_BYTES = 128 * 1024
+_TCP_NOTSENT_LOWAT = 25
+"""From linux/tcp.h. A Python that was built with old headers, such as conda-forge's, lacks the constant."""
 _TCP_ESTABLISHED = b"\x01"
 """`tcpi_state`, the first field of Linux's `struct tcp_info`."""
 
@@ -174,7 +176,7 @@ class Connection(asyncio.Protocol):
         if (peer_address := transport.get_extra_info("peername")) is None:
             transport.abort()
             return
-        transport.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _MAX_UNSENT_BYTES)
+        transport.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _MAX_UNSENT_BYTES)
         self.account = _get_address_account(peer_address[0])
         self._set_deadline(AUTHENTICATION_TIMEOUT)
         self._connections.add_connection(self)
