@@ -363,10 +363,11 @@ class StoreClient:
                 raise
 
     def _verify_signed(self, signed: Signed, body_type: type[T]) -> T:
+        body, _ = self.verifier.verify(signed, body_type, Role.REPLICA)
         revoked_fingerprints = self.replica_list.revoked_fingerprints
         if revoked_fingerprints and read_fingerprint(signed.certificate) in revoked_fingerprints:
             raise IntegrityError(f"{body_type.__name__} is signed with a revoked replica certificate")
-        return self.verifier.verify(signed, body_type, Role.REPLICA)[0]
+        return body
 
     def _accept_acknowledgement(self, body: bytes, update_id: str) -> Acknowledgement:
         signed = _decode_json(body, Signed)

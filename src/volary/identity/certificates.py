@@ -16,7 +16,7 @@ from cryptography import x509
 from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
-from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID, PublicKeyAlgorithmOID
 
 from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import InputError, IntegrityError
@@ -99,9 +99,16 @@ def read_fingerprint(der: bytes) -> str:
 def _find_original(certificate: x509.Certificate) -> x509.Certificate:
     for uri in _get_alternative_names(certificate).get_values_for_type(x509.UniformResourceIdentifier):
         original = x509.load_der_x509_certificate(base64.b64decode(uri.removeprefix(_ORIGINAL_URI_PREFIX)))
-        if (original.subject, original.public_key()) == (certificate.subject, certificate.public_key()):
+        is_comparable = _has_ec_key(original) and _has_ec_key(certificate) and original.subject == certificate.subject
+        if is_comparable and original.public_key() == certificate.public_key():
             return original
     return certificate
+
+
+def _has_ec_key(value: x509.Certificate | x509.CertificateSigningRequest) -> bool:
+    """Check it before `public_key()`: loading a Diffie-Hellman key runs a primality test that can take minutes."""
+    algorithm_oid: x509.ObjectIdentifier = value.public_key_algorithm_oid  # type: ignore[union-attr]
+    return algorithm_oid == PublicKeyAlgorithmOID.EC_PUBLIC_KEY
 
 
 def _get_alternative_names(certificate: x509.Certificate) -> x509.SubjectAlternativeName:
@@ -143,7 +150,7 @@ def create_signing_request(private_key: PrivateKey, member_id: str) -> x509.Cert
 
 def read_signing_request(request: x509.CertificateSigningRequest) -> tuple[str, PublicKey]:
     """Return the requested member ID and public key. Every other field of the request is ignored."""
-    public_key = request.public_key()
+    public_key = request.public_key() if _has_ec_key(request) else None
     if not isinstance(public_key, PublicKey) or not isinstance(public_key.curve, ec.SECP256R1):
         raise InputError("the signing request's key must be ECDSA P-256")
     if not request.is_signature_valid:
@@ -178,9 +185,9 @@ def extend_certificate(
 ) -> x509.Certificate:
     """Issue `certificate` again with a new validity period. The result embeds the original and keeps its key and
     fingerprint, so no roster changes, and revoking either revokes both."""
-    public_key = certificate.public_key()
     is_member_certificate = certificate != authority.certificate and is_issued_by(certificate, authority.certificate)
-    if not is_member_certificate or not isinstance(public_key, PublicKey):
+    public_key = certificate.public_key() if is_member_certificate else None
+    if not isinstance(public_key, PublicKey):
         raise InputError(f"{certificate.subject.rfc4514_string()} is not a member certificate of this consortium")
     original = _find_original(certificate)
     uri = _ORIGINAL_URI_PREFIX + base64.b64encode(encode_certificate(original)).decode()

@@ -85,6 +85,16 @@ def check_parameters(parameters: Parameters) -> None:
 
 def parse_url(url: str) -> tuple[str, int]:
     """Return the host and port of `https://HOST:PORT`, or raise InputError."""
+    host, port = _split_url(url)
+    try:
+        host.encode("idna")
+    except UnicodeError:
+        raise InputError(f"URL {url!r}: each label of the host name must have 1 to 63 valid characters") from None
+    return host, port
+
+
+def _split_url(url: str) -> tuple[str, int]:
+    """Unlike `parse_url`, accept a host name that cannot be resolved. A stored roster may hold one."""
     try:
         parts = urlsplit(url)
         host, port = parts.hostname, parts.port
@@ -158,7 +168,7 @@ def _check_member(member_id: str, member: Member) -> None:
 
 def _check_replicas(replicas: Mapping[str, Member], previous_replicas: Mapping[str, Member] | None) -> None:
     urls = [url for member in replicas.values() for url in (member.url, member.peer_url) if url is not None]
-    for (host, port), count in Counter(map(parse_url, urls)).items():
+    for (host, port), count in Counter(map(_split_url, urls)).items():
         if count > 1:
             raise InputError(f"address {host}:{port} occurs {count} times among the replicas' URLs")
     if len(replicas) > 1 and any(member.peer_url is None for member in replicas.values()):

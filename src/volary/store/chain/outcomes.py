@@ -64,10 +64,14 @@ class WitnessChecker:
 
     async def check_witness(self, witness: Witness) -> None:
         try:
-            if witness.head is not None and self._is_current_signer(witness.head):
-                await self._check_head(self._verifier.verify(witness.head, Head, Role.REPLICA)[0])
-            if (signed := witness.acknowledgement) is not None and self._is_current_signer(signed):
-                await self._check_acknowledgement(self._verifier.verify(signed, Acknowledgement, Role.REPLICA)[0])
+            if (signed := witness.head) is not None:
+                head, _ = self._verifier.verify(signed, Head, Role.REPLICA)
+                if self._is_current_signer(signed):
+                    await self._check_head(head)
+            if (signed := witness.acknowledgement) is not None:
+                acknowledgement, _ = self._verifier.verify(signed, Acknowledgement, Role.REPLICA)
+                if self._is_current_signer(signed):
+                    await self._check_acknowledgement(acknowledgement)
         except IntegrityError as error:
             raise RefusalError(Reason.SIGNATURE_INVALID, str(error)) from error
         self._ledger.view.check_writable()
