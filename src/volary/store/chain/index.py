@@ -73,7 +73,10 @@ class ChainIndex:
         return self._get_database().get_hash(version)
 
     def list_delta_hashes(self, first: int, last: int) -> list[str]:
-        manifests = (decode_object(data, Manifest) for data in self.get_manifests(first, last))
+        """Return one hash for each version from `first` to `last`, except version 0."""
+        manifests = [decode_object(data, Manifest) for data in self.get_manifests(first, last)]
+        if len(manifests) != len(range(max(first, 0), last + 1)):
+            raise UnavailableError(f"version {last} is not indexed yet")
         return [manifest.delta_hash for manifest in manifests if manifest.delta_hash is not None]
 
     def collect_delta_hashes(self, ranges: Iterable[VersionRange]) -> set[str]:
@@ -113,6 +116,10 @@ class ChainIndex:
     def get_recent_versions(self, count: int) -> list[tuple[Manifest, VersionRecord]]:
         """Return up to `count` of the last RECENT_VERSION_COUNT versions, oldest first."""
         return list(self._recent)[-count:]
+
+    def verify_outcomes(self, version: int, record: bytes) -> None:
+        """Start a rebuild and raise UnavailableError unless every update in the `record` of `version` is indexed."""
+        self._get_database().verify_outcomes(version, decode_object(record, VersionRecord))
 
     async def verify_entries(self, first_version: int, update_id: str | None = None) -> None:
         """Compare with the blobs the hashes from `first_version` to the head, and whether `update_id` has an outcome

@@ -1,4 +1,8 @@
-"""The SQLite file behind the chain index. Queries run on the event loop, and writes on one other thread at a time."""
+"""The SQLite file behind the chain index. Queries run on the event loop, and writes on one other thread at a time.
+
+Invariant: a query returns every row that was written, unchanged, or reports damage. SQLite has no checksums, so a
+manifest is checked against its hash and its child, and the outcomes of each bucket of IDs against their sum.
+"""
 
 import contextlib
 import logging
@@ -12,6 +16,7 @@ import msgspec
 from volary.protocol.chain import Manifest, VersionRecord
 from volary.protocol.encoding import compute_hash, decode_object
 from volary.protocol.errors import UnavailableError
+from volary.store.sqlite_errors import SQLITE_ERRORS, is_database_damaged
 
 _PRAGMAS = "PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL; PRAGMA journal_size_limit = 16777216;"
 _SCHEMA = """
@@ -19,13 +24,38 @@ CREATE TABLE IF NOT EXISTS versions (version INTEGER PRIMARY KEY, hash BLOB NOT 
 CREATE TABLE outcomes (id_prefix INTEGER, version INTEGER, PRIMARY KEY (id_prefix, version)) WITHOUT ROWID;
 CREATE TABLE staged_versions (version INTEGER PRIMARY KEY, hash BLOB NOT NULL, manifest BLOB NOT NULL);
 CREATE TABLE staged_outcomes (id_prefix INTEGER, version INTEGER);
-PRAGMA user_version = 2;
 """
+_BUCKET_SHIFT = 24
+"""The 44-bit ID prefixes form 2^20 buckets, so a lookup reads about 1,000 rows after a year at 40 updates/s."""
+_ROW_CHECKSUM = "(id_prefix % 2147483647 + 1) * (version + 1) % 2147483647"
+"""The modulus is a prime, so a change of one bit in either column changes the result."""
+_ADD_CHECKSUMS = f"""
+INSERT INTO bucket_checksums SELECT id_prefix >> {_BUCKET_SHIFT}, {_ROW_CHECKSUM} FROM {{table}} WHERE true
+ON CONFLICT (bucket) DO UPDATE SET checksum = checksum + excluded.checksum
+"""
+_COMPUTE_TOTALS = """
+SELECT (SELECT coalesce(max(version) + 1, 0) FROM versions), (SELECT coalesce(sum(checksum), 0) FROM bucket_checksums)
+"""
+_CREATE_CHECKSUMS = f"""
+DROP TABLE IF EXISTS bucket_checksums;
+DROP TABLE IF EXISTS totals;
+CREATE TABLE bucket_checksums (bucket INTEGER PRIMARY KEY, checksum INTEGER NOT NULL);
+CREATE TABLE totals (version_count INTEGER NOT NULL, checksum INTEGER NOT NULL);
+{_ADD_CHECKSUMS.format(table="outcomes")};
+INSERT INTO totals {_COMPUTE_TOTALS};
+"""
+_SELECT_CANDIDATES = f"""
+SELECT coalesce(sum({_ROW_CHECKSUM}), 0) = coalesce((SELECT checksum FROM bucket_checksums WHERE bucket = :bucket), 0),
+    group_concat(version) FILTER (WHERE id_prefix = :prefix)
+FROM outcomes WHERE id_prefix >= :bucket << {_BUCKET_SHIFT} AND id_prefix < (:bucket + 1) << {_BUCKET_SHIFT}
+"""
+_SCHEMA_VERSION = 3
 _MIGRATIONS = {
-    0: _SCHEMA,
+    0: _SCHEMA + _CREATE_CHECKSUMS,
     1: f"""ALTER TABLE outcomes RENAME TO old_outcomes; {_SCHEMA}
     INSERT OR IGNORE INTO outcomes SELECT get_id_prefix(update_id), version FROM old_outcomes;
-    DROP TABLE old_outcomes;""",
+    DROP TABLE old_outcomes; {_CREATE_CHECKSUMS}""",
+    2: _CREATE_CHECKSUMS,
 }
 """By the `user_version` that they start from."""
 _SORTED_ROW_COUNT = 2**27
@@ -37,6 +67,19 @@ logger = logging.getLogger(__name__)
 
 def _get_id_prefix(update_id: str) -> int:
     return int(update_id[:11], 16)
+
+
+def _encode_id_prefixes(record: VersionRecord) -> str:
+    """Return a JSON array without duplicates."""
+    prefixes = {_get_id_prefix(item.update_id) for items in (record.merged, record.rejected) for item in items}
+    return msgspec.json.encode(prefixes).decode()
+
+
+class _Link(msgspec.Struct):
+    """The fields of a Manifest that place it in the chain."""
+
+    version: int
+    parent: str | None
 
 
 class IndexDatabase:
@@ -55,7 +98,10 @@ class IndexDatabase:
             self._writer.executescript(_PRAGMAS)
             self._writer.create_function("get_id_prefix", 1, _get_id_prefix)
             if script := _MIGRATIONS.get(self._writer.execute("PRAGMA user_version").fetchone()[0]):
-                self._writer.executescript(f"BEGIN; {script} COMMIT;")
+                self._writer.executescript(f"BEGIN; {script} PRAGMA user_version = {_SCHEMA_VERSION}; COMMIT;")
+        # Each bucket may match its checksum although the pages of both are older than the rest of the file.
+        if self._select_rows("SELECT * FROM totals") != self._select_rows(_COMPUTE_TOTALS):
+            raise self.report_damage("the table totals does not match the other tables")
 
     def close(self) -> None:
         self._reader.close()
@@ -76,26 +122,37 @@ class IndexDatabase:
 
     @contextlib.contextmanager
     def _detect_damage(self) -> Iterator[None]:
-        """OperationalError is a full disk or a lock, which passes."""
         try:
             yield
-        except sqlite3.OperationalError:
-            raise
-        except sqlite3.DatabaseError as error:
+        except SQLITE_ERRORS as error:
+            if not is_database_damaged(error):
+                raise
             raise self.report_damage(str(error)) from error
 
-    def _select_rows(self, query: str, *parameters: object) -> list[Any]:
+    def _select_rows(self, query: str, **parameters: object) -> list[Any]:
         with self._detect_damage():
             return self._reader.execute(query, parameters).fetchall()
 
     def count_versions(self) -> int:
-        return int(self._select_rows("SELECT coalesce(max(version) + 1, 0) FROM versions")[0][0])
+        match self._select_rows("SELECT version_count FROM totals"):
+            case [(int(version_count),)]:
+                return version_count
+        raise self.report_damage("the table totals has no version_count")
 
     def get_manifests(self, first: int, last: int) -> list[bytes]:
-        query = "SELECT hash, manifest FROM versions WHERE version BETWEEN ? AND ? ORDER BY version"
-        rows = self._select_rows(query, first, last)
-        if not all(isinstance(data, bytes) and compute_hash(data).encode() == name for name, data in rows):
-            raise self.report_damage(f"a manifest of versions {first} to {last} does not match its hash")
+        """Return the manifest of every indexed version from `first` to `last`, each the parent of the next."""
+        first, last = max(first, 0), min(last, self.count_versions() - 1)
+        query = "SELECT hash, manifest FROM versions WHERE version BETWEEN :first AND :last ORDER BY version"
+        rows, parent_hash = self._select_rows(query, first=first, last=last), None
+        if len(rows) != len(range(first, last + 1)):
+            raise self.report_damage(f"versions {first} to {last} have {len(rows)} rows")
+        for version, (name, data) in enumerate(rows, first):
+            if not isinstance(data, bytes) or compute_hash(data).encode() != name:
+                raise self.report_damage(f"the manifest of version {version} does not match its hash")
+            link = decode_object(data, _Link)
+            if link.version != version or parent_hash not in (None, link.parent):
+                raise self.report_damage(f"the manifest of version {version} does not continue the chain")
+            parent_hash = name.decode()
         return [data for _, data in rows]
 
     def get_hash(self, version: int) -> str | None:
@@ -104,14 +161,33 @@ class IndexDatabase:
 
     def list_candidate_versions(self, update_id: str) -> list[int]:
         """Return the versions whose record lists an ID that begins like `update_id`."""
-        query = "SELECT version FROM outcomes WHERE id_prefix = ?"
-        return [version for (version,) in self._select_rows(query, _get_id_prefix(update_id))]
+        prefix = _get_id_prefix(update_id)
+        [(is_intact, versions)] = self._select_rows(_SELECT_CANDIDATES, prefix=prefix, bucket=prefix >> _BUCKET_SHIFT)
+        if not is_intact:
+            raise self.report_damage(f"the outcomes in the bucket of update {update_id} do not match their checksum")
+        return list(map(int, versions.split(","))) if versions else []
+
+    def verify_outcomes(self, version: int, record: VersionRecord) -> None:
+        """The checksums of a migrated database also cover damage from before the migration, which this finds."""
+        query = """SELECT value FROM json_each(:prefixes)
+            WHERE NOT EXISTS (SELECT 1 FROM outcomes WHERE id_prefix = value AND version = :version)"""
+        if self._select_rows(query, prefixes=_encode_id_prefixes(record), version=version):
+            raise self.report_damage(f"version {version} lacks outcomes that its record lists")
 
     def delete_versions(self, first_version: int) -> None:
         """Drop versions that the store no longer has, which happens only after faults beyond a minority."""
         with self._detect_damage(), self._writer:
+            self._writer.execute(
+                f"""UPDATE bucket_checksums SET checksum = checksum - deleted.total FROM (
+                    SELECT id_prefix >> {_BUCKET_SHIFT} AS bucket, sum({_ROW_CHECKSUM}) AS total
+                    FROM outcomes WHERE version >= ? GROUP BY 1
+                ) AS deleted WHERE deleted.bucket = bucket_checksums.bucket""",
+                (first_version,),
+            )
             for table in ("versions", "outcomes"):
                 self._writer.execute(f"DELETE FROM {table} WHERE version >= ?", (first_version,))
+            self._writer.execute("DELETE FROM totals")
+            self._writer.execute(f"INSERT INTO totals {_COMPUTE_TOTALS}")
 
     def stage_versions(self, versions: Sequence[tuple[bytes, bytes]], is_first: bool, is_last: bool) -> None:
         """Add (manifest, record) pairs in any order. All since the call with `is_first` become visible at `is_last`."""
@@ -120,22 +196,23 @@ class IndexDatabase:
                 self._writer.execute("DELETE FROM staged_versions")
                 self._writer.execute("DELETE FROM staged_outcomes")
             for data, record_data in versions:
-                record = decode_object(record_data, VersionRecord)
                 version, name = decode_object(data, Manifest).version, compute_hash(data).encode()
-                prefixes = [
-                    _get_id_prefix(item.update_id) for items in (record.merged, record.rejected) for item in items
-                ]
                 self._writer.execute("INSERT INTO staged_versions VALUES (?, ?, ?)", (version, name, data))
                 # One statement per version: executemany would release and retake the GIL for every row.
                 self._writer.execute(
                     "INSERT INTO staged_outcomes SELECT value, ? FROM json_each(?)",
-                    (version, msgspec.json.encode(prefixes).decode()),
+                    (version, _encode_id_prefixes(decode_object(record_data, VersionRecord))),
                 )
             if is_last:
                 self._publish_staged_rows()
 
     def _publish_staged_rows(self) -> None:
         self._writer.execute("INSERT INTO versions SELECT * FROM staged_versions")
+        self._writer.execute(_ADD_CHECKSUMS.format(table="staged_outcomes"))
+        self._writer.execute(
+            f"""UPDATE totals SET version_count = version_count + (SELECT count(*) FROM staged_versions),
+            checksum = checksum + (SELECT coalesce(sum({_ROW_CHECKSUM}), 0) FROM staged_outcomes)"""
+        )
         (row_count,) = self._writer.execute("SELECT coalesce(max(rowid), 0) FROM staged_outcomes").fetchone()
         for start in range(0, row_count, _SORTED_ROW_COUNT):
             self._writer.execute(

@@ -40,9 +40,9 @@ class Archive:
             raise _create_not_retained_error(plan, version)
 
     async def build_model(self, version: int) -> FloatArray:
-        return await self._snapshots.build_model(
-            await self.find_base_snapshot(version), version, self.get_plan().rollbacks
-        )
+        base = await self.find_base_snapshot(version)
+        await self._chain.catch_up()
+        return await self._snapshots.build_model(base, version, self.get_plan().rollbacks)
 
     async def find_base_snapshot(self, version: int) -> Snapshot:
         """Return the newest snapshot from which `version` can be rebuilt."""
@@ -94,6 +94,7 @@ class Archive:
     async def repair_deltas(self) -> None:
         """A delta that only audits need may be gone from every replica, which is no error."""
         plan = self.get_plan()
+        await self._chain.catch_up()
         names = self._chain.collect_delta_hashes(plan.list_delta_ranges())
         await self._blobs.repair_blobs(BlobKind.DELTA, names)
         if parent_names := self._chain.collect_delta_hashes([plan.get_parent_range()]) - names:

@@ -23,9 +23,12 @@ async def scrub_history(chain: ChainIndex, blobs: ReplicatedBlobs, repair: Chain
     """Covers the packs. A pass over a long chain takes hours, so it is separate from the other blobs' pass."""
     for version in range(head_version, -1, -1):
         for data in chain.get_manifests(version, version):
-            for name in (compute_hash(data), decode_object(data, Manifest).record_hash):
+            record_hash = decode_object(data, Manifest).record_hash
+            for name in (compute_hash(data), record_hash):
                 if (blob := await blobs.read_locally(BlobKind.CHAIN, name)) is None:
                     repair.missing_versions.add(version)
+                elif name == record_hash:
+                    chain.verify_outcomes(version, blob)
                 await _limit_rate(blob)
     repair.checked_rosters.clear()
 
