@@ -93,6 +93,12 @@ def parse_url(url: str) -> tuple[str, int]:
     return host, port
 
 
+def check_new_urls(roster: Roster, parent: Roster) -> None:
+    """Raise InputError for an invalid replica URL that `parent` does not have."""
+    for url in set(_list_urls(roster.members)) - set(_list_urls(parent.members)):
+        parse_url(url)
+
+
 def _split_url(url: str) -> tuple[str, int]:
     """Unlike `parse_url`, accept a host name that cannot be resolved. A stored roster may hold one."""
     try:
@@ -166,9 +172,12 @@ def _check_member(member_id: str, member: Member) -> None:
         raise InputError(f"{member_id} has record_count {member.record_count}, expected 1 to {MAX_RECORD_COUNT}")
 
 
+def _list_urls(members: Mapping[str, Member]) -> list[str]:
+    return [url for member in members.values() for url in (member.url, member.peer_url) if url is not None]
+
+
 def _check_replicas(replicas: Mapping[str, Member], previous_replicas: Mapping[str, Member] | None) -> None:
-    urls = [url for member in replicas.values() for url in (member.url, member.peer_url) if url is not None]
-    for (host, port), count in Counter(map(_split_url, urls)).items():
+    for (host, port), count in Counter(map(_split_url, _list_urls(replicas))).items():
         if count > 1:
             raise InputError(f"address {host}:{port} occurs {count} times among the replicas' URLs")
     if len(replicas) > 1 and any(member.peer_url is None for member in replicas.values()):

@@ -79,6 +79,7 @@ def _create_route_groups(replica: Replica, metrics: Metrics) -> list[RouteGroup]
         EvaluationApi(evaluations=replica.evaluations, verifier=replica.verifier),
         MonitoringApi(get_status=replica.status_reporter.get_status, registry=metrics.registry),
         PeerApi(
+            chain_id=replica.signer.chain_id,
             blobs=replica.blobs,
             chain=replica.chain,
             snapshots=replica.snapshots,

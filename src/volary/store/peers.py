@@ -1,22 +1,30 @@
-"""Calls from this replica to the others. Health is only a hint for saving work; nothing is safe because of it."""
+"""Calls from this replica to the others. Health is only a hint for saving work; nothing is safe because of it.
+
+Invariant: a request for a peer is sent only to a server whose certificate the current roster lists for that peer, and
+is served only by a replica of the same chain. A transfer ends on lack of progress, never on its duration.
+"""
 
 import asyncio
 import contextlib
+import logging
 import ssl
 import statistics
+import sys
 import time
-from collections import defaultdict, deque
-from collections.abc import Sequence
+from collections import Counter, defaultdict, deque
+from collections.abc import Collection, Sequence
+from typing import NamedTuple
+from urllib.parse import urlencode
 
-import aiohttp
 import msgspec
 
+from volary.client.transport import Request, StallError, Transport
 from volary.concurrency import Batcher, cancel_tasks
 from volary.identity.certificates import REPLICA_DNS_NAME
 from volary.identity.signatures import Verifier
 from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import decode_object, encode_object
-from volary.protocol.errors import IntegrityError, UnavailableError
+from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from volary.protocol.messages import ReplicaHealth
 from volary.protocol.roster import Role, Roster, Signed
 from volary.store.blobs.directory import Blob
@@ -32,18 +40,34 @@ LARGE_PUSH_CONCURRENCY = 12
 
 _HEARTBEAT_SAMPLE_COUNT = 5
 _HEARTBEAT_TIMEOUT_SECONDS = 1.5
-_HEARTBEAT_TIMEOUT = aiohttp.ClientTimeout(total=_HEARTBEAT_TIMEOUT_SECONDS)
-_FETCH_TIMEOUT = aiohttp.ClientTimeout(total=60, sock_connect=2, sock_read=3)
-_CALL_TIMEOUT = aiohttp.ClientTimeout(total=10, sock_connect=2)
+_FETCH_STALL_SECONDS = 3.0
+_PUSH_STALL_SECONDS = 5.0
+_SUPERVISOR_STALL_SECONDS = 10.0
+_MIN_DISK_BYTES_PER_SECOND = 10e6
+"""A peer sends nothing while it hashes and fsyncs a blob, so a push may stall for the time that this rate implies."""
+
+logger = logging.getLogger(__name__)
+
+
+class _Push(NamedTuple):
+    blob: Blob
+    stall_count: int
+    """The peer's stalls before the push was queued. It is dropped after a further one, instead of stalling too."""
+
+
+def _is_large(blob: Blob) -> bool:
+    return len(blob.data) >= MAX_PUSH_BYTES // 4
 
 
 class Peers:
-    def __init__(self, member_id: str, membership: Membership, context: ssl.SSLContext) -> None:
+    def __init__(self, member_id: str, membership: Membership, context: ssl.SSLContext, chain_id: str) -> None:
         self._member_id = member_id
         self._membership = membership
-        connector = aiohttp.TCPConnector(ssl=context, limit=0, keepalive_timeout=30)
-        self._session = aiohttp.ClientSession(connector=connector, cookie_jar=aiohttp.DummyCookieJar())
-        self._push_queues: dict[tuple[str, bool, bool], Batcher[Blob, bool]] = {}
+        self._chain_query = urlencode({"chain_id": chain_id})
+        self._transport = Transport(context, REPLICA_DNS_NAME)
+        self._push_queues: dict[tuple[str, bool, bool], Batcher[_Push, bool]] = {}
+        self._pushes: dict[tuple[str, BlobKind, str], asyncio.Future[bool]] = {}
+        self._stall_counts: Counter[str] = Counter()
         self._health: dict[str, ReplicaHealth] = {}
         self._durations: dict[str, deque[float]] = defaultdict(
             lambda: deque([0.0] * _HEARTBEAT_SAMPLE_COUNT, _HEARTBEAT_SAMPLE_COUNT)
@@ -54,7 +78,7 @@ class Peers:
         for queue in self._push_queues.values():
             await queue.close()
         await cancel_tasks(self._heartbeats.values())
-        await self._session.close()
+        await self._transport.aclose()
 
     def list_peers(self) -> list[str]:
         return [member_id for member_id in self._membership.replicas if member_id != self._member_id]
@@ -74,21 +98,27 @@ class Peers:
             raise UnavailableError(f"{peer} is not a replica in the roster")
         return member.url
 
-    async def _request(self, url: str, body: bytes | None, timeout: aiohttp.ClientTimeout) -> bytes | None:
-        """POST `body`, or GET without one. Return None on status 404."""
+    async def _request(
+        self, url: str, path: str, body: bytes | None, stall_timeout: float, fingerprints: Collection[str]
+    ) -> bytes | None:
+        """POST `body`, or GET without one. Return None on `not_found`. Empty `fingerprints` accept any replica."""
+        target = f"{path}{'&' if '?' in path else '?'}{self._chain_query}"
+        method = "GET" if body is None else "POST"
+        request = Request(method, target, body, max_size=sys.maxsize, server_fingerprints=fingerprints)
         try:
-            method = "GET" if body is None else "POST"
-            request = self._session.request(method, url, data=body, timeout=timeout, server_hostname=REPLICA_DNS_NAME)
-            async with request as response:
-                if response.status == 404:
-                    return None
-                response.raise_for_status()
-                return await response.read()
-        except (aiohttp.ClientError, OSError) as error:
-            raise UnavailableError(f"{url}: {type(error).__name__}: {error}") from error
+            return await self._transport.send_request(url, request, stall_timeout)
+        except (RefusalError, UnavailableError, IntegrityError, ValueError) as error:
+            if isinstance(error, RefusalError) and error.reason is Reason.NOT_FOUND:
+                return None
+            error_type = StallError if isinstance(error, StallError) else UnavailableError
+            raise error_type(f"{url}{path}: {error}") from error
+
+    async def _call_peer(self, peer: str, path: str, body: bytes | None, stall_timeout: float) -> bytes | None:
+        url = self._get_url(peer)
+        return await self._request(url, path, body, stall_timeout, self._membership.replicas[peer].fingerprints)
 
     async def fetch_resource(self, peer: str, path: str, body: bytes | None = None) -> bytes | None:
-        return await self._request(self._get_url(peer) + path, body, _FETCH_TIMEOUT)
+        return await self._call_peer(peer, path, body, _FETCH_STALL_SECONDS)
 
     async def fetch_from_any(self, path: str) -> bytes | None:
         for peer in self.list_reachable_peers():
@@ -98,31 +128,57 @@ class Peers:
         return None
 
     async def call_supervisor(self, peer: str, body: bytes) -> bytes:
-        return await self._request(self._get_url(peer) + "/v1/peer/supervisor", body, _CALL_TIMEOUT) or b""
+        return await self._call_peer(peer, "/v1/peer/supervisor", body, _SUPERVISOR_STALL_SECONDS) or b""
 
     def push_blob(self, peer: str, blob: Blob) -> asyncio.Future[bool] | None:
-        """The future tells whether `peer` fsynced `blob`. None: it was not sent, and `peer` will repair later."""
+        """The future tells whether `peer` fsynced `blob`. None: it was not sent, and `peer` will repair later.
+
+        Concurrent pushes of one blob to one peer share the future, so no caller may cancel it.
+        """
+        if (push_key := (peer, blob.kind, blob.name)) in self._pushes:
+            return self._pushes[push_key]
         reachable_peers = self.list_reachable_peers()
         if peer not in reachable_peers and len(reachable_peers) + 1 >= self._membership.majority_size:
             return None
         # Updates have their own queue, so that a backlog of submits cannot delay the commit that drains it.
-        key = (peer, blob.kind is BlobKind.UPDATE, is_large := len(blob.data) >= MAX_PUSH_BYTES // 4)
+        key = (peer, blob.kind is BlobKind.UPDATE, is_large := _is_large(blob))
         if key not in self._push_queues:
             self._push_queues[key] = Batcher(
-                lambda blobs: self._send_blobs(peer, blobs),
+                lambda pushes: self._send_pushes(peer, pushes),
                 concurrency=LARGE_PUSH_CONCURRENCY if is_large else PUSH_CONCURRENCY,
                 max_batch_size=MAX_PUSH_BYTES,
-                get_size=lambda blob: len(blob.data),
+                get_size=lambda push: len(push.blob.data),
             )
-        queue = self._push_queues[key]
-        return queue.enqueue(blob) if queue.queued_size < MAX_QUEUED_BYTES_PER_PEER else None
+        if (queue := self._push_queues[key]).queued_size >= MAX_QUEUED_BYTES_PER_PEER:
+            return None
+        future = self._pushes[push_key] = queue.enqueue(_Push(blob, self._stall_counts[peer]))
+        future.add_done_callback(lambda _: self._pushes.pop(push_key))
+        return future
 
-    async def _send_blobs(self, peer: str, blobs: list[Blob]) -> list[bool]:
+    async def _send_pushes(self, peer: str, pushes: list[_Push]) -> list[bool]:
+        stall_count, is_stored = self._stall_counts[peer], False
+        blobs = [push.blob for push in pushes if push.stall_count == stall_count]
         try:
-            response = await self._request(self._get_url(peer) + "/v1/peer/blobs", encode_object(blobs), _CALL_TIMEOUT)
-        except UnavailableError:
-            response = None
-        return [response is not None] * len(blobs)
+            is_stored = bool(blobs) and await self._send_blobs(peer, blobs)
+        except UnavailableError as error:
+            self._stall_counts[peer] += isinstance(error, StallError)
+        return [is_stored and push.stall_count == stall_count for push in pushes]
+
+    async def _send_blobs(self, peer: str, blobs: list[Blob]) -> bool:
+        stall_timeout = _PUSH_STALL_SECONDS + sum(len(blob.data) for blob in blobs) / _MIN_DISK_BYTES_PER_SECOND
+
+        async def post_body(path: str, body: bytes) -> bool:
+            return await self._call_peer(peer, f"/v1/peer/{path}", body, stall_timeout) is not None
+
+        # The peer's own step or an earlier attempt may have stored a large part of a version.
+        unconfirmed_blobs = [
+            blob
+            for blob in blobs
+            if blob.kind is BlobKind.UPDATE
+            or not _is_large(blob)
+            or not await post_body(f"confirmations/{blob.kind}/{blob.name}", b"")
+        ]
+        return not unconfirmed_blobs or await post_body("blobs", encode_object(unconfirmed_blobs))
 
     async def send_heartbeats(self) -> None:
         """Start a health check of each peer that has none in flight, so that a silent peer delays no other."""
@@ -133,21 +189,27 @@ class Peers:
     async def _check_health(self, peer: str, url: str) -> None:
         start_time = time.monotonic()
         try:
-            body = await self._request(url + "/v1/peer/health", None, _HEARTBEAT_TIMEOUT)
-        except UnavailableError:
-            body = None
-        self._durations[peer].append(time.monotonic() - start_time if body else _HEARTBEAT_TIMEOUT_SECONDS)
-        # A replica whose own link is slow needs the peers' last measurements to find that out.
-        last_seconds = self._health[peer].heartbeat_seconds if peer in self._health else {}
-        unreachable = ReplicaHealth(peer, url, "unreachable", heartbeat_seconds=last_seconds)
-        self._health[peer] = msgspec.json.decode(body, type=ReplicaHealth) if body else unreachable
+            async with asyncio.timeout(_HEARTBEAT_TIMEOUT_SECONDS):
+                body = await self._call_peer(peer, "/v1/peer/health", None, _FETCH_STALL_SECONDS)
+            health = msgspec.json.decode(body or b"", type=ReplicaHealth)
+        except (UnavailableError, TimeoutError, msgspec.DecodeError) as error:
+            previous = self._health.get(peer)
+            if previous is None or previous.state != "unreachable":
+                logger.info("replica is unreachable", extra={"peer": peer, "error": str(error) or "timeout"})
+            # A replica whose own link is slow needs the peers' last measurements to find that out.
+            last_seconds = previous.heartbeat_seconds if previous else {}
+            self._health[peer] = ReplicaHealth(peer, url, "unreachable", heartbeat_seconds=last_seconds)
+            self._durations[peer].append(_HEARTBEAT_TIMEOUT_SECONDS)
+        else:
+            self._health[peer] = health
+            self._durations[peer].append(time.monotonic() - start_time)
 
     async def discover_roster(self, seed_urls: Sequence[str], verifier: Verifier) -> None:
-        """Adopt a newer roster from any replica: the saved one may name replicas that were since replaced."""
+        """Adopt a newer roster from any replica: the saved one may list certificates that were since replaced."""
 
         async def ask_replica(url: str) -> None:
             with contextlib.suppress(UnavailableError, IntegrityError):
-                data = await self._request(url + "/v1/peer/roster", None, _FETCH_TIMEOUT) or b""
+                data = await self._request(url, "/v1/peer/roster", None, _FETCH_STALL_SECONDS, ()) or b""
                 roster, _ = verifier.verify(decode_object(data, Signed), Roster, Role.ADMIN)
                 if roster.number > self._membership.roster.number:
                     self._membership.adopt_roster(data)

@@ -74,7 +74,8 @@ class Replica:
                 lambda member_id, body: self.peers.call_supervisor(member_id, body),
             )
         # After the supervisor: if it refuses the configuration, no HTTP session is left open.
-        self.peers: Peers = Peers(self.member_id, self.membership, create_client_context(config.credentials))
+        context = create_client_context(config.credentials)
+        self.peers: Peers = Peers(self.member_id, self.membership, context, self.signer.chain_id)
         self.blobs = ReplicatedBlobs(self.member_id, directory, self.membership, self.peers)
         self._metadata = self.supervisor.metadata if self.supervisor else SqliteMetadataStore(root / SQLITE_FILE_NAME)
         self.ledger = Ledger(self._metadata, self._load_roster)

@@ -1,7 +1,8 @@
 """The endpoints that only replicas call. They work before the replica has caught up."""
 
 import asyncio
-from collections.abc import Callable
+import functools
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 import msgspec
@@ -49,6 +50,7 @@ class _KindPath(msgspec.Struct):
 
 @dataclass(kw_only=True)
 class PeerApi:
+    chain_id: str
     blobs: ReplicatedBlobs
     chain: ChainIndex
     snapshots: Snapshots
@@ -61,6 +63,7 @@ class PeerApi:
     def list_routes(self) -> list[Route]:
         routes = [
             ("POST", "blobs", self._store_blobs),
+            ("POST", "confirmations/{kind}/{name}", self._confirm_blob),
             ("GET", "blobs/{kind}/{name}", self._get_blob),
             ("POST", "reads/{kind}", self._read_blobs),
             ("GET", "history/{manifest_hash}/{version_count}", self._get_history),
@@ -71,9 +74,26 @@ class PeerApi:
             ("POST", "supervisor", self._call_supervisor),
         ]
         return [
-            Route(method, f"/v1/peer/{path}", handler, [Role.REPLICA], requires_ready=False)
+            Route(
+                method,
+                f"/v1/peer/{path}",
+                functools.partial(self._serve_own_chain, handler),
+                [Role.REPLICA],
+                requires_ready=False,
+            )
             for method, path, handler in routes
         ]
+
+    async def _serve_own_chain(
+        self,
+        handler: Callable[[web.Request, Identity], Awaitable[web.Response]],
+        request: web.Request,
+        caller: Identity,
+    ) -> web.Response:
+        """A successor's replica has the same certificate. Release 0.6.0 sends no `chain_id`."""
+        if (chain_id := request.query.get("chain_id", self.chain_id)) != self.chain_id:
+            raise RefusalError(Reason.BAD_REQUEST, f"chain_id is {chain_id!r}, this replica serves {self.chain_id!r}")
+        return await handler(request, caller)
 
     async def _store_blobs(self, request: web.Request, caller: Identity) -> web.Response:
         try:
@@ -88,12 +108,20 @@ class PeerApi:
         await self.blobs.store_locally(*blobs)
         return create_empty_response()
 
+    async def _confirm_blob(self, request: web.Request, caller: Identity) -> web.Response:
+        """Succeed if an intact copy is durable here. A readable file may precede the fsync of its directory."""
+        await self.blobs.store_locally(await self._read_local_blob(request))
+        return create_empty_response()
+
     async def _get_blob(self, request: web.Request, caller: Identity) -> web.Response:
+        return web.Response(body=(await self._read_local_blob(request)).data)
+
+    async def _read_local_blob(self, request: web.Request) -> Blob:
         path = parse_fields(request.match_info, BlobPath)
         data = await self.blobs.read_locally(path.kind, path.name)
         if data is None:
             raise RefusalError(Reason.NOT_FOUND, f"no local {path.kind} blob {path.name}")
-        return web.Response(body=data)
+        return Blob(path.kind, path.name, memoryview(data))
 
     async def _read_blobs(self, request: web.Request, caller: Identity) -> web.Response:
         kind = parse_fields(request.match_info, _KindPath).kind

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import errno
+import functools
 import random
 import time
 from collections.abc import Iterable
@@ -15,7 +16,6 @@ from volary.store.blobs.directory import Blob, BlobDirectory
 from volary.store.ledger.membership import Membership
 from volary.store.peers import Peers
 
-WRITE_TIMEOUT = 5.0
 _MAX_NAMES_PER_REQUEST = 1024
 _TARGET_REQUEST_SECONDS = 1.0
 """Sets the size of a batch, so that a slow peer receives small ones."""
@@ -67,18 +67,16 @@ class ReplicatedBlobs:
             raise RefusalError(Reason.DISK_FULL, f"{self._member_id} has no space left for blobs")
 
     async def store_on_majority(self, blob: Blob) -> None:
-        """The writes to the remaining replicas continue after this returns."""
+        """Wait for as long as the writes make progress. Those to the remaining replicas continue after the return."""
         required_count = self._membership.majority_size
         writes = {write for peer in self._peers.list_peers() if (write := self._peers.push_blob(peer, blob))}
         if self._member_id in self._membership.replicas:
             writes.add(self._enqueue_write(blob))
-        deadline = asyncio.get_running_loop().time() + WRITE_TIMEOUT
         stored_count = 0
         while stored_count < required_count:
-            timeout = deadline - asyncio.get_running_loop().time()
-            if stored_count + len(writes) < required_count or timeout <= 0:
+            if stored_count + len(writes) < required_count:
                 raise UnavailableError(f"{stored_count} replicas stored {blob.kind} {blob.name}, {required_count} must")
-            done, writes = await asyncio.wait(writes, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
+            done, writes = await asyncio.wait(writes, return_when=asyncio.FIRST_COMPLETED)
             stored_count += sum(write.result() for write in done)
 
     async def read_locally(self, kind: BlobKind, name: str) -> bytes | None:
@@ -112,9 +110,13 @@ class ReplicatedBlobs:
             except UnavailableError as error:
                 errors[name] = error
 
-        peers, ordered_names = self._peers.list_reachable_peers(), list(missing_names)
-        await map_concurrently(lambda peer: self._fetch_batches(peer, kind, ordered_names), peers)
-        await map_concurrently(fetch_blob, await self.select_missing(kind, missing_names), concurrency=4)
+        # A peer that fails or lacks blobs can leave thousands of them, which are too slow to fetch singly.
+        previous_names: set[str] = set()
+        while missing_names and missing_names != previous_names:
+            fetch_batches = functools.partial(self._fetch_batches, kind=kind, names=list(missing_names))
+            await map_concurrently(fetch_batches, self._peers.list_reachable_peers())
+            previous_names, missing_names = missing_names, await self.select_missing(kind, missing_names)
+        await map_concurrently(fetch_blob, missing_names, concurrency=4)
         return errors
 
     async def _fetch_batches(self, peer: str, kind: BlobKind, names: list[str]) -> None:

@@ -4,11 +4,11 @@ import logging
 from collections.abc import Callable, Sequence
 
 from volary.aggregation.step import RULE_NAMES
-from volary.identity.roster import validate_roster_change
+from volary.identity.roster import check_new_urls, validate_roster_change
 from volary.identity.signatures import Verifier
 from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import compute_hash, encode_object
-from volary.protocol.errors import Reason, RefusalError, UnavailableError
+from volary.protocol.errors import InputError, Reason, RefusalError, UnavailableError
 from volary.protocol.messages import ReplicaHealth
 from volary.protocol.roster import Role, Roster, Signed
 from volary.store.blobs.directory import Blob
@@ -61,6 +61,10 @@ class RosterChanges:
             )
 
     def _check_support(self, roster: Roster) -> None:
+        try:
+            check_new_urls(roster, self._ledger.view.roster)
+        except InputError as error:
+            raise RefusalError(Reason.ROSTER_INVALID, str(error)) from error
         if roster.parameters.rule not in RULE_NAMES:
             raise RefusalError(Reason.ROSTER_INVALID, f"rule {roster.parameters.rule!r} is not in {RULE_NAMES}")
         if self._embedded_replica_id and list(roster.select_members(Role.REPLICA)) != [self._embedded_replica_id]:
