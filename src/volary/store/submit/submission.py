@@ -84,6 +84,7 @@ class Submissions:
 
     def _start_save(self, update_id: str, header: UpdateHeader, payload: bytes) -> asyncio.Task[None]:
         """The task outlives its request, or a trainer could leave unreferenced payloads by disconnecting."""
+        logger.info("received", extra={"update_id": update_id})
         task = asyncio.create_task(self._save_update(update_id, header, payload))
         task.add_done_callback(lambda _: retrieve_exception(self._saves.pop(header.trainer)[1]))
         self._saves[header.trainer] = (update_id, task)
