@@ -77,7 +77,7 @@ def _create_route_groups(replica: Replica, metrics: Metrics) -> list[RouteGroup]
         AggregatorApi(ledger=replica.ledger, committer=replica.committer),
         VerificationApi(verifications=replica.verifications),
         EvaluationApi(evaluations=replica.evaluations, verifier=replica.verifier),
-        MonitoringApi(get_status=replica.status_reporter.get_status, registry=metrics.registry),
+        MonitoringApi(read_status=replica.status_reporter.read_status, registry=metrics.registry),
         PeerApi(
             chain_id=replica.signer.chain_id,
             blobs=replica.blobs,

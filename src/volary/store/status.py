@@ -47,6 +47,11 @@ class StatusReporter:
     supervisor: EtcdSupervisor | None
     list_replica_health: Callable[[], list[ReplicaHealth]]
 
+    async def read_status(self, scope: AttributionScope) -> Status:
+        """If the result `is_current`, its head is at least as new as any that was committed before the call."""
+        await self.publisher.refresh_publication()
+        return self.get_status(scope)
+
     def get_status(self, scope: AttributionScope = _ALL_BANKS) -> Status:
         status = replace(self._describe_store(), expiring_certificates=self._find_expiring_certificates(scope))
         if status.is_current:
@@ -69,12 +74,13 @@ class StatusReporter:
         age_seconds = time.monotonic() - self.ledger.refresh_time
         replicas = self.list_replica_health()
         publication, roster = self.publisher.publication, self.membership.roster
+        head = publication.head if publication else None
         trainer_count = len(roster.select_members(Role.TRAINER))
         waiting_for, explanation = self._find_outage(replicas) or self._describe_progress(trainer_count)
         under_replicated_versions, unrecoverable_versions = self._count_copies(replicas)
         return Status(
             replica=self.member_id,
-            head=publication.head if publication else None,
+            head=self.ledger.view.get_head() if self.publisher.is_lagging else head,
             seconds_since_commit=self.pacing.get_seconds_since_commit() if publication else None,
             pending_count=len(self.ledger.view.pending),
             parameters=roster.parameters,

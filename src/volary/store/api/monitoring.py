@@ -1,6 +1,6 @@
 """Status and metrics. They work before the replica has caught up."""
 
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 from aiohttp import web
@@ -17,7 +17,7 @@ from volary.store.api.routes import ANY_ROLE, Route
 
 @dataclass(kw_only=True)
 class MonitoringApi:
-    get_status: Callable[[AttributionScope], Status]
+    read_status: Callable[[AttributionScope], Awaitable[Status]]
     registry: CollectorRegistry
 
     def list_routes(self) -> list[Route]:
@@ -27,7 +27,7 @@ class MonitoringApi:
         ]
 
     async def _get_status(self, request: web.Request, caller: Identity) -> web.Response:
-        return create_json_response(self.get_status(get_attribution_scope(caller.member_id, caller.role)))
+        return create_json_response(await self.read_status(get_attribution_scope(caller.member_id, caller.role)))
 
     async def _get_metrics(self, request: web.Request, caller: Identity) -> web.Response:
         body = generate_latest(self.registry)

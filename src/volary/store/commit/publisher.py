@@ -1,6 +1,7 @@
 """Follows the ledger and answers head polls.
 
-Invariant: the published head is committed and indexed, and within an epoch it only increases.
+Invariant: the published head is committed and indexed, and within an epoch it only increases. A poll without
+`after` returns a head at least as new as any that was committed before the poll began.
 """
 
 import asyncio
@@ -8,7 +9,7 @@ import math
 import time
 from dataclasses import dataclass
 
-from volary.concurrency import Notifier
+from volary.concurrency import RETRYABLE_ERRORS, Notifier
 from volary.identity.signatures import Signer
 from volary.protocol.errors import UnavailableError
 from volary.protocol.messages import Head, HeadQuery
@@ -21,6 +22,7 @@ MAX_VIEW_AGE_SECONDS = 2.0
 """A replica that has not reached a quorum for this long sends its clients elsewhere."""
 MAX_PUBLICATION_LAG_SECONDS = 5.0
 """So does one that cannot index a new head, for example on a full disk: its polls would hide every later version."""
+_RETRY_INTERVAL = 0.1
 
 
 @dataclass(frozen=True)
@@ -64,8 +66,7 @@ class Publisher:
         self.wake_polls()
 
     async def _update_publication(self) -> None:
-        view = self._ledger.view
-        head = Head(view.control.epoch, view.head.version, view.head.hash)
+        head = self._ledger.view.get_head()
         if self.publication is None or self.publication.head != head:
             self._lag_start_time = min(self._lag_start_time, time.monotonic())
             await self._chain.catch_up()
@@ -86,12 +87,28 @@ class Publisher:
             self._announced_state = state
             self._changed.notify_all()
 
-    async def wait_for_head(self, query: HeadQuery) -> Publication:
-        deadline = asyncio.get_running_loop().time() + query.timeout
-        if query.after > self._get_publication().head.version:
-            await self._ledger.refresh()
+    async def _publish_newest_head(self, barrier: bool) -> None:
+        await self._ledger.refresh(barrier=barrier)
+        if self.publication is None or self.publication.head != self._ledger.view.get_head():
             # In a task of its own, since a request may wait behind others while it holds the lock.
             await asyncio.create_task(self.publish_head())
+
+    async def refresh_publication(self) -> None:
+        """Return once the publication is current, or the replica is not ready or is lagging.
+
+        It reads from a quorum but writes no barrier, so it also works while etcd refuses writes.
+        """
+        while self.is_ready and not self.is_lagging:
+            try:
+                await asyncio.wait_for(self._publish_newest_head(barrier=False), MAX_PUBLICATION_LAG_SECONDS)
+                return
+            except RETRYABLE_ERRORS:
+                await asyncio.sleep(_RETRY_INTERVAL)
+
+    async def wait_for_head(self, query: HeadQuery) -> Publication:
+        deadline = asyncio.get_running_loop().time() + query.timeout
+        if query.after > self._get_publication().head.version or query.after < 0:
+            await self._publish_newest_head(barrier=True)
         while True:
             publication = self._get_publication()
             is_news = publication.head.version > query.after or query.is_starving == (not self._pacing.is_starving)

@@ -64,7 +64,7 @@ def add_dashboard_routes(
     async def get_document(request: web.Request) -> bytes:
         caller = get_identity(request)
         scope = get_attribution_scope(caller.member_id, caller.role)
-        status = reporter.get_status(scope)
+        status = await reporter.read_status(scope)
         trainers = reporter.list_trainers(scope, status)
         async with lock:
             if scope not in summaries or summaries[scope][0] != status.head:

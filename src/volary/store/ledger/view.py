@@ -13,7 +13,7 @@ from volary.protocol.admission import get_rejection_reason
 from volary.protocol.chain import Seal
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import Reason, RefusalError
-from volary.protocol.messages import SealedBuffer
+from volary.protocol.messages import Head, SealedBuffer
 from volary.protocol.roster import Roster, Signed
 from volary.protocol.update import BufferEntry, UpdateHeader
 from volary.store.metadata.interface import Entry, ReadResult, RevisionEquals, ValueCompare
@@ -133,6 +133,9 @@ class LedgerView:
     @property
     def is_skipping_versions(self) -> bool:
         return self.head.version < self.control.min_version
+
+    def get_head(self) -> Head:
+        return Head(self.control.epoch, self.head.version, self.head.hash)
 
     def apply_changes(self, changes: ReadResult, rosters: Mapping[str, Roster]) -> None:
         """Advance to `changes.revision`. `rosters` holds the roster that `changes` names, if it names one."""
