@@ -13,17 +13,17 @@ _COMPARE_RESULTS = {"<": "LESS", ">": "GREATER"}
 
 
 class _KeyValue(msgspec.Struct, gc=False):
-    key: bytes
-    mod_revision: int
+    key: bytes = b""
+    mod_revision: int = 0
     value: bytes = b""
 
 
-class _RangeResponse(msgspec.Struct):
+class RangeResponse(msgspec.Struct):
     kvs: tuple[_KeyValue, ...] = ()
 
 
 class _RangeOperation(msgspec.Struct):
-    response_range: _RangeResponse
+    response_range: RangeResponse
 
 
 class _ReadResponse(msgspec.Struct):
@@ -83,7 +83,7 @@ class EtcdMetadataStore:
 
     def _check_available(self) -> None:
         if not self._is_available():
-            raise UnavailableError("this replica's etcd is not a running voting member")
+            raise UnavailableError("this replica's etcd is not a voting member with a confirmed ledger")
 
 
 def _encode_transaction(transaction: Transaction) -> object:

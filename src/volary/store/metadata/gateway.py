@@ -99,4 +99,7 @@ class EtcdGateway:
 
     async def commit_barrier(self) -> int:
         """Append an entry to the replicated log, wait until this member has applied it, and return the revision."""
-        return (await self.call("kv/txn", _BARRIER_REQUEST, Response)).header.revision
+        return (await self.commit_barrier_with_header()).revision
+
+    async def commit_barrier_with_header(self) -> Header:
+        return (await self.call("kv/txn", _BARRIER_REQUEST, Response)).header

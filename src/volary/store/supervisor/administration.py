@@ -62,7 +62,7 @@ def trust_member(config: StoreConfig, *, force_new_cluster: bool = False) -> Non
     """
     directory = MemberDirectory(get_directory_path(config))
     with lock_directory(directory.path):
-        _read_log(directory)
+        summary = _read_log(directory)
         if force_new_cluster:
             if config.etcd is None:
                 raise InputError("the store configuration has no [etcd] table")
@@ -70,6 +70,11 @@ def trust_member(config: StoreConfig, *, force_new_cluster: bool = False) -> Non
             with ThreadPoolExecutor() as executor:
                 creation = create_single_member_cluster(directory, config.etcd, config.credentials)
                 executor.submit(asyncio.run, creation).result()
+        else:
+            try:
+                directory.check_applied_index(summary.position.last_index)
+            except IntegrityError as error:
+                raise InputError(f"cannot trust {directory.path}: {error}") from error
         directory.write_marker(Marker(commit_index=_read_log(directory).commit_index))
 
 

@@ -2,7 +2,10 @@
 
 import msgspec
 
+from volary.protocol.errors import UnavailableError
+from volary.store.metadata.etcd import RangeResponse
 from volary.store.metadata.gateway import EtcdGateway, Header, Response
+from volary.store.supervisor.database import KeyValue, compute_ledger_hash
 from volary.store.supervisor.messages import (
     AddLearner,
     EtcdMember,
@@ -63,6 +66,20 @@ async def list_members(gateway: EtcdGateway) -> tuple[EtcdMember, ...]:
     """Return the members that the local member has applied."""
     response = await gateway.call("cluster/member/list", {}, _MemberList)
     return tuple(EtcdMember(item.etcd_id, item.peer_urls[0], item.is_learner) for item in response.members)
+
+
+async def read_ledger_hash(gateway: EtcdGateway, revision: int) -> str | None:
+    """Return the hash of the local keys at `revision`: None if it is compacted, empty if it is not reached."""
+    request = {"key": b"\0", "range_end": b"\0", "revision": revision, "serializable": True}
+    try:
+        response = await gateway.call("kv/range", request, RangeResponse)
+    except UnavailableError as error:
+        if "required revision has been compacted" in str(error):
+            return None
+        if "required revision is a future revision" in str(error):
+            return ""
+        raise
+    return compute_ledger_hash(KeyValue(item.key, item.value, item.mod_revision) for item in response.kvs)
 
 
 async def apply_operation(gateway: EtcdGateway, operation: MembershipOperation) -> tuple[EtcdMember, ...]:

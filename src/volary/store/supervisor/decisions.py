@@ -4,10 +4,20 @@ Invariant: an etcd member ID votes only with a log that holds everything that th
 that cannot show this has its ID removed by a quorum of the others, and returns under a new ID as a learner.
 """
 
-from collections.abc import Collection, Mapping, Sequence
+from collections import Counter
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from enum import StrEnum
 
-from volary.store.supervisor.messages import AddLearner, DirectoryState, EtcdMember, Membership, RemoveMember, Report
+from volary.store.supervisor.database import LedgerDigest
+from volary.store.supervisor.messages import (
+    AddLearner,
+    DirectoryState,
+    EtcdMember,
+    LedgerState,
+    Membership,
+    RemoveMember,
+    Report,
+)
 from volary.store.supervisor.settings import SupervisorSettings
 
 MAX_FAILURE_COUNT = 3
@@ -28,6 +38,8 @@ class ExitCause(StrEnum):
     """No write commits although a majority of the members runs. The directory is intact."""
     LOG_LOST = "log_lost"
     """The leader has an acknowledgement from this member for an entry that its log lacks."""
+    LEDGER_DIFFERS = "ledger_differs"
+    """The member's keys differ from their recorded hash, or from those of a majority."""
     REPLACE = "replace"
     """The member was removed from the cluster, or is a learner that does not catch up."""
     UNKNOWN = "unknown"
@@ -145,6 +157,26 @@ def may_remove_member(member: EtcdMember, members: Sequence[EtcdMember], reports
     return len(serving) >= get_majority(len(voter_urls)) and not any(
         member.peer_url in report.peer_urls for report in serving
     )
+
+
+def select_differing_states(
+    digest: LedgerDigest, own_state: LedgerState, states: Mapping[str, LedgerState]
+) -> dict[str, LedgerState]:
+    """Return the peers' states that contradict `digest`. `own_state` was read after them."""
+    return {
+        key: state
+        for key, state in states.items()
+        if state.hash not in (None, digest.hash)
+        or state.revision > own_state.revision
+        or state.etcd_id not in own_state.etcd_ids
+        or own_state.etcd_id not in state.etcd_ids
+    }
+
+
+def is_outvoted(differing_states: Iterable[LedgerState], majority: int) -> bool:
+    """Return whether `majority` of the states are equal to each other."""
+    counts = Counter((state.hash, state.etcd_ids) for state in differing_states if state.was_confirmed)
+    return max(counts.values(), default=0) >= majority
 
 
 def should_defragment(size: int, used_size: int, has_space_alarm: bool, settings: SupervisorSettings) -> bool:

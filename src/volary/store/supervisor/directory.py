@@ -17,10 +17,11 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from volary.files import create_directory, sync_directory, write_file_atomically
+from volary.files import create_directory, is_data_lost, sync_directory, write_file_atomically
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import IntegrityError
 from volary.store.config import StoreConfig
+from volary.store.supervisor.database import LedgerDigest, check_database
 from volary.store.supervisor.messages import DirectoryState
 from volary.store.supervisor.wal import LogPosition, WalSummary, WriteAheadLog, list_segments
 
@@ -38,6 +39,8 @@ class Marker(msgspec.Struct, frozen=True, kw_only=True):
     nonce: str | None = None
     """Set from `volary store init` until the log exists."""
     founder_nonces: frozenset[str] = frozenset()
+    ledger_digest: LedgerDigest | None = None
+    """The last one that a majority confirmed. etcd's database has no checksums of its own."""
 
 
 def get_directory_path(config: StoreConfig) -> Path:
@@ -57,6 +60,7 @@ class MemberDirectory:
         self._member_path = path / "member"
         self._retired_path = path / "retired"
         self.wal_path = self._member_path / "wal"
+        self._database_path = self._member_path / "snap" / "db"
         self._marker_path = self._member_path / _MARKER_NAME
         self._log = WriteAheadLog(self.wal_path)
         self._lock = threading.RLock()
@@ -72,7 +76,11 @@ class MemberDirectory:
                 summary = self._log.read_summary() if has_log else _NO_LOG
                 if summary.commit_index < marker.commit_index:
                     raise IntegrityError(f"the WAL's commit index is {summary.commit_index} < {marker.commit_index}")
-            except IntegrityError as error:
+                if has_log:
+                    self.check_applied_index(summary.position.last_index)
+            except (IntegrityError, OSError) as error:
+                if isinstance(error, OSError) and not is_data_lost(error):
+                    raise
                 self.marker, self.summary, self.suspicion = Marker(), _NO_LOG, str(error)
                 self.state = DirectoryState.SUSPECT if has_log else DirectoryState.EMPTY
                 return self.state
@@ -80,6 +88,19 @@ class MemberDirectory:
             state_without_log = DirectoryState.INITIALIZED if marker.nonce else DirectoryState.EMPTY
             self.state = DirectoryState.TRUSTED if has_log else state_without_log
             return self.state
+
+    def read_applied_index(self) -> int:
+        """Return the last log index in etcd's database, or raise IntegrityError if the database is damaged."""
+        try:
+            digest = self._read_marker().ledger_digest
+        except IntegrityError:
+            digest = None
+        return check_database(self._database_path, digest)
+
+    def check_applied_index(self, last_index: int) -> None:
+        """etcd would skip the new entries that get the indexes of a lost end of the log."""
+        if (applied_index := self.read_applied_index()) > last_index:
+            raise IntegrityError(f"the database has applied index {applied_index}, but the WAL ends at {last_index}")
 
     def refresh_summary(self) -> None:
         """Follow the WAL of a running member."""
@@ -185,8 +206,10 @@ class MemberDirectory:
     def _read_marker(self) -> Marker:
         try:
             return decode_object(self._marker_path.read_bytes(), Marker)
-        except FileNotFoundError as error:
-            raise IntegrityError(f"{self._marker_path} is absent") from error
+        except OSError as error:
+            if not is_data_lost(error):
+                raise
+            raise IntegrityError(f"{self._marker_path}: {error.strerror}") from error
 
     def _check_token(self, marker: Marker) -> None:
         token_path = self._member_path / marker.token_name

@@ -34,6 +34,21 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     """Of the replicas in this supervisor's roster."""
     etcd_version: tuple[int, ...] = ()
     """Empty from releases before 0.6.0."""
+    instance_id: str = ""
+    """Random for each supervisor process. Empty from releases before 0.7.0, which compare no ledgers or logs."""
+
+
+class LedgerState(msgspec.Struct, frozen=True):
+    """One member's keys and cluster, read after a barrier."""
+
+    revision: int
+    hash: str | None
+    """Of the keys at the requested revision: None if that is compacted, empty if it is above `revision`."""
+    etcd_id: int
+    etcd_ids: frozenset[int]
+    """Of all members."""
+    was_confirmed: bool
+    """A majority has had this member's keys since its start."""
 
 
 class EtcdMember(msgspec.Struct, frozen=True):
@@ -52,6 +67,12 @@ class Membership(msgspec.Struct, frozen=True):
 
 class GetReport(msgspec.Struct, frozen=True, tag=True):
     """Answered with a Report."""
+
+
+class GetLedgerState(msgspec.Struct, frozen=True, tag=True):
+    """Answered with a LedgerState."""
+
+    revision: int
 
 
 class ListMembers(msgspec.Struct, frozen=True, tag=True):
@@ -75,10 +96,12 @@ class PromoteLearner(msgspec.Struct, frozen=True, tag=True):
 MembershipOperation = ListMembers | AddLearner | RemoveMember | PromoteLearner
 """Answered with the Membership after the operation."""
 
+Operation = GetReport | GetLedgerState | MembershipOperation
+
 
 class Request(msgspec.Struct, frozen=True):
     member_id: str
-    operation: GetReport | MembershipOperation
+    operation: Operation
 
 
 class Reply(msgspec.Struct, frozen=True):
@@ -86,4 +109,5 @@ class Reply(msgspec.Struct, frozen=True):
 
     report: Report | None = None
     membership: Membership | None = None
+    ledger_state: LedgerState | None = None
     error: str | None = None

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from volary.concurrency import cancel_tasks
 from volary.configuration import Credentials
-from volary.protocol.errors import InputError, UnavailableError
+from volary.protocol.errors import InputError, IntegrityError, UnavailableError
 from volary.retry import retry_operation
 from volary.store.config import EtcdConfig
 from volary.store.metadata.gateway import EtcdGateway
@@ -24,6 +24,8 @@ from volary.store.supervisor.settings import SupervisorSettings
 from volary.store.supervisor.wal import WriteAheadLog
 
 _START_TIMEOUT = 60.0
+_MAX_MISSING_ENTRY_COUNT = 10_000
+"""A copy of a running member's files can have a database that is newer than its WAL."""
 _SETTINGS = SupervisorSettings(heartbeat_seconds=0.02, election_timeout=0.2)
 """A single member needs no round trip to be elected."""
 
@@ -36,8 +38,15 @@ async def create_single_member_cluster(
     candidate_path = directory.path / "candidate"
     options = build_options(config, credentials, _SETTINGS, candidate_path)
     try:
+        applied_index = directory.read_applied_index()
         candidate = directory.copy_files(candidate_path)
         log = WriteAheadLog(candidate.wal_path)
+        if (missing_count := applied_index - log.read_summary().position.last_index) > _MAX_MISSING_ENTRY_COUNT:
+            raise IntegrityError(f"the database is {missing_count} entries ahead of the WAL")
+        if missing_count > 0:
+            log.append_empty_entries(applied_index)
+            # After a snapshot, the other members copy the database instead of replaying the incomplete log.
+            options["snapshot-count"] = 1
         log.append_own_promotion()
         log.commit_all_entries()
         with create_socket_directory() as socket_directory:
@@ -45,7 +54,7 @@ async def create_single_member_cluster(
                 command = build_command(binary, options | {"force-new-cluster": is_forced})
                 await _check_start(command, socket_directory, EtcdGateway(config.listen_client_url, credentials))
         directory.replace_files(candidate)
-    except (UnavailableError, OSError) as error:
+    except (UnavailableError, IntegrityError, OSError) as error:
         raise InputError(f"cannot create a cluster from {directory.path}; its files are kept: {error}") from error
     finally:
         shutil.rmtree(candidate_path, ignore_errors=True)

@@ -2,12 +2,23 @@
 
 import asyncio
 import random
+import secrets
 from collections.abc import Awaitable, Callable, Mapping
 
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import UnavailableError, VolaryError
 from volary.protocol.roster import Member
-from volary.store.supervisor.messages import GetReport, Membership, MembershipOperation, Reply, Report, Request
+from volary.store.supervisor.messages import (
+    GetLedgerState,
+    GetReport,
+    LedgerState,
+    Membership,
+    MembershipOperation,
+    Operation,
+    Reply,
+    Report,
+    Request,
+)
 from volary.store.supervisor.settings import SupervisorSettings
 
 CallPeer = Callable[[str, bytes], Awaitable[bytes]]
@@ -24,6 +35,7 @@ class SupervisorPeers:
         settings: SupervisorSettings,
     ) -> None:
         self.member_id = member_id
+        self.instance_id = secrets.token_hex(16)
         self.get_replicas = get_replicas
         self._call_peer = call_peer
         self._settings = settings
@@ -49,13 +61,19 @@ class SupervisorPeers:
             raise UnavailableError(f"{peer_id}: {reply.error}")
         return reply.membership
 
+    async def fetch_ledger_state(self, peer_id: str, revision: int) -> LedgerState:
+        reply = await self._send_request(peer_id, GetLedgerState(revision), _OPERATION_TIMEOUT)
+        if reply.ledger_state is None:
+            raise UnavailableError(f"{peer_id}: {reply.error}")
+        return reply.ledger_state
+
     async def _fetch_report(self, peer_id: str) -> Report | None:
         try:
             return (await self._send_request(peer_id, GetReport(), self._settings.report_timeout)).report
         except UnavailableError:
             return None
 
-    async def _send_request(self, peer_id: str, operation: GetReport | MembershipOperation, timeout: float) -> Reply:
+    async def _send_request(self, peer_id: str, operation: Operation, timeout: float) -> Reply:
         try:
             async with asyncio.timeout(timeout):
                 body = await self._call_peer(peer_id, encode_object(Request(self.member_id, operation)))

@@ -13,6 +13,7 @@ from volary.store.supervisor import cluster_api
 from volary.store.supervisor.cluster_api import EtcdStatus
 from volary.store.supervisor.decisions import ExitCause, get_majority, may_remove_member, should_defragment
 from volary.store.supervisor.directory import MemberDirectory
+from volary.store.supervisor.ledger_check import LedgerCheck
 from volary.store.supervisor.messages import (
     EtcdMember,
     ListMembers,
@@ -47,6 +48,7 @@ class RunningMember:
         """A barrier has been committed through this process, which etcd refuses on a learner."""
         self.has_voted = False
         """Like `is_voter`, but it stays set after the exit."""
+        self.ledger_check = LedgerCheck(gateway, peers)
         self.status: EtcdStatus | None = None
         """None while etcd does not answer."""
         self._gateway = gateway
@@ -55,6 +57,7 @@ class RunningMember:
         self._settings = settings
         self._create_report = create_report
         self._start_time = time.monotonic()
+        self._next_comparison_time = 0.0
         self._leader_id = 0
         self._unanswered_count = self._stalled_check_count = 0
         self._unlisted_since: dict[EtcdMember, float] = {}
@@ -77,6 +80,7 @@ class RunningMember:
             _repeat_duty(lambda: self._check_progress(stall_count), stall_check_seconds),
             _repeat_duty(self._poll_status, self._settings.poll_seconds),
             _repeat_duty(self._become_voter, self._settings.poll_seconds),
+            _repeat_duty(self._compare_ledgers, self._settings.poll_seconds / 4),
             _repeat_duty(self._write_checkpoint, self._settings.checkpoint_seconds),
             _repeat_duty(self._check_own_membership, self._settings.maintenance_seconds),
             _repeat_duty(self._remove_unlisted_members, self._settings.maintenance_seconds),
@@ -121,6 +125,22 @@ class RunningMember:
         await asyncio.to_thread(self._directory.confirm_replacement)
         self.is_voter = self.has_voted = True
         logger.info("etcd is a voting member", extra={"etcd_id": f"{status.header.member_id:x}"})
+
+    async def _compare_ledgers(self) -> ExitCause | None:
+        if not self.is_serving or time.monotonic() < self._next_comparison_time:
+            return None
+        try:
+            await self.ledger_check.compare_ledgers()
+        except IntegrityError as error:
+            logger.error("this etcd member is damaged, and will rejoin", extra={"error": str(error)})
+            return ExitCause.LEDGER_DIFFERS
+        finally:
+            settings = self._settings
+            delay = settings.checkpoint_seconds if self.ledger_check.is_confirmed else settings.poll_seconds
+            self._next_comparison_time = time.monotonic() + delay
+        if (digest := self.ledger_check.confirmed_digest) not in (None, self._directory.marker.ledger_digest):
+            await asyncio.to_thread(self._directory.write_checkpoint, ledger_digest=digest)
+        return None
 
     async def _probe_quorum(self) -> None:
         await self._gateway.commit_barrier()

@@ -16,7 +16,7 @@ class SupervisorSettings:
     max_cold_start_seconds: float = 15.0
     """A trusted member then starts regardless, since the replica with the newest log may be unable to run etcd."""
     checkpoint_seconds: float = 5.0
-    """Between rotations of the directory's token."""
+    """Between rotations of the directory's token, and between comparisons of the replicas' ledgers."""
     maintenance_seconds: float = 2.0
     removal_delay: float = 5.0
     """A member must be absent from the roster for this long before it is removed."""

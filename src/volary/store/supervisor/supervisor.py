@@ -29,7 +29,15 @@ from volary.store.supervisor.decisions import (
     is_first_start,
 )
 from volary.store.supervisor.directory import MemberDirectory, get_directory_path
-from volary.store.supervisor.messages import DirectoryState, GetReport, Membership, Reply, Report, Request
+from volary.store.supervisor.messages import (
+    DirectoryState,
+    GetLedgerState,
+    GetReport,
+    Membership,
+    Reply,
+    Report,
+    Request,
+)
 from volary.store.supervisor.peer_port import run_peer_proxy
 from volary.store.supervisor.peers import CallPeer, SupervisorPeers
 from volary.store.supervisor.process import (
@@ -52,6 +60,7 @@ _STOP_REASONS = {
     ExitCause.EXTERNAL: "it did not answer status requests",
     ExitCause.STALLED: "no write committed although a majority runs; check the connections to each replica's peer_url",
     ExitCause.LOG_LOST: "its directory changed while it ran",
+    ExitCause.LEDGER_DIFFERS: "its ledger differed from its recorded hash, or from that of a majority",
     ExitCause.REPLACE: "it was removed from the cluster, or did not catch up as a learner",
 }
 """For a process that the supervisor stopped."""
@@ -93,12 +102,15 @@ class EtcdSupervisor:
     @property
     def wait_reason(self) -> str | None:
         """Why etcd does not vote, for operators: what prevents its start, and its last error."""
-        reasons = () if self.is_voter else (self._gate_reason, self._exit_reason)
+        if self._member is not None and self._member.is_voter:
+            return self._member.ledger_check.wait_reason
+        reasons = (self._gate_reason, self._exit_reason)
         return "; ".join(filter(None, reasons)) or None
 
     @property
     def is_voter(self) -> bool:
-        return self._member is not None and self._member.is_voter
+        """etcd votes, and a majority has confirmed its ledger."""
+        return self._member is not None and self._member.is_voter and self._member.ledger_check.is_confirmed
 
     @property
     def is_leader(self) -> bool:
@@ -137,6 +149,8 @@ class EtcdSupervisor:
             return Reply(report=self._create_report())
         if self._member is None or not self._member.is_voter:
             raise UnavailableError("etcd is not a running voting member")
+        if isinstance(request.operation, GetLedgerState):
+            return Reply(ledger_state=await self._member.ledger_check.read_state(request.operation.revision))
         members = await self._member.apply_operation(request.operation)
         return Reply(membership=Membership(members, self._peers.get_peer_urls().get(request.member_id)))
 
@@ -151,6 +165,7 @@ class EtcdSupervisor:
             is_serving=self._member is not None and self._member.is_serving,
             peer_urls=frozenset(self._peers.get_peer_urls().values()),
             etcd_version=self._binary.version,
+            instance_id=self._peers.instance_id,
         )
 
     async def _pass_gate(self) -> dict[str, object]:
@@ -222,7 +237,9 @@ class EtcdSupervisor:
                 self._member, self.pid, self._gate_reason = member, process.pid, None
                 cause = await member.supervise(process, proxy, self._stall_count)
         if member.has_voted:
-            self._stall_count = self._unfinished_rejoin_count = 0
+            self._stall_count = 0
+        if member.ledger_check.confirmed_digest is not None:
+            self._unfinished_rejoin_count = 0
         self._stall_count += cause is ExitCause.STALLED and not member.has_voted
         proxy_error = proxy.error_message and f"its peer proxy failed with {proxy.error_message}"
         self._exit_reason = f"etcd stopped: {process.error_message or proxy_error or _STOP_REASONS[cause]}"
@@ -243,7 +260,7 @@ class EtcdSupervisor:
             self._failure_count = 0
             backoff.reset()
         self._failure_count = count_failures(self._failure_count, cause)
-        if cause is ExitCause.LOG_LOST:
+        if cause in (ExitCause.LOG_LOST, ExitCause.LEDGER_DIFFERS):
             await asyncio.to_thread(self._directory.distrust)
 
     def _describe_directory(self) -> str:

@@ -13,6 +13,7 @@ import google_crc32c
 import msgspec
 
 from volary.protocol.errors import IntegrityError
+from volary.store.supervisor.protobuf import parse_message
 
 _METADATA, _ENTRY, _HARD_STATE, _CRC, _SNAPSHOT = range(1, 6)
 _CONFIGURATION_CHANGE = 1
@@ -71,9 +72,14 @@ class WriteAheadLog:
         can include acknowledged writes.
         """
         position = self.read_summary().position
-        hard_state = _parse_message(self._last_records.get(_HARD_STATE, b""))[0]
+        hard_state = parse_message(self._last_records.get(_HARD_STATE, b""))[0]
         term = max(hard_state.get(1, 0), position.term)
         self._append_record(_HARD_STATE, _encode_message({1: term, 2: hard_state.get(2, 0), 3: position.last_index}))
+
+    def append_empty_entries(self, last_index: int) -> None:
+        """Extend the log to `last_index`. etcd must not be running."""
+        while (position := self.read_summary().position).last_index < last_index:
+            self._append_record(_ENTRY, _encode_message({2: position.term, 3: position.last_index + 1}))
 
     def append_own_promotion(self) -> None:
         """Append an entry that makes the log's owner a voter. etcd must not be running; for a voter it has no effect.
@@ -133,8 +139,8 @@ class WriteAheadLog:
         return False
 
     def _accept_record(self, record: bytes) -> None:
-        integers, data = _parse_message(record)
-        record_type, stored_crc = integers.get(1, 0), integers.get(2, 0)
+        integers, strings = parse_message(record)
+        record_type, stored_crc, data = integers.get(1, 0), integers.get(2, 0), strings.get(3, b"")
         if not _METADATA <= record_type <= _SNAPSHOT:
             raise IntegrityError(f"unknown record type {record_type}")
         is_initial_value = record_type == _CRC and self._crc == 0
@@ -147,7 +153,7 @@ class WriteAheadLog:
         if _METADATA not in self._last_records:
             raise IntegrityError(f"{self._directory}: no metadata record")
         metadata, entry, hard_state, snapshot = (
-            _parse_message(self._last_records.get(record_type, b""))[0]
+            parse_message(self._last_records.get(record_type, b""))[0]
             for record_type in (_METADATA, _ENTRY, _HARD_STATE, _SNAPSHOT)
         )
         entry_position = LogPosition(entry.get(2, 0), entry.get(3, 0))
@@ -158,34 +164,6 @@ class WriteAheadLog:
 def _has_unwritten_sector(frame: bytes, file_offset: int) -> bool:
     sector_starts = range(-(file_offset % _SECTOR_SIZE), len(frame), _SECTOR_SIZE)
     return any(not any(frame[max(start, 0) : start + _SECTOR_SIZE]) for start in sector_starts)
-
-
-def _parse_message(message: bytes) -> tuple[dict[int, int], bytes]:
-    """Return the varint fields of a protobuf message by number, and its last length-delimited field."""
-    integers: dict[int, int] = {}
-    data = b""
-    offset, size = 0, len(message)
-    try:
-        while offset < size:
-            tag = message[offset]
-            offset += 1
-            value = shift = 0
-            while (byte := message[offset]) > 127 and shift < 63:
-                value |= (byte & 127) << shift
-                shift += 7
-                offset += 1
-            value |= byte << shift
-            offset += 1
-            if tag & 7 == 0:
-                integers[tag >> 3] = value
-            elif tag & 7 == 2 and offset + value <= size:
-                data = message[offset : offset + value]
-                offset += value
-            else:
-                raise IntegrityError(f"invalid protobuf field with tag {tag}")
-    except IndexError as error:
-        raise IntegrityError("truncated protobuf field") from error
-    return integers, data
 
 
 def _encode_frame(record_type: int, crc: int, data: bytes) -> bytes:
