@@ -52,6 +52,7 @@ ALLOWED_ROLES = {
     ("GET", "/dashboard/page.css"): ALL_ROLES,
     ("GET", "/v1/dashboard"): ALL_ROLES,
     ("POST", "/v1/peer/blobs"): {Role.REPLICA},
+    ("POST", f"/v1/peer/confirmations/delta/{NAME}"): {Role.REPLICA},
     ("GET", f"/v1/peer/blobs/update/{NAME}"): {Role.REPLICA},
     ("GET", f"/v1/peer/snapshots/{NAME}/0"): {Role.REPLICA},
     ("POST", "/v1/peer/reads/update"): {Role.REPLICA},

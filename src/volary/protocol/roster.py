@@ -67,6 +67,24 @@ class Roster(msgspec.Struct, frozen=True):
         return {key: member.record_count for key, member in self.members.items() if member.record_count is not None}
 
 
+class _StrictMember(Member, frozen=True, forbid_unknown_fields=True):
+    pass
+
+
+class _StrictParameters(Parameters, frozen=True, forbid_unknown_fields=True):
+    pass
+
+
+class _StrictRoster(Roster, frozen=True, forbid_unknown_fields=True):
+    parameters: _StrictParameters
+    members: dict[str, _StrictMember]  # type: ignore[assignment]
+
+
+def check_roster_fields(signed: Signed) -> None:
+    """Raise IntegrityError for an unknown field. Readers skip one recursively, so a nested one can fail only later."""
+    decode_object(signed.body, _StrictRoster)
+
+
 def decode_roster(data: Buffer) -> Roster:
     """Decode a roster blob whose hash is trusted, without checking its signature again."""
     return decode_object(decode_object(data, Signed).body, Roster)

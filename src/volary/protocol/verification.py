@@ -15,8 +15,11 @@ MAX_RANGE_COUNT = 256
 MAX_REPORT_SIZE = 12 * 1024
 
 
-class VerificationReport(msgspec.Struct, frozen=True, tag=True):
-    """Every result of one member. Sent as the body of a `Signed`; it replaces the report with the previous `number`."""
+class VerificationReport(msgspec.Struct, frozen=True, tag=True, forbid_unknown_fields=True):
+    """Every result of one member. Sent as the body of a `Signed`; it replaces the report with the previous `number`.
+
+    An unknown field would be skipped recursively, so that decoding would depend on the depth of the reader's stack.
+    """
 
     number: PositiveCount
     head_version: Count

@@ -22,6 +22,14 @@ from volary.store.ledger.transactions import Ledger
 logger = logging.getLogger(__name__)
 
 
+def _decode_report(signed: Signed | None) -> VerificationReport | None:
+    """Release 0.6.0 saved reports with unknown fields. Such a report counts as absent, and can be replaced."""
+    try:
+        return decode_object(signed.body, VerificationReport) if signed else None
+    except IntegrityError:
+        return None
+
+
 class Verifications:
     def __init__(self, retained_version_count: int, ledger: Ledger, chain: ChainIndex, verifier: Verifier) -> None:
         self._retained_version_count = retained_version_count
@@ -46,7 +54,7 @@ class Verifications:
         if self._chain.get_hash(report.head_version) != report.head_hash:
             raise RefusalError(Reason.BAD_REQUEST, f"head_hash is not the hash of version {report.head_version}")
         while (current := self._ledger.view.verification_reports.get(member_id)) != signed:
-            previous = decode_object(current.body, VerificationReport) if current else None
+            previous = _decode_report(current)
             if report.number != (expected_number := previous.number + 1 if previous else 1):
                 raise RefusalError(Reason.REPORT_CONFLICT, f"number is {report.number}, expected {expected_number}")
             is_new_alarm = report.mismatched and (previous is None or report.mismatched != previous.mismatched)
@@ -70,7 +78,9 @@ class Verifications:
         return {
             member_id: signed
             for member_id, signed in view.verification_reports.items()
-            if (member := view.roster.members.get(member_id)) and member.role in VERIFIER_ROLES
+            if (member := view.roster.members.get(member_id))
+            and member.role in VERIFIER_ROLES
+            and _decode_report(signed)
         }
 
     def _decode_reports(self) -> dict[str, VerificationReport]:

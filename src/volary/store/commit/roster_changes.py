@@ -8,9 +8,9 @@ from volary.identity.roster import check_new_urls, validate_roster_change
 from volary.identity.signatures import Verifier
 from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import compute_hash, encode_object
-from volary.protocol.errors import InputError, Reason, RefusalError, UnavailableError
+from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError, UnavailableError
 from volary.protocol.messages import ReplicaHealth
-from volary.protocol.roster import Role, Roster, Signed
+from volary.protocol.roster import Role, Roster, Signed, check_roster_fields
 from volary.store.blobs.directory import Blob
 from volary.store.blobs.replication import ReplicatedBlobs
 from volary.store.ledger.transactions import Ledger
@@ -42,7 +42,7 @@ class RosterChanges:
             view.check_writable()
             parent_hash = view.roster_hash
             roster = validate_roster_change(view.roster, parent_hash, signed, self._verifier)
-            self._check_support(roster)
+            self._check_support(roster, signed)
             self._check_remaining_replicas(roster)
             await self._blobs.store_on_majority(Blob(BlobKind.CHAIN, roster_hash, memoryview(data)))
             if await self._ledger.replace_roster(parent_hash, roster_hash):
@@ -60,10 +60,11 @@ class RosterChanges:
                 f" not ready: {', '.join(sorted(remaining_ids - ready_ids))}"
             )
 
-    def _check_support(self, roster: Roster) -> None:
+    def _check_support(self, roster: Roster, signed: Signed) -> None:
         try:
+            check_roster_fields(signed)
             check_new_urls(roster, self._ledger.view.roster)
-        except InputError as error:
+        except (InputError, IntegrityError) as error:
             raise RefusalError(Reason.ROSTER_INVALID, str(error)) from error
         if roster.parameters.rule not in RULE_NAMES:
             raise RefusalError(Reason.ROSTER_INVALID, f"rule {roster.parameters.rule!r} is not in {RULE_NAMES}")
