@@ -47,3 +47,12 @@ async def test_invalid_and_unauthorized_requests_are_refused(tmp_path):
                 await (await cluster.connect(sender)).send_evaluation_report(signed)
         with pytest.raises(RefusalError, match=Reason.ROLE_FORBIDDEN):
             await (await cluster.connect(first)).reset_evaluation()
+
+
+async def test_report_with_a_wrong_signature_is_signature_invalid(tmp_path):
+    async with Cluster(tmp_path) as cluster:
+        trainer = cluster.trainer_ids[0]
+        signed = Signer(cluster.consortium.credentials[trainer]).sign(EvaluationReport(1, 0, 10, 0.5))
+        forged = msgspec.structs.replace(signed, body=signed.body[:-1] + b"\1")
+        with pytest.raises(RefusalError, match=Reason.SIGNATURE_INVALID):
+            await (await cluster.connect(trainer)).send_evaluation_report(forged)

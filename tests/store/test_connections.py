@@ -179,3 +179,36 @@ async def test_client_learns_that_its_handshake_was_queued_for_too_long(tmp_path
         async with contextlib.aclosing(transport):
             with pytest.raises(HandshakeRefusedError):
                 await transport.send_request(cluster.urls[0], Request("GET", "/v1/status"), stall_timeout=5)
+
+
+@pytest.mark.parametrize(
+    ("headers", "is_accepted"),
+    [
+        ([f"Padding: {'x' * 15_000}"], True),
+        ([f"Padding-{index}: {'x' * 5_500}" for index in range(3)], False),
+        (["Expect: x"], False),
+        (["Content-Length: -1"], False),
+    ],
+    ids=["long_header", "long_headers", "expect", "parser_error"],
+)
+@on_uvloop
+async def test_header_limit_and_protocol_errors_follow_the_documentation(tmp_path, headers, is_accepted):
+    async with Cluster(tmp_path) as cluster:
+        connection = await open_connection(cluster, OBSERVER_ID)
+        await exchange(connection, STATUS_REQUEST)
+        try:
+            response = await exchange(connection, format_request("GET", "/v1/roster", *headers))
+        except (ConnectionError, asyncio.IncompleteReadError):
+            assert len(headers) == 3, "only headers that end after the last admitted read get no answer"
+        else:
+            assert (b'"signature"' if is_accepted else b'"reason":"bad_request"') in response
+
+
+@on_uvloop
+async def test_range_at_the_end_of_a_blob_is_ignored(tmp_path):
+    async with Cluster(tmp_path) as cluster:
+        manifest = (await cluster.commit_versions()).manifest
+        path, connection = f"/v1/blobs/delta/{manifest.delta_hash}", await open_connection(cluster, OBSERVER_ID)
+        connection[1].write(format_request("GET", path, f"Range: bytes={manifest.delta_size}-"))
+        headers = await connection[0].readuntil(b"\r\n\r\n")
+        assert headers.startswith(b"HTTP/1.1 200") and b"Content-Length: %d\r\n" % manifest.delta_size in headers

@@ -32,6 +32,10 @@ _ALGORITHM = ec.ECDSA(hashes.SHA256())
 _CERTIFICATE_CACHE_SIZE = 256
 
 
+class SignatureError(IntegrityError):
+    """The issuer, role, signature or chain is wrong. A body that does not decode is a plain IntegrityError."""
+
+
 def sign_object(value: object, certificate: bytes, private_key: PrivateKey, chain_id: str = "") -> Signed:
     body = encode_object(value)
     return Signed(body, certificate, private_key.sign(_bind_to_chain(body, chain_id), _ALGORITHM), chain_id)
@@ -72,16 +76,16 @@ class Verifier:
         """Return the decoded body and its signer, or raise IntegrityError."""
         identity, public_key = self._check_certificate(signed.certificate)
         if identity.role is not role:
-            raise IntegrityError(f"signer {identity.member_id} has role {identity.role}, expected {role}")
+            raise SignatureError(f"signer {identity.member_id} has role {identity.role}, expected {role}")
         try:
             public_key.verify(signed.signature, _bind_to_chain(signed.body, signed.chain_id), _ALGORITHM)
         except InvalidSignature as error:
-            raise IntegrityError(f"invalid signature of {identity.member_id} on a {body_type.__name__}") from error
+            raise SignatureError(f"invalid signature of {identity.member_id} on a {body_type.__name__}") from error
         if self.chain_id is None:
             self.chain_id = signed.chain_id
         if signed.chain_id != self.chain_id:
             actual, expected = _describe_chain(signed.chain_id), _describe_chain(self.chain_id)
-            raise IntegrityError(f"the {body_type.__name__} belongs to {actual}, expected {expected}")
+            raise SignatureError(f"the {body_type.__name__} belongs to {actual}, expected {expected}")
         return decode_object(signed.body, body_type), identity
 
 
@@ -93,8 +97,8 @@ def _check_certificate(authority_certificate: x509.Certificate, der: bytes) -> t
     identity = read_identity(der)
     certificate = x509.load_der_x509_certificate(der)
     if not is_issued_by(certificate, authority_certificate):
-        raise IntegrityError(f"the consortium's authority did not issue {identity.member_id}'s certificate")
+        raise SignatureError(f"the consortium's authority did not issue {identity.member_id}'s certificate")
     public_key = certificate.public_key()
     if not isinstance(public_key, PublicKey):
-        raise IntegrityError(f"the key of {identity.member_id} is not an ECDSA key")
+        raise SignatureError(f"the key of {identity.member_id} is not an ECDSA key")
     return identity, public_key

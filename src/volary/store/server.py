@@ -18,7 +18,8 @@ from volary.identity.tls import create_server_context
 from volary.limits import raise_descriptor_limit
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Role
-from volary.store.api.connections import Connections
+from volary.store.api.connections import MAX_UNADMITTED_BYTES, Connections
+from volary.store.api.http_protocol import RefusingRequestHandler
 from volary.store.api.metered_socket import MAX_READ_SIZE
 from volary.store.config import StoreConfig
 from volary.store.endpoints import create_application
@@ -85,22 +86,27 @@ def _lock_directory(directory: Path) -> Iterator[None]:
 @contextlib.asynccontextmanager
 async def _serve_api(replica: Replica) -> AsyncIterator[None]:
     config = replica.config
-    runner = web.AppRunner(
-        create_application(replica),
-        access_log=None,
-        handler_cancellation=True,
-        auto_decompress=False,
-        keepalive_timeout=KEEPALIVE_SECONDS,
-        shutdown_timeout=0.5,
-        read_bufsize=MAX_READ_SIZE,
-        logger=_http_logger,
-    )
+    runner = web.AppRunner(create_application(replica), handler_cancellation=True, shutdown_timeout=0.5)
     await runner.setup()
+
+    def create_handler() -> RefusingRequestHandler:
+        assert runner.server is not None
+        return RefusingRequestHandler(
+            runner.server,
+            loop=asyncio.get_running_loop(),
+            access_log=None,  # type: ignore[arg-type]
+            auto_decompress=False,
+            keepalive_timeout=KEEPALIVE_SECONDS,
+            max_line_size=MAX_UNADMITTED_BYTES,
+            max_field_size=MAX_UNADMITTED_BYTES,
+            read_bufsize=MAX_READ_SIZE,
+            logger=_http_logger,
+        )
+
     try:
         context = create_server_context(config.credentials)
         connections = Connections(context, replica.membership, config.upload_bytes_per_second)
-        assert runner.server is not None
-        async with connections.listen(runner.server, config.listen_host, config.listen_port):
+        async with connections.listen(create_handler, config.listen_host, config.listen_port):
             yield
     finally:
         await runner.cleanup()

@@ -15,7 +15,7 @@ from volary.identity.certificates import Identity, read_fingerprint, read_identi
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from volary.protocol.messages import Refusal
 from volary.protocol.roster import Role
-from volary.store.api.connections import Connection
+from volary.store.api.connections import MAX_UNADMITTED_BYTES, Connection
 from volary.store.api.messages import create_json_response
 from volary.store.api.routes import Route, check_role
 from volary.store.commit.publisher import Publisher
@@ -86,7 +86,10 @@ class AccessControl:
             caller = connection.caller or await self._authenticate_caller(request, connection)
             if "Transfer-Encoding" in request.headers:
                 raise RefusalError(Reason.BAD_REQUEST, "Transfer-Encoding is not accepted: send Content-Length")
-            connection.admit_request(_get_header_size(request), request.content_length or 0)
+            if (header_size := _get_header_size(request)) > MAX_UNADMITTED_BYTES:
+                message = f"the headers have {header_size} bytes, the limit is {MAX_UNADMITTED_BYTES}"
+                raise RefusalError(Reason.BAD_REQUEST, message)
+            connection.admit_request(header_size, request.content_length or 0)
             is_admitted = True
             if caller.role is Role.REPLICA:
                 return await handler(request)

@@ -70,7 +70,8 @@ def _create_response(request: web.Request, data: bytes) -> tuple[web.StreamRespo
         start, stop, _ = request.http_range.indices(len(data))
     except ValueError as error:
         raise RefusalError(Reason.BAD_REQUEST, f"invalid Range header: {error}") from error
-    body = memoryview(data)[start:stop]
+    # Content-Range cannot describe an empty range. RFC 9110 lets a server ignore the header, and clients expect that.
+    body = memoryview(data)[start:stop] or memoryview(data)
     is_whole = len(body) == len(data)
     headers = {} if is_whole else {"Content-Range": f"bytes {start}-{stop - 1}/{len(data)}"}
     response = web.StreamResponse(status=200 if is_whole else 206, headers=headers)

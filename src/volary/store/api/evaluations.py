@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from aiohttp import web
 
 from volary.identity.certificates import Identity
-from volary.identity.signatures import Verifier
+from volary.identity.signatures import SignatureError, Verifier
 from volary.protocol.errors import IntegrityError, Reason, RefusalError
 from volary.protocol.evaluation import EvaluationReport
 from volary.protocol.roster import Role, Signed
@@ -35,6 +35,8 @@ class EvaluationApi:
         self._limiter.check_rate(caller.member_id, REPORTS_PER_SECOND)
         try:
             report, signer = self.verifier.verify(await read_message(request, Signed), EvaluationReport, Role.TRAINER)
+        except SignatureError as error:
+            raise RefusalError(Reason.SIGNATURE_INVALID, str(error)) from error
         except IntegrityError as error:
             raise RefusalError(Reason.BAD_REQUEST, str(error)) from error
         if signer.member_id != caller.member_id:
