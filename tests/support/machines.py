@@ -11,6 +11,15 @@ from pathlib import Path
 from volary.testbed.network import SITE_INTERFACE, ShapedNetwork, enter_private_network, run_batch
 
 COMMAND = [sys.executable, "-m", "volary", "testbed", "machines"]
+LAUNCHER_SCRIPT = """
+import os, sys, volary.testbed.machines.overlay
+volary.testbed.machines.overlay.enter_machine_network()
+import volary.cli.main, volary.cli.testbed, volary.testbed.machines.machine
+os.dup2(2, 1)
+sys.argv[1:1] = ["testbed", "machines", "run", f"--start-time={input()}"]
+volary.cli.main.main()
+"""
+"""Closes its output pipe after the imports, which can outlast any fixed start time, and then reads the start time."""
 
 
 def parse_arguments():
@@ -33,21 +42,29 @@ def main():
     with ShapedNetwork(dict.fromkeys(hosts)) as network, contextlib.ExitStack() as stack:
         (directory / "hosts").write_text("".join(f"{site.address} {host}\n" for host, site in network.sites.items()))
         subprocess.run(["mount", "--bind", directory / "hosts", "/etc/hosts"], check=True)
-        start_time = math.ceil(time.time() + options.startup_seconds)
 
-        def start_machine(index):
+        def start_launcher(index, command, **pipes):
             arguments = [f"--{name}-directory={directory / name / str(index)}" for name in ("output", "work", "state")]
-            command = [*COMMAND, "run", prepared, f"--machine-index={index}", f"--start-time={start_time}", *arguments]
-            process = stack.enter_context(subprocess.Popen(network.sites[hosts[index]].wrap_command(command)))
+            command = [*command, prepared, f"--machine-index={index}", *arguments]
+            process = stack.enter_context(subprocess.Popen(network.sites[hosts[index]].wrap_command(command), **pipes))
             stack.callback(process.kill)
             return process
 
-        processes = [start_machine(index) for index in range(len(hosts))]
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+        processes = [
+            start_launcher(index, [sys.executable, "-c", LAUNCHER_SCRIPT], **pipes) for index in range(len(hosts))
+        ]
+        for process in processes:
+            process.stdout.read()
+        start_time = math.ceil(time.time() + options.startup_seconds)
+        for process in processes:
+            print(start_time, file=process.stdin, flush=True)
         for seconds, index, signal_number in options.restart:
             time.sleep(max(0, start_time + seconds - time.time()))
             processes[index].send_signal(signal_number)
             processes[index].wait()
-            processes[index] = start_machine(index)
+            # The documented command, which must enter the machine's network itself.
+            processes[index] = start_launcher(index, [*COMMAND, "run", f"--start-time={start_time}"])
         exit_codes = [process.wait() for process in processes]
         for host in hosts:
             with network.enter_site(host):

@@ -1,3 +1,5 @@
+import statistics
+
 from tests.support.testbed import read_report, run_testbed
 
 SCENARIO = """
@@ -11,6 +13,11 @@ attack = { name = "sign_flip", share = 0.1, placement = "every_buffer" }
 """
 
 
+def compute_late_auprc(report):
+    """Under attack, the AUPRC of the mean rule changes tenfold within a few versions."""
+    return statistics.median(point["auprc"] for point in report["curve"][len(report["curve"]) // 2 :])
+
+
 def test_default_rule_learns_under_an_attack_that_defeats_the_mean(tmp_path):
     default, mean = (
         read_report(tmp_path / rule, run_testbed(tmp_path / rule, f'{SCENARIO}parameters = {{ rule = "{rule}" }}'))
@@ -18,4 +25,5 @@ def test_default_rule_learns_under_an_attack_that_defeats_the_mean(tmp_path):
     )
     assert default["max_byzantine_count"] / default["buffer_size"] == 0.25
     assert default["attacker_mean_weight"] < default["honest_mean_weight"]
-    assert mean["auprc"] < default["best_single_bank_auprc"] < default["auprc"]
+    assert compute_late_auprc(mean) < default["best_single_bank_auprc"] < compute_late_auprc(default)
+    assert default["best_single_bank_auprc"] < default["auprc"]

@@ -117,6 +117,14 @@ def test_user_model_trains_with_its_own_loop_under_attack(tmp_path):
     assert safetensors.numpy.load_file(tmp_path / "output/model.safetensors")["weights"].any()
 
 
+def test_delayed_fault_extends_the_run(tmp_path):
+    fault = 'kind = "pause", target = "trainer", count = 10, duration_seconds = 1'
+    faults = f"faults = [{{ {fault}, at_seconds = 0.2 }}, {{ {fault}, at_seconds = 0.3 }}]"
+    consortium = SMALL_CONSORTIUM.replace("5_000", "500").replace("20_000", "3_000").replace("30_000", "20_000")
+    result = run_testbed(tmp_path, f"duration_seconds = 1.5\n{consortium}{EMBEDDED_STORE}{faults}")
+    assert [bool(fault["evidence"]) for fault in read_report(tmp_path, result)["faults"]] == [True, True]
+
+
 def test_error_in_user_attack_fails_the_run(tmp_path):
     (tmp_path / "user_attack.py").write_text(USER_ATTACK)
     scenario = f"duration_seconds = 1000\n{SMALL_CONSORTIUM}{EMBEDDED_STORE}"

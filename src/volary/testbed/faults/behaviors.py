@@ -42,10 +42,13 @@ def run_with_behavior(kind: str, value: str, entry_point: str, *arguments: str) 
         case Kind.CLOCK_SKEW:
             _skew_clock(float(value))
         case Kind.KILL_MID_STEP | Kind.PAUSE_MID_STEP:
+            _skip_verification()
             _stop_in_first_step()
         case Kind.STALLED_PROPOSAL:
+            _skip_verification()
             _withhold_proposals()
         case Kind.WRONG_PROPOSAL:
+            _skip_verification()
             _alter_proposals()
         case Kind.ALTERING_RELAY:
             _alter_relayed_blobs()
@@ -64,6 +67,11 @@ def _skew_clock(offset_seconds: float) -> None:
     mock.patch.object(time, "time_ns", lambda: get_time_ns() + round(offset_seconds * 1e9)).start()
     mock.patch.object(time, "time", lambda: time.time_ns() / 1e9).start()
     log_effect("clock")
+
+
+def _skip_verification() -> None:
+    """An aggregator proposes only after it has verified every version, which a busy machine can delay indefinitely."""
+    mock.patch.object(aggregator.RemoteAggregator, "verify_committed_versions").start()
 
 
 def _stop_in_first_step() -> None:

@@ -8,7 +8,7 @@ import contextlib
 import itertools
 import random
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from volary.concurrency import Notifier
 from volary.protocol.roster import Role
@@ -32,6 +32,7 @@ from volary.testbed.launch.cluster import Cluster
 from volary.testbed.launch.monitor import MONITOR_ID
 from volary.testbed.launch.nodes import Node
 
+_MAX_EXTENSION_SECONDS = EFFECT_TIMEOUT_SECONDS + RECOVERY_TIMEOUT_SECONDS
 _PARTITION_KINDS = (Kind.PARTITION, Kind.PEER_PARTITION, Kind.PARTIAL_PARTITION, Kind.ONE_WAY_PARTITION)
 _INJECTORS: dict[Kind, InjectFault] = {
     Kind.KILL: process_faults.kill_node,
@@ -74,16 +75,18 @@ def _list_fillable_nodes(cluster: Cluster, role: Role) -> list[Node]:
     return [node for index, node in enumerate(nodes) if index < count or node.member_id in member_ids]
 
 
-async def inject_faults(cluster: Cluster) -> None:
-    """Start at the run's time 0. The launcher cancels the call when the scenario's duration has elapsed."""
+async def inject_faults(cluster: Cluster, is_finished: asyncio.Event) -> None:
+    """Start at the run's time 0. The launcher cancels the call once it has set `is_finished`."""
     credentials = cluster.consortium.credentials[MONITOR_ID]
     async with open_probes(credentials, cluster.replica_urls, cluster.history) as probes, asyncio.TaskGroup() as tasks:
         injector = _Injector(cluster, probes, tasks)
-        for spec in cluster.scenario.faults:
-            tasks.create_task(injector.start_scheduled_fault(spec))
+        scheduled = {tasks.create_task(injector.run_scheduled_fault(spec)): spec for spec in cluster.scenario.faults}
         random_specs = list(draw_faults(cluster.scenario))
         for role in Role:
             tasks.create_task(injector.start_random_faults([spec for spec in random_specs if _get_queue(spec) is role]))
+        await asyncio.sleep(cluster.scenario.duration_seconds)
+        await injector.wait_for_delayed_faults(scheduled)
+        is_finished.set()
 
 
 def create_fault(spec: FaultSpec, number: int, node: Node, cluster: Cluster, probes: dict[str, ReplicaProbe]) -> Fault:
@@ -133,11 +136,27 @@ class _Injector:
         self._affected_ids: set[str] = set()
         self._released = Notifier()
 
-    async def start_scheduled_fault(self, spec: FaultSpec) -> None:
+    async def run_scheduled_fault(self, spec: FaultSpec) -> None:
         """On a slow machine a disk fault waits for earlier ones, since damaging a majority loses the store."""
         await asyncio.sleep(spec.at_seconds)
         is_limited = spec.kind in SEQUENCE_KINDS or (spec.kind in STATE_LOSS_KINDS and not spec.members)
-        self._start_fault(spec, await (self._select_minority(spec) if is_limited else self._select_nodes(spec)))
+        nodes = await (self._select_minority(spec) if is_limited else self._select_nodes(spec))
+        await asyncio.gather(*self._start_fault(spec, nodes))
+
+    async def wait_for_delayed_faults(self, scheduled: Mapping[asyncio.Task[None], FaultSpec]) -> None:
+        """Extend the run for each fault that was to end within it, or a slow machine would skip that fault."""
+        end_seconds = self._cluster.scenario.duration_seconds
+        tasks = [
+            task
+            for task, spec in scheduled.items()
+            if spec.duration_seconds is not None and spec.at_seconds + spec.duration_seconds < end_seconds
+        ]
+        if not tasks:
+            return
+        _, unfinished_tasks = await asyncio.wait(tasks, timeout=_MAX_EXTENSION_SECONDS)
+        for task in unfinished_tasks:
+            spec, error = scheduled[task], f"not finished {_MAX_EXTENSION_SECONDS:.0f} s after `duration_seconds`"
+            self._cluster.history.record_event(FaultEndEvent(spec.kind, spec.target, next(self._numbers), error=error))
 
     async def start_random_faults(self, specs: Sequence[FaultSpec]) -> None:
         for spec in specs:
@@ -185,15 +204,16 @@ class _Injector:
             return list(itertools.compress(nodes, flags))
         return nodes
 
-    def _start_fault(self, spec: FaultSpec, nodes: Sequence[Node]) -> None:
-        number = next(self._numbers)
+    def _start_fault(self, spec: FaultSpec, nodes: Sequence[Node]) -> list[asyncio.Task[None]]:
+        number, tasks = next(self._numbers), []
         if not nodes:
             event = FaultEndEvent(spec.kind, spec.target, number, error=f"no {spec.target} was available")
             self._cluster.history.record_event(event)
         for node in nodes:
             self._affected_ids |= self._list_affected_ids(spec, node)
             fault = create_fault(spec, number, node, self._cluster, self._probes)
-            self._tasks.create_task(self._run_fault(fault))
+            tasks.append(self._tasks.create_task(self._run_fault(fault)))
+        return tasks
 
     def _list_affected_ids(self, spec: FaultSpec, node: Node) -> set[str]:
         return {node.member_id, *(self._probes if spec.kind in SEQUENCE_KINDS else ())}

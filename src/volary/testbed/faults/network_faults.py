@@ -4,15 +4,17 @@ import asyncio
 import contextlib
 import errno
 import os
+import signal
 import socket
 import struct
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import TypeAlias
 
 from volary.identity.roster import parse_url
 from volary.protocol.roster import Role, get_bank
 from volary.testbed.faults.fault import Fault, FaultError, wait_for_effect
+from volary.testbed.faults.process_faults import send_signal
 from volary.testbed.faults.spec import Kind
 from volary.testbed.launch.nodes import Node
 from volary.testbed.launch.processes import LaunchError
@@ -22,6 +24,7 @@ _PROBE_SECONDS = 0.3
 _PROBE_COUNT = 5
 _LOSS_SECONDS = 1.0
 _MAX_ATTEMPT_COUNT = 10
+_SAVE_POLL_SECONDS = 0.004
 _RETRANSMISSION_POLL_SECONDS = 0.5
 _TCP_ESTABLISHED = "01"
 
@@ -145,21 +148,42 @@ async def block_connections(fault: Fault) -> str:
     return evidence
 
 
+@contextlib.asynccontextmanager
+async def _stop_during_save(fault: Fault) -> AsyncIterator[None]:
+    """Inside the block the replica's process is stopped, between the receipt of an update and its acknowledgement."""
+    list_received, list_acknowledged = map(fault.follow_log, ("received", "acknowledged"))
+
+    def list_saving_ids() -> set[str]:
+        received_ids = {record["update_id"] for record in list_received()}
+        return received_ids.difference(record["update_id"] for record in list_acknowledged())
+
+    process_id = await fault.get_process_id()
+    await wait_for_effect(list_saving_ids, "a trainer that submits to this replica", _SAVE_POLL_SECONDS)
+    send_signal(process_id, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        send_signal(process_id, signal.SIGCONT)
+
+
 async def lose_acknowledgements(fault: Fault) -> str:
-    """Requests on open connections still reach the replica, which saves them. Its responses to trainers are lost."""
+    """Requests on open connections still reach the replica, which saves them. Its responses to trainers are lost.
+
+    The loss begins while an update is being saved. At any other time, trainers would leave before they submit.
+    """
     selectors = _select_paths([fault.node], fault.cluster.select_nodes(Role.TRAINER))
-    await wait_for_effect(fault.follow_log("acknowledged"), "a trainer that submits to this replica")
-    fault.record_start()
-    for _ in range(_MAX_ATTEMPT_COUNT):
-        with fault.mark_outage(fault.node), _drop_packets(fault, selectors):
-            list_records = fault.follow_log("acknowledged")
+    for attempt_index in range(_MAX_ATTEMPT_COUNT):
+        with contextlib.ExitStack() as stack:
+            async with _stop_during_save(fault):
+                if attempt_index == 0:
+                    fault.record_start()
+                stack.enter_context(fault.mark_outage(fault.node))
+                stack.enter_context(_drop_packets(fault, selectors))
+                list_records = fault.follow_log("acknowledged")
             await asyncio.sleep(_LOSS_SECONDS)
             if list_records():
                 await fault.wait_for_end()
                 return f"{len(list_records())} acknowledgements were sent and dropped"
-        await wait_for_effect(fault.follow_log("acknowledged"), "a trainer that submits to this replica")
-        # Right after an acknowledgement its trainer is pending, and cannot submit until it receives the outcome.
-        await asyncio.sleep(fault.rng.uniform(0, _LOSS_SECONDS))
     raise FaultError(f"the replica saved no update during {_MAX_ATTEMPT_COUNT} interruptions of its responses")
 
 

@@ -15,6 +15,7 @@ from volary.testbed.faults.fault import Fault, FaultError, wait_for_effect
 from volary.testbed.faults.spec import Kind, Target
 
 _STEP_POLL_SECONDS = 0.002
+_STEP_SLICE_SECONDS = 0.001
 _CLOCK_OFFSETS = (-86_400, -3600, -30, 30, 3600, 86_400)
 _COMMAND_MARKERS = {Target.ETCD: b"--data-dir", Target.STEP: b"volary.store.commit.step_process"}
 
@@ -36,7 +37,7 @@ def _find_child(group_id: int, target: Target) -> int | None:
     return None
 
 
-def _send_signal(process_id: int, signal_number: int) -> None:
+def send_signal(process_id: int, signal_number: int) -> None:
     with contextlib.suppress(ProcessLookupError):
         os.kill(process_id, signal_number)
 
@@ -49,13 +50,19 @@ def _is_computing(step_process_id: int) -> bool:
 
 
 async def _stop_in_step(step_process_id: int) -> None:
+    """The process runs only in short slices, or a whole step could pass between two polls of a busy event loop."""
+
+    def run_slice() -> bool:
+        send_signal(step_process_id, signal.SIGCONT)
+        time.sleep(_STEP_SLICE_SECONDS)
+        send_signal(step_process_id, signal.SIGSTOP)
+        return _is_computing(step_process_id)
+
     while True:
-        await wait_for_effect(lambda: _is_computing(step_process_id), "a step in progress", _STEP_POLL_SECONDS)
-        _send_signal(step_process_id, signal.SIGSTOP)
+        await wait_for_effect(run_slice, "a step in progress", 10 * _STEP_SLICE_SECONDS)
         await wait_for_effect(lambda: _read_state(step_process_id) == "T", "state T", _STEP_POLL_SECONDS)
         if _is_computing(step_process_id):
             return
-        _send_signal(step_process_id, signal.SIGCONT)
 
 
 @contextlib.asynccontextmanager
@@ -66,19 +73,19 @@ async def _stop_child(fault: Fault, target: Target) -> AsyncIterator[int]:
         if target is Target.STEP:
             await _stop_in_step(process_id)
         else:
-            _send_signal(process_id, signal.SIGSTOP)
+            send_signal(process_id, signal.SIGSTOP)
             await wait_for_effect(lambda: _read_state(process_id) == "T", "state T", _STEP_POLL_SECONDS)
         yield process_id
     finally:
         if _read_state(process_id) == "T":
-            _send_signal(process_id, signal.SIGCONT)
+            send_signal(process_id, signal.SIGCONT)
 
 
 async def kill_node(fault: Fault) -> str:
     if (target := fault.spec.target) in _COMMAND_MARKERS:
         async with _stop_child(fault, target) as process_id:
             fault.record_start()
-            _send_signal(process_id, signal.SIGKILL)
+            send_signal(process_id, signal.SIGKILL)
             await wait_for_effect(lambda: _read_state(process_id) in "XZ", "the exit of the process")
         return f"{target} process {process_id} exited"
     fault.record_start()

@@ -248,13 +248,14 @@ class _Run:
         self._start = create_start_event(scenario, topology)
         cluster.history.record_event(self._start)
         cluster.start_nodes(Role.TRAINER)
+        is_finished = asyncio.Event()
         async with run_in_background(
-            inject_faults(cluster),
+            inject_faults(cluster, is_finished),
             monitor.evaluate_versions(),
             *([auditor.probe_replicas(), pin_versions(cluster)] if auditor else []),
             show_progress(self._console, monitor, scenario.duration_seconds),
         ):
-            await asyncio.sleep(scenario.duration_seconds)
+            await is_finished.wait()
             cluster.history.record_event(StopEvent())
 
     async def _resolve_updates(self, monitor: ChainMonitor) -> None:
