@@ -15,6 +15,16 @@ def is_data_lost(error: OSError) -> bool:
     return error.errno in (errno.ENOENT, errno.EIO, errno.EBADMSG)
 
 
+def read_file_if_readable(path: Path) -> bytes | None:
+    """Return None if the file is gone or its blocks are unreadable."""
+    try:
+        return path.read_bytes()
+    except OSError as error:
+        if not is_data_lost(error):
+            raise
+        return None
+
+
 def sync_directory(directory: Path) -> None:
     descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
     try:

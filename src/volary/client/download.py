@@ -297,6 +297,27 @@ async def download_version(
         raise RefusalError(Reason.NOT_FOUND, f"version {version} does not exist: the head is {head.head.version}")
     model = LocalModel(await fetch_genesis(client, head))
     route = await plan_route(client, model, head, version)
+    failed_starts = []
+    while True:
+        try:
+            await _download_route(client, model, route, on_progress)
+            break
+        except RefusalError as error:
+            if error.reason is not Reason.NOT_FOUND:
+                raise
+            # Retention may have replaced the snapshot during the download.
+            failed_starts.append(route.start)
+            model.position = None
+            route = await plan_route(client, model, head, version)
+            if route.start in failed_starts:
+                raise
+    assert route.start is not None
+    return [route.start, *route.steps][-1][1], model.genesis, model.values
+
+
+async def _download_route(
+    client: StoreClient, model: LocalModel, route: Route, on_progress: ProgressCallback | None
+) -> None:
     total_size = route.size
     async with contextlib.aclosing(
         follow_route(model, route, lambda kind, name, _: client.get_blob(kind, name))
@@ -304,5 +325,3 @@ async def download_version(
         async for transferred_size in sizes:
             if on_progress is not None:
                 on_progress(transferred_size, total_size)
-    assert route.start is not None
-    return [route.start, *route.steps][-1][1], model.genesis, model.values

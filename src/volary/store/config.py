@@ -28,7 +28,7 @@ class RetentionConfig(Section, frozen=True, kw_only=True):
 class StoreConfig(Section, frozen=True, kw_only=True):
     credentials: Credentials
     data_directory: Path
-    """Holds `etcd/` or `metadata.sqlite`, `blobs/`, `snapshots/` and `index.sqlite`."""
+    """Holds `etcd/` or `metadata.sqlite`, `blobs/`, `snapshots/`, `index.sqlite` and a few small files."""
     genesis_directory: Path
     """Written by `volary.identity.genesis.write_genesis_directory`. Keep it outside `data_directory`."""
     listen_host: str = "0.0.0.0"

@@ -33,6 +33,7 @@ from volary.store.peers import Peers
 from volary.store.retention.archive import Archive
 from volary.store.retention.chain_repair import ChainRepair
 from volary.store.retention.collection import PayloadCollector
+from volary.store.retention.expiry import ExpiryBoundary
 from volary.store.retention.inventory import InventoryChecker
 from volary.store.retention.payloads import RetainedPayloads
 from volary.store.retention.snapshots import Snapshots
@@ -95,14 +96,13 @@ class Replica:
         self.pacing = Pacing(ledger)
         self.publisher = Publisher(self.signer, ledger, chain, self.pacing)
         self.snapshots = Snapshots(config.data_directory / "snapshots", layout, chain, blobs, self.peers)
-        self.archive = Archive(config.retention, ledger, chain, blobs, self.snapshots)
+        expiry = ExpiryBoundary(config.data_directory / "expiry", self.peers)
+        self.archive = Archive(config.retention, ledger, chain, blobs, self.snapshots, expiry)
         self.evaluations = Evaluations(ledger, self.archive, self.peers, self.list_replica_health)
         self.repair = PayloadRepair(ledger, self.outcomes, blobs)
         self.chain_repair = ChainRepair(ledger, chain, blobs)
         self.retained_payloads = RetainedPayloads(config.retention.update_versions, chain, blobs)
-        self.inventory_checker = InventoryChecker(
-            chain, self.archive, self.chain_repair, self.retained_payloads, self.repair
-        )
+        self.inventory_checker = InventoryChecker(self.archive, self.chain_repair, self.retained_payloads, self.repair)
         self.collector = PayloadCollector(config.retention.update_versions, ledger, chain, self.outcomes, blobs)
         self.step_process = StepProcess(blobs.directory, config.step_thread_count)
         self.committer = Committer(

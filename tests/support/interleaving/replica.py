@@ -2,6 +2,7 @@
 
 import asyncio
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 
@@ -59,7 +60,10 @@ class SimulatedReplica:
         self.roster_changes = RosterChanges(ledger, blobs, SIGNATURES, embedded_replica_id=None, list_health=list)
         pacing = Pacing(ledger, schedule.loop.time)
         self.publisher = Publisher(SIGNATURES, ledger, chain, pacing)
-        self.archive = Archive(_RETENTION, ledger, chain, blobs, None)
+        self.archive = Archive(
+            _RETENTION, ledger, chain, blobs, SimpleNamespace(by_version={}), SimpleNamespace(min_version=0)
+        )
+        self.archive.list_local_versions = lambda: asyncio.sleep(0, SimpleNamespace(can_rebuild=lambda _: True))
         self.archive.build_model = lambda _: asyncio.sleep(
             schedule.loop.draw_delay(), np.zeros(LAYOUT.size, np.float32)
         )

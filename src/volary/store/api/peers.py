@@ -33,6 +33,8 @@ class _SnapshotPath(msgspec.Struct):
 
 class _SnapshotQuery(msgspec.Struct):
     is_intact: bool = False
+    is_newest: bool = False
+    """Asks for the newest intact snapshot up to the version. Release 0.6.0 ignores it."""
 
 
 class _HistoryPath(msgspec.Struct):
@@ -140,11 +142,12 @@ class PeerApi:
 
     async def _get_snapshot(self, request: web.Request, caller: Identity) -> web.Response:
         path = parse_fields(request.match_info, _SnapshotPath)
-        snapshot = self.snapshots.by_version.get(path.version)
+        query, snapshot = parse_fields(request.query, _SnapshotQuery), self.snapshots.by_version.get(path.version)
+        if query.is_newest:
+            snapshot = await self.snapshots.find_intact_snapshot(path.version)
         if snapshot is None or self.chain.get_hash(path.version) != path.manifest_hash:
             raise RefusalError(Reason.NOT_FOUND, f"no local snapshot of version {path.version}")
-        is_intact_required = parse_fields(request.query, _SnapshotQuery).is_intact
-        if is_intact_required and await self.blobs.select_missing(BlobKind.CHUNK, snapshot.chunk_hashes):
+        if query.is_intact and await self.blobs.select_missing(BlobKind.CHUNK, snapshot.chunk_hashes):
             raise RefusalError(Reason.NOT_FOUND, f"the local snapshot of version {path.version} lacks chunks")
         return create_json_response(snapshot)
 

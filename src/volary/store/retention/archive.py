@@ -1,5 +1,6 @@
 """Brings the local snapshots and deltas in line with the retention plan, and manages pins."""
 
+import dataclasses
 import functools
 from collections.abc import Awaitable, Callable
 
@@ -13,6 +14,8 @@ from volary.store.chain.index import ChainIndex
 from volary.store.config import RetentionConfig
 from volary.store.ledger.transactions import Ledger
 from volary.store.retention.deletion import ArchiveCollector
+from volary.store.retention.expiry import ExpiryBoundary
+from volary.store.retention.local_versions import LocalVersions
 from volary.store.retention.plan import RetentionPlan
 from volary.store.retention.snapshots import Snapshots
 
@@ -21,19 +24,45 @@ MAX_PIN_COUNT = 1024
 
 class Archive:
     def __init__(
-        self, config: RetentionConfig, ledger: Ledger, chain: ChainIndex, blobs: ReplicatedBlobs, snapshots: Snapshots
+        self,
+        config: RetentionConfig,
+        ledger: Ledger,
+        chain: ChainIndex,
+        blobs: ReplicatedBlobs,
+        snapshots: Snapshots,
+        expiry: ExpiryBoundary,
     ) -> None:
         self._config = config
         self._ledger = ledger
         self._chain = chain
         self._blobs = blobs
         self._snapshots = snapshots
+        self._expiry = expiry
         self._collector = ArchiveCollector(chain, blobs, snapshots)
 
     def get_plan(self) -> RetentionPlan:
         view = self._ledger.view
         pins = {*view.pins, *(candidate.version for candidate in view.evaluation.candidates)}
-        return RetentionPlan(self._config, view.head.version, sorted(pins), view.control.rollbacks)
+        return RetentionPlan(
+            self._config,
+            view.head.version,
+            sorted(pins),
+            view.control.rollbacks,
+            tuple(self._snapshots.by_version),
+            self._expiry.min_version,
+        )
+
+    async def update_plan(self) -> RetentionPlan:
+        """Compare the plan with what has expired, and index the chain up to its head."""
+        plan = self.get_plan()
+        await self._expiry.update_boundary(plan, await self.list_local_versions())
+        return dataclasses.replace(plan, min_version=self._expiry.min_version)
+
+    async def list_local_versions(self) -> LocalVersions:
+        await self._chain.catch_up()
+        snapshot_versions = await self._snapshots.list_intact_versions()
+        delta_names = await self._blobs.list_local_names(BlobKind.DELTA)
+        return LocalVersions(self._chain, snapshot_versions, delta_names, self._ledger.view.control.rollbacks)
 
     def check_retained(self, version: int) -> None:
         if not (plan := self.get_plan()).is_retained(version):
@@ -53,22 +82,27 @@ class Archive:
         local_version = self._snapshots.get_newest_version(version)
         if local_version >= max(rollback_version, min(plan.oldest_version, plan.get_snapshot_version(version))):
             return self._snapshots.by_version[local_version]
-        snapshot = await self._snapshots.find_snapshot(plan.get_snapshot_version(version))
-        if snapshot is None:
+        if snapshot := await self._snapshots.find_snapshot(plan.get_snapshot_version(version)):
+            return snapshot
+        await self._chain.catch_up()
+        if (snapshot := await self._snapshots.find_peer_snapshot(version)) and snapshot.version >= rollback_version:
+            return snapshot
+        snapshot = await self._snapshots.find_intact_snapshot(version)
+        if snapshot.version < rollback_version or not (await self.list_local_versions()).can_rebuild(version):
             raise UnavailableError(f"no reachable replica has a snapshot for version {version} yet")
         return snapshot
 
     async def pin_version(self, version: int) -> None:
-        await self._ledger.refresh()
+        if version in (await self._ledger.refresh()).pins:
+            return
+        self.check_retained(version)
+        if not (await self.list_local_versions()).can_rebuild(version):
+            raise UnavailableError(f"version {version} cannot be pinned while this replica cannot rebuild it")
         while version not in (pins := self._ledger.view.pins) and version > 0:
-            plan = self.get_plan()
-            is_candidate = version in plan.pins
-            if not (is_candidate or plan.oldest_version <= version <= plan.head_version):
-                raise _create_not_retained_error(plan, version)
+            self.check_retained(version)
             if len(pins) >= MAX_PIN_COUNT:
                 raise RefusalError(Reason.BAD_REQUEST, f"at most {MAX_PIN_COUNT} versions can be pinned")
-            max_head_version = None if is_candidate else plan.get_last_retaining_head(version)
-            await self._ledger.replace_pins([*pins, version], max_head_version)
+            await self._ledger.replace_pins([*pins, version], self.get_plan().get_last_pinning_head(version))
 
     async def unpin_version(self, version: int) -> None:
         await self._ledger.refresh()
@@ -77,37 +111,37 @@ class Archive:
 
     async def list_missing_versions(self, plan: RetentionPlan) -> list[int]:
         """Return the retained versions that this replica cannot rebuild from its own disk."""
-        local_deltas = await self._blobs.list_local_names(BlobKind.DELTA)
-        intact_versions = await self._snapshots.list_intact_versions()
-        missing_versions = []
-        for first, last in plan.list_version_ranges():
-            bases = [version for version in intact_versions if first - len(local_deltas) <= version <= first]
-            base_version, can_rebuild = max(bases, default=first), False
-            for version, name in enumerate(["", *self._chain.list_delta_hashes(base_version + 1, last)], base_version):
-                if (restored_version := plan.rollbacks.get(version)) is not None:
-                    can_rebuild = plan.is_retained(restored_version) and restored_version not in missing_versions
-                can_rebuild = version in intact_versions or (can_rebuild and name in local_deltas)
-                if version >= first and not can_rebuild:
-                    missing_versions.append(version)
-        return missing_versions
+        local = await self.list_local_versions()
+        return [
+            version for versions in plan.list_version_ranges() for version in local.list_missing_versions(*versions)
+        ]
 
     async def repair_deltas(self) -> None:
         """A delta that only audits need may be gone from every replica, which is no error."""
-        plan = self.get_plan()
-        await self._chain.catch_up()
+        plan = await self.update_plan()
         names = self._chain.collect_delta_hashes(plan.list_delta_ranges())
         await self._blobs.repair_blobs(BlobKind.DELTA, names)
         if parent_names := self._chain.collect_delta_hashes([plan.get_parent_range()]) - names:
             await self._blobs.fetch_missing(BlobKind.DELTA, parent_names)
 
+    async def _copy_pinned_snapshots(self, plan: RetentionPlan) -> None:
+        """A peer with another `snapshot_interval` may keep a pin from a later snapshot, and no delta before that."""
+        local = await self.list_local_versions()
+        for first, pin in plan.list_version_ranges()[1:-1]:
+            snapshot = None if local.can_rebuild(pin) else await self._snapshots.find_peer_snapshot(pin)
+            if snapshot is not None and snapshot.version > first:
+                await self._snapshots.copy_snapshot(snapshot)
+
     async def apply_retention(self) -> None:
         """A failed repair is raised last: after a full disk, the deletions make room."""
         local_deltas = await self._blobs.list_local_names(BlobKind.DELTA)
         await self._ledger.refresh()
-        plan = self.get_plan()
-        await self._chain.catch_up()
+        plan = await self.update_plan()
         versions = set(plan.list_snapshot_versions()) - await self._snapshots.list_intact_versions()
-        repairs: list[Callable[[], Awaitable[None]]] = [self.repair_deltas]
+        repairs: list[Callable[[], Awaitable[None]]] = [
+            functools.partial(self._copy_pinned_snapshots, plan),
+            self.repair_deltas,
+        ]
         repairs += [functools.partial(self._snapshots.create_snapshot, version, plan) for version in sorted(versions)]
         errors: list[Exception] = []
         for repair in repairs:
@@ -115,6 +149,7 @@ class Archive:
                 await repair()
             except RETRYABLE_ERRORS as error:
                 errors.append(error)
+        plan = dataclasses.replace(plan, existing_snapshots=tuple(self._snapshots.by_version))
         await self._collector.delete_expired(plan, local_deltas)
         if errors:
             raise errors[0]

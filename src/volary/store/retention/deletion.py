@@ -1,10 +1,12 @@
-"""Deletes the snapshots, chunks and deltas that the retention plan no longer lists.
+"""Deletes the snapshots, chunks and deltas that no retained version needs.
 
-Invariant: whatever leads up to a retained version is kept until the snapshot that replaces it is intact on this replica
-and on a majority.
+Invariant: whatever leads up to a retained range is kept until the snapshot that replaces it is intact on this replica,
+and a majority can do without it. A snapshot inside a range is kept until this replica has read what replaces it.
+Neither depends on the settings under which the files were written.
 """
 
 import contextlib
+import dataclasses
 import itertools
 
 from volary.protocol.blobs import BlobKind
@@ -13,6 +15,8 @@ from volary.store.blobs.replication import ReplicatedBlobs
 from volary.store.chain.index import ChainIndex
 from volary.store.retention.plan import RetentionPlan
 from volary.store.retention.snapshots import Snapshots
+
+_VERSIONS_PER_BATCH = 512
 
 
 class ArchiveCollector:
@@ -26,31 +30,68 @@ class ArchiveCollector:
     async def delete_expired(self, plan: RetentionPlan, local_deltas: set[str]) -> None:
         """`local_deltas` was listed before the ledger was read for `plan`."""
         snapshots = self._snapshots
-        expired_versions = snapshots.by_version.keys() - plan.list_snapshot_versions()
+        planned_versions = set(plan.list_snapshot_versions())
+        # `min_version` is an estimate, so it never causes a deletion.
+        plan = dataclasses.replace(plan, min_version=0)
+        ranges = plan.list_version_ranges()
+        kept_versions = planned_versions | {first for first, _ in ranges}
+        unplanned_versions = snapshots.by_version.keys() - kept_versions
+        inner_versions = {version for version in unplanned_versions if plan.is_retained(version)}
+        expired_versions = unplanned_versions - inner_versions
         expired_deltas = local_deltas - self._chain.collect_delta_hashes(plan.list_delta_ranges())
-        for first, last in await self._list_unreplaced_ranges(plan, expired_versions, expired_deltas):
-            if any(first < version <= last for version in plan.rollbacks):
-                # The range depends on a restored version, which may be anywhere before it.
-                return
-            expired_versions = {version for version in expired_versions if not first <= version <= last}
-            expired_deltas -= self._chain.collect_delta_hashes([(max(first, last - len(local_deltas)) + 1, last)])
+        for base_version, version in await self._list_unreplaced_ranges(plan, expired_versions, expired_deltas):
+            expired_versions = {other for other in expired_versions if not base_version <= other <= version}
+            expired_deltas -= self._collect_local_deltas(base_version + 1, version, local_deltas)
         await snapshots.delete_snapshots(expired_versions)
         expired_deltas -= self._chain.collect_delta_hashes([plan.get_parent_range()])
         await self._delete_deltas(expired_deltas, plan.head_version)
+        for version in sorted(inner_versions, reverse=True):
+            if await self._is_redundant(version, planned_versions, plan):
+                await snapshots.delete_snapshots([version])
         # Until then, a chunk that no snapshot names may belong to a copy in progress or to a damaged description.
-        if snapshots.by_version.keys() >= set(plan.list_snapshot_versions()):
+        if snapshots.by_version.keys() >= planned_versions:
             await snapshots.delete_unused_chunks(await self._blobs.list_local_names(BlobKind.CHUNK))
 
     async def _list_unreplaced_ranges(
         self, plan: RetentionPlan, expired_versions: set[int], expired_deltas: set[str]
     ) -> list[VersionRange]:
-        """Return the versions from the newest replicated snapshot to the start of each retained range."""
-        ranges = []
+        """Return the versions from the newest replicated snapshot to the start of each retained range, and likewise for
+        the version that a rollback among them restores."""
+        intact_versions, versions = await self._snapshots.list_intact_versions(), set()
         for (previous, _), (first, _) in itertools.pairwise(plan.list_version_ranges()):
             has_expired_snapshot = any(previous < version < first for version in expired_versions)
-            if has_expired_snapshot or expired_deltas.intersection(self._chain.list_delta_hashes(first, first)):
-                ranges.append((await self._snapshots.find_replicated_version(first), first))
+            has_expired_delta = not expired_deltas.isdisjoint(self._chain.list_delta_hashes(first, first))
+            if first not in intact_versions or has_expired_snapshot or has_expired_delta:
+                versions.add(first)
+        ranges = []
+        while versions:
+            versions.remove(version := max(versions))
+            ranges.append((base_version := await self._snapshots.find_replicated_version(version), version))
+            if (rollback_version := plan.get_rollback_version(version)) > base_version:
+                versions.add(plan.rollbacks[rollback_version])
         return ranges
+
+    def _collect_local_deltas(self, first: int, last: int, local_deltas: set[str]) -> set[str]:
+        """The range may span most of the chain. No delta before a whole batch of missing ones leads up to `last`."""
+        names: set[str] = set()
+        for end in range(last, first - 1, -_VERSIONS_PER_BATCH):
+            batch = self._chain.list_delta_hashes(max(first, end + 1 - _VERSIONS_PER_BATCH), end)
+            if local_deltas.isdisjoint(batch):
+                break
+            names.update(batch)
+        return names
+
+    async def _is_redundant(self, version: int, planned_versions: set[int], plan: RetentionPlan) -> bool:
+        """Return whether a planned snapshot and the deltas after it, all retained and readable, give `version`."""
+        base_version = max(other for other in planned_versions if other < version)
+        if base_version < plan.get_rollback_version(version) or not plan.is_range_retained(base_version, version):
+            return False
+        if not await self._snapshots.verify_chunks(base_version):
+            return False
+        for name in self._chain.list_delta_hashes(base_version + 1, version):
+            if await self._blobs.read_locally(BlobKind.DELTA, name) is None:
+                return False
+        return True
 
     async def _delete_deltas(self, unreferenced_names: set[str], head_version: int) -> None:
         """A delta is stored before its commit, which may land late. One that is still unreferenced after the next

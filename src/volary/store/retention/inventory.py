@@ -10,7 +10,6 @@ import time
 
 from volary.protocol.durability import Inventory
 from volary.protocol.version_ranges import collect_ranges
-from volary.store.chain.index import ChainIndex
 from volary.store.retention.archive import Archive
 from volary.store.retention.chain_repair import ChainRepair
 from volary.store.retention.payloads import RetainedPayloads
@@ -25,13 +24,11 @@ logger = logging.getLogger(__name__)
 class InventoryChecker:
     def __init__(
         self,
-        chain: ChainIndex,
         archive: Archive,
         chain_repair: ChainRepair,
         payloads: RetainedPayloads,
         payload_repair: PayloadRepair,
     ) -> None:
-        self._chain = chain
         self._archive = archive
         self._chain_repair = chain_repair
         self._payloads = payloads
@@ -46,8 +43,7 @@ class InventoryChecker:
         return self._chain_repair.is_checked and time.monotonic() - self._complete_time < MAX_INVENTORY_AGE_SECONDS
 
     async def update_inventory(self) -> None:
-        plan = self._archive.get_plan()
-        await self._chain.catch_up()
+        plan = await self._archive.update_plan()
         model_versions = await self._archive.list_missing_versions(plan)
         payload_versions = await self._payloads.find_missing_payloads(plan.head_version)
         unfetched_ids = await self._payload_repair.list_unfetched()

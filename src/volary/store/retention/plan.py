@@ -1,10 +1,11 @@
 """Which snapshots and deltas a replica keeps. No I/O.
 
-Snapshots exist at multiples of the interval and at rollbacks. A version is retained with the snapshot at or below it
-and the deltas in between. The version that a recent rollback restores counts as pinned.
+Snapshots are created at multiples of the interval and at rollbacks, and others remain from earlier settings. A
+version is retained with the snapshot at or below it and the deltas in between. The version that a recent rollback
+restores counts as pinned.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from volary.protocol.durability import VersionRange
@@ -18,28 +19,55 @@ class RetentionPlan:
     pins: Sequence[int]
     rollbacks: Mapping[int, int] = field(default_factory=dict)
     """As in `Control`."""
+    existing_snapshots: Collection[int] = ()
+    """The versions at which this replica has a snapshot."""
+    min_version: int = 0
+    """As in `ExpiryBoundary`."""
 
     def _round_down(self, version: int) -> int:
         return version - version % self.config.snapshot_interval
 
+    def get_rollback_version(self, version: int) -> int:
+        return max((other for other in self.rollbacks if other <= version), default=0)
+
     def get_snapshot_version(self, version: int) -> int:
-        return max([self._round_down(version), *(other for other in self.rollbacks if other <= version)])
+        """Return where the snapshot for `version` is, or is to be created if that is later."""
+        others = (*self.rollbacks, *self.existing_snapshots, self.oldest_version)
+        return max([self._round_down(version), *(other for other in others if other <= version)])
+
+    @property
+    def configured_oldest_version(self) -> int:
+        return self._round_down(max(0, self.head_version - self.config.delta_versions))
 
     @property
     def oldest_version(self) -> int:
         """Every version from this one to the head is retained."""
-        return self._round_down(max(0, self.head_version - self.config.delta_versions))
+        return max(self.configured_oldest_version, min(self.min_version, self.head_version))
 
     def is_retained(self, version: int) -> bool:
-        return any(first <= version <= last for first, last in self.list_version_ranges())
+        return self.is_range_retained(version, version)
+
+    def is_range_retained(self, first: int, last: int) -> bool:
+        return any(start <= first and last <= end for start, end in self.list_version_ranges())
 
     def get_last_retaining_head(self, version: int) -> int:
         """Return the highest head at which `version` is retained without a pin."""
         return self._round_down(version) + self.config.snapshot_interval + self.config.delta_versions - 1
 
+    def get_last_pinning_head(self, version: int) -> int | None:
+        """Return the highest head at which the retained `version` can be pinned. None: another pin retains it."""
+        if any(self._is_retained_with(pin, version) for pin in self.pins):
+            return None
+        rollbacks = [other for other, restored in self.rollbacks.items() if self._is_retained_with(restored, version)]
+        return self.get_last_retaining_head(max([version, *rollbacks]))
+
+    def _is_retained_with(self, pin: int, version: int) -> bool:
+        return self.get_snapshot_version(pin) <= version <= pin
+
     def list_snapshot_versions(self) -> list[int]:
         recent = range(self.oldest_version, self.head_version + 1)
-        versions = [*recent[:: self.config.snapshot_interval], *(other for other in self.rollbacks if other in recent)]
+        periodic = recent[-recent.start % self.config.snapshot_interval :: self.config.snapshot_interval]
+        versions = [*periodic, *(other for other in self.rollbacks if other in recent)]
         return sorted({*versions, *(first for first, _ in self.list_version_ranges())})
 
     def list_version_ranges(self) -> list[VersionRange]:

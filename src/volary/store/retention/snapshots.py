@@ -18,7 +18,7 @@ from volary.protocol.chain import CHUNK_VALUE_COUNT, Manifest, Snapshot
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
 from volary.protocol.errors import IntegrityError, UnavailableError
 from volary.store.blobs.directory import Blob
-from volary.store.blobs.replication import ReplicatedBlobs
+from volary.store.blobs.replication import BlobMissingError, ReplicatedBlobs
 from volary.store.chain.index import ChainIndex
 from volary.store.peers import Peers
 from volary.store.retention.plan import RetentionPlan
@@ -39,7 +39,7 @@ class Snapshots:
         self._chain = chain
         self._blobs = blobs
         self._peers = peers
-        self._verified_version = 0
+        self._verified_versions: set[int] = set()
         self.by_version: dict[int, Snapshot] = {}
 
     def load_snapshots(self) -> None:
@@ -72,6 +72,7 @@ class Snapshots:
     async def delete_snapshots(self, versions: Iterable[int]) -> None:
         snapshots = [self.by_version.pop(version) for version in versions]
         for snapshot in snapshots:
+            self._verified_versions.discard(snapshot.version)
             self._get_path(snapshot).unlink(missing_ok=True)
         await self.delete_unused_chunks({name for snapshot in snapshots for name in snapshot.chunk_hashes})
 
@@ -93,7 +94,7 @@ class Snapshots:
     async def find_replicated_version(self, max_version: int) -> int:
         """Return the newest version up to `max_version` whose snapshot is intact here and on a majority, or 0."""
         for version in sorted((version for version in self.by_version if 0 < version <= max_version), reverse=True):
-            if await self._is_on_majority(version) and await self._verify_chunks(version):
+            if await self._is_on_majority(version) and await self.verify_chunks(version):
                 return version
         return 0
 
@@ -103,20 +104,22 @@ class Snapshots:
         return 2 * holder_count > 1 + len(self._peers.list_peers())
 
     async def _is_on_peer(self, peer: str, version: int) -> bool:
-        """A peer that can rebuild all that it retains, and no longer retains `version`, has a later replacement."""
+        """A peer that can rebuild all that it retains has a replacement, which its settings may put elsewhere."""
         health = self._peers.get_health(peer)
-        if health.state == "ready" and health.inventory is not None and health.inventory.oldest_version > version:
+        if health.state == "ready" and health.inventory is not None and (health.head_version or 0) >= version:
             return True
         with contextlib.suppress(UnavailableError):
             return await self._peers.fetch_resource(peer, f"{self._get_peer_path(version)}?is_intact=true") is not None
         return False
 
-    async def _verify_chunks(self, version: int) -> bool:
-        if version != self._verified_version:
+    async def verify_chunks(self, version: int) -> bool:
+        if version not in self.by_version:
+            return False
+        if version not in self._verified_versions:
             for name in self.by_version[version].chunk_hashes:
                 if await self._blobs.read_locally(BlobKind.CHUNK, name) is None:
                     return False
-            self._verified_version = version
+            self._verified_versions.add(version)
         return not await self._blobs.select_missing(BlobKind.CHUNK, self.by_version[version].chunk_hashes)
 
     def _get_peer_path(self, version: int) -> str:
@@ -132,21 +135,42 @@ class Snapshots:
         body = await self._peers.fetch_from_any(self._get_peer_path(version))
         return msgspec.json.decode(body, type=Snapshot) if body else None
 
+    async def find_peer_snapshot(self, max_version: int) -> Snapshot | None:
+        """Return the newest intact snapshot up to `max_version` at any peer, whatever that peer's settings."""
+
+        async def fetch_snapshot(peer: str) -> Snapshot | None:
+            with contextlib.suppress(UnavailableError):
+                if body := await self._peers.fetch_resource(peer, f"{self._get_peer_path(max_version)}?is_newest=true"):
+                    return msgspec.json.decode(body, type=Snapshot)
+            return None
+
+        snapshots = await map_concurrently(fetch_snapshot, self._peers.list_reachable_peers())
+        return max(filter(None, snapshots), key=lambda snapshot: snapshot.version, default=None)
+
+    async def copy_snapshot(self, snapshot: Snapshot) -> None:
+        await self._blobs.repair_blobs(BlobKind.CHUNK, snapshot.chunk_hashes)
+        await self._add_snapshot(snapshot)
+
     async def create_snapshot(self, version: int, plan: RetentionPlan) -> None:
         """Build it from the previous one. Copy a peer's instead if that takes more than one interval of deltas."""
-        base = await self._find_intact_snapshot(version - 1)
+        base = await self.find_intact_snapshot(version - 1)
         with contextlib.suppress(UnavailableError):
             if version - base.version <= plan.config.snapshot_interval:
                 return await self.store_model(version, await self.build_model(base, version, plan.rollbacks))
-        snapshot = await self.find_snapshot(version)
-        if snapshot is None:
-            return await self.store_model(version, await self.build_model(base, version, plan.rollbacks))
-        await self._blobs.repair_blobs(BlobKind.CHUNK, snapshot.chunk_hashes)
-        return await self._add_snapshot(snapshot)
+        if snapshot := await self.find_snapshot(version):
+            with contextlib.suppress(BlobMissingError):
+                return await self.copy_snapshot(snapshot)
+        if (snapshot := await self.find_peer_snapshot(version)) and snapshot.version > base.version:
+            base = snapshot
+        return await self.store_model(version, await self.build_model(base, version, plan.rollbacks))
 
-    async def _find_intact_snapshot(self, max_version: int) -> Snapshot:
+    async def find_intact_snapshot(self, max_version: int) -> Snapshot:
         versions = await self.list_intact_versions() & self.by_version.keys()
-        return self.by_version[max((version for version in versions if version <= max_version), default=0)]
+        if (
+            version := max((version for version in versions if version <= max_version), default=0)
+        ) not in self.by_version:
+            raise UnavailableError("the snapshot of version 0 is not stored yet")
+        return self.by_version[version]
 
     async def build_model(self, base: Snapshot, version: int, rollbacks: Mapping[int, int]) -> FloatArray:
         """Return the parameters of `version`. They derive from `base` unless a rollback lies in between."""
@@ -166,7 +190,7 @@ class Snapshots:
 
     async def _restore_model(self, version: int, rollbacks: Mapping[int, int]) -> FloatArray:
         restored_version = rollbacks[version]
-        model = await self.build_model(await self._find_intact_snapshot(restored_version), restored_version, rollbacks)
+        model = await self.build_model(await self.find_intact_snapshot(restored_version), restored_version, rollbacks)
         rollback = decode_object(self._chain.get_manifests(version, version)[0], Manifest).rollback
         snapshot = await asyncio.to_thread(describe_snapshot, version, model)
         if rollback is None or rollback.model_hash != snapshot.model_hash:
