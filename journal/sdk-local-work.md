@@ -56,8 +56,8 @@ adding each new delta to the parameters, with the work left in place, removes mo
 | By a copy of the base (dense) | 2 ms | 190 to 260 ms, and the third vector |
 
 Neither wins at both sizes, so models up to 8M parameters keep the copy. The threshold was not tuned. The sparse form
-keeps at most a quarter of the model in deltas, and falls back to the residual beyond that. In it, bf16 parameters drop
-changes below their precision until the next submit loads the exact version.
+keeps at most a quarter of the model in deltas, and falls back to the residual beyond that. It is used only for float32
+tensors in main memory ([bugs/stale-residual.md](bugs/stale-residual.md)).
 
 An update declares the version on which its work began. A first draft kept that version even when nothing had been
 trained, so a trainer that idled looked stale. A sample of up to about 8,000 values per tensor now tells whether work

@@ -8,9 +8,12 @@ import numpy as np
 import volary
 from volary.client.download import download_version
 from volary.client.store_client import StoreClient
+from volary.codec.sparse import apply_delta
 from volary.identity.roster import compute_roster_hash, revoke_members
 from volary.identity.signatures import Signer
+from volary.protocol.blobs import BlobKind
 from volary.protocol.roster import Parameters
+from volary.protocol.update import decode_envelope
 
 SINGLE_UPDATE = Parameters(buffer_size=1, max_byzantine_count=0, rule="mean")
 
@@ -59,3 +62,10 @@ async def revoke_member(cluster, member_id):
 async def download_model(cluster, version=None):
     async with StoreClient(cluster.get_client_config(cluster.admin_id)) as client:
         return (await download_version(client, version))[2]
+
+
+def read_merged_values(cluster, update_id):
+    """Return the header of a stored update, and its payload as a flat vector."""
+    header, payload = decode_envelope(cluster.call(cluster.replicas[0].blobs.read_blob(BlobKind.UPDATE, update_id)))
+    apply_delta(cluster.layout, values := np.zeros(cluster.layout.size, np.float32), payload)
+    return header, values

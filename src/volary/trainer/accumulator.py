@@ -24,7 +24,9 @@ from volary.trainer.state_tensors import StateTensors
 
 RESIDUAL_DECAY = 0.9
 MAX_BASE_COPY_SIZE = 8_000_000
-"""Up to this many parameters a copy of the base is kept: deltas are nearly dense, and rebasing by it is faster."""
+"""Up to this many parameters a copy of the base is kept: deltas are nearly dense, and rebasing by it is faster.
+
+A larger model has the copy only if its tensors may round, since its base then cannot be recomputed from the deltas."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -58,7 +60,8 @@ class WorkAccumulator:
         self._state = StateTensors(layout, parameters)
         self._tensors = layout.split(self._values)
         self._state_values = {name: self._tensors.pop(name) for name in self._state.names}
-        self._base = layout.split(np.zeros(layout.size, np.float32)) if layout.size <= MAX_BASE_COPY_SIZE else None
+        needs_base = layout.size <= MAX_BASE_COPY_SIZE or not all(map(self._is_float32_view, self._tensors))
+        self._base = layout.split(np.zeros(layout.size, np.float32)) if needs_base else None
         self._untrained_hashes: dict[str, int] | None = {}
         """Of each tensor as it was loaded, smallest tensor first. None once work was detected."""
         self._has_base = False
@@ -139,6 +142,32 @@ class WorkAccumulator:
         self._values.fill(0)
         self._has_base, self._is_intact = False, True
         self._untrained_hashes, self.has_work_in_residual = {}, False
+
+    def discard_residual(self, model: FloatArray, deltas: Sequence[bytes] | None) -> bool:
+        """Forget the residual, and keep the work in the parameters. Return whether that was possible.
+
+        `deltas` lead from the last load or rebase to `model`.
+        """
+        if not (self._has_base and self._is_intact):
+            self.discard_work()
+            return True
+        self._parameters.check_layout(self._layout)
+        changes: dict[str, list[_SparseChange]] = {}
+        if self._base is not None:
+            base = self._base
+        elif not self.has_work():
+            base = {name: self._parameters.read_tensor(name) for name in self._tensors}
+        elif deltas is not None:
+            base, changes = self._layout.split(model), self._split_changes(self._list_changes(deltas, NO_LOOKAHEAD))
+        else:
+            return False
+        self._is_intact = False
+        for name, tensor in self._tensors.items():
+            np.negative(base[name], out=tensor)
+            for indices, values in changes.get(name, ()):
+                tensor.put(indices, tensor.take(indices) + values)
+        self._is_intact = True
+        return True
 
     def restore_payload(self, payload: bytes) -> None:
         """Add an update that was not merged to the residual."""
@@ -225,6 +254,10 @@ class WorkAccumulator:
         if not np.may_share_memory(current, rounded := self._parameters.read_tensor(name)):
             for indices, _ in changes:
                 transfer_entries(indices, rounded.take(indices) - current.take(indices), tensor, current)
+
+    def _is_float32_view(self, name: str) -> bool:
+        tensor = self._parameters.read_tensor(name)
+        return not tensor.size or np.may_share_memory(tensor, self._parameters.read_tensor(name))
 
     def _hash_parameters(self) -> dict[str, int]:
         tensors = self._tensors | self._state_values

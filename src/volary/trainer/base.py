@@ -36,6 +36,11 @@ class StoreStatus(NamedTuple):
         """The staleness at which work must be submitted, so that it arrives within S."""
         return max(1, self.max_staleness - max(2, self.max_staleness // 4))
 
+    @property
+    def min_carried_version(self) -> int:
+        """An update carries over from earlier updates only work that began on this version or a later one."""
+        return self.head_version - min(self.submit_staleness, self.max_staleness)
+
 
 class ModelCopy(Protocol):
     """The newest downloaded version, as in `LocalModel`."""
@@ -77,8 +82,7 @@ class BaseTrainer(ABC):
         """
         status = self._get_status()
         if discard_work:
-            self._accumulator.discard_work()
-            self._unmerged_payloads.clear()
+            self._discard_work()
             self._version, self._has_deferred_work = None, False
             return self._load_version(status.head_version)
         min_version = self._select_first_version(status.head_version) if self._version is None else 0
@@ -96,7 +100,7 @@ class BaseTrainer(ABC):
             return False
         if status.rollback_version > self._rollback_version:
             return True
-        if status.is_work_requested or status.head_version - self._base_version >= status.submit_staleness:
+        if status.is_work_requested or status.head_version - self._work_version >= status.submit_staleness:
             return True
         position, outcome = self._model.position, status.last_outcome
         outcome_version = (outcome.version or 0) if outcome else 0
@@ -119,11 +123,14 @@ class BaseTrainer(ABC):
         self._has_deferred_work = is_pending
         if is_pending:
             return None
+        with self._model.lock:
+            self._discard_expired_residual(status)
+        work_version = self._work_version
         if status.rollback_version > self._rollback_version or self._discard_stale_work(status):
-            self._load_version(self._base_version + 1, is_exact=True)
+            self._load_version(work_version + 1, is_exact=True)
             return None
-        self._restore_unmerged_work(status.head_version - min(status.submit_staleness, status.max_staleness))
-        work_base_version, rebased_version = self._base_version, self._version
+        self._restore_unmerged_work(status)
+        work_base_version, rebased_version = self._work_version, self._version
         payload, base_version = self._encode_work(status)
         try:
             update_id = self._queue_update(base_version, rebased_version, payload)
@@ -179,14 +186,29 @@ class BaseTrainer(ABC):
         residual: FloatArray | None = None,
         rollback_version: int = 0,
         base_version: int | None = None,
+        residual_version: int | None = None,
     ) -> None:
-        """The work in `residual`, if there is any, began on `base_version` and after `rollback_version`."""
+        """All of `residual` is from after `rollback_version`.
+
+        Its unsubmitted work began on `base_version`, and what earlier updates omitted on `residual_version`. None
+        means that there is no such part.
+        """
         self._rollback_version = rollback_version
         self._accumulator = WorkAccumulator(layout, self._parameters, residual)
         self._accumulator.has_work_in_residual = base_version is not None
         self._version = None
         self._base_version = base_version or 0
+        self._residual_version = residual_version
+        self._payload_version: int | None = None
+        """The version on which the oldest work in the last update began. None: an earlier process submitted it."""
         self._has_deferred_work = False
+
+    @property
+    def _work_version(self) -> int:
+        """The base of the next update. Work that was moved to the residual is as old as the residual's oldest part."""
+        if self._accumulator.has_work_in_residual and self._residual_version is not None:
+            return min(self._base_version, self._residual_version)
+        return self._base_version
 
     def _load_version(self, min_version: int, is_exact: bool = False, has_lookahead: bool = False) -> int:
         """Wait for a model of at least `min_version` that is at most S/2 behind the head, and rebase onto it.
@@ -221,24 +243,43 @@ class BaseTrainer(ABC):
                         self._discard_undone_work(rollback_version)
                     if self._accumulator.has_work_in_residual and not self._accumulator.has_work():
                         self._discard_stale_work(self._get_status())
+                    if is_exact:
+                        self._discard_expired_residual(self._get_status())
                     lookahead = get_lookahead()
                     if is_exact or not self._accumulator.rebase_work(model.values, model.recent_deltas, lookahead):
                         self._accumulator.load_model(model.values, lookahead)
                     self._record_version(model.position.version)
                     return model.position.version
 
-    def _discard_undone_work(self, rollback_version: int) -> None:
+    def _discard_work(self) -> None:
         self._accumulator.discard_work()
         self._unmerged_payloads.clear()
+        self._residual_version = None
+
+    def _discard_expired_residual(self, status: StoreStatus) -> None:
+        """Drop what earlier updates omitted once its oldest part is nearly too stale. Call it with the model's lock.
+
+        If the residual cannot be separated from newer work, it becomes part of that work and sets its base.
+        """
+        accumulator, version = self._accumulator, self._residual_version
+        if version is None or version >= status.min_carried_version or accumulator.has_work_in_residual:
+            return
+        if accumulator.discard_residual(self._model.values, self._model.recent_deltas):
+            self._residual_version = None
+        else:
+            accumulator.has_work_in_residual = True
+
+    def _discard_undone_work(self, rollback_version: int) -> None:
+        self._discard_work()
         self._rollback_version, self._has_deferred_work = rollback_version, False
 
     def _discard_stale_work(self, status: StoreStatus) -> bool:
         """Return whether the work is too stale. The residual, which is older, is discarded with it."""
-        is_stale = status.head_version - self._base_version > status.max_staleness
+        is_stale = status.head_version - self._work_version > status.max_staleness
         if is_stale:
             message = "discarding the work since version %d: the head is %d and max_staleness is %d"
-            logger.warning(message, self._base_version, status.head_version, status.max_staleness)
-            self._accumulator.discard_work()
+            logger.warning(message, self._work_version, status.head_version, status.max_staleness)
+            self._discard_work()
         return is_stale
 
     def _record_version(self, version: int) -> None:
@@ -249,7 +290,9 @@ class BaseTrainer(ABC):
             self._base_version = version
 
     def _encode_work(self, status: StoreStatus) -> tuple[bytes, int]:
-        model, limits = self._model, (self._base_version, status.head_version, status.max_staleness)
+        model, limits = self._model, (self._work_version, status.head_version, status.max_staleness)
+        self._extend_residual(self._base_version)
+        self._payload_version = self._residual_version
         with model.lock:
             version = model.position.version if model.position else -1
             is_loadable = version >= (self._version or 0)
@@ -259,10 +302,18 @@ class BaseTrainer(ABC):
                 self._record_version(version)
         return encoded
 
-    def _restore_unmerged_work(self, min_base_version: int = 0) -> None:
+    def _extend_residual(self, version: int) -> None:
+        """Note that the residual receives work that began on `version`."""
+        self._residual_version = version if self._residual_version is None else min(self._residual_version, version)
+
+    def _restore_unmerged_work(self, status: StoreStatus) -> None:
         """Restored work keeps its base. Older work is dropped, since it would make the next update too stale."""
         while self._unmerged_payloads:
             base_version, payload = self._unmerged_payloads.popleft()
-            if base_version >= min_base_version:
+            version = self._payload_version
+            if version is None:
+                version = max(status.rollback_version, base_version - status.submit_staleness)
+            if min(version, base_version) >= status.min_carried_version:
+                self._extend_residual(version)
                 self._accumulator.restore_payload(payload)
                 self._base_version = min(self._base_version, base_version)

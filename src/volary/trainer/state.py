@@ -66,11 +66,12 @@ def create_update(
     return Update(compute_update_id(header), header, payload)
 
 
-class _VectorHeader(msgspec.Struct, frozen=True):
+class _VectorHeader(msgspec.Struct, frozen=True, omit_defaults=True):
     values_hash: str
     position: Position | None
     rollback_version: int = 0
     base_version: int | None = None
+    residual_version: int | None = None
 
 
 class VectorFile:
@@ -84,7 +85,9 @@ class VectorFile:
         self.rollback_version = 0
         """For a residual: the newest rollback before its work."""
         self.base_version: int | None = None
-        """For a residual: the version on which its work began. Releases up to 0.5.0 did not save it."""
+        """For a residual: the version on which its unsubmitted work began. Releases up to 0.5.0 did not save it."""
+        self.residual_version: int | None = None
+        """For a residual: the same for what updates omitted. Releases up to 0.6.0 did not save it."""
 
     def load_values(self) -> _VectorHeader | None:
         """Return None, and leave zeros, if the file is absent or damaged: its content can be recomputed."""
@@ -101,11 +104,13 @@ class VectorFile:
             self.values.fill(0)
             return None
         self.rollback_version, self.base_version = header.rollback_version, header.base_version
+        self.residual_version = header.residual_version
         return header
 
     def save_values(self, position: Position | None = None) -> None:
         values_hash = compute_hash(self._bytes[_HEADER_SIZE:])
-        header = encode_object(_VectorHeader(values_hash, position, self.rollback_version, self.base_version))
+        versions = self.rollback_version, self.base_version, self.residual_version
+        header = encode_object(_VectorHeader(values_hash, position, *versions))
         self._bytes[: 1 + len(header)] = bytes([len(header)]) + header
         write_file_atomically(self.path, self._bytes)
 
@@ -191,7 +196,8 @@ class StateDirectory:
             if self.resume_version is None:
                 # The directory is an old copy, so a later process may have sent this work.
                 return VectorFile(file.path, size)
-            file.base_version = self.resume_version if file.base_version is None else file.base_version
+            if file.base_version is None and file.residual_version is None:
+                file.base_version = self.resume_version
         return file
 
     def _acquire_lock(self) -> None:

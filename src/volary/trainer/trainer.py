@@ -72,7 +72,8 @@ class Trainer(BaseTrainer):
             session.start(self._parameters)
             stack.callback(session.stop)
             self._residual_file = file = directory.take_residual(session.model.layout.size)
-            self._start_work(session.model.layout, file.values, file.rollback_version, file.base_version)
+            versions = file.rollback_version, file.base_version, file.residual_version
+            self._start_work(session.model.layout, file.values, *versions)
             self._open_session, self._resources = session, stack.pop_all()
         return self
 
@@ -165,9 +166,12 @@ class Trainer(BaseTrainer):
         return self._session.shared.unmerged_payloads
 
     def _get_status(self) -> StoreStatus:
-        session = self._session
-        session.raise_background_error()
-        shared, head = session.shared, session.shared.head
+        self._session.raise_background_error()
+        return self._get_last_status()
+
+    def _get_last_status(self) -> StoreStatus:
+        shared = self._session.shared
+        head = shared.head
         is_requested = head.response.is_starving and shared.is_work_requested
         return StoreStatus(
             head.head.version,
@@ -213,10 +217,13 @@ class Trainer(BaseTrainer):
 
     def _save_residual(self) -> None:
         try:
-            self._restore_unmerged_work()
-            if self._accumulator.extract_residual().any():
-                self._residual_file.rollback_version = self._rollback_version
-                self._residual_file.base_version = self._base_version
-                self._residual_file.save_values()
+            accumulator, file = self._accumulator, self._residual_file
+            self._discard_expired_residual(status := self._get_last_status())
+            self._restore_unmerged_work(status)
+            has_work = accumulator.has_work_in_residual or accumulator.has_work()
+            if (has_work or self._residual_version is not None) and accumulator.extract_residual().any():
+                file.rollback_version, file.residual_version = self._rollback_version, self._residual_version
+                file.base_version = self._base_version if has_work else None
+                file.save_values()
         except (InputError, OSError) as error:
             logger.warning("unsent local work is not saved: %s", error)

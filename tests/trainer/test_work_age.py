@@ -1,0 +1,103 @@
+"""No update carries work that began over S versions ago. The work is dense, so most of it stays in the residual."""
+
+import numpy as np
+import pytest
+
+from tests.support.cluster import run_cluster
+from tests.support.trainers import RecordedTrainer, poll_until, read_merged_values
+from volary.codec.layout import Layout
+from volary.codec.sparse import apply_delta, encode_delta
+from volary.protocol.messages import UpdateState
+from volary.protocol.roster import Parameters
+from volary.trainer import accumulator
+from volary.trainer.parameters import ArrayParameters
+
+MAX_STALENESS = 4
+PARAMETERS = Parameters(buffer_size=1, max_byzantine_count=0, max_staleness=MAX_STALENESS, rule="mean")
+TENSORS = {name: np.zeros(200_000, np.float32) for name in ("first", "second")}
+NOISE = 1e-4
+
+
+@pytest.fixture(params=[0, 10**6], ids=["by_deltas", "by_base_copy"])
+def cluster(tmp_path, monkeypatch, request):
+    monkeypatch.setattr(accumulator, "MAX_BASE_COPY_SIZE", request.param)
+    with run_cluster(tmp_path, parameters=PARAMETERS, tensors=TENSORS) as cluster:
+        yield cluster
+
+
+def add_work(trainer, cluster, name, scale):
+    trainer.synchronize()
+    cluster.layout.split(trainer.flat)[name] += scale * np.random.default_rng(0).uniform(1, 2, 200_000)
+
+
+def submit_and_count(trainer, cluster):
+    """Return the number of entries that the merged update has in each tensor."""
+    assert trainer.submit() is not None
+    outcome = trainer.flush()
+    assert outcome.state is UpdateState.MERGED
+    tensors = cluster.layout.split(read_merged_values(cluster, outcome.update_id)[1])
+    return {name: np.count_nonzero(np.abs(tensor) > NOISE) for name, tensor in tensors.items()}
+
+
+def advance_head(trainer, cluster, version_count):
+    for _ in range(version_count):
+        version = cluster.call(cluster.commit_versions()).head.version
+        poll_until(lambda: trainer.synchronize() == version)  # noqa: B023
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_residual_of_an_idle_trainer_expires(cluster, is_restarted):
+    with RecordedTrainer(cluster, 1) as trainer:
+        add_work(trainer, cluster, "first", 1)
+        submit_and_count(trainer, cluster)
+        if is_restarted:
+            trainer.__exit__(None)
+            trainer.__enter__()
+        advance_head(trainer, cluster, MAX_STALENESS)
+        add_work(trainer, cluster, "second", 0.1)
+        counts = submit_and_count(trainer, cluster)
+    assert counts["first"] == 0 and counts["second"] > 1000
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_residual_of_an_active_trainer_is_sent_until_it_expires(cluster, is_restarted):
+    with RecordedTrainer(cluster, 1) as trainer:
+        add_work(trainer, cluster, "first", 1)
+        counts = [submit_and_count(trainer, cluster)]
+        for _ in range(MAX_STALENESS + 1):
+            if is_restarted:
+                trainer.__exit__(None)
+                trainer.__enter__()
+            add_work(trainer, cluster, "second", 0.01)
+            counts.append(submit_and_count(trainer, cluster))
+    assert counts[1]["first"] > 1000
+    assert counts[-1]["first"] == 0 and counts[-1]["second"] > 1000
+
+
+def test_work_that_was_moved_to_the_residual_expires_with_it(cluster):
+    with RecordedTrainer(cluster, 1) as trainer:
+        add_work(trainer, cluster, "first", 1)
+        submit_and_count(trainer, cluster)
+        add_work(trainer, cluster, "second", 0.1)
+        trainer.flush()
+        add_work(trainer, cluster, "second", 0.1)
+        advance_head(trainer, cluster, MAX_STALENESS)
+        assert trainer.submit() is None
+        add_work(trainer, cluster, "second", 0.1)
+        assert submit_and_count(trainer, cluster)["first"] == 0
+
+
+@pytest.mark.parametrize("max_base_copy_size", [0, 10**6])
+@pytest.mark.parametrize("dtype", ["f2", "f4"])
+def test_discarding_the_residual_keeps_exactly_the_newer_work(monkeypatch, max_base_copy_size, dtype):
+    monkeypatch.setattr(accumulator, "MAX_BASE_COPY_SIZE", max_base_copy_size)
+    layout, rng = Layout([("weight", (30, 20))]), np.random.default_rng(0)
+    flat, model = np.zeros(layout.size, dtype), rng.standard_normal(layout.size, np.float32)
+    work = accumulator.WorkAccumulator(layout, ArrayParameters(layout.split(flat)), np.ones(layout.size, np.float32))
+    lookahead, delta = (encode_delta(layout, rng.standard_normal(layout.size), 400) for _ in range(2))
+    work.load_model(model, accumulator.ScaledDelta(lookahead, 2))
+    before = flat.astype(np.float32)
+    flat[:100] += 0.25
+    apply_delta(layout, model, delta)
+    assert work.discard_residual(model, [delta])
+    np.testing.assert_allclose(work.extract_residual(), flat - before, rtol=0, atol=1e-5)
