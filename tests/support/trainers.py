@@ -12,6 +12,7 @@ from volary.codec.sparse import apply_delta
 from volary.identity.roster import compute_roster_hash, revoke_members
 from volary.identity.signatures import Signer
 from volary.protocol.blobs import BlobKind
+from volary.protocol.messages import RollbackRequest
 from volary.protocol.roster import Parameters
 from volary.protocol.update import decode_envelope
 
@@ -69,3 +70,9 @@ def read_merged_values(cluster, update_id):
     header, payload = decode_envelope(cluster.call(cluster.replicas[0].blobs.read_blob(BlobKind.UPDATE, update_id)))
     apply_delta(cluster.layout, values := np.zeros(cluster.layout.size, np.float32), payload)
     return header, values
+
+
+async def roll_back(cluster, version):
+    """Return the version that restores `version`."""
+    admin = await cluster.connect(cluster.admin_id)
+    return await admin.request_rollback(RollbackRequest(version, (await admin.poll_head()).head.version))

@@ -60,6 +60,8 @@ class BaseTrainer(ABC):
         self._parameters = parameters
         self._encoder = encoder
         self._version: int | None = None
+        self.discard_count = 0
+        """Rises whenever unsent work is discarded. A loop that holds work outside the parameters must then drop it."""
 
     @property
     def version(self) -> int | None:
@@ -255,6 +257,7 @@ class BaseTrainer(ABC):
         self._accumulator.discard_work()
         self._unmerged_payloads.clear()
         self._residual_version = None
+        self.discard_count += 1
 
     def _discard_expired_residual(self, status: StoreStatus) -> None:
         """Drop what earlier updates omitted once its oldest part is nearly too stale. Call it with the model's lock.

@@ -20,3 +20,8 @@ class UpdateController:
         """Complete the local work in the model."""
         self._regularizer.release_steps(self._optimizer.model.dense)
         self._optimizer.regularizer = None
+
+    def discard_work(self) -> None:
+        """Forget the withheld steps and Adam's moments, which would bring discarded work back."""
+        self._regularizer.discard_steps()
+        self._optimizer.reset_moments()

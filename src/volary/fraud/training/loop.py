@@ -39,6 +39,9 @@ class Controller(Protocol):
 
     def finish_update(self) -> None: ...
 
+    def discard_work(self) -> None:
+        """Forget every earlier step that is held outside the parameters."""
+
 
 class VersionMonitor(Protocol):
     def check_version(self, version: int) -> None:
@@ -56,12 +59,21 @@ def run_training(
 ) -> None:
     """Train until `stop` is set. An outage of the store delays the loop but does not end it."""
     schedule, stop = schedule or WorkSchedule(), stop or threading.Event()
+    discard_count = trainer.discard_count
+
+    def synchronize_work() -> None:
+        nonlocal discard_count
+        trainer.synchronize()
+        if controller is not None and trainer.discard_count != discard_count:
+            controller.discard_work()
+        discard_count = trainer.discard_count
+
     while not stop.is_set():
         try:
-            trainer.synchronize()
+            synchronize_work()
             if controller is not None:
                 controller.start_update()
-            _run_local_work(trainer, optimizer, schedule, stop, get_time)
+            _run_local_work(trainer, synchronize_work, optimizer, schedule, stop, get_time)
             if controller is not None:
                 controller.finish_update()
             # Only a completed submit leaves exactly a version in the parameters, without local work.
@@ -74,6 +86,7 @@ def run_training(
 
 def _run_local_work(
     trainer: BaseTrainer,
+    synchronize_work: Callable[[], None],
     optimizer: Optimizer,
     schedule: WorkSchedule,
     stop: threading.Event,
@@ -88,7 +101,7 @@ def _run_local_work(
         is_requested = False
         while not (is_requested or stop.is_set()) and (timeout := deadline - get_time()) > 0:
             is_requested = trainer.wait_for_signal(min(timeout, _STOP_CHECK_SECONDS))
-        trainer.synchronize()
+        synchronize_work()
         optimizer.run_steps(end_step - first_step)
         if is_requested or trainer.should_submit() or stop.is_set():
             return

@@ -78,6 +78,7 @@ class LocalOptimizer:
         is_adam = self.config.name == "adam"
         self._moments = np.zeros((2, model.dense.size * is_adam), np.float32)
         self._row_moments = np.zeros(len(model.embedding) * is_adam, np.float32)
+        self._moment_step_count = 0
         self.set_dataset(dataset)
 
     @property
@@ -92,6 +93,12 @@ class LocalOptimizer:
             sample = self.sampler.draw_sample(self.model, _PRECONDITIONER_ROW_COUNT)
             self._preconditioner = InputPreconditioner(sample.features)
         self._min_row_factors = compute_min_row_factors(dataset, len(self.model.embedding))
+
+    def reset_moments(self) -> None:
+        """Make the next steps independent of all earlier gradients."""
+        self._moments.fill(0)
+        self._row_moments.fill(0)
+        self._moment_step_count = 0
 
     def compute_update(self, base: Floats, step_count: int = DEFAULT_STEP_COUNT) -> Floats:
         """Overwrite the model with `base`, train it, and return the difference."""
@@ -160,7 +167,8 @@ class LocalOptimizer:
     def _precondition_gradient(self, gradient: Floats, clip_factor: float) -> None:
         """Replace `gradient` with Adam's step."""
         gradient *= clip_factor
-        first_rate, second_rate = ((1 - decay) / (1 - decay**self.step_count) for decay in _ADAM_DECAYS)
+        self._moment_step_count += 1
+        first_rate, second_rate = ((1 - decay) / (1 - decay**self._moment_step_count) for decay in _ADAM_DECAYS)
         first_moment, second_moment = self._moments
         first_moment += first_rate * (gradient - first_moment)
         second_moment += second_rate * (gradient * gradient + _ADAM_EPSILON**2 - second_moment)

@@ -72,6 +72,14 @@ class LocalRegularizer:
     def release_steps(self, dense: Floats) -> None:
         """Apply what was withheld to `dense`, and begin the next update."""
         dense -= self._withheld_steps
+        self._reset_update()
+
+    def discard_steps(self) -> None:
+        """Begin the update again, independent of all earlier steps."""
+        self._mean_step.fill(0)
+        self._reset_update()
+
+    def _reset_update(self) -> None:
         self._applied_steps.fill(0)
         self._withheld_steps.fill(0)
         self._step_count = 0

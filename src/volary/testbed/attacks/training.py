@@ -29,6 +29,9 @@ class AttackingOptimizer(Optimizer):
     def finish_update(self) -> None:
         self.honest.finish_update()
 
+    def discard_work(self) -> None:
+        self.honest.discard_work()
+
 
 def join_next_buffer(trainer: BaseTrainer, optimizer: Optimizer, step_count: int) -> None:
     """Train at full speed, submit, and wait for the outcome."""

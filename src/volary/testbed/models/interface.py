@@ -55,6 +55,9 @@ class Optimizer(ABC):
     def finish_update(self) -> None:  # noqa: B027
         """Called after the last step of an update."""
 
+    def discard_work(self) -> None:  # noqa: B027
+        """Called after the SDK has discarded the unsent work."""
+
 
 @dataclass(frozen=True)
 class Pace:

@@ -39,6 +39,9 @@ class ReferenceOptimizer(Optimizer):
     def finish_update(self) -> None:
         self._controller.finish_update()
 
+    def discard_work(self) -> None:
+        self._controller.discard_work()
+
 
 class ReferenceModel(Model):
     def __init__(self, settings: ModelSettings) -> None:
