@@ -34,7 +34,7 @@ Two exports of one version differed because safetensors writes its metadata in a
 | Parameters | Shared as float32 and changed in place. Rounding to bf16 or float16 never counts as work |
 | Tied parameters | Shared once, under the first name |
 | Frozen parameters | Part of the global model. This trainer sends no change to them |
-| `running_mean`, `running_var` | Shared. The variance is stored as `running_log_var`, so no merge can make it negative |
+| Persistent `running_mean`, `running_var` | Shared. The variance is stored as `running_log_var`, so no merge can make it negative |
 | Other floating-point buffers, and a single integer or boolean that starts at 0 | Shared, as `NAME:state` |
 | Other integer buffers, and buffers with infinite values | Constants of version 0, up to 7 MiB when compressed. Changing one is an `InputError` |
 | The vectors of `spectral_norm` | Recomputed from the weights whenever a version is loaded |

@@ -40,6 +40,8 @@ class ModuleParameters(ParameterAdapter):
         self._module = module
         self._layout: Layout | None = None
         self._constant_bytes: dict[str, bytes] = {}
+        self._placeholders: dict[str, torch.Tensor] = {}
+        """Receive the layout's running statistics that are local in this module. Training never changes them."""
         buffers = find_tensors(module).buffers
         self._global_names = {name: name + STATE_SUFFIX for name, buffer in buffers.items() if not is_constant(buffer)}
         """By name in the module: the shared buffers, and trained tensors that the consortium names differently."""
@@ -113,12 +115,18 @@ class ModuleParameters(ParameterAdapter):
         self._global_names = {name: name + STATE_SUFFIX for name in found.buffers if name + STATE_SUFFIX in names}
         for name in found.trained.keys() - names:
             self._global_names[name] = aliases.pop(remove_wrapper_names(name), name)
+        local_keys, shapes = set(map(remove_wrapper_names, found.local_statistics)), dict(layout.tensor_shapes)
+        local_names = sorted(aliases[key] for key in local_keys & aliases.keys())
+        self._placeholders = {name: torch.from_numpy(np.zeros(shapes[name], np.float32)) for name in local_names}
+        if local_names:
+            logger.warning("the consortium shares %s, but persistent=False keeps them local here", local_names)
 
     def _find_tensors(self) -> None:
         """Look the tensors up again, because `Module.to` and assignments replace buffers."""
         found, names = find_tensors(self._module), self._global_names
         shared = found.trained | {name: buffer for name, buffer in found.buffers.items() if name in names}
         self._found, self._tensors = found, {names.get(name, name): tensor for name, tensor in shared.items()}
+        self._tensors |= self._placeholders
 
 
 class TorchTrainer(Trainer):

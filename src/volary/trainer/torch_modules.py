@@ -25,7 +25,9 @@ class ModuleTensors:
     """A tied tensor occurs once, under its first name."""
 
     trained: dict[str, torch.Tensor] = field(default_factory=dict)
-    """Floating-point parameters, and the running statistics of normalization layers."""
+    """Floating-point parameters, and the persistent running statistics of normalization layers."""
+    local_statistics: set[str] = field(default_factory=set)
+    """The names that the running statistics with `persistent=False` would have in `trained`."""
     buffers: dict[str, torch.Tensor] = field(default_factory=dict)
     """The other tensors of `state_dict`, except `num_batches_tracked` and the vectors of spectral normalization."""
     variance_ids: set[int] = field(default_factory=set)
@@ -51,13 +53,16 @@ def find_tensors(root: torch.nn.Module) -> ModuleTensors:
             seen_ids.add(id(tensor))
             is_parameter = name in module._parameters
             _check_tensor(prefix + name, tensor, is_parameter)
-            if tensor.is_floating_point() and is_parameter:
+            if not is_parameter and name in module._non_persistent_buffers_set:
+                if name in _STATISTIC_NAMES:
+                    found.local_statistics.add(prefix + _STATISTIC_NAMES[name])
+            elif tensor.is_floating_point() and is_parameter:
                 found.trained[prefix + name] = tensor
             elif tensor.is_floating_point() and name in _STATISTIC_NAMES:
                 found.trained[prefix + _STATISTIC_NAMES[name]] = tensor
                 if _STATISTIC_NAMES[name] == LOG_VARIANCE_NAME:
                     found.variance_ids.add(id(tensor))
-            elif name not in module._non_persistent_buffers_set and name != "num_batches_tracked":
+            elif name != "num_batches_tracked":
                 found.buffers[prefix + name] = tensor
     return found
 
