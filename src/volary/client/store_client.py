@@ -19,6 +19,7 @@ from volary.codec.snapshot import decompress_chunk
 from volary.configuration import ClientConfig
 from volary.identity.certificates import REPLICA_DNS_NAME, read_fingerprint
 from volary.identity.expiry import ExpiryMonitor
+from volary.identity.roster import parse_url
 from volary.identity.signatures import Verifier
 from volary.identity.tls import create_client_context
 from volary.protocol.attribution import VersionUpdates
@@ -78,13 +79,10 @@ class StoreClient:
     """
 
     def __init__(self, config: ClientConfig, timeout: float = 30.0, witness: Witness | None = None) -> None:
-        for url in config.replica_urls:
-            if not url.startswith("https://"):
-                raise InputError(f"replica_urls: {url!r} does not start with https://")
         self.timeout = timeout
         self.witness = witness or Witness()
         self.verifier = Verifier(config.credentials.authority_certificate)
-        self._configured_urls = {url.rstrip("/") for url in config.replica_urls}
+        self._configured_urls = set(map(_check_replica_url, config.replica_urls))
         self.replicas = ReplicaSet(self._configured_urls)
         self.roster: Roster | None = None
         self._roster_hash: str | None = None
@@ -392,6 +390,19 @@ class StoreClient:
         if not is_unchanged:
             self._head, self.witness = head, Witness(response.head, self.witness.acknowledgement)
         return VerifiedHead(head, manifest, response)
+
+
+def _check_replica_url(url: str) -> str:
+    """Return `url` without a trailing slash, or raise InputError. It may omit port 443."""
+    url = url.rstrip("/")
+    if not url.startswith("https://"):
+        raise InputError(f"replica_urls: {url!r} does not start with https://")
+    has_port = ":" in url.removeprefix("https://").rpartition("]")[2]
+    try:
+        parse_url(url if has_port else f"{url}:443")
+    except InputError as error:
+        raise InputError(f"replica_urls: {error}") from error
+    return url
 
 
 def _restore_cached_fields(response: HeadResponse, manifest: bytes, certificate: bytes) -> HeadResponse:

@@ -226,7 +226,10 @@ class Transport:
         Raises RefusalError, UnavailableError, or IntegrityError if the peer's certificate or response is invalid.
         """
         if url not in self._proxies:
-            self._proxies[url] = list_proxies(url) if self._may_use_proxy else [None]
+            try:
+                self._proxies[url] = list_proxies(url) if self._may_use_proxy else [None]
+            except ValueError as error:
+                raise UnavailableError(f"the URL is invalid: {error}") from error
         first_proxy, *other_proxies = self._proxies[url]
         connected = asyncio.Event()
         try:
@@ -268,7 +271,8 @@ class Transport:
             raise IntegrityError(f"certificate of {url} is not accepted: {error.certificate_error}") from error
         except aiohttp.ClientHttpProxyError as error:
             raise UnavailableError(f"the proxy answered CONNECT with status {error.status}") from None
-        except (aiohttp.ClientError, HttpProcessingError, OSError) as error:
+        except (aiohttp.ClientError, HttpProcessingError, OSError, ValueError) as error:
+            # ValueError: a stored roster may hold a host name that the resolver cannot encode.
             if isinstance(error, aiohttp.ClientConnectorError) and error.errno == errno.ECONNREFUSED:
                 raise UnavailableError("connection refused") from error
             if isinstance(error, aiohttp.ClientConnectorError) and isinstance(error.os_error, ConnectionResetError):
