@@ -91,7 +91,12 @@ class Replica:
         self.uploads = Uploads()
         self.verifications = Verifications(config.retention.update_versions, ledger, chain, self.verifier)
         self.roster_changes = RosterChanges(
-            ledger, blobs, self.verifier, None if self.supervisor else self.member_id, self.list_replica_health
+            ledger,
+            blobs,
+            self.verifier,
+            None if self.supervisor else self.member_id,
+            self.list_replica_health,
+            self.supervisor,
         )
         self.pacing = Pacing(ledger)
         self.publisher = Publisher(self.signer, ledger, chain, self.pacing)

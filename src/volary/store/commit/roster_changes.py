@@ -14,6 +14,7 @@ from volary.protocol.roster import Role, Roster, Signed, check_roster_fields
 from volary.store.blobs.directory import Blob
 from volary.store.blobs.replication import ReplicatedBlobs
 from volary.store.ledger.transactions import Ledger
+from volary.store.supervisor import EtcdSupervisor
 
 logger = logging.getLogger(__name__)
 
@@ -26,29 +27,39 @@ class RosterChanges:
         verifier: Verifier,
         embedded_replica_id: str | None,
         list_health: Callable[[], Sequence[ReplicaHealth]],
+        supervisor: EtcdSupervisor | None = None,
     ) -> None:
         """`embedded_replica_id` is this replica's member ID if the store runs on SQLite."""
         self._ledger = ledger
         self._blobs = blobs
         self._verifier = verifier
         self._list_health = list_health
+        self._supervisor = supervisor
         self._embedded_replica_id = embedded_replica_id
 
     async def change_roster(self, signed: Signed) -> None:
+        """Return when the roster is replaced, and a replica that it revokes can be stopped."""
         data = encode_object(signed)
         roster_hash = compute_hash(data)
         view = await self._ledger.refresh()
+        supervisor = self._supervisor
         while view.roster_hash != roster_hash:
             view.check_writable()
             parent_hash = view.roster_hash
             roster = validate_roster_change(view.roster, parent_hash, signed, self._verifier)
             self._check_support(roster, signed)
             self._check_remaining_replicas(roster)
+            replicas = roster.select_members(Role.REPLICA)
+            supervisor = None if replicas == view.roster.select_members(Role.REPLICA) else self._supervisor
             await self._blobs.store_on_majority(Blob(BlobKind.CHAIN, roster_hash, memoryview(data)))
+            if supervisor is not None:
+                await supervisor.prepare_roster_change(replicas)
             if await self._ledger.replace_roster(parent_hash, roster_hash):
                 logger.info("roster changed", extra={"number": roster.number, "hash": roster_hash})
-                return
+                break
             view = self._ledger.view
+        if supervisor is not None:
+            await supervisor.remove_unlisted_members()
 
     def _check_remaining_replicas(self, roster: Roster) -> None:
         """Removing a ready replica discards its copies, so a majority of the others must hold theirs."""

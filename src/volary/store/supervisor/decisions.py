@@ -8,6 +8,7 @@ from collections import Counter
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from enum import StrEnum
 
+from volary.protocol.roster import Member
 from volary.store.supervisor.database import LedgerDigest
 from volary.store.supervisor.messages import (
     AddLearner,
@@ -131,10 +132,7 @@ def compute_rejoin_delay(unfinished_count: int) -> float:
 
 
 def decide_join_step(membership: Membership, peer_url: str) -> RemoveMember | AddLearner | EtcdMember:
-    """Return the next change that makes `peer_url` a new learner, or the other learner that prevents it.
-
-    Removing a stopped member never costs a quorum: it leaves the running voters and does not raise the majority.
-    """
+    """Return the next change that makes `peer_url` a new learner, or the other learner that prevents it."""
     for member in membership.members:
         if member.peer_url == peer_url:
             return RemoveMember(member.etcd_id)
@@ -152,11 +150,27 @@ def may_remove_member(member: EtcdMember, members: Sequence[EtcdMember], reports
     No serving replica's roster may list it, and those replicas must be a majority of the remaining voters. The first
     condition protects against an old roster; the second keeps a quorum.
     """
+    serving = [report for peer_url, report in reports.items() if peer_url != member.peer_url and report.is_serving]
+    return keeps_quorum(member, members, reports) and not any(member.peer_url in item.peer_urls for item in serving)
+
+
+def keeps_quorum(member: EtcdMember, members: Sequence[EtcdMember], reports: Mapping[str, Report]) -> bool:
+    """Return whether a majority of the voters other than `member` serves. `reports` is by peer URL."""
     voter_urls = {other.peer_url for other in members if other != member and not other.is_learner}
-    serving = [report for peer_url, report in reports.items() if peer_url in voter_urls and report.is_serving]
-    return len(serving) >= get_majority(len(voter_urls)) and not any(
-        member.peer_url in report.peer_urls for report in serving
-    )
+    return sum(url in reports and reports[url].is_serving for url in voter_urls) >= get_majority(len(voter_urls))
+
+
+def select_remaining_replicas(
+    current: Mapping[str, Member], changed: Mapping[str, Member], reports: Mapping[str, Report]
+) -> set[str]:
+    """Return the serving replicas whose address and certificate are still valid in the roster with `changed`."""
+    return {
+        key
+        for key in current.keys() & changed.keys() & reports.keys()
+        if reports[key].is_serving
+        and reports[key].fingerprint in ("", *changed[key].fingerprints)
+        and (current[key].url, current[key].peer_url) == (changed[key].url, changed[key].peer_url)
+    }
 
 
 def select_differing_states(

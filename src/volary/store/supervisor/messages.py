@@ -36,6 +36,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     """Empty from releases before 0.6.0."""
     instance_id: str = ""
     """Random for each supervisor process. Empty from releases before 0.7.0, which compare no ledgers or logs."""
+    fingerprint: str = ""
+    """Of the certificate that the process uses. Empty from releases before 0.7.0."""
 
 
 class LedgerState(msgspec.Struct, frozen=True):
@@ -102,6 +104,7 @@ Operation = GetReport | GetLedgerState | MembershipOperation
 class Request(msgspec.Struct, frozen=True):
     member_id: str
     operation: Operation
+    instance_id: str = ""
 
 
 class Reply(msgspec.Struct, frozen=True):

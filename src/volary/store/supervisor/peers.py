@@ -47,7 +47,7 @@ class SupervisorPeers:
     async def collect_reports(self) -> dict[str, Report]:
         """Return the reports of the other replicas that answer in time, by member ID."""
         peer_ids = [peer_id for peer_id in self.get_peer_urls() if peer_id != self.member_id]
-        reports = await asyncio.gather(*map(self._fetch_report, peer_ids))
+        reports = await asyncio.gather(*map(self.fetch_report, peer_ids))
         return {peer_id: report for peer_id, report in zip(peer_ids, reports, strict=True) if report is not None}
 
     async def request_operation(self, reports: Mapping[str, Report], operation: MembershipOperation) -> Membership:
@@ -67,7 +67,7 @@ class SupervisorPeers:
             raise UnavailableError(f"{peer_id}: {reply.error}")
         return reply.ledger_state
 
-    async def _fetch_report(self, peer_id: str) -> Report | None:
+    async def fetch_report(self, peer_id: str) -> Report | None:
         try:
             return (await self._send_request(peer_id, GetReport(), self._settings.report_timeout)).report
         except UnavailableError:
@@ -76,7 +76,9 @@ class SupervisorPeers:
     async def _send_request(self, peer_id: str, operation: Operation, timeout: float) -> Reply:
         try:
             async with asyncio.timeout(timeout):
-                body = await self._call_peer(peer_id, encode_object(Request(self.member_id, operation)))
+                body = await self._call_peer(
+                    peer_id, encode_object(Request(self.member_id, operation, self.instance_id))
+                )
             return decode_object(body, Reply)
         except (TimeoutError, VolaryError) as error:
             raise UnavailableError(f"{peer_id}: {error!r}") from error

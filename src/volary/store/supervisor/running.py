@@ -11,21 +11,20 @@ from volary.protocol.errors import IntegrityError, UnavailableError
 from volary.store.metadata.gateway import EtcdGateway
 from volary.store.supervisor import cluster_api
 from volary.store.supervisor.cluster_api import EtcdStatus
-from volary.store.supervisor.decisions import ExitCause, get_majority, may_remove_member, should_defragment
+from volary.store.supervisor.decisions import ExitCause, get_majority, should_defragment
 from volary.store.supervisor.directory import MemberDirectory
 from volary.store.supervisor.ledger_check import LedgerCheck
 from volary.store.supervisor.messages import (
     EtcdMember,
     ListMembers,
-    MembershipOperation,
     PromoteLearner,
-    RemoveMember,
     Report,
 )
 from volary.store.supervisor.peer_port import follow_replicas
 from volary.store.supervisor.peers import SupervisorPeers
 from volary.store.supervisor.process import ChildProcess
 from volary.store.supervisor.settings import SupervisorSettings
+from volary.store.supervisor.voters import Voters
 
 logger = logging.getLogger(__name__)
 
@@ -49,13 +48,13 @@ class RunningMember:
         self.has_voted = False
         """Like `is_voter`, but it stays set after the exit."""
         self.ledger_check = LedgerCheck(gateway, peers)
+        self.voters = Voters(gateway, peers, create_report)
         self.status: EtcdStatus | None = None
         """None while etcd does not answer."""
         self._gateway = gateway
         self._directory = directory
         self._peers = peers
         self._settings = settings
-        self._create_report = create_report
         self._start_time = time.monotonic()
         self._next_comparison_time = 0.0
         self._leader_id = 0
@@ -92,14 +91,6 @@ class RunningMember:
         finally:
             self.is_voter = False
             await cancel_tasks(tasks)
-
-    async def apply_operation(self, operation: MembershipOperation) -> tuple[EtcdMember, ...]:
-        """Apply a peer's request. A replaced voter is removed before its successor would raise the majority."""
-        if isinstance(operation, PromoteLearner):
-            for member in await cluster_api.list_members(self._gateway):
-                if not member.is_learner and member.peer_url not in self._peers.get_peer_urls().values():
-                    await self._remove_if_confirmed(member)
-        return await cluster_api.apply_operation(self._gateway, operation)
 
     async def _poll_status(self) -> ExitCause | None:
         try:
@@ -181,24 +172,14 @@ class RunningMember:
         unlisted_since, self._unlisted_since = self._unlisted_since, {}
         if not self.is_serving:
             return
-        members = await cluster_api.list_members(self._gateway)
-        peer_urls = self._peers.get_peer_urls()
+        members = await self.voters.list_unlisted_members()
         now = time.monotonic()
         for member in members:
-            if member.peer_url not in peer_urls.values() and (self.is_leader or member.etcd_id == self._leader_id):
+            if self.is_leader or member.etcd_id == self._leader_id:
                 self._unlisted_since[member] = unlisted_since.get(member, now)
         overdue = [item for item, since in self._unlisted_since.items() if now - since >= self._settings.removal_delay]
         for member in overdue:
-            await self._remove_if_confirmed(member)
-
-    async def _remove_if_confirmed(self, member: EtcdMember) -> None:
-        reports = await self._peers.collect_reports() | {self._peers.member_id: self._create_report()}
-        peer_urls = self._peers.get_peer_urls()
-        reports_by_url = {peer_urls[key]: report for key, report in reports.items() if key in peer_urls}
-        members = await cluster_api.apply_operation(self._gateway, ListMembers())
-        if member in members and may_remove_member(member, members, reports_by_url):
-            logger.info("removing an etcd member that the roster does not list", extra={"url": member.peer_url})
-            await cluster_api.apply_operation(self._gateway, RemoveMember(member.etcd_id))
+            await self.voters.remove_if_confirmed(member)
 
     async def _reclaim_space(self) -> None:
         if not self.is_voter or (status := self.status) is None:

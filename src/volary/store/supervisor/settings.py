@@ -20,6 +20,8 @@ class SupervisorSettings:
     maintenance_seconds: float = 2.0
     removal_delay: float = 5.0
     """A member must be absent from the roster for this long before it is removed."""
+    rejoin_delay: float = 20.0
+    """After the removal of a running voter, which can precede its replica's revocation by some seconds."""
     learner_timeout: float = 120.0
     stopped_learner_timeout: float = 5.0
     max_unanswered_polls: int = 15

@@ -3,9 +3,12 @@
 import asyncio
 import contextlib
 import logging
+import math
 import time
 from collections.abc import Callable, Mapping
 
+from volary.identity.certificates import compute_fingerprint
+from volary.identity.pem import load_certificate
 from volary.identity.roster import parse_url
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import InputError, IntegrityError, UnavailableError
@@ -84,6 +87,7 @@ class EtcdSupervisor:
         self._directory = MemberDirectory(get_directory_path(config))
         self._options = build_options(config.etcd, config.credentials, self._settings, self._directory.path)
         self._credentials = config.credentials
+        self._fingerprint = compute_fingerprint(load_certificate(config.credentials.certificate))
         self._listen_peer_url = config.etcd.listen_peer_url
         parse_url(self._listen_peer_url)
         self._gateway = EtcdGateway(config.etcd.listen_client_url, config.credentials)
@@ -91,6 +95,7 @@ class EtcdSupervisor:
         self._member: RunningMember | None = None
         self._is_inspected = False
         self._failure_count = self._stall_count = self._unfinished_rejoin_count = 0
+        self._removal_time = -math.inf
         self._gate_reason: str | None = None
         self._exit_reason: str | None = None
         self.metadata: MetadataStore = EtcdMetadataStore(self._gateway, lambda: self.is_voter)
@@ -133,6 +138,19 @@ class EtcdSupervisor:
         """Make the replica `member_id` etcd's leader. Only the leader may call this."""
         await cluster_api.transfer_leadership(self._gateway, self._peers.get_peer_urls().get(member_id))
 
+    async def prepare_roster_change(self, replicas: Mapping[str, Member]) -> None:
+        """Raise UnavailableError unless the store keeps a quorum from the moment at which the roster has `replicas`."""
+        await self._get_voting_member().voters.prepare_roster_change(replicas)
+
+    async def remove_unlisted_members(self) -> None:
+        """Return when no revoked replica is an etcd member, or raise UnavailableError."""
+        await self._get_voting_member().voters.remove_unlisted_members()
+
+    def _get_voting_member(self) -> RunningMember:
+        if self._member is None or not self._member.is_voter:
+            raise UnavailableError("etcd is not a running voting member")
+        return self._member
+
     async def handle_peer_request(self, body: bytes) -> bytes:
         """Answer another replica's supervisor. The caller has checked that the peer has the role replica."""
         try:
@@ -147,11 +165,10 @@ class EtcdSupervisor:
             if not self._is_inspected:
                 raise UnavailableError("the etcd directory is being inspected")
             return Reply(report=self._create_report())
-        if self._member is None or not self._member.is_voter:
-            raise UnavailableError("etcd is not a running voting member")
+        member = self._get_voting_member()
         if isinstance(request.operation, GetLedgerState):
-            return Reply(ledger_state=await self._member.ledger_check.read_state(request.operation.revision))
-        members = await self._member.apply_operation(request.operation)
+            return Reply(ledger_state=await member.ledger_check.read_state(request.operation.revision))
+        members = await member.voters.apply_request(request.member_id, request.instance_id, request.operation)
         return Reply(membership=Membership(members, self._peers.get_peer_urls().get(request.member_id)))
 
     def _create_report(self) -> Report:
@@ -166,6 +183,7 @@ class EtcdSupervisor:
             peer_urls=frozenset(self._peers.get_peer_urls().values()),
             etcd_version=self._binary.version,
             instance_id=self._peers.instance_id,
+            fingerprint=self._fingerprint,
         )
 
     async def _pass_gate(self) -> dict[str, object]:
@@ -218,6 +236,11 @@ class EtcdSupervisor:
             )
         if waited < compute_rejoin_delay(self._unfinished_rejoin_count):
             raise UnavailableError(f"{self._unfinished_rejoin_count} consecutive rejoins failed")
+        if (
+            time.monotonic() - self._removal_time < self._settings.rejoin_delay
+            and self._peers.member_id in self._peers.get_peer_urls()
+        ):
+            raise UnavailableError("it rejoins shortly, unless it is being revoked")
         cluster = await rejoin.register_learner(reports)
         logger.warning("replacing the etcd directory", extra={"directory": self._describe_directory()})
         self.rejoin_count += 1
@@ -238,6 +261,8 @@ class EtcdSupervisor:
                 cause = await member.supervise(process, proxy, self._stall_count)
         if member.has_voted:
             self._stall_count = 0
+            if cause is ExitCause.REPLACE:
+                self._removal_time = time.monotonic()
         if member.ledger_check.confirmed_digest is not None:
             self._unfinished_rejoin_count = 0
         self._stall_count += cause is ExitCause.STALLED and not member.has_voted

@@ -1,0 +1,26 @@
+# `revoke` returned while the replica still voted in etcd
+
+**Found by** two independent testers, of the core and of the recovery tools (both models).
+
+**Symptom.** With one of four replicas down, the admin revoked a running one and stopped it. Two of the roster's three
+replicas ran, but no version committed. Two quick revocations in a store of five had the same effect at any later time.
+
+**Cause.** The roster and etcd's voters were two memberships. The command checked only the first, and etcd's leader removed
+the voter at least 5 s later. That removal needs a majority of the old voters.
+
+**Fix.** The request that changes the roster also changes etcd (`supervisor/voters.py`):
+
+1. It counts the replicas that serve and stay valid in the new roster. They must be its majority.
+2. It removes the members of earlier revocations.
+3. If those replicas are no majority of the current voters, it removes the revoked member first, because the roster change
+   closes that member's connections. A removed voter waits 20 s before it rejoins, so it cannot overtake step 4.
+4. It replaces the roster, and answers only when etcd has no unlisted member. A repeated request repeats this wait.
+
+A replica cannot confirm its own removal, so it answers `unavailable`, and the client asks another. The leader's periodic
+removal stays, for a request that was interrupted or that a replica of release 0.6.0 served.
+
+**Cost.** `revoke` of a replica takes up to an election longer. `replica_urls` must list another replica than the revoked
+one. Steps 1 to 3 are not atomic: two admins who revoke different replicas within one round trip, while a third replica
+is down, could each remove a voter.
+
+**Test.** `test_revoked_replica_can_be_stopped_as_soon_as_the_request_returns`.

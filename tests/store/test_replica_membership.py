@@ -1,0 +1,81 @@
+"""Additions and revocations of replicas keep a quorum, and a replaced machine changes nothing."""
+
+import asyncio
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from tests.support.cluster import Cluster, wait_until
+from tests.support.etcd import EtcdCluster, SupervisedReplica
+from volary.identity.roster import add_members, renew_member, revoke_members, revoke_old_certificates
+from volary.identity.signatures import Signer
+from volary.operations.administration import change_roster
+from volary.protocol.errors import UnavailableError
+from volary.protocol.roster import Member, Role
+from volary.store.supervisor.cluster_api import list_members
+
+UNUSED_FINGERPRINT = "0" * 64
+
+
+async def edit_roster(cluster, edit, replica_index=None, **options):
+    admin = await cluster.connect(cluster.admin_id, replica_index, **options)
+    return await change_roster(admin, Signer(cluster.consortium.credentials[cluster.admin_id]), edit)
+
+
+async def stop_and_fail_over(cluster, index):
+    await cluster.stop_replica(index)
+    await cluster.commit_versions()
+    await wait_until(lambda: all(item.get_health().state == "ready" for item in cluster.replicas.values()))
+
+
+@pytest.mark.parametrize("is_one_down", [False, True])
+async def test_revoked_replica_can_be_stopped_as_soon_as_the_request_returns(tmp_path, is_one_down):
+    async with Cluster(tmp_path, replica_count=4) as cluster:
+        if is_one_down:
+            await stop_and_fail_over(cluster, 3)
+        await edit_roster(cluster, lambda roster: revoke_members(roster, [cluster.replica_ids[0]]))
+        members = await list_members(cluster.replicas[1].supervisor._gateway)
+        assert {member.peer_url for member in members} == {spec.peer_url for spec in cluster.replica_specs[1:]}
+        await cluster.stop_replica(0)
+        await cluster.commit_versions()
+
+
+async def test_change_that_would_end_the_quorum_is_refused(tmp_path):
+    async with Cluster(tmp_path, replica_count=3) as cluster:
+        new_replica = Member(Role.REPLICA, (UNUSED_FINGERPRINT,), cluster.reserve_url(), cluster.reserve_url())
+        running_id = cluster.replica_ids[1]
+        await edit_roster(cluster, lambda roster: renew_member(roster, running_id, UNUSED_FINGERPRINT))
+        await stop_and_fail_over(cluster, 2)
+        for edit, message in (
+            (lambda roster: add_members(roster, {"new/replica": new_replica}), "2 of 4 replicas would serve"),
+            (lambda roster: revoke_old_certificates(roster, [running_id]), "1 of 3 replicas would serve"),
+        ):
+            with pytest.raises(UnavailableError, match=message):
+                await edit_roster(cluster, edit, replica_index=0, timeout=2)
+        await edit_roster(cluster, lambda roster: revoke_members(roster, [cluster.replica_ids[2]]))
+        await edit_roster(cluster, lambda roster: add_members(roster, {"new/replica": new_replica}))
+        await cluster.commit_versions()
+
+
+async def test_old_machine_of_a_replaced_replica_removes_no_member(tmp_path):
+    async with EtcdCluster(tmp_path) as cluster:
+        first, second, replacement = await cluster.start()
+        await replacement.kill()
+        old_directory = tmp_path / "old"
+        replacement.config.data_directory.rename(old_directory)
+        replacement.start()
+        await replacement.wait_until_voter()
+        await first.kill()
+        members = await replacement.list_members()
+
+        urls = {key: f"https://127.0.0.1:{cluster._network.reserve_port()}" for key in ("client", "peer")}
+        etcd_config = replace(replacement.config.etcd, listen_client_url=urls["client"], listen_peer_url=urls["peer"])
+        old_config = replace(replacement.config, data_directory=old_directory, etcd=etcd_config)
+        old_machine = SupervisedReplica(cluster, replacement.member_id, old_config)
+        cluster.callback(shutil.rmtree, old_directory)
+        cluster.push_async_callback(old_machine.kill)
+        old_machine.start()
+        await wait_until(lambda: "another process answers" in (old_machine.supervisor.wait_reason or ""), 30)
+        await asyncio.gather(second.put("saved"), replacement.put("saved"))
+        assert await replacement.list_members() == members
