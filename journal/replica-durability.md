@@ -102,7 +102,7 @@ size depends on the roster alone. Each replica derives its own SQLite index of m
 | Situation | Response |
 |---|---|
 | A peer is slow or down | Its queue is bounded at 32 MiB. It fetches what it missed later |
-| A blob is corrupt | Every read verifies the hash, and a scrub reads all blobs at 20 MB/s with 10 minutes between passes. The blob is fetched from a peer |
+| A blob is corrupt | Every read verifies the hash, and a scrub reads all blobs at 20 MB/s with 10 s to 10 minutes between passes. The blob is fetched from a peer |
 | No reachable replica holds the parent's delta | It is recomputed from the retained payloads |
 | The index is damaged | The replica answers `unavailable` while it rebuilds the index from the blobs |
 | A replica cannot index a new head for 5 s | Its state is `lagging`, and its head polls get `unavailable` |

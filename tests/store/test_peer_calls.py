@@ -39,7 +39,7 @@ async def open_caller(cluster, chain_id="", **peer_fields):
     members = {key: member for key, member in consortium.roster.members.items() if key != "store2/replica"}
     members[PEER_ID] = replace(members[PEER_ID], **peer_fields)
     signed = Signer(consortium.credentials[cluster.admin_id]).sign(replace(consortium.roster, members=members))
-    membership = Membership(cluster.directory / "absent", signed)
+    membership = Membership(cluster.directory / "absent", signed, verifier=None)
     peers = Peers(CALLER_ID, membership, create_client_context(consortium.credentials[CALLER_ID]), chain_id)
     blobs = ReplicatedBlobs(CALLER_ID, BlobDirectory(cluster.directory / os.urandom(4).hex()), membership, peers)
     try:

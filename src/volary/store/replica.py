@@ -36,6 +36,7 @@ from volary.store.retention.collection import PayloadCollector
 from volary.store.retention.expiry import ExpiryBoundary
 from volary.store.retention.inventory import InventoryChecker
 from volary.store.retention.payloads import RetainedPayloads
+from volary.store.retention.scrubbing import Scrubber
 from volary.store.retention.snapshots import Snapshots
 from volary.store.status import StatusReporter
 from volary.store.submit.payload_repair import PayloadRepair
@@ -62,7 +63,7 @@ class Replica:
 
     def _create_storage(self) -> None:
         config, root = self.config, self.config.data_directory
-        self.membership = Membership(root / "roster", read_initial_roster(config.genesis_directory))
+        self.membership = Membership(root / "roster", read_initial_roster(config.genesis_directory), self.verifier)
         if config.etcd is None and list(self.membership.replicas) != [self.member_id]:
             raise InputError(f"without an [etcd] table, the roster's only replica must be {self.member_id}")
         directory = BlobDirectory(root / "blobs")
@@ -107,7 +108,10 @@ class Replica:
         self.repair = PayloadRepair(ledger, self.outcomes, blobs)
         self.chain_repair = ChainRepair(ledger, chain, blobs)
         self.retained_payloads = RetainedPayloads(config.retention.update_versions, chain, blobs)
-        self.inventory_checker = InventoryChecker(self.archive, self.chain_repair, self.retained_payloads, self.repair)
+        self.scrubber = Scrubber(chain, blobs, self.chain_repair)
+        self.inventory_checker = InventoryChecker(
+            self.archive, self.chain_repair, self.retained_payloads, self.repair, self.scrubber
+        )
         self.collector = PayloadCollector(config.retention.update_versions, ledger, chain, self.outcomes, blobs)
         self.step_process = StepProcess(blobs.directory, config.step_thread_count)
         self.committer = Committer(

@@ -23,13 +23,13 @@ from volary.store.heap import TRIM_INTERVAL, trim_heap
 from volary.store.latency import LeaderPlacement
 from volary.store.peers import HEARTBEAT_INTERVAL
 from volary.store.replica import Replica
-from volary.store.retention.scrubbing import scrub_history, scrub_retained_blobs
 
 POLL_INTERVAL = 0.1
 REPAIR_INTERVAL = 2.0
 EVALUATION_INTERVAL = 1.0
 RETENTION_INTERVAL = 3.0
-SCRUB_INTERVAL = 600.0
+SCRUB_INTERVAL = 1.0
+"""Besides the scrubber's own pause."""
 INVENTORY_INTERVAL = 1.0
 PACK_INTERVAL = 30.0
 EXPIRY_INTERVAL = 60.0
@@ -70,7 +70,7 @@ class ReplicaTasks:
                 self._when_ready(replica.inventory_checker.update_inventory), INVENTORY_INTERVAL, self._repaired
             ),
             run_periodically(self._when_ready(self._pack_chain_blobs), PACK_INTERVAL),
-            run_periodically(self._when_ready(self._scrub_blobs), SCRUB_INTERVAL),
+            run_periodically(self._when_ready(replica.scrubber.scrub_retained_blobs), SCRUB_INTERVAL),
             run_periodically(self._when_ready(self._scrub_history), SCRUB_INTERVAL),
         ]
         if replica.supervisor is not None:
@@ -153,9 +153,5 @@ class ReplicaTasks:
     async def _pack_chain_blobs(self) -> None:
         await asyncio.to_thread(self._replica.blobs.directory.pack_chain_blobs)
 
-    async def _scrub_blobs(self) -> None:
-        await scrub_retained_blobs(self._replica.blobs)
-
     async def _scrub_history(self) -> None:
-        replica = self._replica
-        await scrub_history(replica.chain, replica.blobs, replica.chain_repair, replica.ledger.view.head.version)
+        await self._replica.scrubber.scrub_history(self._replica.ledger.view.head.version)

@@ -7,7 +7,7 @@ import contextlib
 import logging
 import os
 import shutil
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 
 import msgspec
@@ -32,7 +32,9 @@ class Blob(msgspec.Struct, frozen=True, array_like=True):
     data: memoryview
 
 
-def read_blob_file(root: Path, kind: BlobKind, name: str) -> bytes | None:
+def read_blob_file(
+    root: Path, kind: BlobKind, name: str, on_corruption: Callable[[], None] = lambda: None
+) -> bytes | None:
     """Return verified bytes, or None. A corrupt file is deleted, so that repair sees it as missing."""
     path = root / kind / name
     try:
@@ -44,6 +46,7 @@ def read_blob_file(root: Path, kind: BlobKind, name: str) -> bytes | None:
         if isinstance(error, OSError) and not is_data_lost(error):
             raise
         logger.warning("deleted a corrupt blob", extra={"kind": kind, "blob": name})
+        on_corruption()
         path.unlink(missing_ok=True)
         return None
     return data
@@ -61,6 +64,14 @@ class BlobDirectory:
         self.payloads = PayloadLog(root / BlobKind.UPDATE)
         self.packs = ChainPacks(root / _PACK_DIRECTORY)
         self._chain_files: set[str] = set()
+        self._corrupt_file_count = 0
+
+    def count_corrupt_blobs(self) -> int:
+        """Return how many files and payloads reads have found corrupt since the start."""
+        return self._corrupt_file_count + self.payloads.corrupt_record_count
+
+    def _record_corrupt_file(self) -> None:
+        self._corrupt_file_count += 1
 
     def write_blobs(self, blobs: Sequence[Blob]) -> None:
         """Store `blobs` durably. An existing copy is replaced, since it may be corrupt."""
@@ -73,7 +84,7 @@ class BlobDirectory:
     def read_blob(self, kind: BlobKind, name: str) -> bytes | None:
         if kind is BlobKind.UPDATE:
             return self.payloads.read_envelope(name)
-        data = read_blob_file(self.root, kind, name)
+        data = read_blob_file(self.root, kind, name, self._record_corrupt_file)
         return self.packs.read_blob(name) if data is None and kind is BlobKind.CHAIN else data
 
     def read_blobs(self, kind: BlobKind, names: Iterable[str]) -> list[bytes | None]:
@@ -92,7 +103,7 @@ class BlobDirectory:
         return missing_names - self.packs.select_packed(missing_names) if kind is BlobKind.CHAIN else missing_names
 
     def detect_chain_loss(self) -> bool:
-        """Return whether a chain blob's file or a pack has disappeared since the previous call."""
+        """Return whether a chain blob has disappeared, or was found corrupt, since the previous call."""
         files = self.list_names(BlobKind.CHAIN)
         is_lost = self.packs.detect_loss() or bool(self.select_missing(BlobKind.CHAIN, self._chain_files - files))
         self._chain_files = files

@@ -18,6 +18,7 @@ import msgspec
 from volary.files import is_data_lost, write_file_atomically
 from volary.protocol.encoding import FORMAT_VERSION, Buffer, compute_hash
 from volary.protocol.errors import UnavailableError
+from volary.store.sqlite_errors import SQLITE_ERRORS, is_database_damaged
 
 MAX_PACK_BYTES = 8 * 2**20
 """A pack ends with the first blob that exceeds it."""
@@ -45,6 +46,7 @@ class ChainPacks:
         self._connection: sqlite3.Connection | None = None
         self._lock = threading.Lock()
         self._is_closed = False
+        self._has_lost_blobs = False
 
     def close(self) -> None:
         with self._lock:
@@ -68,27 +70,32 @@ class ChainPacks:
                         self._connection.executescript(_SCHEMA)
                     self._synchronize_database(self._connection)
                 yield self._connection
-            except (sqlite3.DatabaseError, OSError) as error:
+            except (*SQLITE_ERRORS, OSError) as error:
                 self._close_database()
-                # OperationalError is a full disk, which passes.
-                if not isinstance(error, sqlite3.OperationalError | OSError):
-                    self._database_path.unlink(missing_ok=True)
+                if not isinstance(error, OSError) and is_database_damaged(error):
+                    for path in self._directory.glob(f"{self._database_path.name}*"):
+                        path.unlink()
                 raise UnavailableError(f"{self._database_path}: {error}") from error
 
-    def _synchronize_database(self, database: sqlite3.Connection) -> bool:
-        """Index new packs and forget absent ones. Return whether any was absent."""
+    def _synchronize_database(self, database: sqlite3.Connection) -> None:
+        """Index new packs and forget absent ones."""
         files = {file for file in os.listdir(self._directory) if file.endswith(_SUFFIX)}
         indexed_files = {file for (file,) in database.execute("SELECT file FROM packs")}
         for file in files - indexed_files:
             _index_pack(database, file, self._read_file(file))
         with database:
             database.executemany("DELETE FROM packs WHERE file = ?", [(file,) for file in indexed_files - files])
-        return not indexed_files <= files
+        if not indexed_files <= files:
+            self._has_lost_blobs = True
+            if {file for (file,) in database.execute("SELECT file FROM packs")} != files:
+                raise sqlite3.DatabaseError("the table packs keeps rows that were deleted")
 
     def detect_loss(self) -> bool:
-        """Return whether a pack has disappeared since the previous call."""
+        """Return whether a blob may have been forgotten since the previous call."""
         with self._use_database() as database:
-            return self._synchronize_database(database)
+            self._synchronize_database(database)
+            has_lost_blobs, self._has_lost_blobs = self._has_lost_blobs, False
+        return has_lost_blobs
 
     def _read_file(self, file: str, offset: int = 0, size: int = -1) -> bytes:
         try:
@@ -110,8 +117,12 @@ class ChainPacks:
     def _find_location(self, name: str) -> tuple[str, int, int] | None:
         with self._use_database() as database:
             query = "SELECT file, offset, size FROM blobs JOIN packs ON pack = id WHERE name = ?"
-            location: tuple[str, int, int] | None = database.execute(query, (name,)).fetchone()
-        return location
+            match database.execute(query, (name,)).fetchone():
+                case None:
+                    return None
+                case (str(file), int(offset), int(size)) if "\0" not in file and 0 <= offset < offset + size < 2**31:
+                    return file, offset, size
+            raise sqlite3.DatabaseError(f"the location of blob {name} is invalid")
 
     def read_containing_pack(self, name: str) -> dict[str, memoryview]:
         """Return every blob of the pack that holds the blob `name`, by its hash."""
@@ -126,9 +137,19 @@ class ChainPacks:
         if compute_hash(data := self._read_file(*location)) == name:
             return data
         logger.warning("deleted a corrupt blob", extra={"pack": location[0], "blob": name})
-        with self._use_database() as database, database:
-            database.execute("DELETE FROM blobs WHERE name = ?", (name,))
+        self._forget_corrupt_blobs(location[0], name)
         return None
+
+    def _forget_corrupt_blobs(self, file: str, name: str) -> None:
+        """Forget the blob `name`, and every other blob that is corrupt in the pack `file`."""
+        data = memoryview(self._read_file(file))
+        with self._use_database() as database, database:
+            query = """SELECT name, CAST(offset AS INTEGER), CAST(size AS INTEGER) FROM blobs JOIN packs ON pack = id
+                WHERE file = ?"""
+            rows = database.execute(query, (file,)).fetchall()
+            names = [other for other, offset, size in rows if compute_hash(data[offset:][:size]) != other]
+            database.executemany("DELETE FROM blobs WHERE name = ?", [(other,) for other in {name, *names}])
+            self._has_lost_blobs = True
 
     def select_packed(self, names: Iterable[str]) -> set[str]:
         query = "SELECT name FROM blobs JOIN packs ON pack = id WHERE name IN (SELECT value FROM json_each(?))"

@@ -62,9 +62,15 @@ class PayloadLog:
         self._record_counts: Counter[int] = Counter()
         self._index_lock = threading.Lock()
         self._append_lock = threading.Lock()
+        self.corrupt_record_count = 0
         segments = sorted(int(path.stem) for path in directory.glob("[0-9]*.log"))
         for segment in segments:
-            self._add_locations(segment, self._scan_segment(segment))
+            try:
+                self._add_locations(segment, self._scan_segment(segment))
+            except OSError as error:
+                if not is_data_lost(error):
+                    raise
+                logger.warning("skipped the rest of an unreadable segment", extra={"path": self._get_path(segment)})
         # An existing segment may end in a torn record, so none is appended to.
         self._segment_numbers = itertools.count(max(segments, default=0) + 1)
         self._active_segment: int | None = None
@@ -148,6 +154,7 @@ class PayloadLog:
         with self._index_lock:
             if self._locations.get(update_id) is location:
                 logger.warning("dropped a corrupt payload", extra={"update_id": update_id})
+                self.corrupt_record_count += 1
                 self._remove_location(update_id)
         return None
 

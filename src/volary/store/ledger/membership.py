@@ -3,23 +3,24 @@
 from collections.abc import Callable
 from pathlib import Path
 
-from volary.files import write_file_atomically
+from volary.identity.signatures import Verifier
 from volary.protocol.encoding import compute_hash, encode_object
 from volary.protocol.roster import Member, Role, Signed, decode_roster
+from volary.store.ledger.roster_files import load_roster, save_roster
 
 
 class Membership:
-    def __init__(self, path: Path, initial_roster: Signed) -> None:
+    def __init__(self, path: Path, initial_roster: Signed, verifier: Verifier) -> None:
         self._path = path
         self.listeners: list[Callable[[], None]] = []
-        self._set_roster(path.read_bytes() if path.exists() else encode_object(initial_roster))
+        self._set_roster(load_roster(path, verifier) or encode_object(initial_roster))
 
     def adopt_roster(self, data: bytes) -> None:
         if data != self.data:
             self._set_roster(data)
             for listener in self.listeners:
                 listener()
-            write_file_atomically(self._path, data)
+            save_roster(self._path, data)
 
     def _set_roster(self, data: bytes) -> None:
         self.data: bytes = data

@@ -13,6 +13,7 @@ from volary.protocol.version_ranges import collect_ranges
 from volary.store.retention.archive import Archive
 from volary.store.retention.chain_repair import ChainRepair
 from volary.store.retention.payloads import RetainedPayloads
+from volary.store.retention.scrubbing import Scrubber
 from volary.store.submit.payload_repair import PayloadRepair
 
 MAX_INVENTORY_AGE_SECONDS = 6.0
@@ -28,11 +29,13 @@ class InventoryChecker:
         chain_repair: ChainRepair,
         payloads: RetainedPayloads,
         payload_repair: PayloadRepair,
+        scrubber: Scrubber,
     ) -> None:
         self._archive = archive
         self._chain_repair = chain_repair
         self._payloads = payloads
         self._payload_repair = payload_repair
+        self._scrubber = scrubber
         self._complete_time = -math.inf
         self._head_version = 0
         self._unfetched_ids: set[str] = set()
@@ -40,9 +43,11 @@ class InventoryChecker:
 
     @property
     def is_complete(self) -> bool:
-        return self._chain_repair.is_checked and time.monotonic() - self._complete_time < MAX_INVENTORY_AGE_SECONDS
+        is_recent = time.monotonic() - self._complete_time < MAX_INVENTORY_AGE_SECONDS
+        return is_recent and self._chain_repair.is_checked and self._scrubber.is_clean
 
     async def update_inventory(self) -> None:
+        was_clean = self._scrubber.is_clean
         plan = await self._archive.update_plan()
         model_versions = await self._archive.list_missing_versions(plan)
         payload_versions = await self._payloads.find_missing_payloads(plan.head_version)
@@ -61,7 +66,7 @@ class InventoryChecker:
         ranges = collect_ranges(versions)
         self.inventory = Inventory(current_plan.oldest_version, ranges, payload_count)
         self._head_version, self._unfetched_ids = plan.head_version, unfetched_ids
-        self._complete_time = -math.inf if ranges or payload_count else time.monotonic()
+        self._complete_time = -math.inf if ranges or payload_count or not was_clean else time.monotonic()
         if self.is_complete and not was_complete:
             logger.info("ready", extra={"version": plan.head_version})
         elif was_complete and not self.is_complete:

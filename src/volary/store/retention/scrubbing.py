@@ -1,6 +1,7 @@
 """Reads every stored blob at a bounded rate. A read deletes a corrupt blob, which repair then fetches again."""
 
 import asyncio
+import time
 
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest
@@ -10,27 +11,54 @@ from volary.store.chain.index import ChainIndex
 from volary.store.retention.chain_repair import ChainRepair
 
 SCRUB_BYTES_PER_SECOND = 20e6
+MIN_PAUSE_SECONDS = 10.0
+MAX_PAUSE_SECONDS = 600.0
+_POLL_SECONDS = 0.5
 _MIN_SECONDS_PER_BLOB = 0.005
 
 
-async def scrub_retained_blobs(blobs: ReplicatedBlobs) -> None:
-    for kind in BlobKind:
-        for name in await blobs.list_local_names(kind):
-            await _limit_rate(await blobs.read_locally(kind, name))
+class Scrubber:
+    """Each method makes one pass and then pauses for twice its duration, within the limits."""
+
+    def __init__(self, chain: ChainIndex, blobs: ReplicatedBlobs, repair: ChainRepair) -> None:
+        self._chain = chain
+        self._blobs = blobs
+        self._repair = repair
+        self._covered_corruption_count = 0
+
+    @property
+    def is_clean(self) -> bool:
+        """Damage seldom affects one blob only, so a finding makes this False until a whole pass finds none."""
+        return self._blobs.directory.count_corrupt_blobs() == self._covered_corruption_count
+
+    async def scrub_retained_blobs(self) -> None:
+        start_time, corruption_count = time.monotonic(), self._blobs.directory.count_corrupt_blobs()
+        for kind in BlobKind:
+            for name in await self._blobs.list_local_names(kind):
+                await _limit_rate(await self._blobs.read_locally(kind, name))
+        self._covered_corruption_count = corruption_count
+        end_time = time.monotonic() + _get_pause_seconds(start_time)
+        while self.is_clean and time.monotonic() < end_time:
+            await asyncio.sleep(_POLL_SECONDS)
+
+    async def scrub_history(self, head_version: int) -> None:
+        """Covers the packs and the index. A pass over a long chain takes hours, so it is separate from the other."""
+        start_time = time.monotonic()
+        for version in range(head_version, -1, -1):
+            for data in self._chain.get_manifests(version, version):
+                record_hash = decode_object(data, Manifest).record_hash
+                for name in (compute_hash(data), record_hash):
+                    if (blob := await self._blobs.read_locally(BlobKind.CHAIN, name)) is None:
+                        self._repair.missing_versions.add(version)
+                    elif name == record_hash:
+                        self._chain.verify_outcomes(version, blob)
+                    await _limit_rate(blob)
+        self._repair.checked_rosters.clear()
+        await asyncio.sleep(_get_pause_seconds(start_time))
 
 
-async def scrub_history(chain: ChainIndex, blobs: ReplicatedBlobs, repair: ChainRepair, head_version: int) -> None:
-    """Covers the packs. A pass over a long chain takes hours, so it is separate from the other blobs' pass."""
-    for version in range(head_version, -1, -1):
-        for data in chain.get_manifests(version, version):
-            record_hash = decode_object(data, Manifest).record_hash
-            for name in (compute_hash(data), record_hash):
-                if (blob := await blobs.read_locally(BlobKind.CHAIN, name)) is None:
-                    repair.missing_versions.add(version)
-                elif name == record_hash:
-                    chain.verify_outcomes(version, blob)
-                await _limit_rate(blob)
-    repair.checked_rosters.clear()
+def _get_pause_seconds(start_time: float) -> float:
+    return min(max(MIN_PAUSE_SECONDS, 2 * (time.monotonic() - start_time)), MAX_PAUSE_SECONDS)
 
 
 async def _limit_rate(data: bytes | None) -> None:

@@ -12,7 +12,7 @@ from volary.codec.layout import FloatArray, Layout
 from volary.codec.snapshot import describe_snapshot, split_chunks
 from volary.codec.sparse import apply_delta
 from volary.concurrency import map_concurrently
-from volary.files import TEMPORARY_SUFFIX, create_directory, write_file_atomically
+from volary.files import TEMPORARY_SUFFIX, create_directory, read_file_if_readable, write_file_atomically
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import CHUNK_VALUE_COUNT, Manifest, Snapshot
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
@@ -26,6 +26,10 @@ from volary.store.retention.plan import RetentionPlan
 _DELTAS_PER_BATCH = 64
 _CHUNK_CONCURRENCY = 2
 """Low, so that a snapshot does not delay the fsyncs of submits."""
+
+
+def _is_file_intact(path: Path) -> bool:
+    return path.suffix == f".{compute_hash(read_file_if_readable(path) or b'')}"
 
 
 class Snapshots:
@@ -48,7 +52,7 @@ class Snapshots:
         self.by_version = {}
         for path in self._directory.iterdir():
             with contextlib.suppress(IntegrityError):
-                snapshot = decode_object(path.read_bytes(), Snapshot)
+                snapshot = decode_object(read_file_if_readable(path) or b"", Snapshot)
                 if path == self._get_path(snapshot) and path.suffix != TEMPORARY_SUFFIX:
                     self.by_version[snapshot.version] = snapshot
                     continue
@@ -81,9 +85,9 @@ class Snapshots:
         await self._blobs.delete_locally(BlobKind.CHUNK, unused_names)
 
     async def list_intact_versions(self) -> set[int]:
-        """Return the versions whose description and chunks are all on the disk."""
+        """Return the versions whose description is intact and whose chunks are all on the disk."""
         snapshots = list(self.by_version.values())
-        paths = await asyncio.to_thread(lambda: set(self._directory.iterdir()))
+        paths = await asyncio.to_thread(lambda: set(filter(_is_file_intact, self._directory.iterdir())))
         chunks = await self._blobs.list_local_names(BlobKind.CHUNK)
         return {
             snapshot.version
