@@ -19,7 +19,8 @@ models of memory, including caches and the runtime, and 0.3 s per update at 50M 
 
 The chosen form also settles rounding. The base that is subtracted is what the adapter reads back after writing, so
 bf16 rounding cancels exactly and never becomes an update. Its danger is an interruption between the add and the
-subtract, which would turn the whole model into work. A flag marks that window, and the work is then discarded.
+subtract, which would turn the whole model into work. Each tensor records whether its base is subtracted, and signals wait
+meanwhile ([bugs/interrupted-submit.md](bugs/interrupted-submit.md)).
 
 `python -m benchmarks.sdk_overhead`, four runs, medians: submit 0.14 to 0.21 s (worst call 0.29 s), rebase 0.05 to
 0.08 s, background CPU 0.03 s. A loop that calls `synchronize` and `should_submit` without news pays 2 to 4 us. The

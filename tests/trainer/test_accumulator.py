@@ -95,15 +95,15 @@ def test_residual_decays_once_per_update():
         accumulator.load_model(model)
 
 
-@pytest.mark.parametrize(("error_type", "expected_work"), [(ValueError, 1), (KeyboardInterrupt, 0)])
-def test_interruption_never_turns_the_model_into_work(error_type, expected_work):
+@pytest.mark.parametrize("error_type", [ValueError, KeyboardInterrupt])
+def test_interruption_never_turns_the_model_into_work(error_type):
     accumulator, flat = create_accumulator()
     model = np.full(LAYOUT.size, 5, np.float32)
     accumulator.load_model(model)
     flat += 1
     with pytest.raises(error_type), accumulator.collect_work(model, 0.9):
         raise error_type
-    assert (accumulator.extract_residual() == expected_work).all()
+    assert (accumulator.extract_residual() == 1).all()
 
 
 @settings(max_examples=40, derandomize=True, deadline=None, database=None)

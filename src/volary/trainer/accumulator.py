@@ -3,6 +3,8 @@
 One vector holds `residual - base`, where `base` is the parameters as they were last loaded, lookahead included. Adding
 the current parameters gives residual plus new work, so a large model needs no copy of the base. State tensors have no
 error feedback.
+
+An exception may end any method between two tensors. The work of each tensor is kept, and the next call loads a model.
 """
 
 import contextlib
@@ -64,8 +66,11 @@ class WorkAccumulator:
         self._base = layout.split(np.zeros(layout.size, np.float32)) if needs_base else None
         self._untrained_hashes: dict[str, int] | None = {}
         """Of each tensor as it was loaded, smallest tensor first. None once work was detected."""
-        self._has_base = False
-        self._is_intact = True
+        self._is_subtracted = dict.fromkeys(self._tensors, False)
+        """Whether a tensor's part of the vector has its base subtracted. Absent while that changes: if an exception
+        leaves it so, the part is dropped, since it could turn the parameters themselves into work."""
+        self.is_loaded = False
+        """Whether all parameters are one version plus `lookahead` plus work."""
         self.has_work_in_residual = False
         """Whether the residual holds more than what the last update omitted."""
         self.lookahead = NO_LOOKAHEAD
@@ -93,10 +98,10 @@ class WorkAccumulator:
         self, model: FloatArray, deltas: Sequence[bytes] | None, lookahead: ScaledDelta = NO_LOOKAHEAD
     ) -> bool:
         """Add the change of the global model to the parameters, which keep their work. Return whether that was done."""
-        if not (self._has_base and self._is_intact) or (self._base is None and deltas is None):
+        if not self.is_loaded or (self._base is None and deltas is None):
             return False
         self._parameters.check_layout(self._layout)
-        had_work, self._is_intact = self.has_work(), False
+        had_work, self.is_loaded = self.has_work(), False
         with np.errstate(all="ignore"):
             self._state.rebase_values(model_tensors := self._layout.split(model))
             if self._base is not None:
@@ -107,7 +112,7 @@ class WorkAccumulator:
                     self._add_changes(name, changes)
         self.lookahead = lookahead
         self._untrained_hashes = None if had_work else self._hash_parameters()
-        self._is_intact = True
+        self.is_loaded = True
         return True
 
     @contextlib.contextmanager
@@ -117,17 +122,18 @@ class WorkAccumulator:
         On exit `model`, unless it is None, is loaded into the parameters. Raises InputError, and changes nothing,
         if a parameter is not finite.
         """
+        was_loaded = self.is_loaded
         self._add_parameters()
-        if model is not None and self._has_base:
+        self.has_work_in_residual = True
+        if model is not None and was_loaded:
             self._state.compute_differences(self._layout.split(model), self._state_values)
         try:
             yield self._values
         except Exception:
-            self.has_work_in_residual = True
-            self._load_model(None, 1.0)
+            self._load_model(None, 1.0, was_loaded)
             raise
         self.has_work_in_residual = False
-        self._load_model(model, decay)
+        self._load_model(model, decay, was_loaded)
 
     def load_model(self, model: FloatArray, lookahead: ScaledDelta = NO_LOOKAHEAD) -> None:
         """Move the work in the parameters to the residual, and load `model` plus `lookahead` into them."""
@@ -139,8 +145,9 @@ class WorkAccumulator:
 
     def discard_work(self) -> None:
         """Forget the residual and the work in the parameters. The next call loads a model."""
+        self.is_loaded, self._is_subtracted = False, {}
         self._values.fill(0)
-        self._has_base, self._is_intact = False, True
+        self._is_subtracted = dict.fromkeys(self._tensors, False)
         self._untrained_hashes, self.has_work_in_residual = {}, False
 
     def discard_residual(self, model: FloatArray, deltas: Sequence[bytes] | None) -> bool:
@@ -148,7 +155,9 @@ class WorkAccumulator:
 
         `deltas` lead from the last load or rebase to `model`.
         """
-        if not (self._has_base and self._is_intact):
+        if not self.is_loaded:
+            if self.has_work():
+                return False
             self.discard_work()
             return True
         self._parameters.check_layout(self._layout)
@@ -161,12 +170,13 @@ class WorkAccumulator:
             base, changes = self._layout.split(model), self._split_changes(self._list_changes(deltas, NO_LOOKAHEAD))
         else:
             return False
-        self._is_intact = False
+        self.is_loaded = False
         for name, tensor in self._tensors.items():
+            del self._is_subtracted[name]
             np.negative(base[name], out=tensor)
-            for indices, values in changes.get(name, ()):
-                tensor.put(indices, tensor.take(indices) + values)
-        self._is_intact = True
+            _add_entries(tensor, changes.get(name, ()))
+            self._is_subtracted[name] = True
+        self.is_loaded = True
         return True
 
     def restore_payload(self, payload: bytes) -> None:
@@ -180,47 +190,66 @@ class WorkAccumulator:
         return self._values
 
     def _add_parameters(self) -> None:
-        if not self._is_intact:
-            self.discard_work()
+        """Make the vector hold residual plus new work."""
         self._parameters.check_layout(self._layout)
         for tensor in self._state_values.values():
             tensor.fill(0)
-        if self._has_base:
-            for name in self._layout.names:
+        for name in self._layout.names:
+            if self.is_loaded or self._is_subtracted.get(name):
                 _check_finite(name, self._parameters.read_tensor(name))
-            self._is_intact = False
-            for name, tensor in self._tensors.items():
-                tensor += self._parameters.read_tensor(name)
+        self.is_loaded = False
+        for name, tensor in self._tensors.items():
+            if name not in self._is_subtracted:
+                tensor.fill(0)
+                self._is_subtracted[name] = False
+            elif self._is_subtracted[name]:
+                self._add_tensor(name, self._parameters.read_tensor(name))
+            if not _is_finite(tensor):
+                # A rebase saw a value that the caller has since repaired, or release 0.6.0 saved it.
+                tensor[~np.isfinite(tensor)] = 0
 
-    def _load_model(self, model: FloatArray | None, decay: float) -> None:
-        self._is_intact = False
+    def _add_tensor(self, name: str, current: FloatArray) -> None:
+        del self._is_subtracted[name]
+        with np.errstate(all="ignore"):
+            self._tensors[name] += current
+        self._is_subtracted[name] = False
+
+    def _subtract_tensor(self, name: str) -> FloatArray:
+        """Make the current values of the tensor its base, and return them."""
+        loaded = self._parameters.read_tensor(name)
+        del self._is_subtracted[name]
+        self._tensors[name] -= loaded
+        self._is_subtracted[name] = True
+        return loaded
+
+    def _load_model(self, model: FloatArray | None, decay: float, was_loaded: bool = False) -> None:
         model_tensors = {} if model is None else self._layout.split(model)
         for name, tensor in self._tensors.items():
             if model is not None:
                 self._parameters.write_tensor(name, model_tensors[name])
             if decay != 1:
                 tensor *= np.float32(decay)
-            tensor -= (loaded := self._parameters.read_tensor(name))
+            loaded = self._subtract_tensor(name)
             if self._base is not None:
                 self._base[name][...] = loaded
         if model is not None:
             self._state.load_values(model_tensors)
             self.lookahead = NO_LOOKAHEAD
         self._untrained_hashes = self._hash_parameters()
-        self._has_base = self._is_intact = True
+        self.is_loaded = was_loaded or model is not None
 
     def _rebase_tensor(
         self, name: str, base: FloatArray, model_tensor: FloatArray, offsets: Sequence[_SparseChange]
     ) -> None:
         current = self._parameters.read_tensor(name)
         work = current - base
-        self._tensors[name] += current
+        self._add_tensor(name, current)
         np.add(model_tensor, work, out=base)
-        for indices, values in offsets:
-            base.put(indices, base.take(indices) + values)
+        _add_entries(base, offsets)
         self._parameters.write_tensor(name, base)
-        self._tensors[name] -= (loaded := self._parameters.read_tensor(name))
-        np.subtract(loaded, work, out=base)
+        np.subtract(self._subtract_tensor(name), work, out=base)
+        if not _is_finite(base):
+            np.copyto(base, model_tensor, where=~np.isfinite(base))
 
     def _list_changes(self, deltas: Sequence[bytes], lookahead: ScaledDelta) -> list[ScaledDelta]:
         """Return the changes that apply `deltas` and replace the current lookahead. Each delta occurs once."""
@@ -246,14 +275,18 @@ class WorkAccumulator:
     def _add_changes(self, name: str, changes: Sequence[_SparseChange]) -> None:
         if not changes:
             return
-        tensor = self._tensors[name]
-        current = np.require(self._parameters.read_tensor(name), np.float32, ["C_CONTIGUOUS", "WRITEABLE"])
-        for indices, values in changes:
-            transfer_entries(indices, values, tensor, current)
-        self._parameters.write_tensor(name, current)
-        if not np.may_share_memory(current, rounded := self._parameters.read_tensor(name)):
-            for indices, _ in changes:
-                transfer_entries(indices, rounded.take(indices) - current.take(indices), tensor, current)
+        current = self._parameters.read_tensor(name)
+        if current.flags.c_contiguous and current.flags.writeable and self._is_float32_view(name):
+            del self._is_subtracted[name]
+            for indices, values in changes:
+                transfer_entries(indices, values, self._tensors[name], current)
+            self._is_subtracted[name] = True
+            self._parameters.write_tensor(name, current)
+        else:
+            self._add_tensor(name, current)
+            _add_entries(changed := current.copy(), changes)
+            self._parameters.write_tensor(name, changed)
+            self._subtract_tensor(name)
 
     def _is_float32_view(self, name: str) -> bool:
         tensor = self._parameters.read_tensor(name)
@@ -267,10 +300,18 @@ class WorkAccumulator:
         return int(google_crc32c.value(self._parameters.read_tensor(name).ravel().view(np.uint8)))
 
 
-def _check_finite(name: str, tensor: FloatArray) -> None:
+def _add_entries(tensor: FloatArray, changes: Sequence[_SparseChange]) -> None:
+    for indices, values in changes:
+        tensor.put(indices, tensor.take(indices) + values)
+
+
+def _is_finite(tensor: FloatArray) -> bool:
     with np.errstate(all="ignore"):
-        is_finite = np.isfinite(np.vdot(tensor, tensor)) or np.isfinite(tensor).all()
-    if not is_finite:
+        return bool(np.isfinite(np.vdot(tensor, tensor)) or np.isfinite(tensor).all())
+
+
+def _check_finite(name: str, tensor: FloatArray) -> None:
+    if not _is_finite(tensor):
         raise InputError(
             f"tensor {name!r} has {np.count_nonzero(~np.isfinite(tensor))} NaN or infinite values, so local training "
             "has diverged; nothing was submitted, and synchronize(discard_work=True) restores the global model"

@@ -13,8 +13,13 @@ from volary.protocol.errors import InputError, VolaryError
 from volary.protocol.messages import Outcome
 from volary.trainer.accumulator import RESIDUAL_DECAY, Encoder, UpdateDraft, WorkAccumulator, encode_draft
 from volary.trainer.parameters import ParameterAdapter
+from volary.trainer.signals import defer_signals
 
 logger = logging.getLogger(__name__)
+
+
+class WaitCancelledError(VolaryError):
+    """`Trainer.stop_event` was set while a call waited for the store."""
 
 
 class UnmergedPayload(NamedTuple):
@@ -84,8 +89,9 @@ class BaseTrainer(ABC):
         """
         status = self._get_status()
         if discard_work:
-            self._discard_work()
-            self._version, self._has_deferred_work = None, False
+            with defer_signals():
+                self._discard_work()
+                self._version, self._has_deferred_work = None, False
             return self._load_version(status.head_version)
         min_version = self._select_first_version(status.head_version) if self._version is None else 0
         return self._load_version(min_version, has_lookahead=True)
@@ -125,27 +131,20 @@ class BaseTrainer(ABC):
         self._has_deferred_work = is_pending
         if is_pending:
             return None
-        with self._model.lock:
+        self._parameters.restore_preserved_values()
+        with defer_signals(), self._model.lock:
             self._discard_expired_residual(status)
-        work_version = self._work_version
-        if status.rollback_version > self._rollback_version or self._discard_stale_work(status):
-            self._load_version(work_version + 1, is_exact=True)
-            return None
-        self._restore_unmerged_work(status)
-        work_base_version, rebased_version = self._work_version, self._version
-        payload, base_version = self._encode_work(status)
-        try:
-            update_id = self._queue_update(base_version, rebased_version, payload)
-        except VolaryError:
-            self._unmerged_payloads.append(UnmergedPayload(work_base_version, payload))
-            raise
-        self._load_version(0)
+            work_version, update_id = self._work_version, None
+            if status.rollback_version <= self._rollback_version and not self._discard_stale_work(status):
+                self._restore_unmerged_work(status)
+                update_id = self._submit_work(status, self._version)
+        self._load_version(work_version + 1 if update_id is None else 0, is_exact=update_id is None)
         return update_id
 
     def flush(self, timeout: float | None = None) -> Outcome | None:
         """Wait for the outcome of every `submit`, load exactly the resulting version, and return the last outcome.
 
-        Returns None if the last update was refused, if there was none, or if an outcome takes over `timeout` seconds.
+        Returns None if the last update was refused, if there was none, or if all this takes over `timeout` seconds.
         """
         while self._wait_until(lambda: not self.has_pending_update, timeout):
             if not self._has_deferred_work:
@@ -176,7 +175,7 @@ class BaseTrainer(ABC):
 
     @abstractmethod
     def _queue_update(self, base_version: int, rebased_version: int, payload: bytes) -> str:
-        """Return the update's ID, or raise VolaryError if nothing was queued."""
+        """Return the update's ID. After an exception, `has_pending_update` tells whether it was queued."""
 
     def _select_first_version(self, head_version: int) -> int:
         """Return the lowest version that the first `synchronize` accepts."""
@@ -219,6 +218,7 @@ class BaseTrainer(ABC):
         After a rollback, the work and the residual are discarded, since they would bring the undone versions back.
         """
         model, min_version = self._model, max(min_version, self._version or 0)
+        self._parameters.restore_preserved_values()
 
         def is_model_usable() -> bool:
             status, position = self._get_status(), model.position
@@ -236,10 +236,10 @@ class BaseTrainer(ABC):
             self._wait_until(is_model_usable)
             rollback_version = self._get_status().rollback_version
             is_exact |= rollback_version > self._rollback_version
-            is_loaded = not is_exact and get_lookahead() is self._accumulator.lookahead
+            is_loaded = not is_exact and self._accumulator.is_loaded and get_lookahead() is self._accumulator.lookahead
             if is_loaded and (position := model.position) is not None and position.version == self._version:
                 return position.version
-            with model.lock:
+            with defer_signals(), model.lock:
                 if model.position is not None and model.position.version >= max(min_version, rollback_version):
                     if rollback_version > self._rollback_version:
                         self._discard_undone_work(rollback_version)
@@ -292,18 +292,25 @@ class BaseTrainer(ABC):
         if not (self._accumulator.has_detected_work or self._accumulator.has_work_in_residual):
             self._base_version = version
 
-    def _encode_work(self, status: StoreStatus) -> tuple[bytes, int]:
+    def _submit_work(self, status: StoreStatus, rebased_version: int) -> str:
+        """Call it with the model's lock. After an exception the work is either in the outbox or in the residual."""
         model, limits = self._model, (self._work_version, status.head_version, status.max_staleness)
         self._extend_residual(self._base_version)
         self._payload_version = self._residual_version
-        with model.lock:
-            version = model.position.version if model.position else -1
-            is_loadable = version >= (self._version or 0)
-            with self._accumulator.collect_work(model.values if is_loadable else None, RESIDUAL_DECAY) as values:
-                encoded = (self._encoder or encode_draft)(UpdateDraft(model.layout, values, model.values, *limits))
-            if is_loadable:
-                self._record_version(version)
-        return encoded
+        version = model.position.version if model.position else -1
+        is_loadable = version >= rebased_version
+        with self._accumulator.collect_work(model.values if is_loadable else None, RESIDUAL_DECAY) as values:
+            draft = UpdateDraft(model.layout, values, model.values, *limits)
+            payload, base_version = (self._encoder or encode_draft)(draft)
+            try:
+                update_id = self._queue_update(base_version, rebased_version, payload)
+            except BaseException:
+                if not self.has_pending_update and self._encoder is None:
+                    self._accumulator.restore_payload(payload)
+                raise
+        if is_loadable:
+            self._record_version(version)
+        return update_id
 
     def _extend_residual(self, version: int) -> None:
         """Note that the residual receives work that began on `version`."""

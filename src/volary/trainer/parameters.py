@@ -11,10 +11,13 @@ from numpy.typing import NDArray
 from volary.codec.layout import FloatArray, Layout
 from volary.evaluation.versions import ModelVersion
 from volary.protocol.errors import InputError
+from volary.trainer.signals import defer_signals
 
 
 class ParameterAdapter(ABC):
     """A framework's model. Writing may round, so the value that was written is always read back."""
+
+    _preserved_values: dict[str, Any] | None = None
 
     @property
     @abstractmethod
@@ -38,12 +41,20 @@ class ParameterAdapter(ABC):
     @contextlib.contextmanager
     def preserve_values(self) -> Iterator[None]:
         """Undo the block's writes, bit for bit."""
-        saved = {name: self._copy_tensor(name) for name in self.tensor_shapes}
+        self.restore_preserved_values()
         try:
+            self._preserved_values = {name: self._copy_tensor(name) for name in self.tensor_shapes}
             yield
         finally:
-            for name, values in saved.items():
-                self._restore_tensor(name, values)
+            self.restore_preserved_values()
+
+    def restore_preserved_values(self) -> None:
+        """End `preserve_values`. If an exception interrupts this, the next call repeats it."""
+        if self._preserved_values is not None:
+            with defer_signals():
+                for name, values in self._preserved_values.items():
+                    self._restore_tensor(name, values)
+                self._preserved_values = None
 
     def check_layout(self, layout: Layout) -> None:
         """Raise InputError, naming the first tensor that differs from `layout`."""

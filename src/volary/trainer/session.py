@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import math
+import queue
 import threading
 import time
 from collections.abc import Callable
@@ -19,6 +21,7 @@ from volary.trainer.follower import ModelFollower, follow_head, follow_roster
 from volary.trainer.parameters import ParameterAdapter
 from volary.trainer.sender import UpdateSender
 from volary.trainer.shared import SharedState
+from volary.trainer.signals import defer_signals
 from volary.trainer.starvation import follow_starvation
 from volary.trainer.state import StateDirectory
 
@@ -43,6 +46,8 @@ class Session:
         self._has_custom_encoder = has_custom_encoder
         self._member_id = directory.record.member_id
         self._is_connected = False
+        self._failure_time = -math.inf
+        """When a wait last raised UnavailableError. A repeated call waits for `timeout_seconds` again."""
         self._follower: ModelFollower | None = None
         self._stop_requested = asyncio.Event()
         self.shared = SharedState(_create_client(config, directory), directory, observer)
@@ -51,8 +56,9 @@ class Session:
         """Return once the store has answered and `parameters` has the consortium's layout."""
         self._loop = create_event_loop()
         self._thread = threading.Thread(target=self._run_thread, args=(parameters,), name="volary", daemon=True)
-        self._thread.start()
         try:
+            with defer_signals():
+                self._thread.start()
             self.wait_until(lambda: self._is_connected)
         except BaseException:
             self.stop()
@@ -60,7 +66,8 @@ class Session:
 
     def stop(self) -> None:
         self._call_in_loop(self._stop_requested.set)
-        self._thread.join()
+        if self._thread.is_alive():
+            self._thread.join()
 
     def notify_change(self) -> None:
         self._call_in_loop(self.shared.notify_change)
@@ -69,24 +76,22 @@ class Session:
         if self.shared.error is not None:
             raise self.shared.error
 
-    def wait_until(
-        self, predicate: Callable[[], object], timeout: float | None = None, needs_store: bool = True
-    ) -> bool:
+    def wait_until(self, predicate: Callable[[], object], timeout: float = math.inf, needs_store: bool = True) -> bool:
         """Return whether `predicate` held within `timeout`. With `needs_store`, a long outage is UnavailableError."""
-        start_time = time.monotonic()
-        with self.shared.condition:
-            while True:
-                self.raise_background_error()
-                if predicate():
-                    return True
-                now = time.monotonic()
-                for outage_start_time, error in self.shared.outages.values() if needs_store else ():
-                    if now - outage_start_time >= self._config.timeout_seconds:
-                        raise UnavailableError(f"gave up after {now - outage_start_time:.0f} s: {error}") from error
-                remaining = None if timeout is None else start_time + timeout - now
-                if remaining is not None and remaining <= 0:
-                    return False
-                self.shared.condition.wait(remaining)
+        end_time = time.monotonic() + timeout
+        while True:
+            self.raise_background_error()
+            if predicate():
+                return True
+            now = time.monotonic()
+            for outage_start_time, error in self.shared.outages.values() if needs_store else ():
+                if now - max(outage_start_time, self._failure_time) >= self._config.timeout_seconds:
+                    self._failure_time = now
+                    raise UnavailableError(f"gave up after {now - outage_start_time:.0f} s: {error}") from error
+            if now >= end_time:
+                return False
+            with contextlib.suppress(queue.Empty):
+                self.shared.notifications.get(timeout=min(end_time - now, _CALL_TIMEOUT_SECONDS))
 
     def _call_in_loop(self, callback: Callable[[], None]) -> None:
         with contextlib.suppress(RuntimeError):
@@ -98,8 +103,7 @@ class Session:
                 runner.run(self._run_until_stopped(parameters))
         except BaseException as error:
             self.shared.error = self._explain_error(error)
-        with self.shared.condition:
-            self.shared.condition.notify_all()
+        self.shared.notifications.put(None)
         if self._follower is not None:
             self._follower.save_checkpoint()
 

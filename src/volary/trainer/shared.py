@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-import threading
+import queue
 import time
 from collections import deque
 from collections.abc import Awaitable, Callable
@@ -45,7 +45,8 @@ class SharedState:
         self.outages: dict[str, tuple[float, UnavailableError]] = {}
         """By activity: when it began to fail, and its last error."""
         self.error: BaseException | None = None
-        self.condition = threading.Condition()
+        self.notifications: queue.SimpleQueue[None] = queue.SimpleQueue()
+        """Wakes the user's thread. Unlike a Condition, it has no lock that a KeyboardInterrupt could leave held."""
         self._observer = observer
         self._changed = asyncio.Event()
         self._record_lock = asyncio.Lock()
@@ -53,8 +54,8 @@ class SharedState:
     def notify_change(self) -> None:
         self._changed.set()
         self._changed = asyncio.Event()
-        with self.condition:
-            self.condition.notify_all()
+        if self.notifications.empty():
+            self.notifications.put(None)
 
     async def wait_until(self, predicate: Callable[[], object]) -> None:
         while not predicate():

@@ -172,7 +172,16 @@ class StateDirectory:
         except IntegrityError as error:
             logger.warning("ignoring the damaged file %s: %s", path, error)
             return None
+        except OSError as error:
+            raise InputError(f"state_directory {self.path}: cannot read the outbox: {error}") from error
         return Update(compute_update_id(header), header, bytes(payload))
+
+    def may_hold_update(self, update: Update) -> bool:
+        """Return whether a `save_outbox` that failed may have replaced the file all the same."""
+        try:
+            return self.load_outbox() == update
+        except InputError:
+            return True
 
     def save_outbox(self, update: Update) -> None:
         write_file_atomically(self.path / "outbox", encode_envelope(update.header, update.payload))
@@ -190,14 +199,18 @@ class StateDirectory:
     def take_residual(self, size: int) -> VectorFile:
         """Load the residual and delete its file, so that a later crash cannot count it twice."""
         file = VectorFile(self.path / "residual", size)
-        if file.load_values() is not None:
+        try:
+            if file.load_values() is None:
+                return file
             file.path.unlink()
             sync_directory(self.path)
-            if self.resume_version is None:
-                # The directory is an old copy, so a later process may have sent this work.
-                return VectorFile(file.path, size)
-            if file.base_version is None and file.residual_version is None:
-                file.base_version = self.resume_version
+        except OSError as error:
+            raise InputError(f"state_directory {self.path}: cannot load the residual: {error}") from error
+        if self.resume_version is None:
+            # The directory is an old copy, so a later process may have sent this work.
+            return VectorFile(file.path, size)
+        if file.base_version is None and file.residual_version is None:
+            file.base_version = self.resume_version
         return file
 
     def _acquire_lock(self) -> None:

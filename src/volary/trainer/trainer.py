@@ -2,7 +2,10 @@
 
 import contextlib
 import logging
+import math
 import os
+import threading
+import time
 from collections import deque
 from collections.abc import Callable, Mapping
 from pathlib import Path
@@ -16,20 +19,27 @@ from volary.identity.node_config import load_node_config
 from volary.identity.signatures import Signer
 from volary.protocol.chain import Genesis
 from volary.protocol.errors import InputError, VolaryError
+from volary.protocol.messages import Outcome
 from volary.protocol.roster import Role
 from volary.trainer.accumulator import Encoder
-from volary.trainer.base import BaseTrainer, ModelCopy, StoreStatus, UnmergedPayload
+from volary.trainer.base import BaseTrainer, ModelCopy, StoreStatus, UnmergedPayload, WaitCancelledError
 from volary.trainer.config import TrainerConfig
 from volary.trainer.evaluation import HoldoutReporter
 from volary.trainer.events import Observer
 from volary.trainer.parameters import ArrayParameters, ParameterAdapter
 from volary.trainer.session import Session
+from volary.trainer.signals import defer_signals
 from volary.trainer.state import StateDirectory, create_update
 
 logger = logging.getLogger(__name__)
 
 RESUME_TIMEOUT_SECONDS = 5.0
 _CLOSE_TIMEOUT_SECONDS = 5.0
+_STOP_CHECK_SECONDS = 1.0
+
+
+class _DeadlineError(Exception):
+    """A wait inside `flush` has reached its timeout."""
 
 
 class Trainer(BaseTrainer):
@@ -62,6 +72,9 @@ class Trainer(BaseTrainer):
         self._observer = observer
         self._reporter = HoldoutReporter(config, adapter)
         self._open_session: Session | None = None
+        self._deadline = math.inf
+        self.stop_event = threading.Event()
+        """Once it is set, a call that has to wait for the store raises WaitCancelledError within a second."""
 
     def __enter__(self) -> Self:
         with contextlib.ExitStack() as stack:
@@ -71,26 +84,31 @@ class Trainer(BaseTrainer):
             session = Session(self.config, directory, self._observer, self._encoder is not None, self._reporter)
             session.start(self._parameters)
             stack.callback(session.stop)
-            self._residual_file = file = directory.take_residual(session.model.layout.size)
-            versions = file.rollback_version, file.base_version, file.residual_version
-            self._start_work(session.model.layout, file.values, *versions)
-            self._open_session, self._resources = session, stack.pop_all()
+            with defer_signals():
+                self._residual_file = file = directory.take_residual(session.model.layout.size)
+                versions = file.rollback_version, file.base_version, file.residual_version
+                self._start_work(session.model.layout, file.values, *versions)
+                self._open_session = session
+                stack.callback(self._close_session)
+            self._resources = stack.pop_all()
         return self
 
     def __exit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
         """Wait briefly for the acknowledgement, and save the unsent work for the next start."""
-        session, shared = self._session, self._session.shared
-        with self._resources:
-            try:
-                if exception_type is None and shared.error is None:
-                    with contextlib.suppress(VolaryError):
-                        session.wait_until(
-                            lambda: shared.outbox is None or shared.is_outbox_acknowledged, _CLOSE_TIMEOUT_SECONDS
-                        )
-                session.stop()
-                self._save_residual()
-            finally:
-                self._open_session = None
+        with defer_signals(), self._resources:
+            shared = self._session.shared
+            if exception_type is None and shared.error is None:
+                with contextlib.suppress(VolaryError):
+                    self._session.wait_until(
+                        lambda: shared.outbox is None or shared.is_outbox_acknowledged, _CLOSE_TIMEOUT_SECONDS
+                    )
+
+    def _close_session(self) -> None:
+        try:
+            self._session.stop()
+            self._save_residual()
+        finally:
+            self._open_session = None
 
     @property
     def genesis(self) -> Genesis:
@@ -147,6 +165,15 @@ class Trainer(BaseTrainer):
         self._score_due_version()
         return super().wait_for_signal(timeout)
 
+    def flush(self, timeout: float | None = None) -> Outcome | None:
+        try:
+            self._deadline = math.inf if timeout is None else time.monotonic() + timeout
+            return super().flush()
+        except _DeadlineError:
+            return None
+        finally:
+            self._deadline = math.inf
+
     def _score_due_version(self) -> None:
         if self._reporter.score_due_version(self._model.layout):
             self._session.notify_change()
@@ -189,7 +216,15 @@ class Trainer(BaseTrainer):
         if needs_store and not session.shared.is_model_requested:
             session.shared.is_model_requested = True
             session.notify_change()
-        return session.wait_until(predicate, timeout, needs_store=needs_store)
+        end_time = min(self._deadline, math.inf if timeout is None else time.monotonic() + timeout)
+        while not session.wait_until(predicate, min(end_time - time.monotonic(), _STOP_CHECK_SECONDS), needs_store):
+            if (now := time.monotonic()) >= self._deadline:
+                raise _DeadlineError
+            if now >= end_time:
+                return False
+            if needs_store and self.stop_event.is_set():
+                raise WaitCancelledError("stop_event was set while the call waited for the store")
+        return True
 
     def _select_first_version(self, head_version: int) -> int:
         """A restarted trainer that is far behind resumes at the version that it had, since commits may depend on it."""
@@ -209,14 +244,20 @@ class Trainer(BaseTrainer):
         update = create_update(self.member_id, shared.last_sequence + 1, base_version, rebased_version, payload)
         try:
             shared.directory.save_outbox(update)
-        except OSError as error:
+            shared.outbox = update
+        except BaseException as error:
+            if shared.directory.may_hold_update(update):
+                shared.outbox = update  # The next start would send it, so its work must not return to the residual.
+            if not isinstance(error, OSError):
+                raise
             raise VolaryError(f"state_directory {shared.directory.path}: cannot save the update: {error}") from error
-        shared.outbox = update
-        self._session.notify_change()
+        finally:
+            self._session.notify_change()
         return update.update_id
 
     def _save_residual(self) -> None:
         try:
+            self._parameters.restore_preserved_values()
             accumulator, file = self._accumulator, self._residual_file
             self._discard_expired_residual(status := self._get_last_status())
             self._restore_unmerged_work(status)

@@ -13,7 +13,7 @@ from volary.configuration import Section
 from volary.fraud.training.optimizer import DEFAULT_STEP_COUNT
 from volary.protocol.encoding import PositiveCount
 from volary.protocol.errors import UnavailableError
-from volary.trainer.base import BaseTrainer
+from volary.trainer.base import BaseTrainer, WaitCancelledError
 
 logger = logging.getLogger(__name__)
 
@@ -79,6 +79,8 @@ def run_training(
             # Only a completed submit leaves exactly a version in the parameters, without local work.
             if _submit_work(trainer, stop) and monitor is not None and trainer.version is not None:
                 monitor.check_version(trainer.version)
+        except WaitCancelledError:
+            return
         except UnavailableError as error:
             logger.warning("the store is unavailable; retrying", extra={"error": str(error)})
             time.sleep(_STOP_CHECK_SECONDS)

@@ -1,6 +1,7 @@
 """A trainer of the reference model on local files."""
 
 import asyncio
+import contextlib
 import functools
 import logging
 import threading
@@ -20,6 +21,7 @@ from volary.fraud.training.optimizer import LocalOptimizer, OptimizerConfig
 from volary.protocol.encoding import Count
 from volary.protocol.errors import InputError
 from volary.trainer import events
+from volary.trainer.base import WaitCancelledError
 from volary.trainer.config import TrainerConfig
 from volary.trainer.trainer import Trainer
 
@@ -55,7 +57,7 @@ def stop_at_version(final_version: int | None, stop: threading.Event, event: eve
 
 
 def run_node(config: TrainConfig, stop: threading.Event, on_ready: Callable[[], None] = lambda: None) -> None:
-    """Train until `stop` is set. `on_ready` runs once the data and model are loaded, which `stop` cannot interrupt."""
+    """Train until `stop` is set. It cannot interrupt the reading of the data, after which `on_ready` runs."""
     logger.info("connecting to the store", extra={"replica_urls": config.replica_urls})
     model = FraudModel(asyncio.run(fetch_specification(config)))
     logger.info("reading the data", extra={"path": str(config.data.path)})
@@ -65,7 +67,7 @@ def run_node(config: TrainConfig, stop: threading.Event, on_ready: Callable[[], 
     controller = UpdateController(optimizer)
     observer = functools.partial(stop_at_version, config.final_version, stop)
     trainer = Trainer(config, model.tensors, observer)
-    optimizer.defence = trainer.defence
+    optimizer.defence, trainer.stop_event = trainer.defence, stop
     on_refresh = functools.partial(set_holdout, trainer, model)
     on_refresh(sample)
     with (
@@ -74,7 +76,8 @@ def run_node(config: TrainConfig, stop: threading.Event, on_ready: Callable[[], 
     ):
         fields = describe_sample(sample)
         del sample  # The first sample is freed when the optimizer replaces it.
-        logger.info("training starts", extra={"version": trainer.synchronize(), **fields})
         on_ready()
-        run_training(trainer, resampling_optimizer, config.schedule, stop=stop, controller=controller)
+        with contextlib.suppress(WaitCancelledError):
+            logger.info("training starts", extra={"version": trainer.synchronize(), **fields})
+            run_training(trainer, resampling_optimizer, config.schedule, stop=stop, controller=controller)
         logger.info("training stops", extra={"version": trainer.version, "step_count": optimizer.step_count})
