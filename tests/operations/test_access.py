@@ -41,6 +41,7 @@ ALLOWED_ROLES = {
     ("DELETE", "/v1/evaluation"): {Role.ADMIN},
     ("GET", "/v1/peer/evaluation-reports"): {Role.REPLICA},
     ("POST", "/v1/recover"): {Role.ADMIN},
+    ("PUT", "/v1/recover/roster"): {Role.ADMIN},
     ("POST", "/v1/seal"): {Role.AGGREGATOR},
     ("POST", "/v1/proposals"): {Role.AGGREGATOR},
     ("GET", "/v1/status"): ALL_ROLES,

@@ -37,6 +37,7 @@ from volary.identity.roster import (
 )
 from volary.identity.signatures import Signer
 from volary.operations.administration import Enrollment, Grant, change_roster, extend_certificate_file
+from volary.operations.change_log import open_change_log
 from volary.operations.creation import ReplicaRequest, create_consortium
 from volary.operations.model_files import InitialModel, load_initial_model
 from volary.operations.node_files import get_request_path, load_client_config, write_signing_request
@@ -286,7 +287,9 @@ def _apply_edit(config: Path, timeout: float, edit: Callable[[Roster], Roster]) 
     admin_config = load_admin_config(config)
 
     async def apply_edit(client: StoreClient) -> tuple[Roster, str]:
-        return await change_roster(client, Signer(admin_config.credentials), edit), client.verifier.chain_id or ""
+        change_log = await open_change_log(client, admin_config.credentials)
+        roster = await change_roster(client, Signer(admin_config.credentials), edit, change_log)
+        return roster, client.verifier.chain_id or ""
 
     roster, chain_id = run_with_client(admin_config, timeout, apply_edit)
     _print_summary(roster)

@@ -7,13 +7,16 @@ from typing import Annotated
 
 import typer
 
+from volary.cli.common import run_with_client
 from volary.cli.service import run_until_signal
-from volary.client.store_client import StoreClient
 from volary.configuration import ClientConfig
 from volary.identity.node_config import load_node_config
+from volary.operations.recovery import Recovery
 from volary.protocol.roster import Role
 from volary.store.config import StoreConfig
 from volary.store.server import initialize_store, serve_store
+
+_RECOVERY_TIMEOUT = 30.0
 
 ConfigArgument = Annotated[Path, typer.Argument(metavar="CONFIG", help="The node's TOML file.")]
 
@@ -48,12 +51,8 @@ def run_replica(config_path: ConfigArgument) -> None:
 
 
 def recover_store(config_path: ConfigArgument) -> None:
-    """Accept the loss that halted the store, and resume in a new epoch. Needs an admin's configuration."""
+    """Resume a halted store in a new epoch, restore this admin's lost changes, and report the other losses."""
     config = load_node_config(config_path, ClientConfig, Role.ADMIN)
-
-    async def request_recovery() -> None:
-        async with StoreClient(config) as client:
-            await client.recover_store()
-
-    asyncio.run(request_recovery())
-    typer.echo("The store accepts writes.")
+    run_with_client(
+        config, _RECOVERY_TIMEOUT, lambda client: Recovery(client, config.credentials, typer.echo).recover_store()
+    )

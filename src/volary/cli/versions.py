@@ -1,5 +1,6 @@
 """`volary export`, `pin`, `unpin`, `rollback` and `reset-evaluation`."""
 
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Annotated
 
@@ -18,9 +19,11 @@ from volary.cli.evaluation import find_best_version
 from volary.client.download import download_version
 from volary.client.progress import show_progress
 from volary.client.store_client import StoreClient
+from volary.operations.change_log import ChangeLog, open_change_log
 from volary.operations.model_files import write_version
 from volary.operations.node_files import load_client_config
 from volary.operations.rollback import roll_back
+from volary.protocol.encoding import encode_object
 from volary.protocol.errors import InputError
 
 BestOption = Annotated[bool, typer.Option("--best", help="The best version on the banks' holdouts.")]
@@ -66,7 +69,7 @@ def pin_version(
     config: AdminConfigArgument, version: VersionArgument, timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS
 ) -> None:
     """Keep a version exportable regardless of retention."""
-    run_with_client(load_admin_config(config), timeout, lambda client: client.pin_version(version))
+    _run_with_change_log(config, timeout, lambda client, change_log: _save_pin(client, change_log, version))
     typer.echo(f"Pinned version {version}.")
 
 
@@ -74,7 +77,12 @@ def unpin_version(
     config: AdminConfigArgument, version: VersionArgument, timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS
 ) -> None:
     """Let retention delete a pinned version."""
-    run_with_client(load_admin_config(config), timeout, lambda client: client.unpin_version(version))
+
+    async def delete_pin(client: StoreClient, change_log: ChangeLog) -> None:
+        await client.unpin_version(version)
+        change_log.delete_entry("pin", version)
+
+    _run_with_change_log(config, timeout, delete_pin)
     typer.echo(f"Unpinned version {version}.")
 
 
@@ -88,22 +96,40 @@ def restore_version(
     if best == (version is not None):
         raise InputError("give either VERSION or --best")
 
-    async def restore(client: StoreClient) -> None:
+    async def restore(client: StoreClient, change_log: ChangeLog) -> None:
         restored_version = find_best_version(await client.get_status()) if version is None else version
         new_version = await roll_back(client, restored_version)
+        change_log.save_entry("rollback", new_version, encode_object(restored_version))
         typer.echo(f"Version {new_version} has the parameters of version {restored_version}.")
 
-    run_with_client(load_admin_config(config), timeout, restore)
+    _run_with_change_log(config, timeout, restore)
 
 
 def reset_evaluation(config: AdminConfigArgument, timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS) -> None:
     """Accept the current model: end the holdout alarms, and choose the best version among later versions only."""
 
-    async def pin_and_reset(client: StoreClient) -> None:
+    async def pin_and_reset(client: StoreClient, change_log: ChangeLog) -> None:
         if (best := (await client.get_status()).evaluation.best) is not None:
-            await client.pin_version(best.version)
+            await _save_pin(client, change_log, best.version)
             typer.echo(f"Pinned version {best.version}, the best so far.")
         await client.reset_evaluation()
 
-    run_with_client(load_admin_config(config), timeout, pin_and_reset)
+    _run_with_change_log(config, timeout, pin_and_reset)
     typer.echo("Evaluation starts again at the next version.")
+
+
+async def _save_pin(client: StoreClient, change_log: ChangeLog, version: int) -> None:
+    await client.pin_version(version)
+    if version > 0:  # The store always retains version 0, and does not list it as a pin.
+        change_log.save_entry("pin", version)
+
+
+def _run_with_change_log(
+    config_path: Path, timeout: float, operation: Callable[[StoreClient, ChangeLog], Awaitable[None]]
+) -> None:
+    config = load_admin_config(config_path)
+
+    async def run_operation(client: StoreClient) -> None:
+        await operation(client, await open_change_log(client, config.credentials))
+
+    run_with_client(config, timeout, run_operation)

@@ -22,7 +22,9 @@ class ReplicaList(msgspec.Struct, frozen=True):
         replicas = roster.select_members(Role.REPLICA).values()
         urls = frozenset(member.url for member in replicas if member.url)
         fingerprints = frozenset(fingerprint for member in replicas for fingerprint in member.fingerprints)
-        revoked_fingerprints = (self.revoked_fingerprints | self.fingerprints) - fingerprints
+        # After a recovery, `roster` may precede the lost one that listed `self.fingerprints`, and revokes none of them.
+        previous_fingerprints = self.fingerprints if self.roster_number >= 0 else frozenset()
+        revoked_fingerprints = (self.revoked_fingerprints | previous_fingerprints) - fingerprints
         return ReplicaList(
             roster.number, urls, fingerprints, (self.removed_urls | self.urls) - urls, revoked_fingerprints
         )

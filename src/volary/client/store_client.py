@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import math
+import secrets
 import zlib
 from collections.abc import Awaitable, Callable
 from typing import NoReturn, Self, TypeVar
@@ -30,12 +31,15 @@ from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalEr
 from volary.protocol.evaluation import EvaluationReceipt
 from volary.protocol.messages import (
     MAX_MANIFESTS_PER_REQUEST,
+    RESTORED_ROSTER_PATH,
     Acknowledgement,
     Head,
     HeadQuery,
     HeadResponse,
+    Loss,
     Outcome,
     Proposal,
+    RecoveryRequest,
     RollbackRequest,
     SealedBuffer,
     Status,
@@ -231,7 +235,7 @@ class StoreClient:
         signed = decode_object(await (fetch_blob or self.get_blob)(BlobKind.CHAIN, roster_hash), Signed)
         roster = self.verifier.verify(signed, Roster, Role.ADMIN)[0]
         self._roster_hash = roster_hash
-        if self.roster is not None and roster.number < self.roster.number:
+        if self.roster is not None and roster.number < min(self.roster.number, self.replica_list.roster_number):
             return
         self.roster = roster
         self.replace_replica_list(self.replica_list.apply_roster(roster))
@@ -294,8 +298,15 @@ class StoreClient:
         body = msgspec.json.encode(request)
         return await self._call_json(Request("POST", "/v1/rollbacks", body, 4 * _SLOW_CALL_SECONDS), int)
 
-    async def recover_store(self) -> None:
-        await self._call(Request("POST", "/v1/recover", wait_seconds=_SLOW_CALL_SECONDS))
+    async def recover_store(self) -> Loss | None:
+        """Raise RefusalError `bad_request` if the store is not halted. A replica of release 0.6.0 returns None."""
+        body = msgspec.json.encode(RecoveryRequest(secrets.token_hex(16)))
+        response = await self._call(Request("POST", "/v1/recover", body, _SLOW_CALL_SECONDS))
+        return _decode_json(response, Loss) if response else None
+
+    async def restore_roster(self, signed: Signed) -> None:
+        """Like `put_roster`, for a lost roster: the store may be halted, and may lack this admin's certificate."""
+        await self._call(Request("PUT", RESTORED_ROSTER_PATH, msgspec.json.encode(signed), _SLOW_CALL_SECONDS))
 
     async def get_status(self) -> Status:
         """Return the status of a replica that has a quorum and has caught up, if any such replica answers."""
@@ -350,7 +361,8 @@ class StoreClient:
 
     async def _send_witness(self, url: str, stall_timeout: float) -> None:
         if self.witness.head or self.witness.acknowledgement:
-            request = Request("POST", "/v1/witness", msgspec.json.encode(self.witness))
+            witness = msgspec.structs.replace(self.witness, roster_number=self.replica_list.roster_number)
+            request = Request("POST", "/v1/witness", msgspec.json.encode(witness))
             await self._transport.send_request(url, request, stall_timeout)
 
     async def _report_fork(self, url: str, stall_timeout: float) -> None:
@@ -387,6 +399,7 @@ class StoreClient:
             if head.epoch > seen.epoch:
                 # The recovery may have lost the newest rosters.
                 self.replica_list = msgspec.structs.replace(self.replica_list, roster_number=-1)
+                self._roster_hash = None
         if not is_unchanged:
             self._head, self.witness = head, Witness(response.head, self.witness.acknowledgement)
         return VerifiedHead(head, manifest, response)

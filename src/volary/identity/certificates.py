@@ -96,6 +96,16 @@ def read_fingerprint(der: bytes) -> str:
         return compute_hash(der)
 
 
+def is_renewal_of(der: bytes, reference_der: bytes) -> bool:
+    """Return whether `der` has the subject of `reference_der`, and its key or a later issue time.
+
+    The issuer of both must have been checked.
+    """
+    certificate, reference = (_find_original(x509.load_der_x509_certificate(data)) for data in (der, reference_der))
+    is_later = certificate.not_valid_before_utc > reference.not_valid_before_utc
+    return certificate.subject == reference.subject and (is_later or certificate.public_key() == reference.public_key())
+
+
 def _find_original(certificate: x509.Certificate) -> x509.Certificate:
     for uri in _get_alternative_names(certificate).get_values_for_type(x509.UniformResourceIdentifier):
         original = x509.load_der_x509_certificate(base64.b64decode(uri.removeprefix(_ORIGINAL_URI_PREFIX)))

@@ -25,6 +25,7 @@ from volary.identity.pem import encode_pem, load_authority, load_certificate
 from volary.identity.provisioning import MemberSpec
 from volary.identity.roster import add_members, check_roster, compute_roster_hash, get_member, renew_member
 from volary.identity.signatures import Signer
+from volary.operations.change_log import ChangeLog
 from volary.operations.node_files import (
     PUBLIC_FILE_MODE,
     Applicant,
@@ -51,20 +52,27 @@ class Grant:
     validity_days: int = DEFAULT_VALIDITY_DAYS
 
 
-async def change_roster(client: StoreClient, signer: Signer, edit: Callable[[Roster], Roster]) -> Roster:
+async def change_roster(
+    client: StoreClient, signer: Signer, edit: Callable[[Roster], Roster], change_log: ChangeLog | None = None
+) -> Roster:
     """Apply `edit` to the current roster, again after each lost race, and return the roster that the store accepted."""
     backoff = Backoff(client.timeout)
     while True:
+        if change_log is not None and await change_log.find_lost_rosters(client):
+            raise InputError(f"the store lacks rosters that are in {change_log.directory}; run `volary store recover`")
         current, signed = await client.get_roster()
         roster = replace(edit(current), number=current.number + 1, parent=compute_roster_hash(signed))
         check_roster(roster, current)
+        signed = signer.sign(roster, signed.chain_id)
         try:
-            await client.put_roster(signer.sign(roster, signed.chain_id))
+            await client.put_roster(signed)
         except RefusalError as error:
             if error.reason is not Reason.ROSTER_CONFLICT or backoff.is_expired:
                 raise
             await backoff.wait()
         else:
+            if change_log is not None:
+                change_log.save_roster(signed)
             return roster
 
 

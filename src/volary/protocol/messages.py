@@ -18,6 +18,7 @@ from volary.protocol.version_ranges import VersionRanges
 MAX_POLL_SECONDS = 60.0
 MAX_WARM_UP_BYTES = 2**18
 MAX_MANIFESTS_PER_REQUEST = 1024
+RESTORED_ROSTER_PATH = "/v1/recover/roster"
 
 
 class Refusal(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -120,6 +121,25 @@ class Witness(msgspec.Struct, frozen=True):
 
     head: Signed | None = None
     acknowledgement: Signed | None = None
+    roster_number: Annotated[int, msgspec.Meta(ge=-1, le=2**53)] = -1
+    """Of the client's newest roster. It is not signed, so a recovery only reports it."""
+
+
+class RecoveryRequest(msgspec.Struct, frozen=True):
+    request_id: Nonce = ""
+    """Random. A retry with the same value gets the result of the first request."""
+
+
+class Loss(msgspec.Struct, frozen=True):
+    """What the witnesses of `epoch`, and later those of earlier epochs, have proven to be lost."""
+
+    epoch: int
+    first_version: int
+    last_version: int
+    """A lost history may have used the numbers from `first_version` to this one, so they name no model."""
+    roster_number: int = -1
+    """The highest that a client with a lost head or update has stated."""
+    recovery_request_id: str = ""
 
 
 class SealedBuffer(msgspec.Struct, frozen=True):

@@ -59,6 +59,7 @@ def _create_route_groups(replica: Replica, metrics: Metrics) -> list[RouteGroup]
             archive=replica.archive,
             outcomes=replica.outcomes,
             witnesses=replica.witnesses,
+            own_certificate=replica.signer.certificate,
         ),
         ObjectApi(
             ledger=replica.ledger,
@@ -69,6 +70,7 @@ def _create_route_groups(replica: Replica, metrics: Metrics) -> list[RouteGroup]
             metrics=metrics,
         ),
         AdministrationApi(
+            ledger=replica.ledger,
             roster_changes=replica.roster_changes,
             rollbacks=Rollbacks(replica.ledger, replica.chain, replica.archive, replica.list_replica_health),
             archive=replica.archive,

@@ -85,7 +85,9 @@ class Evaluations:
         by_version: dict[int, dict[str, EvaluationReport]] = defaultdict(dict)
         for body in filter(None, [self.encode_reports(), *bodies]):
             for trainer, report in decode_object(body, list[tuple[str, EvaluationReport]]):
-                if trainer in self._ledger.view.roster.members:
+                if trainer in self._ledger.view.roster.members and not self._ledger.view.is_version_lost(
+                    report.version
+                ):
                     by_version[report.version][trainer] = report
         return by_version
 

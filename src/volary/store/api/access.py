@@ -1,6 +1,7 @@
 """Authentication, authorization and the translation of errors into refusals.
 
-Invariant: every request needs a certificate that the current roster lists, and a role that its route names.
+Invariant: every request needs a certificate that the current roster lists, and a role that its route names. The
+exception is the restoration of a lost roster, whose body a listed admin has signed.
 """
 
 import errno
@@ -13,7 +14,7 @@ from cryptography import x509
 
 from volary.identity.certificates import Identity, read_fingerprint, read_identity
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
-from volary.protocol.messages import Refusal
+from volary.protocol.messages import RESTORED_ROSTER_PATH, Refusal
 from volary.protocol.roster import Role
 from volary.store.api.connections import MAX_UNADMITTED_BYTES, Connection
 from volary.store.api.messages import create_json_response
@@ -48,6 +49,27 @@ def _get_connection(request: web.Request) -> Connection:
     return cast(Connection, request.transport.get_protocol())
 
 
+def _get_peer_certificate(request: web.Request) -> bytes:
+    certificate: bytes | None = request.get_extra_info("ssl_object").getpeercert(binary_form=True)
+    if certificate is None:
+        raise RefusalError(Reason.CERTIFICATE_REQUIRED, "present a certificate of the consortium")
+    return certificate
+
+
+def _create_unlisted_error(caller: Identity) -> RefusalError:
+    return RefusalError(Reason.NOT_A_MEMBER, f"the roster does not list this certificate of {caller.member_id}")
+
+
+async def _handle_unlisted_admin(request: web.Request, handler: Handler, caller: Identity) -> web.StreamResponse:
+    """The caller learns only whether the store accepted its roster."""
+    try:
+        response = await handler(request)
+    except RefusalError as error:
+        raise _create_unlisted_error(caller) from error
+    response.force_close()
+    return response
+
+
 def _get_header_size(request: web.Request) -> int:
     field_size = sum(len(name) + len(value) + len(": \r\n") for name, value in request.raw_headers)
     return len(f"{request.method} {request.raw_path} HTTP/1.1\r\n\r\n") + field_size
@@ -64,9 +86,7 @@ class AccessControl:
         self._contacts = contacts
 
     def get_identity(self, request: web.Request) -> Identity:
-        caller = _get_connection(request).caller
-        assert caller is not None
-        return caller
+        return _get_connection(request).caller or read_identity(_get_peer_certificate(request))
 
     def guard_route(self, route: Route) -> web.RouteDef:
         async def handle_if_allowed(request: web.Request) -> web.StreamResponse:
@@ -90,6 +110,8 @@ class AccessControl:
                 message = f"the headers have {header_size} bytes, the limit is {MAX_UNADMITTED_BYTES}"
                 raise RefusalError(Reason.BAD_REQUEST, message)
             connection.admit_request(header_size, request.content_length or 0)
+            if connection.caller is None:
+                return await _handle_unlisted_admin(request, handler, caller)
             is_admitted = True
             if caller.role is Role.REPLICA:
                 return await handler(request)
@@ -113,9 +135,7 @@ class AccessControl:
         return response
 
     async def _authenticate_caller(self, request: web.Request, connection: Connection) -> Identity:
-        certificate = request.get_extra_info("ssl_object").getpeercert(binary_form=True)
-        if certificate is None:
-            raise RefusalError(Reason.CERTIFICATE_REQUIRED, "present a certificate of the consortium")
+        certificate = _get_peer_certificate(request)
         try:
             caller, fingerprint = read_identity(certificate), read_fingerprint(certificate)
         except IntegrityError as error:
@@ -125,7 +145,12 @@ class AccessControl:
             self._publisher.check_ready()
             await self._ledger.refresh(barrier=False)
         if not self._membership.has_certificate(caller.member_id, caller.role, fingerprint):
-            raise RefusalError(Reason.NOT_A_MEMBER, f"the roster does not list this certificate of {caller.member_id}")
+            is_admin = caller.role is Role.ADMIN and caller.member_id in self._membership.roster.select_members(
+                Role.ADMIN
+            )
+            if is_admin and (request.method, request.path) == ("PUT", RESTORED_ROSTER_PATH):
+                return caller
+            raise _create_unlisted_error(caller)
         connection.admit_member(caller, fingerprint)
         self._contacts.record_certificate(caller.member_id, x509.load_der_x509_certificate(certificate))
         return caller

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from aiohttp import web
 
 from volary.identity.certificates import Identity
-from volary.protocol.messages import RollbackRequest
+from volary.protocol.messages import RESTORED_ROSTER_PATH, RecoveryRequest, RollbackRequest
 from volary.protocol.roster import Role, Signed
 from volary.store.api.messages import (
     MAX_ROSTER_BYTES,
@@ -19,11 +19,13 @@ from volary.store.api.routes import Route
 from volary.store.chain.outcomes import WitnessChecker
 from volary.store.commit.rollbacks import Rollbacks
 from volary.store.commit.roster_changes import RosterChanges
+from volary.store.ledger.transactions import Ledger
 from volary.store.retention.archive import Archive
 
 
 @dataclass(kw_only=True)
 class AdministrationApi:
+    ledger: Ledger
     roster_changes: RosterChanges
     archive: Archive
     rollbacks: Rollbacks
@@ -36,14 +38,22 @@ class AdministrationApi:
             Route("DELETE", "/v1/pins/{version}", self._unpin_version, [Role.ADMIN]),
             Route("POST", "/v1/rollbacks", self._seal_rollback, [Role.ADMIN]),
             Route("POST", "/v1/recover", self._recover_store, [Role.ADMIN]),
+            Route("PUT", RESTORED_ROSTER_PATH, self._restore_roster, [Role.ADMIN]),
         ]
 
     async def _put_roster(self, request: web.Request, caller: Identity) -> web.Response:
         await self.roster_changes.change_roster(await read_message(request, Signed, MAX_ROSTER_BYTES))
         return create_empty_response()
 
+    async def _restore_roster(self, request: web.Request, caller: Identity) -> web.Response:
+        signed = await read_message(request, Signed, MAX_ROSTER_BYTES)
+        await self.roster_changes.change_roster(signed, is_restored=True)
+        return create_empty_response()
+
     async def _pin_version(self, request: web.Request, caller: Identity) -> web.Response:
-        await self.archive.pin_version(parse_fields(request.match_info, VersionPath).version)
+        version = parse_fields(request.match_info, VersionPath).version
+        (await self.ledger.refresh()).check_not_lost(version)
+        await self.archive.pin_version(version)
         return create_empty_response()
 
     async def _unpin_version(self, request: web.Request, caller: Identity) -> web.Response:
@@ -55,5 +65,5 @@ class AdministrationApi:
         return create_json_response(await self.rollbacks.seal_rollback(message, caller.member_id))
 
     async def _recover_store(self, request: web.Request, caller: Identity) -> web.Response:
-        await self.witnesses.recover_store()
-        return create_empty_response()
+        message = await read_message(request, RecoveryRequest) if request.body_exists else RecoveryRequest()
+        return create_json_response(await self.witnesses.recover_store(message.request_id))

@@ -13,6 +13,7 @@ from volary.protocol.messages import (
     HeadResponse,
     Witness,
 )
+from volary.protocol.roster import Role
 from volary.store.api.messages import (
     create_empty_response,
     create_json_response,
@@ -39,6 +40,7 @@ class HeadApi:
     outcomes: Outcomes
     witnesses: WitnessChecker
     contacts: Contacts
+    own_certificate: bytes
 
     def list_routes(self) -> list[Route]:
         return [
@@ -70,7 +72,12 @@ class HeadApi:
         return create_json_response(response)
 
     async def _check_witness(self, request: web.Request, caller: Identity) -> web.Response:
-        await self.witnesses.check_witness(await read_message(request, Witness))
+        try:
+            await self.witnesses.check_witness(await read_message(request, Witness), self.own_certificate)
+        finally:
+            # A trainer gets no further while the store is halted, and the admin needs to see who has reconnected.
+            if caller.role is Role.TRAINER and self.ledger.view.control.is_halted:
+                self.contacts.record_trainer(caller.member_id)
         return create_empty_response()
 
 

@@ -119,6 +119,7 @@ class ObjectApi:
 
     async def _get_snapshot(self, request: web.Request, caller: Identity) -> web.Response:
         version = parse_fields(request.match_info, VersionPath).version
+        self.ledger.view.check_not_lost(version)
         return create_json_response(await self.archive.find_base_snapshot(version))
 
     async def _get_roster(self, request: web.Request, caller: Identity) -> web.Response:

@@ -2,14 +2,17 @@
 
 import logging
 
-from volary.identity.certificates import read_fingerprint
+from msgspec.structs import replace
+
+from volary.identity.certificates import Identity, is_renewal_of, read_fingerprint
 from volary.identity.signatures import Verifier
 from volary.protocol.errors import IntegrityError, Reason, RefusalError
-from volary.protocol.messages import Acknowledgement, Head, Outcome, UpdateState, Witness
+from volary.protocol.messages import Acknowledgement, Head, Loss, Outcome, UpdateState, Witness
 from volary.protocol.roster import Role, Signed
+from volary.protocol.version_ranges import format_ranges, merge_ranges
 from volary.store.chain.index import ChainIndex
 from volary.store.ledger.transactions import Ledger
-from volary.store.ledger.view import Control, InboxEntry
+from volary.store.ledger.view import InboxEntry, LedgerView
 
 logger = logging.getLogger(__name__)
 
@@ -59,66 +62,123 @@ class WitnessChecker:
         self._chain = chain
         self._outcomes = outcomes
         self._verifier = verifier
-        self._roster_hash = ""
-        self._replica_fingerprints: set[str] = set()
 
-    async def check_witness(self, witness: Witness) -> None:
+    async def check_witness(self, witness: Witness, own_certificate: bytes | None = None) -> None:
+        """With `own_certificate`, this replica's, a signature under a lost renewal of it counts too."""
         try:
             if (signed := witness.head) is not None:
-                head, _ = self._verifier.verify(signed, Head, Role.REPLICA)
-                if self._is_current_signer(signed):
-                    await self._check_head(head)
+                head, signer = self._verifier.verify(signed, Head, Role.REPLICA)
+                if not self._is_known_head(head) and self._is_trusted_signer(signer, signed, own_certificate):
+                    await self._check_head(head, witness.roster_number)
             if (signed := witness.acknowledgement) is not None:
-                acknowledgement, _ = self._verifier.verify(signed, Acknowledgement, Role.REPLICA)
-                if self._is_current_signer(signed):
-                    await self._check_acknowledgement(acknowledgement)
+                acknowledgement, signer = self._verifier.verify(signed, Acknowledgement, Role.REPLICA)
+                if not self._is_known_update(acknowledgement) and self._is_trusted_signer(
+                    signer, signed, own_certificate
+                ):
+                    await self._check_acknowledgement(acknowledgement, witness.roster_number)
         except IntegrityError as error:
             raise RefusalError(Reason.SIGNATURE_INVALID, str(error)) from error
         self._ledger.view.check_writable()
 
-    def _is_current_signer(self, signed: Signed) -> bool:
-        """The key of a revoked replica must not be able to halt the store."""
-        if (view := self._ledger.view).roster_hash != self._roster_hash:
-            replicas = view.roster.select_members(Role.REPLICA).values()
-            self._replica_fingerprints = {fingerprint for member in replicas for fingerprint in member.fingerprints}
-            self._roster_hash = view.roster_hash
-        return read_fingerprint(signed.certificate) in self._replica_fingerprints
+    def _is_trusted_signer(self, signer: Identity, signed: Signed, own_certificate: bytes | None) -> bool:
+        """A revoked key must not be able to halt the store."""
+        replicas = self._ledger.view.roster.select_members(Role.REPLICA)
+        if any(read_fingerprint(signed.certificate) in member.fingerprints for member in replicas.values()):
+            return True
+        if own_certificate is None or signer.member_id not in replicas:
+            return False
+        return is_renewal_of(signed.certificate, own_certificate)
 
-    async def _check_head(self, head: Head) -> None:
-        if self._is_accepted_loss(head.epoch) or self._chain.get_hash(head.version) == head.hash:
-            return
+    def _is_known_head(self, head: Head) -> bool:
+        view = self._ledger.view
+        if head.epoch < view.control.epoch and view.is_version_lost(head.version):
+            return True
+        return head.epoch <= view.control.epoch and self._chain.get_hash(head.version) == head.hash
+
+    def _is_known_update(self, acknowledgement: Acknowledgement) -> bool:
+        """An admin has already accepted the loss of the updates of an earlier epoch."""
+        if acknowledgement.epoch < self._ledger.view.control.epoch:
+            return True
+        return self._outcomes.get_cached_outcome(acknowledgement.update_id).state is not UpdateState.UNKNOWN
+
+    async def _check_head(self, head: Head, roster_number: int) -> None:
         await self._ledger.refresh()
         await self._chain.catch_up()
-        if self._chain.get_hash(head.version) != head.hash:
-            await self._chain.verify_entries(head.version)
-            await self._halt(head.epoch, head.version, f"version {head.version} with hash {head.hash}")
-
-    async def _check_acknowledgement(self, acknowledgement: Acknowledgement) -> None:
-        update_id, epoch, base_version = acknowledgement.update_id, acknowledgement.epoch, acknowledgement.base_version
-        outcome = self._outcomes.get_cached_outcome(update_id)
-        if self._is_accepted_loss(epoch) or outcome.state is not UpdateState.UNKNOWN:
+        if self._is_known_head(head):
             return
-        if (await self._outcomes.find_outcome(update_id)).state is UpdateState.UNKNOWN:
-            await self._chain.verify_entries(base_version + 1, update_id)
-            await self._halt(epoch, base_version, f"update {update_id}")
-
-    def _is_accepted_loss(self, epoch: int) -> bool:
-        """A loss in an earlier epoch is one that an admin has already accepted."""
-        return epoch < self._ledger.view.control.epoch
-
-    async def _halt(self, epoch: int, version: int, lost_object: str) -> None:
-        """The caller has verified the index: damage at one replica must not halt the store."""
-        while not self._is_accepted_loss(epoch):
-            control = self._ledger.view.control
-            halted = Control(epoch, True, max(control.min_version, version + 1), control.rollback_pairs)
-            if halted == control or await self._ledger.replace_control(halted):
-                logger.critical("halted: a client holds proof of lost data", extra={"lost": lost_object})
-                return
-
-    async def recover_store(self) -> None:
-        """Start a new epoch whose first published version is above every witnessed one. No effect unless halted."""
-        await self._ledger.refresh()
-        while (control := self._ledger.view.control).is_halted:
-            await self._ledger.replace_control(
-                Control(control.epoch + 1, False, control.min_version, control.rollback_pairs)
+        await self._chain.verify_entries(head.version)
+        lost_version = None if self._chain.get_hash(head.version) == head.hash else head.version
+        if await self._record_loss(head.epoch, head.version, lost_version, roster_number):
+            logger.critical(
+                "a client holds proof of a lost version", extra={"version": head.version, "hash": head.hash}
             )
+
+    async def _check_acknowledgement(self, acknowledgement: Acknowledgement, roster_number: int) -> None:
+        update_id, epoch, base_version = acknowledgement.update_id, acknowledgement.epoch, acknowledgement.base_version
+        if (await self._outcomes.find_outcome(update_id)).state is not UpdateState.UNKNOWN:
+            return
+        await self._chain.verify_entries(base_version + 1, update_id)
+        lost_version = base_version if base_version > self._ledger.view.head.version else None
+        if await self._record_loss(epoch, base_version, lost_version, roster_number):
+            logger.critical("a client holds proof of a lost update", extra={"update_id": update_id})
+
+    async def _record_loss(self, epoch: int, seen_version: int, lost_version: int | None, roster_number: int) -> bool:
+        """Reserve the numbers up to `seen_version`, and halt unless an admin has already ended `epoch`.
+
+        Return whether the ledger changed. The caller has verified the index: damage at one replica must not halt.
+        """
+        while True:
+            view, loss = self._ledger.view, self._get_loss(epoch)
+            control = replace(view.control, min_version=max(view.control.min_version, seen_version + 1))
+            if epoch >= control.epoch:
+                control = replace(control, epoch=epoch, is_halted=True)
+            loss = replace(loss, roster_number=max(loss.roster_number, roster_number))
+            if lost_version is not None:
+                loss = _extend_loss(loss, lost_version, lost_version)
+            if control == view.control and loss in view.losses:
+                return False
+            if await self._ledger.replace_control(control, loss):
+                return True
+
+    def _get_loss(self, epoch: int) -> Loss:
+        """Return the loss that ended `epoch`, or a new one without versions.
+
+        A witness does not tell where the histories diverged. Versions that were committed between the loss and the
+        halt reuse numbers too, so a new loss starts after the head with which this replica regained its quorum.
+        """
+        view = self._ledger.view
+        last_version = self._ledger.reconnection_version
+        if epoch < view.control.epoch:  # Release 0.6.0 recorded only `min_version`.
+            last_version = view.control.min_version - 1
+        return next((loss for loss in view.losses if loss.epoch >= epoch), Loss(epoch, last_version + 1, last_version))
+
+    async def recover_store(self, request_id: str = "") -> Loss:
+        """Start a new epoch whose first published version is above every witnessed one, and return what is lost."""
+        view = await self._ledger.refresh()
+        while True:
+            for loss in view.losses:
+                if request_id and loss.recovery_request_id == request_id:
+                    return loss
+            if not (control := view.control).is_halted:
+                raise RefusalError(Reason.BAD_REQUEST, _describe_running_store(view))
+            loss = replace(self._get_loss(control.epoch), recovery_request_id=request_id)
+            if view.head.version + 1 < control.min_version:  # A replica of release 0.6.0 may have halted the store.
+                loss = _extend_loss(loss, view.head.version + 1, control.min_version - 1)
+            if await self._ledger.replace_control(replace(control, epoch=control.epoch + 1, is_halted=False), loss):
+                return loss
+            view = self._ledger.view
+
+
+def _extend_loss(loss: Loss, first_version: int, last_version: int) -> Loss:
+    is_empty = loss.last_version < loss.first_version
+    return replace(
+        loss,
+        first_version=min(loss.first_version, first_version),
+        last_version=last_version if is_empty else max(loss.last_version, last_version),
+    )
+
+
+def _describe_running_store(view: LedgerView) -> str:
+    lost_versions = merge_ranges((loss.first_version, loss.last_version) for loss in view.losses)
+    history = f"; earlier recoveries lost {format_ranges(lost_versions)}" if view.losses else ""
+    return f"the store is not halted: no client has presented proof of lost data in epoch {view.control.epoch}{history}"

@@ -51,6 +51,7 @@ class Rollbacks:
         if request.head_version > view.head.version:
             message = f"head_version {request.head_version} is above the head, {view.head.version}"
             raise RefusalError(Reason.BAD_REQUEST, message)
+        view.check_not_lost(request.version)
         self.archive.check_retained(request.version)
         if view.is_skipping_versions or (view.is_sealed and view.seal.rollback):
             raise UnavailableError("a recovery or another rollback is in progress")

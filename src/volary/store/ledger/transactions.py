@@ -14,6 +14,7 @@ from volary.concurrency import Batcher, Notifier
 from volary.evaluation.tracking import EvaluationState
 from volary.protocol.chain import Rollback, Seal
 from volary.protocol.encoding import decode_object, encode_object
+from volary.protocol.messages import Loss
 from volary.protocol.roster import Roster, Signed
 from volary.protocol.update import UpdateHeader
 from volary.store.ledger.view import (
@@ -23,6 +24,7 @@ from volary.store.ledger.view import (
     HEAD_KEY,
     INBOX_PREFIX,
     KEY_PREFIX,
+    LOSSES_KEY,
     PINS_KEY,
     ROSTER_KEY,
     RULE_VERSION_KEY,
@@ -40,6 +42,8 @@ from volary.store.metadata.interface import MAX_BATCH_SIZE, MetadataStore, Revis
 
 INBOX_WRITE_CONCURRENCY = 16
 """Transactions in flight. At 160 ms each, 40 submits/s never wait for one another (journal/interleaving-test.md)."""
+_MAX_READ_GAP_SECONDS = 2.0
+"""A longer time between two reads means that the replica had lost its quorum."""
 
 
 class Ledger:
@@ -57,6 +61,8 @@ class Ledger:
         self._needs_reload = False
         self.refresh_time = float("-inf")
         """Monotonic time of the last successful read."""
+        self.reconnection_version = 0
+        """The head at the first read after a start or a lost quorum. A loss of confirmed data needs one of these."""
 
     async def close(self) -> None:
         await self._reads.close()
@@ -81,6 +87,8 @@ class Ledger:
             self.changed.notify_all()
         if is_reload:
             self.view, self._needs_reload = view, False
+        if is_reload or time.monotonic() - self.refresh_time > _MAX_READ_GAP_SECONDS:
+            self.reconnection_version = max(0, view.head.version)
         self.refresh_time = time.monotonic()
         return [self.view] * len(barriers)
 
@@ -219,8 +227,9 @@ class Ledger:
             return False
         return await self._write(view.require_unchanged(HEAD_KEY, SEAL_KEY, CONTROL_KEY), *puts)
 
-    async def replace_roster(self, parent_hash: str, roster_hash: str) -> bool:
-        if self.view.control.is_halted or self.view.roster_hash != parent_hash:
+    async def replace_roster(self, parent_hash: str, roster_hash: str, is_restored: bool = False) -> bool:
+        """A halted store accepts only a roster that `is_restored` as part of its recovery."""
+        if (self.view.control.is_halted and not is_restored) or self.view.roster_hash != parent_hash:
             return False
         comparisons = self.view.require_unchanged(ROSTER_KEY, CONTROL_KEY)
         return await self._write(comparisons, (ROSTER_KEY, encode_object(roster_hash)))
@@ -244,5 +253,11 @@ class Ledger:
         key = VERIFICATION_PREFIX + member_id
         return await self._write(self.view.require_unchanged(key), (key, encode_object(report)))
 
-    async def replace_control(self, control: Control) -> bool:
-        return await self._write(self.view.require_unchanged(CONTROL_KEY), (CONTROL_KEY, encode_object(control)))
+    async def replace_control(self, control: Control, loss: Loss) -> bool:
+        """`loss` replaces any earlier one of its epoch."""
+        losses = {item.epoch: item for item in (*self.view.losses, loss)}
+        return await self._write(
+            self.view.require_unchanged(CONTROL_KEY),
+            (CONTROL_KEY, encode_object(control)),
+            (LOSSES_KEY, encode_object([losses[epoch] for epoch in sorted(losses)])),
+        )

@@ -13,7 +13,7 @@ from volary.protocol.admission import get_rejection_reason
 from volary.protocol.chain import Seal
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import Reason, RefusalError
-from volary.protocol.messages import Head, SealedBuffer
+from volary.protocol.messages import Head, Loss, SealedBuffer
 from volary.protocol.roster import Roster, Signed
 from volary.protocol.update import BufferEntry, UpdateHeader
 from volary.store.metadata.interface import Entry, ReadResult, RevisionEquals, ValueCompare
@@ -23,6 +23,8 @@ HEAD_KEY = KEY_PREFIX + "head"
 SEAL_KEY = KEY_PREFIX + "seal"
 ROSTER_KEY = KEY_PREFIX + "roster"
 CONTROL_KEY = KEY_PREFIX + "control"
+LOSSES_KEY = KEY_PREFIX + "losses"
+"""Written only together with CONTROL_KEY, whose value a replica of release 0.6.0 rewrites without unknown fields."""
 PINS_KEY = KEY_PREFIX + "pins"
 EVALUATION_KEY = KEY_PREFIX + "evaluation"
 RULE_VERSION_KEY = KEY_PREFIX + "rule_version"
@@ -106,6 +108,8 @@ class LedgerView:
         self.revision = 0
         self.head = LedgerHead(-1, "", 0)
         self.control = Control()
+        self.losses: tuple[Loss, ...] = ()
+        """In ascending order of epoch."""
         self.pins: tuple[int, ...] = ()
         self.evaluation = EvaluationState()
         self.inbox: dict[str, InboxEntry] = {}
@@ -170,6 +174,8 @@ class LedgerView:
             self.control = decode_object(entry.value, Control)
         elif entry.key == RULE_VERSION_KEY:
             self.saved_rule_version = decode_object(entry.value, int)
+        elif entry.key == LOSSES_KEY:
+            self.losses = decode_object(entry.value, tuple[Loss, ...])
         elif entry.key == PINS_KEY:
             self.pins = decode_object(entry.value, tuple[int, ...])
         elif entry.key == EVALUATION_KEY:
@@ -218,6 +224,14 @@ class LedgerView:
     def check_writable(self) -> None:
         if self.control.is_halted:
             raise RefusalError(Reason.HALTED, "the store lost confirmed data; an admin must run `volary store recover`")
+
+    def is_version_lost(self, version: int) -> bool:
+        return any(loss.first_version <= version <= loss.last_version for loss in self.losses)
+
+    def check_not_lost(self, version: int) -> None:
+        if self.is_version_lost(version):
+            message = f"version {version} was lost before a recovery of the store, and its number names no model"
+            raise RefusalError(Reason.NOT_RETAINED, message)
 
     def find_refusal(self, header: UpdateHeader) -> RefusalError | None:
         """Return why `header` cannot enter the inbox at this revision. It does not recognize a retry."""

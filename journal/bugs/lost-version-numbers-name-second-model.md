@@ -1,0 +1,18 @@
+# After a recovery, lost version numbers named a second model
+
+**Found by** an independent tester of the recovery tools (a model).
+
+**Symptom.** After a restore and `store recover`, `export --version 25` wrote other parameters than before the restore.
+
+**Cause.** The chain needs consecutive numbers, so a recovery commits the lost ones as empty versions. Only the head poll
+hid them.
+
+**Fix.** The ledger records the lost range of each epoch. Snapshots, pins, rollbacks and evaluation refuse its numbers.
+A witness does not tell where the histories diverged, and a restored store may commit before the first witness arrives.
+The range therefore starts after the head with which the replica last started or regained its quorum. The ranges have their
+own key, because a replica of 0.6.0 would drop a new field of the control key.
+
+**Cost.** One new ledger key. A version that the restored store recomputed identically is withdrawn too. If the replica
+restarts between a reused number and the halt, the range starts too late. Recoveries by 0.6.0 have no recorded range.
+
+**Test.** `test_lost_numbers_name_no_model` in `tests/operations/test_recovery.py`.

@@ -1,0 +1,94 @@
+"""An admin's own copy of the changes that the store confirmed, from which `store recover` restores lost ones.
+
+Each change is one file, so concurrent commands need no lock.
+"""
+
+import logging
+from pathlib import Path
+from typing import Self
+
+from volary.client.store_client import StoreClient
+from volary.configuration import Credentials
+from volary.files import create_directory, write_file_atomically
+from volary.identity.pem import load_certificate
+from volary.protocol.blobs import BlobKind
+from volary.protocol.encoding import compute_hash, decode_object, encode_object
+from volary.protocol.errors import InputError, IntegrityError
+from volary.protocol.roster import Roster, Signed, decode_roster
+
+logger = logging.getLogger(__name__)
+
+
+def _get_consortium_directory(credentials: Credentials) -> Path:
+    authority_hash = compute_hash(load_certificate(credentials.authority_certificate).tbs_certificate_bytes)
+    return credentials.private_key.with_suffix(".changes") / authority_hash[:16]
+
+
+class ChangeLog:
+    """The changes of one chain, in the files `NUMBER.roster`, `VERSION.pin` and `VERSION.rollback`."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+
+    @classmethod
+    def open_chain(cls, credentials: Credentials, chain_id: str) -> Self:
+        return cls(_get_consortium_directory(credentials) / compute_hash(chain_id.encode())[:16])
+
+    @classmethod
+    def open_all_chains(cls, credentials: Credentials) -> list[Self]:
+        return [cls(directory) for directory in sorted(_get_consortium_directory(credentials).glob("*/"))]
+
+    def list_numbers(self, kind: str) -> list[int]:
+        return sorted(int(path.stem) for path in self.directory.glob(f"*.{kind}") if path.stem.isdecimal())
+
+    def save_entry(self, kind: str, number: int, data: bytes = b"") -> None:
+        """The store has already accepted the change, so a failure here does not fail the command."""
+        try:
+            create_directory(self.directory)
+            write_file_atomically(self._get_path(kind, number), data)
+        except OSError as error:
+            logger.warning("`store recover` cannot restore %s %d, which was not saved: %s", kind, number, error)
+
+    def read_entry(self, kind: str, number: int) -> bytes:
+        return self._get_path(kind, number).read_bytes()
+
+    def delete_entry(self, kind: str, number: int) -> None:
+        self._get_path(kind, number).unlink(missing_ok=True)
+
+    def _get_path(self, kind: str, number: int) -> Path:
+        return self.directory / f"{number}.{kind}"
+
+    def save_roster(self, signed: Signed) -> None:
+        self.save_entry("roster", decode_object(signed.body, Roster).number, encode_object(signed))
+
+    def read_roster(self, number: int) -> Signed:
+        try:
+            return decode_object(self.read_entry("roster", number), Signed)
+        except IntegrityError as error:
+            raise InputError(f"{self._get_path('roster', number)} is damaged; delete it: {error}") from error
+
+    async def find_lost_rosters(self, client: StoreClient) -> list[Signed]:
+        """Return the saved rosters that the store lacks, oldest first. If none is lost, save other admins' rosters."""
+        # The files are listed first: a roster that another command saves meanwhile is not lost.
+        numbers = self.list_numbers("roster")
+        roster, signed = await client.get_roster()
+        unsaved_rosters, first_number = [], min(numbers, default=roster.number)
+        while roster.number not in numbers or self.read_roster(roster.number).body != signed.body:
+            unsaved_rosters.append(signed)
+            if roster.parent is None or roster.number <= first_number:
+                common_number = roster.number - 1
+                break
+            data = await client.get_blob(BlobKind.CHAIN, roster.parent)
+            roster, signed = decode_roster(data), decode_object(data, Signed)
+        else:
+            common_number = roster.number
+        lost_rosters = [self.read_roster(number) for number in numbers if number > common_number]
+        for signed in () if lost_rosters else reversed(unsaved_rosters):
+            self.save_roster(signed)
+        return lost_rosters
+
+
+async def open_change_log(client: StoreClient, credentials: Credentials) -> ChangeLog:
+    if client.verifier.chain_id is None:
+        await client.get_roster()
+    return ChangeLog.open_chain(credentials, client.verifier.chain_id or "")

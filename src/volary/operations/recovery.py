@@ -1,0 +1,153 @@
+"""`store recover`: restores the lost changes that this admin has saved, resumes the store, and reports every loss.
+
+Invariant: an entry leaves the change log only after its loss was reported, so the procedure can be repeated.
+"""
+
+import contextlib
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
+
+from volary.aggregator.recomputation import fetch_manifest
+from volary.client.store_client import StoreClient
+from volary.configuration import Credentials
+from volary.operations.change_log import ChangeLog, open_change_log
+from volary.protocol.encoding import decode_object
+from volary.protocol.errors import Reason, RefusalError, UnavailableError, VolaryError
+from volary.protocol.messages import Loss
+from volary.protocol.roster import Role, Roster, Signed
+from volary.protocol.version_ranges import format_ranges, merge_ranges
+from volary.retry import is_transient
+
+
+@dataclass
+class Recovery:
+    client: StoreClient
+    credentials: Credentials
+    print_line: Callable[[str], None]
+    _has_found_loss: bool = False
+
+    async def recover_store(self) -> None:
+        """Raise the store's refusal if it is not halted and has lost none of this admin's changes."""
+        change_log = await self._regain_membership()
+        # Before the store resumes, so that a revoked member cannot write in between.
+        await self._restore_rosters(change_log)
+        refusal = loss = None
+        try:
+            loss = await self.client.recover_store()
+        except RefusalError as error:
+            if error.reason is not Reason.BAD_REQUEST:
+                raise
+            refusal = error
+        else:
+            self._report_lost_versions(loss)
+        await self._restore_pins(change_log)
+        await self._report_lost_rollbacks(change_log)
+        await self._report_lost_rosters(change_log, loss)
+        if refusal is not None and not self._has_found_loss:
+            raise refusal
+
+    def _report_loss(self, message: str) -> None:
+        self._has_found_loss = True
+        self.print_line(message)
+
+    async def _regain_membership(self) -> ChangeLog:
+        """A store that has lost this admin's certificate accepts nothing from it but the child of its roster."""
+        try:
+            return await open_change_log(self.client, self.credentials)
+        except RefusalError as error:
+            if error.reason is not Reason.NOT_A_MEMBER:
+                raise
+        for change_log in ChangeLog.open_all_chains(self.credentials):
+            numbers = change_log.list_numbers("roster")
+            for index in reversed(range(len(numbers))):
+                if await self._restore_as_unlisted_admin([change_log.read_roster(numbers[index])]):
+                    await self._restore_as_unlisted_admin(map(change_log.read_roster, numbers[index + 1 :]))
+                    break
+        return await open_change_log(self.client, self.credentials)
+
+    async def _restore_as_unlisted_admin(self, rosters: Iterable[Signed]) -> bool:
+        with contextlib.suppress(RefusalError):
+            for signed in rosters:
+                await self._restore_roster(signed)
+            return True
+        return False
+
+    async def _restore_roster(self, signed: Signed) -> None:
+        await self.client.restore_roster(signed)
+        self._report_loss(f"Restored the lost roster {decode_object(signed.body, Roster).number}.")
+
+    async def _restore_rosters(self, change_log: ChangeLog) -> VolaryError | None:
+        """Return why the store does not accept the next lost roster, if any remains."""
+        for signed in await change_log.find_lost_rosters(self.client):
+            try:
+                await self._restore_roster(signed)
+            except (RefusalError, UnavailableError) as error:
+                # A change of the replicas can be refused as unavailable for as long as one of them is down.
+                if is_transient(error) and not await self._changes_replicas(signed):
+                    raise
+                return error
+        return None
+
+    async def _changes_replicas(self, signed: Signed) -> bool:
+        rosters = decode_object(signed.body, Roster), (await self.client.get_roster())[0]
+        return len({frozenset(roster.select_members(Role.REPLICA)) for roster in rosters}) > 1
+
+    async def _report_lost_rosters(self, change_log: ChangeLog, loss: Loss | None) -> None:
+        error = await self._restore_rosters(change_log)
+        lost_rosters = [
+            decode_object(signed.body, Roster) for signed in await change_log.find_lost_rosters(self.client)
+        ]
+        current, _ = await self.client.get_roster()
+        if lost_rosters:
+            self._report_loss(f"Roster {lost_rosters[0].number} and its successors are lost: {error}")
+            for command in _list_lost_changes(current, lost_rosters[-1]):
+                self.print_line(f"Repeat the lost roster change: {command}.")
+            for roster in reversed(lost_rosters):
+                change_log.delete_entry("roster", roster.number)
+        if loss is not None and loss.roster_number > max(roster.number for roster in (current, *lost_rosters)):
+            self.print_line(
+                f"A trainer has seen roster {loss.roster_number}, but the store has roster {current.number}: later "
+                "revocations and other roster changes are lost. Run this command as the admin that made them, or "
+                "repeat them."
+            )
+
+    def _report_lost_versions(self, loss: Loss | None) -> None:
+        self.print_line("The store accepts writes.")
+        if loss is not None and (versions := merge_ranges([(loss.first_version, loss.last_version)])):
+            self.print_line(f"Lost: {format_ranges(versions)}. These numbers name no model from now on.")
+        self.print_line("Next, run this command as every other admin, and `volary audit` with each trainer's file.")
+
+    async def _restore_pins(self, change_log: ChangeLog) -> None:
+        saved_pins = change_log.list_numbers("pin")
+        for version in sorted(set(saved_pins) - set((await self.client.get_status()).pinned_versions)):
+            try:
+                await self.client.pin_version(version)
+            except RefusalError as error:
+                self._report_loss(f"The pin of version {version} is lost: {error.message}")
+                change_log.delete_entry("pin", version)
+            else:
+                self._report_loss(f"Restored the lost pin of version {version}.")
+
+    async def _report_lost_rollbacks(self, change_log: ChangeLog) -> None:
+        for version in change_log.list_numbers("rollback"):
+            restored_version, rollback = decode_object(change_log.read_entry("rollback", version), int), None
+            try:
+                rollback = (await fetch_manifest(self.client, version)).rollback
+            except RefusalError as error:
+                if error.reason is not Reason.NOT_FOUND:
+                    raise
+            if rollback is None or rollback.version != restored_version:
+                self._report_loss(f"The rollback to version {restored_version} in version {version} is lost.")
+                change_log.delete_entry("rollback", version)
+
+
+def _list_lost_changes(current: Roster, lost: Roster) -> Iterator[str]:
+    for member_id in sorted(current.members.keys() | lost.members.keys()):
+        if member_id not in lost.members:
+            yield f"revoke {member_id}"
+        elif member_id not in current.members:
+            yield f"add {member_id}"
+        elif current.members[member_id] != lost.members[member_id]:
+            yield f"update the certificates, URLs or record count of {member_id}"
+    if current.parameters != lost.parameters:
+        yield f"set {lost.parameters}"

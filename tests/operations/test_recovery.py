@@ -1,0 +1,251 @@
+"""A store that was restored from an older backup: the halt, `store recover`, and what both report."""
+
+import shutil
+from datetime import timedelta
+
+import pytest
+
+from tests.support.cluster import OBSERVER_ID
+from volary.client.download import download_version
+from volary.identity import certificates
+from volary.identity.pem import encode_pem, load_authority, load_certificate, load_private_key
+from volary.identity.roster import renew_member, revoke_old_certificates
+from volary.identity.signatures import Signer, sign_object
+from volary.operations.administration import change_roster
+from volary.operations.change_log import ChangeLog
+from volary.protocol.errors import InputError, Reason, RefusalError, UnavailableError
+from volary.protocol.messages import Head, Witness
+
+
+class RestorableStore:
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.call = cluster.call
+        self.admin_credentials = cluster.consortium.credentials[cluster.admin_id]
+        self._data_directory = cluster.configs[0].data_directory
+        self._backup_directory = cluster.directory / "backup"
+
+    @property
+    def view(self):
+        return self.cluster.replicas[0].ledger.view
+
+    def connect(self, member_id, **options):
+        return self.call(self.cluster.connect(member_id, **options))
+
+    def commit_versions(self, count=1):
+        """Return a witness of the last one."""
+        return Witness(self.call(self.cluster.commit_versions(count)).response.head)
+
+    def restart_replica(self, action=lambda: None):
+        self.call(self.cluster.stop_replica(0))
+        action()
+        self.call(self.cluster.start_replicas(0))
+
+    def create_backup(self):
+        self.restart_replica(lambda: shutil.copytree(self._data_directory, self._backup_directory))
+
+    def restore_backup(self):
+        def replace_directory():
+            shutil.rmtree(self._data_directory)
+            shutil.copytree(self._backup_directory, self._data_directory)
+
+        self.restart_replica(replace_directory)
+
+    def halt_store(self, witness):
+        with pytest.raises(UnavailableError, match=Reason.HALTED):
+            self.call(self.connect(OBSERVER_ID, timeout=0).present_witness(witness))
+
+    def poll_head(self):
+        return self.call(self.connect(OBSERVER_ID).poll_head()).head
+
+    def change_roster(self, edit):
+        change_log = ChangeLog.open_chain(self.admin_credentials, "")
+        self.call(change_roster(self.connect(self.cluster.admin_id), Signer(self.admin_credentials), edit, change_log))
+
+    def renew_certificate(self, member_id, has_new_key=False):
+        credentials = self.cluster.consortium.credentials[member_id]
+        previous = load_certificate(credentials.certificate)
+        key = certificates.create_private_key() if has_new_key else load_private_key(credentials.private_key, previous)
+        identity, authority = Signer(credentials).identity, load_authority(self.cluster.consortium.directory)
+        certificate = certificates.issue_certificate(authority, identity, key.public_key())
+        self.change_roster(
+            lambda roster: renew_member(roster, member_id, certificates.compute_fingerprint(certificate))
+        )
+        credentials.certificate.write_bytes(encode_pem(certificate))
+        credentials.private_key.write_bytes(encode_pem(key))
+
+    def assert_names_no_model(self, version):
+        with pytest.raises(RefusalError, match=f"version {version} was lost"):
+            self.call(download_version(self.connect(OBSERVER_ID), version))
+
+
+@pytest.fixture
+def store(cluster):
+    """It has a backup of version 1."""
+    restorable = RestorableStore(cluster)
+    restorable.commit_versions()
+    restorable.create_backup()
+    return restorable
+
+
+@pytest.mark.parametrize("reused_count", [0, 1, 3])
+def test_lost_numbers_name_no_model(store, run_volary, reused_count):
+    witness = store.commit_versions(2)
+    store.restore_backup()
+    for _ in range(reused_count):
+        store.call(store.cluster.commit_versions())
+    store.halt_store(witness)
+    store.restart_replica()
+    assert "Lost: versions 2 to 3." in run_volary("store recover admin.toml")
+    assert store.poll_head().version == 4
+    for command in ("export admin.toml model --version 2", "pin admin.toml 3", "rollback admin.toml 2"):
+        with pytest.raises(RefusalError, match="names no model"):
+            run_volary(command)
+    for version in (1, 4):
+        run_volary(f"export admin.toml model --version {version}")
+    store.commit_versions()
+
+
+def test_recovery_of_a_running_store_is_refused_but_a_retry_is_not(store, run_volary):
+    with pytest.raises(RefusalError, match="not halted"):
+        run_volary("store recover admin.toml")
+    witness = store.commit_versions()
+    store.restore_backup()
+    store.halt_store(witness)
+    witnesses = store.cluster.replicas[0].witnesses
+    assert store.call(witnesses.recover_store("a" * 32)) == store.call(witnesses.recover_store("a" * 32))
+    with pytest.raises(RefusalError, match=r"not halted.*lost version 2"):
+        run_volary("store recover admin.toml")
+    assert store.poll_head().epoch == 1
+
+
+def test_witness_after_the_recovery_raises_the_head_without_a_halt(store, run_volary):
+    early_witness, late_witness = store.commit_versions(), store.commit_versions(3)
+    store.restore_backup()
+    store.halt_store(early_witness)
+    run_volary("store recover admin.toml")
+    assert store.poll_head().version == 3
+    head = store.call(store.connect(OBSERVER_ID, witness=late_witness).poll_head()).head
+    assert (head.epoch, head.version) == (1, 6)
+    for version in (2, 3, 5):
+        store.assert_names_no_model(version)
+    store.commit_versions()
+
+
+def test_second_restore_of_the_same_backup_starts_another_epoch(store, run_volary):
+    for epoch in (1, 2):
+        witness = store.commit_versions()
+        store.restore_backup()
+        store.halt_store(witness)
+        run_volary("store recover admin.toml")
+        assert (store.poll_head().epoch, store.poll_head().version) == (epoch, 1 + 2 * epoch)
+    store.assert_names_no_model(3)
+
+
+def test_halted_store_records_which_trainers_have_reconnected(store):
+    witness = store.commit_versions()
+    store.restore_backup()
+    trainer = store.cluster.trainer_ids[0]
+    with pytest.raises(UnavailableError, match=Reason.HALTED):
+        store.call(store.connect(trainer, timeout=0, witness=witness).poll_head())
+    assert list(store.cluster.replicas[0].contacts.get_trainer_ages()) == [trainer]
+
+
+def test_head_signed_with_a_lost_certificate_halts_the_store(store, run_volary):
+    store.renew_certificate(store.cluster.replica_ids[0])
+    store.restart_replica()
+    witness, roster = store.commit_versions(), store.view.roster
+    store.restore_backup()
+    store.halt_store(witness)
+    run_volary("store recover admin.toml")
+    assert store.view.roster == roster
+    store.commit_versions()
+
+
+@pytest.mark.parametrize("is_issued_later", [False, True])
+def test_unlisted_key_of_a_replica_halts_the_store_only_if_it_is_newer(store, monkeypatch, is_issued_later):
+    monkeypatch.setattr(certificates, "_CLOCK_SKEW_ALLOWANCE", timedelta(days=0 if is_issued_later else 2))
+    key, authority = certificates.create_private_key(), load_authority(store.cluster.consortium.directory)
+    identity = store.cluster.replicas[0].signer.identity
+    certificate = certificates.encode_certificate(certificates.issue_certificate(authority, identity, key.public_key()))
+    witness = Witness(sign_object(Head(0, 9, "0" * 64), certificate, key))
+    if is_issued_later:
+        store.halt_store(witness)
+    else:
+        store.call(store.connect(OBSERVER_ID).present_witness(witness))
+    assert store.view.control.is_halted == is_issued_later
+
+
+@pytest.mark.parametrize("has_new_key", [False, True])
+def test_admin_with_a_lost_certificate_recovers_the_store(store, run_volary, has_new_key):
+    admin_id = store.cluster.admin_id
+    run_volary("consortium set admin.toml --max-staleness 100")
+    store.renew_certificate(admin_id, has_new_key)
+    store.change_roster(lambda roster: revoke_old_certificates(roster, [admin_id]))
+    witness, roster = store.commit_versions(), store.view.roster
+    store.restore_backup()
+    store.halt_store(witness)
+    run_volary("store recover admin.toml")
+    assert (store.view.roster, store.poll_head().epoch) == (roster, 1)
+
+
+def test_revocation_and_pin_are_restored_and_other_losses_are_reported(store, run_volary):
+    store.commit_versions()
+    for command in (
+        "consortium revoke admin.toml bank3",
+        "pin admin.toml 1",
+        "pin admin.toml 2",
+        "rollback admin.toml 1",
+    ):
+        run_volary(command)
+    witness = store.commit_versions()
+    store.restore_backup()
+    store.halt_store(witness)
+    output = run_volary("store recover admin.toml")
+    assert "bank3/trainer" not in store.view.roster.members
+    assert store.view.pins == (1,)
+    assert "The pin of version 2 is lost" in output
+    assert "The rollback to version 1 in version 3 is lost" in output
+    run_volary("audit admin.toml")
+
+
+def test_lost_roster_is_restored_without_a_halt_and_blocks_other_changes(store, run_volary):
+    run_volary("consortium revoke admin.toml bank3")
+    store.restore_backup()
+    with pytest.raises(InputError, match="store recover"):
+        run_volary("consortium set admin.toml --max-staleness 100")
+    assert "Restored the lost roster 1" in run_volary("store recover admin.toml")
+    assert "bank3/trainer" not in store.view.roster.members
+    run_volary("consortium set admin.toml --max-staleness 100")
+
+
+def test_revocation_that_conflicts_with_a_newer_roster_is_reported(store, run_volary):
+    run_volary("consortium revoke admin.toml bank3")
+    store.restore_backup()
+    admin = store.connect(store.cluster.admin_id)
+    store.call(change_roster(admin, Signer(store.admin_credentials), lambda roster: roster))
+    assert "Repeat the lost roster change: revoke bank3/trainer." in run_volary("store recover admin.toml")
+    run_volary("consortium revoke admin.toml bank3")
+
+
+def test_client_reveals_a_roster_that_the_admin_lacks_and_follows_later_ones(store, run_volary):
+    client = store.connect(store.cluster.trainer_ids[0])
+
+    def follow_roster():
+        store.call(client.follow_roster(store.call(client.poll_head()).response.roster_hash))
+
+    for max_staleness in (100, 101):
+        run_volary(f"consortium set admin.toml --max-staleness {max_staleness}")
+    store.commit_versions()
+    follow_roster()
+    shutil.rmtree(store.admin_credentials.private_key.with_suffix(".changes"))
+    store.restore_backup()
+    client.timeout = 0
+    with pytest.raises(UnavailableError, match=Reason.HALTED):
+        store.call(client.poll_head())
+    client.timeout = 30
+    assert "has seen roster 2, but the store has roster 0" in run_volary("store recover admin.toml")
+    follow_roster()
+    run_volary("consortium set admin.toml --max-staleness 50")
+    follow_roster()
+    assert (client.roster.parameters.max_staleness, client.replica_list.roster_number) == (50, 1)
