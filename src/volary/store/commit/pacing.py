@@ -56,8 +56,12 @@ class Pacing:
         downlink_rate = self._ledger.view.roster.parameters.downlink_bytes_per_second
         return compute_delta_byte_budget(self._get_time() - self._seal_time, downlink_rate)
 
-    def observe_merge(self) -> None:
-        self._commit_time = self._get_time()
+    def observe_merge(self, seal_time: float, max_age_seconds: float) -> None:
+        """The commit was at most `max_age_seconds` ago, which is long only after a start, a pause or a partition.
+
+        Within that bound it is dated by `seal_time`, a Unix time of another replica.
+        """
+        self._commit_time = self._get_time() - min(max_age_seconds, max(0.0, time.time() - seal_time))
 
     def observe_view(self) -> None:
         self._observe_seal()
@@ -74,7 +78,7 @@ class Pacing:
             return
         self._seal_time = self._get_time()
         if self._seal_version < 0 and seal.version > 0:
-            self._seal_time = self._commit_time = self._seal_time - max(0.0, time.time() - seal.time)
+            self._seal_time -= max(0.0, time.time() - seal.time)
         self._seal_version = seal.version
         self._forecast = ArrivalForecast()
         self.is_starving = False

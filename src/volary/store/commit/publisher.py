@@ -42,6 +42,8 @@ class Publisher:
         self._lock = asyncio.Lock()
         self._announced_state: object = None
         self._lag_start_time = math.inf
+        self._publication_time = -math.inf
+        """Monotonic time at which the publication was last known to be the head."""
         self.publication: Publication | None = None
         self.is_caught_up = False
 
@@ -66,19 +68,26 @@ class Publisher:
         self.wake_polls()
 
     async def _update_publication(self) -> None:
-        head = self._ledger.view.get_head()
+        head, view_time = self._ledger.view.get_head(), self._ledger.view_time
         if self.publication is None or self.publication.head != head:
             self._lag_start_time = min(self._lag_start_time, time.monotonic())
             await self._chain.catch_up()
             [manifest] = self._chain.get_manifests(head.version, head.version)
-            if self.publication is not None and self._has_merged_since(self.publication.head.version):
-                self._pacing.observe_merge()
+            self._observe_merges(self.publication.head.version if self.publication else 0)
             self.publication = Publication(head, self._signer.sign(head), manifest)
             self._lag_start_time = math.inf
+        self._publication_time = view_time
 
-    def _has_merged_since(self, version: int) -> bool:
-        recent_versions = self._chain.get_recent_versions(max(1, self._ledger.view.head.version - version))
-        return any(record.merged for manifest, record in recent_versions if manifest.version > version)
+    def _observe_merges(self, previous_version: int) -> None:
+        """Tell the pacing about the last merge after `previous_version`."""
+        versions = self._chain.get_recent_versions(max(1, self._ledger.view.head.version - previous_version))
+        seals = [(item.seal, record) for item, record in versions if item.seal and item.version > previous_version]
+        seal_times = [seal.time for seal, record in seals if record.merged]
+        if not seal_times and seals and self.publication is None:
+            # No recent version has merged, so the last merge is at least as old as the first of them.
+            seal_times = [seals[0][0].time]
+        if seal_times:
+            self._pacing.observe_merge(seal_times[-1], time.monotonic() - self._publication_time)
 
     def wake_polls(self) -> None:
         """Wake the polls if anything that they wait for has changed."""

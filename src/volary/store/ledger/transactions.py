@@ -61,6 +61,8 @@ class Ledger:
         self._needs_reload = False
         self.refresh_time = float("-inf")
         """Monotonic time of the last successful read."""
+        self.view_time = float("-inf")
+        """Monotonic time at which that read began. The view holds every write from before it."""
         self.reconnection_version = 0
         """The head at the first read after a start or a lost quorum. A loss of confirmed data needs one of these."""
 
@@ -78,7 +80,7 @@ class Ledger:
         return await self.refresh()
 
     async def _read_changes(self, barriers: list[bool]) -> list[LedgerView]:
-        is_reload = self._needs_reload and any(barriers)
+        start_time, is_reload = time.monotonic(), self._needs_reload and any(barriers)
         view = LedgerView(self.unreachable_ids) if is_reload else self.view
         changes = await self._metadata.read([KEY_PREFIX], after_revision=view.revision, barrier=any(barriers))
         if changes.revision > view.revision:
@@ -89,7 +91,7 @@ class Ledger:
             self.view, self._needs_reload = view, False
         if is_reload or time.monotonic() - self.refresh_time > _MAX_READ_GAP_SECONDS:
             self.reconnection_version = max(0, view.head.version)
-        self.refresh_time = time.monotonic()
+        self.view_time, self.refresh_time = start_time, time.monotonic()
         return [self.view] * len(barriers)
 
     async def _write(self, comparisons: Sequence[RevisionEquals | ValueCompare], *puts: tuple[str, bytes]) -> bool:
