@@ -13,7 +13,7 @@ NECESSARY_COMPARISONS = [
     *(("seal", key) for key in ("seal", "roster", "control")),
     *((transaction, key) for transaction in ("amend", "commit") for key in ("head", "seal", "control")),
     *(("roster", key) for key in ("roster", "control")),
-    *(("pins", key) for key in ("pins", "head")),
+    *(("pins", key) for key in ("pins", "head", "control")),
     *(("rollback", key) for key in ("head", "roster", "control", "pins")),
     ("control", "control"),
     ("create", "head"),

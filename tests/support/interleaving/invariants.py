@@ -53,7 +53,7 @@ class InvariantChecker:
         return update_id in self.pending or update_id in self.outcomes
 
     def check_transaction(self, kind, puts, revision):
-        self.require(not self.control.is_halted or kind in ("control", "pins"), "a halted store does not change")
+        self.require(not self.control.is_halted or kind == "control", "a halted store does not change")
         if self.violation is None:
             getattr(self, f"_check_{kind}")(
                 *((None, puts) if kind in ("create", "amend", "rollback") else puts[0]), revision

@@ -94,6 +94,8 @@ class AccessControl:
             check_role(request, caller, route.roles)
             if route.requires_ready:
                 self._publisher.check_ready()
+            if route.is_write:
+                self._ledger.view.check_writable()
             return await route.handler(request, caller)
 
         return web.route(route.method, route.path, handle_if_allowed)

@@ -33,10 +33,10 @@ class AdministrationApi:
 
     def list_routes(self) -> list[Route]:
         return [
-            Route("PUT", "/v1/roster", self._put_roster, [Role.ADMIN]),
-            Route("PUT", "/v1/pins/{version}", self._pin_version, [Role.ADMIN]),
-            Route("DELETE", "/v1/pins/{version}", self._unpin_version, [Role.ADMIN]),
-            Route("POST", "/v1/rollbacks", self._seal_rollback, [Role.ADMIN]),
+            Route("PUT", "/v1/roster", self._put_roster, [Role.ADMIN], is_write=True),
+            Route("PUT", "/v1/pins/{version}", self._pin_version, [Role.ADMIN], is_write=True),
+            Route("DELETE", "/v1/pins/{version}", self._unpin_version, [Role.ADMIN], is_write=True),
+            Route("POST", "/v1/rollbacks", self._seal_rollback, [Role.ADMIN], is_write=True),
             Route("POST", "/v1/recover", self._recover_store, [Role.ADMIN]),
             Route("PUT", RESTORED_ROSTER_PATH, self._restore_roster, [Role.ADMIN]),
         ]

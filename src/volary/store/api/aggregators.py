@@ -27,8 +27,8 @@ class AggregatorApi:
 
     def list_routes(self) -> list[Route]:
         return [
-            Route("POST", "/v1/seal", self._seal_buffer, [Role.AGGREGATOR]),
-            Route("POST", "/v1/proposals", self._check_proposal, [Role.AGGREGATOR]),
+            Route("POST", "/v1/seal", self._seal_buffer, [Role.AGGREGATOR], is_write=True),
+            Route("POST", "/v1/proposals", self._check_proposal, [Role.AGGREGATOR], is_write=True),
         ]
 
     async def _seal_buffer(self, request: web.Request, caller: Identity) -> web.Response:

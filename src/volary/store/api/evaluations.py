@@ -26,8 +26,8 @@ class EvaluationApi:
 
     def list_routes(self) -> list[Route]:
         return [
-            Route("POST", "/v1/evaluation", self._add_report, [Role.TRAINER]),
-            Route("DELETE", "/v1/evaluation", self._reset_state, [Role.ADMIN]),
+            Route("POST", "/v1/evaluation", self._add_report, [Role.TRAINER], is_write=True),
+            Route("DELETE", "/v1/evaluation", self._reset_state, [Role.ADMIN], is_write=True),
             Route("GET", PEER_PATH, self._get_reports, [Role.REPLICA], requires_ready=False),
         ]
 

@@ -22,6 +22,8 @@ class Route:
     roles: Collection[Role]
     requires_ready: bool = True
     """False: also served while the replica catches up or has no quorum."""
+    is_write: bool = False
+    """True: refused while the store is halted, even if it would change nothing."""
 
 
 class RouteGroup(Protocol):

@@ -56,7 +56,7 @@ class UpdateApi:
 
     def list_routes(self) -> list[Route]:
         return [
-            Route("PUT", "/v1/updates/{update_id}", self._submit_update, [Role.TRAINER]),
+            Route("PUT", "/v1/updates/{update_id}", self._submit_update, [Role.TRAINER], is_write=True),
             Route("GET", "/v1/updates/{update_id}", self._get_outcome, ANY_ROLE),
             Route("GET", "/v1/uploads/{update_id}", self._get_upload_progress, [Role.TRAINER]),
             Route("POST", "/v1/warm-up", self._discard_body, [Role.TRAINER], requires_ready=False),

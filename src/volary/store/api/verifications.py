@@ -24,7 +24,7 @@ class VerificationApi:
     def list_routes(self) -> list[Route]:
         return [
             Route("GET", "/v1/verifications", self._get_reports, ANY_ROLE),
-            Route("PUT", "/v1/verifications", self._put_report, VERIFIER_ROLES),
+            Route("PUT", "/v1/verifications", self._put_report, VERIFIER_ROLES, is_write=True),
         ]
 
     async def _get_reports(self, request: web.Request, caller: Identity) -> web.Response:

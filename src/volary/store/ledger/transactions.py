@@ -245,15 +245,17 @@ class Ledger:
         return await self._write_pinned((EVALUATION_KEY, encode_object(state)), max_head_version)
 
     async def _write_pinned(self, put: tuple[str, bytes], max_head_version: int | None) -> bool:
-        comparisons = self.view.require_unchanged(PINS_KEY, EVALUATION_KEY)
+        self.view.check_writable()
+        comparisons = self.view.require_unchanged(PINS_KEY, EVALUATION_KEY, CONTROL_KEY)
         if max_head_version is not None:
             comparisons.append(require_version_at_most(HEAD_KEY, max_head_version))
         return await self._write(comparisons, put)
 
     async def replace_verification_report(self, member_id: str, report: Signed) -> bool:
         """No submit, seal or commit compares this key, so a report cannot delay them."""
+        self.view.check_writable()
         key = VERIFICATION_PREFIX + member_id
-        return await self._write(self.view.require_unchanged(key), (key, encode_object(report)))
+        return await self._write(self.view.require_unchanged(key, CONTROL_KEY), (key, encode_object(report)))
 
     async def replace_control(self, control: Control, loss: Loss) -> bool:
         """`loss` replaces any earlier one of its epoch."""

@@ -1,0 +1,50 @@
+"""A halted store refuses every write."""
+
+import pytest
+
+from tests.support.cluster import AGGREGATOR_ID, OBSERVER_ID, Cluster
+from volary.client.transport import Request
+from volary.evaluation.tracking import EvaluationState
+from volary.protocol.errors import Reason, RefusalError, UnavailableError
+from volary.protocol.messages import Head, Witness
+from volary.store.endpoints import _create_route_groups
+from volary.store.metrics import Metrics
+
+ALLOWED_PATHS = ("/v1/witness", "/v1/warm-up", "/v1/recover", "/v1/peer/")
+
+
+@pytest.fixture
+async def halted_cluster(tmp_path):
+    async with Cluster(tmp_path) as cluster:
+        await cluster.commit_versions()
+        await (await cluster.connect(cluster.admin_id)).pin_version(1)
+        witness = Witness(cluster.replicas[0].signer.sign(Head(0, 5, "0" * 64)))
+        with pytest.raises(UnavailableError, match=Reason.HALTED):
+            await (await cluster.connect(OBSERVER_ID, timeout=0)).present_witness(witness)
+        yield cluster
+
+
+async def test_every_writing_route_is_refused(halted_cluster):
+    cluster, replica = halted_cluster, halted_cluster.replicas[0]
+    member_ids = (cluster.admin_id, AGGREGATOR_ID, cluster.trainer_ids[0])
+    clients = {cluster.consortium.roster.members[key].role: await cluster.connect(key, timeout=0) for key in member_ids}
+    groups = _create_route_groups(replica, Metrics(replica.status_reporter.get_status))
+    routes = [route for group in groups for route in group.list_routes() if route.method != "GET"]
+    routes = [route for route in routes if not route.path.startswith(ALLOWED_PATHS)]
+    assert len(routes) >= 10
+    for route in routes:
+        client = next(client for role, client in clients.items() if role in route.roles)
+        with pytest.raises(UnavailableError, match=Reason.HALTED):
+            await client._call(Request(route.method, route.path.format(version=1, update_id="0" * 64)))
+    assert replica.ledger.view.pins == (1,)
+
+
+async def test_request_that_began_before_the_halt_cannot_write(halted_cluster):
+    replica = halted_cluster.replicas[0]
+    for write in (
+        lambda: replica.ledger.replace_pins([]),
+        lambda: replica.ledger.replace_evaluation(EvaluationState()),
+        lambda: replica.ledger.replace_verification_report(AGGREGATOR_ID, replica.signer.sign(0)),
+    ):
+        with pytest.raises(RefusalError, match=Reason.HALTED):
+            await write()
