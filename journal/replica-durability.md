@@ -107,7 +107,7 @@ size depends on the roster alone. Each replica derives its own SQLite index of m
 | The index is damaged | The replica answers `unavailable` while it rebuilds the index from the blobs |
 | A replica cannot index a new head for 5 s | Its state is `lagging`, and its head polls get `unavailable` |
 | Empty or old disk | The supervisor rejoins etcd as a learner; the replica fetches the chain, pending payloads and deltas before it serves, and is `repairing` until it has the rest |
-| Free space below `min_free_disk_bytes` | Submits get `disk_full`; commits continue, which lets retention free space |
+| Free space below `min_free_disk_bytes` | Submits get `disk_full`; commits continue down to half of it, and retention frees space without them |
 | Only an unreachable replica can hold a sealed payload | After 3 s the update moves to the next buffer, for as long as S allows. If fewer than K remain, they all move |
 | Every replica lacks a sealed payload | Its trainer is asked to upload it again. After 20 s the seal is amended and the update is rejected as `payload_unavailable` |
 | A pending seal has another release's rule version | A replica amends the seal to its own after 20 s, or at once if a majority has upgraded to it |

@@ -1,5 +1,7 @@
 """Assembles a replica from its parts. `volary.store.tasks` runs them."""
 
+import contextlib
+
 from volary.aggregation.step import RULE_VERSION
 from volary.codec.layout import Layout
 from volary.identity.genesis import read_genesis_directory, read_initial_roster
@@ -8,10 +10,11 @@ from volary.identity.signatures import Signer, Verifier
 from volary.identity.tls import create_client_context
 from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import compute_hash, encode_object
-from volary.protocol.errors import InputError
+from volary.protocol.errors import InputError, UnavailableError
 from volary.protocol.messages import ReplicaHealth
 from volary.protocol.roster import Roster, decode_roster
 from volary.store.activity import ActivityTracker
+from volary.store.ballast import Ballast
 from volary.store.blobs.directory import BlobDirectory
 from volary.store.blobs.replication import ReplicatedBlobs
 from volary.store.chain.index import ChainIndex
@@ -38,6 +41,7 @@ from volary.store.retention.inventory import InventoryChecker
 from volary.store.retention.payloads import RetainedPayloads
 from volary.store.retention.scrubbing import Scrubber
 from volary.store.retention.snapshots import Snapshots
+from volary.store.retention.thinning import delete_redundant_snapshots
 from volary.store.status import StatusReporter
 from volary.store.submit.payload_repair import PayloadRepair
 from volary.store.submit.submission import Submissions
@@ -56,6 +60,7 @@ class Replica:
         self.verifier = Verifier(config.credentials.authority_certificate, chain_id)
         genesis = read_genesis_directory(config.genesis_directory).genesis
         self.genesis_data = encode_object(genesis)
+        self.ballast = Ballast(config.data_directory / "ballast")
         self._create_storage()
         self._create_services(Layout(genesis.tensor_shapes))
         self._create_monitoring()
@@ -66,7 +71,10 @@ class Replica:
         self.membership = Membership(root / "roster", read_initial_roster(config.genesis_directory), self.verifier)
         if config.etcd is None and list(self.membership.replicas) != [self.member_id]:
             raise InputError(f"without an [etcd] table, the roster's only replica must be {self.member_id}")
-        directory = BlobDirectory(root / "blobs")
+        directory = BlobDirectory(root / "blobs", config.min_free_disk_bytes)
+        if not directory.has_space_for(0):
+            with contextlib.suppress(UnavailableError):
+                delete_redundant_snapshots(root / "snapshots", directory)
         self.supervisor: EtcdSupervisor | None = None
         if config.etcd is not None:
             self.supervisor = EtcdSupervisor(

@@ -143,6 +143,7 @@ class ReplicaTasks:
         replica.publisher.wake_polls()
         replica.uploads.discard_expired()
         replica.free_disk_bytes = replica.blobs.directory.get_free_bytes()
+        replica.ballast.allocate_space(replica.free_disk_bytes - replica.config.min_free_disk_bytes)
 
     async def _repair_retained_payloads(self) -> None:
         if not self._replica.is_disk_full:

@@ -4,6 +4,7 @@ Invariant: a file that has its final name was complete and fsynced before it rec
 """
 
 import contextlib
+import errno
 import logging
 import os
 import shutil
@@ -21,6 +22,8 @@ from volary.store.blobs.payload_log import PayloadLog
 
 UNPACKED_CHAIN_BLOB_COUNT = 1024
 """The newest chain blobs stay in files of their own. Older ones are packed once there are as many again."""
+MAX_METADATA_RESERVE_BYTES = 128 * 2**20
+"""Deltas and snapshots leave half of `min_free_bytes`, up to this, to etcd, the index and the chain."""
 _PACK_DIRECTORY = "packs"
 
 logger = logging.getLogger(__name__)
@@ -55,8 +58,9 @@ def read_blob_file(
 class BlobDirectory:
     """Updates go to the payload log, and old chain blobs to packs; every other blob is one file."""
 
-    def __init__(self, root: Path) -> None:
+    def __init__(self, root: Path, min_free_bytes: int = 0) -> None:
         self.root = root
+        self._min_free_bytes = min_free_bytes
         for name in (*BlobKind, _PACK_DIRECTORY):
             create_directory(root / name)
             for interrupted_write in (root / name).glob(f"*{TEMPORARY_SUFFIX}"):
@@ -75,6 +79,9 @@ class BlobDirectory:
 
     def write_blobs(self, blobs: Sequence[Blob]) -> None:
         """Store `blobs` durably. An existing copy is replaced, since it may be corrupt."""
+        model_size = sum(len(blob.data) for blob in blobs if blob.kind in (BlobKind.DELTA, BlobKind.CHUNK))
+        if model_size and not self.has_space_for(model_size):
+            raise OSError(errno.ENOSPC, f"{model_size} more bytes would use up the reserve of {self.root}")
         if envelopes := [(blob.name, blob.data) for blob in blobs if blob.kind is BlobKind.UPDATE]:
             self.payloads.append_envelopes(envelopes)
         for blob in blobs:
@@ -134,6 +141,13 @@ class BlobDirectory:
         else:
             for name in names:
                 (self.root / kind / name).unlink(missing_ok=True)
+
+    def has_space_for(self, size: int) -> bool:
+        """Return whether `size` more bytes of deltas or snapshots fit."""
+        return self.get_free_bytes() - size >= min(self._min_free_bytes // 2, MAX_METADATA_RESERVE_BYTES)
+
+    def is_full(self) -> bool:
+        return self.get_free_bytes() < self._min_free_bytes
 
     def get_free_bytes(self) -> int:
         return shutil.disk_usage(self.root).free

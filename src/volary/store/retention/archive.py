@@ -13,7 +13,7 @@ from volary.store.blobs.replication import ReplicatedBlobs
 from volary.store.chain.index import ChainIndex
 from volary.store.config import RetentionConfig
 from volary.store.ledger.transactions import Ledger
-from volary.store.retention.deletion import ArchiveCollector
+from volary.store.retention.deletion import ArchiveCollector, SpaceShortage
 from volary.store.retention.expiry import ExpiryBoundary
 from volary.store.retention.local_versions import LocalVersions
 from volary.store.retention.plan import RetentionPlan
@@ -136,8 +136,12 @@ class Archive:
         """A failed repair is raised last: after a full disk, the deletions make room."""
         local_deltas = await self._blobs.list_local_names(BlobKind.DELTA)
         await self._ledger.refresh()
+        is_sealed = self._ledger.view.is_sealed
         plan = await self.update_plan()
         versions = set(plan.list_snapshot_versions()) - await self._snapshots.list_intact_versions()
+        if is_full := self._blobs.directory.is_full():
+            # Only these snapshots let older ones be deleted, or cannot be replaced by deltas.
+            versions &= {*plan.rollbacks, *(first for first, _ in plan.list_version_ranges())}
         repairs: list[Callable[[], Awaitable[None]]] = [
             functools.partial(self._copy_pinned_snapshots, plan),
             self.repair_deltas,
@@ -150,7 +154,9 @@ class Archive:
             except RETRYABLE_ERRORS as error:
                 errors.append(error)
         plan = dataclasses.replace(plan, existing_snapshots=tuple(self._snapshots.by_version))
-        await self._collector.delete_expired(plan, local_deltas)
+        is_full |= any(isinstance(error, RefusalError) and error.reason is Reason.DISK_FULL for error in errors)
+        shortage = SpaceShortage(await self.list_local_versions(), is_sealed) if is_full else None
+        await self._collector.delete_expired(plan, local_deltas, shortage)
         if errors:
             raise errors[0]
 

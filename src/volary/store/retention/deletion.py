@@ -2,7 +2,8 @@
 
 Invariant: whatever leads up to a retained range is kept until the snapshot that replaces it is intact on this replica,
 and a majority can do without it. A snapshot inside a range is kept until this replica has read what replaces it.
-Neither depends on the settings under which the files were written.
+Neither depends on the settings under which the files were written. A replica without space for the replacement may rely
+on its peers' instead.
 """
 
 import contextlib
@@ -11,12 +12,23 @@ import itertools
 
 from volary.protocol.blobs import BlobKind
 from volary.protocol.durability import VersionRange
+from volary.protocol.encoding import compute_hash
 from volary.store.blobs.replication import ReplicatedBlobs
 from volary.store.chain.index import ChainIndex
+from volary.store.retention.local_versions import LocalVersions
 from volary.store.retention.plan import RetentionPlan
 from volary.store.retention.snapshots import Snapshots
 
 _VERSIONS_PER_BATCH = 512
+
+
+@dataclasses.dataclass(frozen=True)
+class SpaceShortage:
+    """The state of a replica that must free space without waiting for a commit or for a new snapshot."""
+
+    local: LocalVersions
+    is_sealed: bool
+    """At the revision of the plan."""
 
 
 class ArchiveCollector:
@@ -27,7 +39,7 @@ class ArchiveCollector:
         self._unreferenced_deltas: dict[tuple[str, int], int] = {}
         """(name, modification time) to the head version at which it was first seen unreferenced."""
 
-    async def delete_expired(self, plan: RetentionPlan, local_deltas: set[str]) -> None:
+    async def delete_expired(self, plan: RetentionPlan, local_deltas: set[str], shortage: SpaceShortage | None) -> None:
         """`local_deltas` was listed before the ledger was read for `plan`."""
         snapshots = self._snapshots
         planned_versions = set(plan.list_snapshot_versions())
@@ -39,12 +51,16 @@ class ArchiveCollector:
         inner_versions = {version for version in unplanned_versions if plan.is_retained(version)}
         expired_versions = unplanned_versions - inner_versions
         expired_deltas = local_deltas - self._chain.collect_delta_hashes(plan.list_delta_ranges())
-        for base_version, version in await self._list_unreplaced_ranges(plan, expired_versions, expired_deltas):
+        for base_version, version in await self._list_unreplaced_ranges(
+            plan, expired_versions, expired_deltas, shortage
+        ):
             expired_versions = {other for other in expired_versions if not base_version <= other <= version}
             expired_deltas -= self._collect_local_deltas(base_version + 1, version, local_deltas)
         await snapshots.delete_snapshots(expired_versions)
         expired_deltas -= self._chain.collect_delta_hashes([plan.get_parent_range()])
-        await self._delete_deltas(expired_deltas, plan.head_version)
+        await self._delete_deltas(
+            expired_deltas, plan.head_version, self._select_obsolete(expired_deltas, plan, shortage)
+        )
         for version in sorted(inner_versions, reverse=True):
             if await self._is_redundant(version, planned_versions, plan):
                 await snapshots.delete_snapshots([version])
@@ -53,7 +69,7 @@ class ArchiveCollector:
             await snapshots.delete_unused_chunks(await self._blobs.list_local_names(BlobKind.CHUNK))
 
     async def _list_unreplaced_ranges(
-        self, plan: RetentionPlan, expired_versions: set[int], expired_deltas: set[str]
+        self, plan: RetentionPlan, expired_versions: set[int], expired_deltas: set[str], shortage: SpaceShortage | None
     ) -> list[VersionRange]:
         """Return the versions from the newest replicated snapshot to the start of each retained range, and likewise for
         the version that a rollback among them restores."""
@@ -66,6 +82,12 @@ class ArchiveCollector:
         ranges = []
         while versions:
             versions.remove(version := max(versions))
+            if (
+                shortage is not None
+                and version not in intact_versions
+                and await self._snapshots.can_rely_on_peers(version, shortage.local.can_rebuild(version))
+            ):
+                continue
             ranges.append((base_version := await self._snapshots.find_replicated_version(version), version))
             if (rollback_version := plan.get_rollback_version(version)) > base_version:
                 versions.add(plan.rollbacks[rollback_version])
@@ -93,7 +115,16 @@ class ArchiveCollector:
                 return False
         return True
 
-    async def _delete_deltas(self, unreferenced_names: set[str], head_version: int) -> None:
+    def _select_obsolete(self, names: set[str], plan: RetentionPlan, shortage: SpaceShortage | None) -> set[str]:
+        """Return the unreferenced deltas that need not wait for further commits, which a full store cannot make."""
+        if shortage is None:
+            return set()
+        if not shortage.is_sealed:
+            return names
+        # The step in progress may have stored its delta. Only an empty one is likely to equal an expired version's.
+        return (names & self._collect_local_deltas(1, plan.oldest_version, names)) - {compute_hash(b"")}
+
+    async def _delete_deltas(self, unreferenced_names: set[str], head_version: int, obsolete_names: set[str]) -> None:
         """A delta is stored before its commit, which may land late. One that is still unreferenced after the next
         version can no longer be committed, unless it was stored again, which changes its modification time."""
         first_seen: dict[tuple[str, int], int] = {}
@@ -101,6 +132,7 @@ class ArchiveCollector:
             with contextlib.suppress(FileNotFoundError):
                 key = (name, (self._blobs.directory.root / BlobKind.DELTA / name).stat().st_mtime_ns)
                 first_seen[key] = self._unreferenced_deltas.get(key, head_version)
-        self._unreferenced_deltas = first_seen
         expired_names = [name for (name, _), version in first_seen.items() if head_version > version + 1]
+        expired_names += [name for name, _ in first_seen.keys() & self._unreferenced_deltas if name in obsolete_names]
+        self._unreferenced_deltas = first_seen
         await self._blobs.delete_locally(BlobKind.DELTA, expired_names)

@@ -16,7 +16,7 @@ from volary.files import TEMPORARY_SUFFIX, create_directory, read_file_if_readab
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import CHUNK_VALUE_COUNT, Manifest, Snapshot
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
-from volary.protocol.errors import IntegrityError, UnavailableError
+from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from volary.store.blobs.directory import Blob
 from volary.store.blobs.replication import BlobMissingError, ReplicatedBlobs
 from volary.store.chain.index import ChainIndex
@@ -28,7 +28,7 @@ _CHUNK_CONCURRENCY = 2
 """Low, so that a snapshot does not delay the fsyncs of submits."""
 
 
-def _is_file_intact(path: Path) -> bool:
+def is_description_intact(path: Path) -> bool:
     return path.suffix == f".{compute_hash(read_file_if_readable(path) or b'')}"
 
 
@@ -87,7 +87,7 @@ class Snapshots:
     async def list_intact_versions(self) -> set[int]:
         """Return the versions whose description is intact and whose chunks are all on the disk."""
         snapshots = list(self.by_version.values())
-        paths = await asyncio.to_thread(lambda: set(filter(_is_file_intact, self._directory.iterdir())))
+        paths = await asyncio.to_thread(lambda: set(filter(is_description_intact, self._directory.iterdir())))
         chunks = await self._blobs.list_local_names(BlobKind.CHUNK)
         return {
             snapshot.version
@@ -112,9 +112,26 @@ class Snapshots:
         health = self._peers.get_health(peer)
         if health.state == "ready" and health.inventory is not None and (health.head_version or 0) >= version:
             return True
+        return await self._has_intact_snapshot(peer, version)
+
+    async def _has_intact_snapshot(self, peer: str, version: int) -> bool:
         with contextlib.suppress(UnavailableError):
             return await self._peers.fetch_resource(peer, f"{self._get_peer_path(version)}?is_intact=true") is not None
         return False
+
+    async def can_rely_on_peers(self, version: int, has_local_copy: bool) -> bool:
+        """Return whether the peers can rebuild `version` without this replica: a majority if it has a copy to give up,
+        and otherwise any."""
+
+        async def can_rebuild(peer: str) -> bool:
+            health = self._peers.get_health(peer)
+            if health.state != "ready" or health.inventory is None:
+                return False
+            is_recent = health.inventory.oldest_version <= version <= (health.head_version or 0)
+            return is_recent or await self._has_intact_snapshot(peer, version)
+
+        holder_count = sum(await map_concurrently(can_rebuild, self._peers.list_reachable_peers()))
+        return 2 * holder_count > 1 + len(self._peers.list_peers()) if has_local_copy else holder_count > 0
 
     async def verify_chunks(self, version: int) -> bool:
         if version not in self.by_version:
@@ -157,6 +174,8 @@ class Snapshots:
 
     async def create_snapshot(self, version: int, plan: RetentionPlan) -> None:
         """Build it from the previous one. Copy a peer's instead if that takes more than one interval of deltas."""
+        if version not in self.by_version and not self._blobs.directory.has_space_for(4 * self._layout.size):
+            raise RefusalError(Reason.DISK_FULL, f"the snapshot of version {version} does not fit on the disk")
         base = await self.find_intact_snapshot(version - 1)
         with contextlib.suppress(UnavailableError):
             if version - base.version <= plan.config.snapshot_interval:

@@ -1,0 +1,53 @@
+"""Frees space on a full volume before etcd starts, since retention needs the ledger and etcd needs space.
+
+Invariant: a snapshot is deleted only if an earlier one and the deltas in between were read, and give the same version.
+That is safe whatever the ledger retains. Every call blocks.
+"""
+
+import itertools
+import logging
+from pathlib import Path
+
+from volary.protocol.blobs import BlobKind
+from volary.protocol.chain import Manifest, Snapshot
+from volary.protocol.encoding import decode_object
+from volary.store.blobs.directory import BlobDirectory
+from volary.store.retention.snapshots import is_description_intact
+
+logger = logging.getLogger(__name__)
+
+
+def delete_redundant_snapshots(snapshot_directory: Path, blobs: BlobDirectory) -> None:
+    """Delete the oldest ones until the volume is no longer full."""
+    paths = filter(is_description_intact, snapshot_directory.glob("*"))
+    snapshots = {path: decode_object(path.read_bytes(), Snapshot) for path in paths}
+    ordered = sorted(snapshots.items(), key=lambda item: item[1].version)
+    for (base_path, base), (path, snapshot) in itertools.pairwise(ordered):
+        if not blobs.is_full():
+            return
+        if not _has_deltas(
+            blobs, _get_manifest_hash(base_path), _get_manifest_hash(path), snapshot.version - base.version
+        ):
+            continue
+        # A deleted base can itself be rebuilt.
+        if base_path not in snapshots or all(blobs.read_blob(BlobKind.CHUNK, name) for name in base.chunk_hashes):
+            del snapshots[path]
+            path.unlink()
+            used_names = (other.chunk_hashes for other in snapshots.values())
+            blobs.delete_blobs(BlobKind.CHUNK, set(snapshot.chunk_hashes).difference(*used_names))
+            logger.warning("deleted a redundant snapshot on a full disk", extra={"version": snapshot.version})
+
+
+def _get_manifest_hash(path: Path) -> str:
+    return path.name.split(".")[1]
+
+
+def _has_deltas(blobs: BlobDirectory, base_hash: str, manifest_hash: str, version_count: int) -> bool:
+    for _ in range(version_count):
+        if (data := blobs.read_blob(BlobKind.CHAIN, manifest_hash)) is None:
+            return False
+        manifest = decode_object(data, Manifest)
+        if manifest.rollback or blobs.read_blob(BlobKind.DELTA, manifest.delta_hash or "") is None:
+            return False
+        manifest_hash = manifest.parent or ""
+    return manifest_hash == base_hash

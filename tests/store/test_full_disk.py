@@ -1,0 +1,125 @@
+"""A replica keeps space for its metadata, and can free space without a commit."""
+
+import contextlib
+import shutil
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from tests.support.cluster import wait_until
+from tests.support.retention import ModelCluster, create_retention
+from volary.protocol.blobs import BlobKind
+from volary.store.ballast import BALLAST_BYTES, Ballast
+from volary.store.blobs.directory import BlobDirectory
+from volary.store.replica import Replica
+
+MIN_FREE_BYTES = 100_000
+
+
+@pytest.fixture(autouse=True)
+def shorten_intervals(monkeypatch):
+    for name in ("RETENTION_INTERVAL", "INVENTORY_INTERVAL"):
+        monkeypatch.setattr(f"volary.store.tasks.{name}", 0.05)
+
+
+@pytest.fixture
+def capacities(monkeypatch):
+    """By blob directory: the size of a simulated volume, on which only chunks and deltas take space."""
+    sizes, get_free_bytes = {}, BlobDirectory.get_free_bytes
+
+    def get_simulated_free_bytes(self):
+        return sizes[self.root] - measure_usage(self.root) if self.root in sizes else get_free_bytes(self)
+
+    monkeypatch.setattr(BlobDirectory, "get_free_bytes", get_simulated_free_bytes)
+    return sizes
+
+
+def measure_usage(root):
+    size = 0
+    for path in (*(root / BlobKind.CHUNK).iterdir(), *(root / BlobKind.DELTA).iterdir()):
+        with contextlib.suppress(FileNotFoundError):
+            size += path.stat().st_size
+    return size
+
+
+def create_cluster(directory, retention, replica_count):
+    cluster = ModelCluster(directory, retention, replica_count)
+    cluster.configs = [replace(config, min_free_disk_bytes=MIN_FREE_BYTES) for config in cluster.configs]
+    return cluster
+
+
+async def test_full_replica_keeps_half_of_its_reserve_and_recovers_with_a_lower_retention(tmp_path, capacities):
+    async with create_cluster(tmp_path, create_retention(100, 1), 3) as cluster:
+        await cluster.advance_head(6)
+        await cluster.wait_for_retention()
+        directory = cluster.replicas[0].blobs.directory
+        capacities[directory.root] = measure_usage(directory.root) + MIN_FREE_BYTES // 2
+        await wait_until(lambda: cluster.replicas[1].peers.get_health(cluster.replica_ids[0]).state == "disk_full")
+        await cluster.advance_head(6)
+        await wait_until(lambda: 12 in cluster.replicas[1].snapshots.by_version)
+        assert directory.get_free_bytes() == MIN_FREE_BYTES // 2
+        await cluster.restart_replica(0, create_retention(1, 1))
+        await cluster.wait_for_snapshots(0, [0, 11])
+        assert directory.get_free_bytes() > MIN_FREE_BYTES // 2
+
+
+async def test_lower_retention_frees_deltas_without_a_commit(tmp_path, capacities):
+    async with create_cluster(tmp_path, create_retention(100, 4), 1) as cluster:
+        await cluster.advance_head(10)
+        await cluster.wait_for_retention()
+        directory = cluster.replicas[0].blobs.directory
+        capacities[directory.root] = measure_usage(directory.root)
+        await cluster.restart_replica(0, create_retention(1, 4))
+        expected_names = set(cluster.replicas[0].chain.list_delta_hashes(9, 10))
+        await wait_until(lambda: directory.list_names(BlobKind.DELTA) == expected_names, 20)
+
+
+async def test_returning_replica_without_space_for_a_second_snapshot_catches_up(tmp_path, capacities):
+    async with create_cluster(tmp_path, create_retention(1, 8), 3) as cluster:
+        await cluster.advance_head(10)
+        await cluster.wait_for_retention()
+        directory = cluster.replicas[0].blobs.directory
+        await cluster.stop_replica(0)
+        await cluster.advance_head(16)
+        capacities[directory.root] = measure_usage(directory.root) + MIN_FREE_BYTES // 2
+        await cluster.start_replicas(0)
+        await cluster.wait_for_snapshots(0, [0, 24])
+        archive = cluster.replicas[0].archive
+
+        async def can_rebuild_head():
+            return (await archive.list_local_versions()).can_rebuild(26)
+
+        await wait_until(can_rebuild_head)
+
+
+async def test_start_on_a_full_volume_deletes_only_redundant_snapshots_and_needs_no_ledger(tmp_path, capacities):
+    async with create_cluster(tmp_path, create_retention(8, 2), 1) as cluster:
+        await cluster.advance_head(5)
+        await cluster.admin.pin_version(5)
+        await cluster.advance_head(12)
+        await cluster.restore_version(cluster.admin, 5)
+        await cluster.advance_head(2)
+        await cluster.wait_for_snapshots(0, [0, 4, 12, 14, 16, 18, 20])
+        directory, chain = cluster.replicas[0].blobs.directory, cluster.replicas[0].chain
+        expired_names = chain.collect_delta_hashes([(1, 4), (6, 12)])
+        await cluster.stop_replica(0)
+        directory.delete_blobs(BlobKind.DELTA, expired_names)
+        capacities[directory.root] = measure_usage(directory.root)
+        await Replica(cluster.configs[0]).close()
+        paths = cluster.configs[0].data_directory.glob("snapshots/*")
+        assert sorted(int(path.name.partition(".")[0]) for path in paths) == [0, 4, 12, 18]
+        assert directory.get_free_bytes() == 3 * 4 * cluster.layout.size
+        capacities.clear()
+        await cluster.start_replicas(0)
+        await cluster.check_versions([5, *range(12, 21)])
+
+
+def test_ballast_is_released_only_by_a_start_on_a_full_volume(tmp_path, monkeypatch):
+    path = tmp_path / "ballast"
+    Ballast(path).allocate_space(shutil.disk_usage(tmp_path).free)
+    Ballast(path)
+    assert path.stat().st_size == BALLAST_BYTES
+    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(free=0))
+    Ballast(path).allocate_space(BALLAST_BYTES)
+    assert not path.exists()
