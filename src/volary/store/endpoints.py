@@ -15,6 +15,7 @@ from volary.store.api.peers import PeerApi
 from volary.store.api.routes import RouteGroup
 from volary.store.api.updates import UpdateApi
 from volary.store.api.verifications import VerificationApi
+from volary.store.commit.readmissions import Readmissions
 from volary.store.commit.rollbacks import Rollbacks
 from volary.store.dashboard import add_dashboard_routes
 from volary.store.latency import select_slow_replicas
@@ -71,6 +72,7 @@ def _create_route_groups(replica: Replica, metrics: Metrics) -> list[RouteGroup]
         ),
         AdministrationApi(
             ledger=replica.ledger,
+            readmissions=Readmissions(replica.ledger, replica.committer, replica.verifier),
             roster_changes=replica.roster_changes,
             rollbacks=Rollbacks(replica.ledger, replica.chain, replica.archive, replica.list_replica_health),
             archive=replica.archive,

@@ -61,6 +61,9 @@ class Evaluations:
             pass
 
     async def combine_reports(self) -> None:
+        # The reports of a revoked trainer must not count for a later member with its ID.
+        members = self._ledger.view.roster.members
+        self._reports = {trainer: reports for trainer, reports in self._reports.items() if trainer in members}
         replicas = self._list_health()
         if min(replicas, key=lambda health: (health.state != "ready", health.member_id)) is not replicas[0]:
             return

@@ -17,6 +17,7 @@ from volary.store.api.messages import (
 )
 from volary.store.api.routes import Route
 from volary.store.chain.outcomes import WitnessChecker
+from volary.store.commit.readmissions import Readmissions
 from volary.store.commit.rollbacks import Rollbacks
 from volary.store.commit.roster_changes import RosterChanges
 from volary.store.ledger.transactions import Ledger
@@ -26,6 +27,7 @@ from volary.store.retention.archive import Archive
 @dataclass(kw_only=True)
 class AdministrationApi:
     ledger: Ledger
+    readmissions: Readmissions
     roster_changes: RosterChanges
     archive: Archive
     rollbacks: Rollbacks
@@ -38,16 +40,13 @@ class AdministrationApi:
             Route("DELETE", "/v1/pins/{version}", self._unpin_version, [Role.ADMIN], is_write=True),
             Route("POST", "/v1/rollbacks", self._seal_rollback, [Role.ADMIN], is_write=True),
             Route("POST", "/v1/recover", self._recover_store, [Role.ADMIN]),
-            Route("PUT", RESTORED_ROSTER_PATH, self._restore_roster, [Role.ADMIN]),
+            Route("PUT", RESTORED_ROSTER_PATH, self._put_roster, [Role.ADMIN]),
         ]
 
     async def _put_roster(self, request: web.Request, caller: Identity) -> web.Response:
-        await self.roster_changes.change_roster(await read_message(request, Signed, MAX_ROSTER_BYTES))
-        return create_empty_response()
-
-    async def _restore_roster(self, request: web.Request, caller: Identity) -> web.Response:
         signed = await read_message(request, Signed, MAX_ROSTER_BYTES)
-        await self.roster_changes.change_roster(signed, is_restored=True)
+        await self.readmissions.prepare_roster_change(signed)
+        await self.roster_changes.change_roster(signed, is_restored=request.path == RESTORED_ROSTER_PATH)
         return create_empty_response()
 
     async def _pin_version(self, request: web.Request, caller: Identity) -> web.Response:

@@ -57,12 +57,16 @@ class Committer:
         self._computed: tuple[SealedBuffer, StepResult] | None = None
         self.refused_proposals: Counter[str] = Counter()
 
-    async def seal_buffer(self) -> SealedBuffer | None:
-        """Return the buffer that awaits its step, sealing it first if it is full. None: it is not full."""
+    async def seal_buffer(self, must_reject_revoked: bool = False) -> SealedBuffer | None:
+        """Return the buffer that awaits its step, sealing it first if it is full. None: it is not full.
+
+        With `must_reject_revoked`, the updates of revoked trainers are sealed even if the buffer is not full.
+        """
         self._ledger.view.check_writable()
-        if self._ledger.view.can_seal():
+        if (is_full := self._ledger.view.can_seal()) or must_reject_revoked:
             check_rule_adopted(self._ledger.view, self._list_health())
-            await self._ledger.seal_buffer(
+            write_seal = self._ledger.seal_buffer if is_full else self._ledger.seal_revoked_updates
+            await write_seal(
                 seed=secrets.token_bytes(32),
                 delta_byte_budget=self._pacing.get_delta_byte_budget(),
                 rule_version=RULE_VERSION,

@@ -14,6 +14,7 @@ from volary.concurrency import Batcher, Notifier
 from volary.evaluation.tracking import EvaluationState
 from volary.protocol.chain import Rollback, Seal
 from volary.protocol.encoding import decode_object, encode_object
+from volary.protocol.errors import Reason, RefusalError
 from volary.protocol.messages import Loss
 from volary.protocol.roster import Roster, Signed
 from volary.protocol.update import UpdateHeader
@@ -30,7 +31,9 @@ from volary.store.ledger.view import (
     RULE_VERSION_KEY,
     SEAL_KEY,
     VERIFICATION_PREFIX,
+    WITHDRAWAL_PREFIX,
     Control,
+    InboxEntry,
     InboxValue,
     LedgerHead,
     LedgerView,
@@ -44,6 +47,11 @@ INBOX_WRITE_CONCURRENCY = 16
 """Transactions in flight. At 160 ms each, 40 submits/s never wait for one another (journal/interleaving-test.md)."""
 _MAX_READ_GAP_SECONDS = 2.0
 """A longer time between two reads means that the replica had lost its quorum."""
+
+
+def _create_deferral_put(entry: InboxEntry) -> tuple[str, bytes]:
+    value = InboxValue(entry.update.update_id, entry.sequence, entry.update.base_version)
+    return INBOX_PREFIX + entry.update.trainer, encode_object(value)
 
 
 class Ledger:
@@ -149,6 +157,33 @@ class Ledger:
         comparisons = view.require_unchanged(HEAD_KEY, SEAL_KEY, ROSTER_KEY, CONTROL_KEY)
         return await self._write(comparisons, (SEAL_KEY, encode_versioned(seal)), *self._create_rule_version_puts(seal))
 
+    async def seal_revoked_updates(
+        self, *, seed: bytes, delta_byte_budget: int, rule_version: int, unix_time: float
+    ) -> bool:
+        """Seal a version that merges nothing, and ends with the last pending update of a revoked trainer.
+
+        Earlier updates of members are deferred as in `defer_updates`. Those that exceed one transaction are discarded.
+        """
+        view = self.view
+        revisions = [
+            entry.revision for entry in view.pending.values() if entry.update.trainer not in view.roster.members
+        ]
+        if view.is_sealed or view.control.is_halted or not revisions:
+            return False
+        seal = self._create_seal(seed, delta_byte_budget, rule_version, unix_time)
+        seal = msgspec.structs.replace(seal, cut=max(revisions), is_discarded=True)
+        entries = [
+            entry
+            for entry in view.pending.values()
+            if entry.revision <= seal.cut and entry.update.trainer in view.roster.members
+        ]
+        return await self._write(
+            view.require_unchanged(HEAD_KEY, SEAL_KEY, ROSTER_KEY, CONTROL_KEY),
+            (SEAL_KEY, encode_versioned(seal)),
+            *self._create_rule_version_puts(seal),
+            *map(_create_deferral_put, entries[:MAX_BATCH_SIZE]),
+        )
+
     async def seal_rollback(self, rollback: Rollback, seed: bytes, rule_version: int, unix_time: float) -> bool:
         """Seal every pending update for rejection, in place of any current seal. The view retains the restored version.
 
@@ -202,13 +237,7 @@ class Ledger:
         deferred_ids = (*(seal.deferred_ids or ()), *update_ids[:MAX_BATCH_SIZE])
         cut = seal.cut if is_full else view.head.cut
         amended = msgspec.structs.replace(seal, cut=cut, seed=seed, deferred_ids=deferred_ids)
-        puts = [
-            (
-                INBOX_PREFIX + entry.update.trainer,
-                encode_object(InboxValue(entry.update.update_id, entry.sequence, entry.update.base_version)),
-            )
-            for entry in entries
-        ]
+        puts = map(_create_deferral_put, entries)
         return await self._write_if_sealed(seal, (SEAL_KEY, encode_versioned(amended)), *puts)
 
     async def replace_rule_version(self, seal: Seal, rule_version: int) -> bool:
@@ -254,8 +283,18 @@ class Ledger:
     async def replace_verification_report(self, member_id: str, report: Signed) -> bool:
         """No submit, seal or commit compares this key, so a report cannot delay them."""
         self.view.check_writable()
+        if member_id not in self.view.roster.members:
+            raise RefusalError(Reason.NOT_A_MEMBER, f"{member_id} is not in the roster")
         key = VERIFICATION_PREFIX + member_id
-        return await self._write(self.view.require_unchanged(key, CONTROL_KEY), (key, encode_object(report)))
+        return await self._write(
+            self.view.require_unchanged(key, ROSTER_KEY, CONTROL_KEY), (key, encode_object(report))
+        )
+
+    async def withdraw_verification_report(self, member_id: str) -> bool:
+        """`member_id` is not in the view's roster."""
+        return await self._write(
+            self.view.require_unchanged(ROSTER_KEY), (WITHDRAWAL_PREFIX + member_id, encode_object(None))
+        )
 
     async def replace_control(self, control: Control, loss: Loss) -> bool:
         """`loss` replaces any earlier one of its epoch."""

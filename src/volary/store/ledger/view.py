@@ -30,6 +30,8 @@ EVALUATION_KEY = KEY_PREFIX + "evaluation"
 RULE_VERSION_KEY = KEY_PREFIX + "rule_version"
 INBOX_PREFIX = KEY_PREFIX + "inbox/"
 VERIFICATION_PREFIX = KEY_PREFIX + "verification/"
+WITHDRAWAL_PREFIX = KEY_PREFIX + "withdrawal/"
+"""By member ID. A verification report with an earlier revision is that of a revoked member."""
 
 CUT_AT_OWN_REVISION = -1
 """A new seal cannot contain the revision that its transaction will receive."""
@@ -149,6 +151,11 @@ class LedgerView:
                 self._apply_inbox_entry(entry)
             else:
                 self._apply_singleton(entry, rosters)
+        for entry in changes.entries:
+            if entry.key.startswith(WITHDRAWAL_PREFIX):
+                member_id = entry.key.removeprefix(WITHDRAWAL_PREFIX)
+                if self._key_revisions.get(VERIFICATION_PREFIX + member_id, 0) < entry.revision:
+                    self.verification_reports.pop(member_id, None)
         if self.head.cut != previous_cut:
             self.pending = {key: entry for key, entry in self.pending.items() if entry.revision > self.head.cut}
         self.revision = changes.revision

@@ -111,17 +111,28 @@ class Submissions:
             )
 
     async def _save_update(self, update_id: str, header: UpdateHeader, payload: bytes) -> None:
+        fingerprints = self._get_fingerprints(header.trainer)
         async with self._limiter.reserve_slot():
             if not await self._needs_payload(update_id, header, is_retry=False):
                 return
             roster_hash = await self._store_payload(update_id, header, payload)
-        while not await self._ledger.add_update(update_id, header, roster_hash):
+        while not await self._add_update(update_id, header, roster_hash, fingerprints):
             if await self._recheck(update_id, header):
                 break
             if self._ledger.view.roster_hash != roster_hash:
                 # A roster in between may have refused the update, and its payload may have been collected then.
                 roster_hash = await self._store_payload(update_id, header, payload)
         self._saved_count += 1
+
+    def _get_fingerprints(self, trainer: str) -> set[str]:
+        member = self._ledger.view.roster.members.get(trainer)
+        return set(member.fingerprints) if member else set()
+
+    async def _add_update(self, update_id: str, header: UpdateHeader, roster_hash: str, fingerprints: set[str]) -> bool:
+        """`fingerprints` are the trainer's at the start of the save, which may outlast a revocation and an addition."""
+        if fingerprints.isdisjoint(self._get_fingerprints(header.trainer)):
+            raise RefusalError(Reason.NOT_A_MEMBER, f"{header.trainer} was revoked while update {update_id} was saved")
+        return await self._ledger.add_update(update_id, header, roster_hash)
 
     async def _recheck(self, update_id: str, header: UpdateHeader) -> bool:
         """Return whether the update is already saved, or raise the refusal that holds at the current revision."""
