@@ -13,6 +13,7 @@ from volary.client.relay import Relay
 from volary.client.replica_list import ReplicaList
 from volary.client.store_client import StoreClient
 from volary.event_loop import create_event_loop
+from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError, UnavailableError, VolaryError
 from volary.trainer.config import TrainerConfig
 from volary.trainer.evaluation import HoldoutReporter
@@ -120,6 +121,8 @@ class Session:
             genesis = await shared.call_store("genesis", lambda: fetch_genesis(shared.client, shared.head))
             self.model, file, has_checkpoint = shared.directory.load_model(genesis)
             parameters.check_layout(self.model.layout)
+            if file.has_unverified_header:
+                await shared.call_store("genesis", self._verify_position)
             if not has_checkpoint:
                 for name, tensor in self.model.layout.split(self.model.values).items():
                     tensor[...] = parameters.read_tensor(name)
@@ -155,6 +158,15 @@ class Session:
             # The directory is an old copy, so a later version than `resume_version` may have been loaded.
             shared.directory.resume_version = None
         shared.emit_event(ReadEvent(head.head.version, head.head.hash, head.head.epoch))
+
+    async def _verify_position(self) -> None:
+        """Forget the checkpoint's position unless the chain has it. Its values may still match a snapshot's chunks."""
+        position, manifests = self.model.position, list[bytes]()
+        if position is not None and 0 <= position.version <= self.shared.head.head.version:
+            with contextlib.suppress(RefusalError):
+                manifests = await self.shared.client.get_manifests(position.version, position.version)
+        if position is not None and position.hash not in map(compute_hash, manifests):
+            self.model.position = None
 
     def _explain_error(self, error: BaseException) -> BaseException:
         while isinstance(error, BaseExceptionGroup):

@@ -14,7 +14,7 @@ import numpy as np
 from volary.client.download import LocalModel, Position
 from volary.client.replica_list import ReplicaList
 from volary.codec.layout import FloatArray, Layout
-from volary.files import TEMPORARY_SUFFIX, create_directory, sync_directory, write_file_atomically
+from volary.files import TEMPORARY_SUFFIX, create_directory, is_data_lost, sync_directory, write_file_atomically
 from volary.forks import close_on_fork
 from volary.protocol.chain import Genesis
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
@@ -27,6 +27,8 @@ logger = logging.getLogger(__name__)
 
 ACKNOWLEDGEMENTS_FILE_NAME = "acknowledgements.jsonl"
 
+_MARKER_PREFIX = "update-"
+"""An empty file with this prefix and the update's ID verifies the outbox's header. Release 0.6.0 wrote none."""
 _HEADER_SIZE = 256
 _HEADER_VALUE_COUNT = _HEADER_SIZE // 4
 
@@ -68,10 +70,17 @@ def create_update(
 
 class _VectorHeader(msgspec.Struct, frozen=True, omit_defaults=True):
     values_hash: str
+    """Covers the other fields too, except in a file of release 0.6.0 or earlier."""
     position: Position | None
     rollback_version: int = 0
     base_version: int | None = None
     residual_version: int | None = None
+
+
+def _seal_header(header: _VectorHeader, values_hash: str) -> _VectorHeader:
+    """Return `header` with the hash of its other fields and `values_hash`."""
+    content = encode_object([values_hash, *msgspec.structs.astuple(header)[1:]])
+    return msgspec.structs.replace(header, values_hash=compute_hash(content))
 
 
 class VectorFile:
@@ -82,6 +91,7 @@ class VectorFile:
         self._buffer = np.zeros(_HEADER_VALUE_COUNT + size, "<f4")
         self.values: FloatArray = self._buffer[_HEADER_VALUE_COUNT:]
         self._bytes = self._buffer.data.cast("B")
+        self.has_unverified_header = False
         self.rollback_version = 0
         """For a residual: the newest rollback before its work."""
         self.base_version: int | None = None
@@ -95,11 +105,15 @@ class VectorFile:
             with self.path.open("rb") as file:
                 file.readinto(self._bytes)
             header = decode_object(self._bytes[1 : 1 + self._bytes[0]], _VectorHeader)
-            if header.values_hash != compute_hash(self._bytes[_HEADER_SIZE:]):
-                raise IntegrityError("the values do not match their hash")
+            values_hash = compute_hash(self._bytes[_HEADER_SIZE:])
+            self.has_unverified_header = header.values_hash == values_hash
+            if not self.has_unverified_header and header != _seal_header(header, values_hash):
+                raise IntegrityError("the content does not match its hash")
         except FileNotFoundError:
             return None
-        except IntegrityError as error:
+        except (IntegrityError, OSError) as error:
+            if isinstance(error, OSError) and not is_data_lost(error):
+                raise
             logger.warning("ignoring the damaged file %s: %s", self.path, error)
             self.values.fill(0)
             return None
@@ -110,7 +124,7 @@ class VectorFile:
     def save_values(self, position: Position | None = None) -> None:
         values_hash = compute_hash(self._bytes[_HEADER_SIZE:])
         versions = self.rollback_version, self.base_version, self.residual_version
-        header = encode_object(_VectorHeader(values_hash, position, *versions))
+        header = encode_object(_seal_header(_VectorHeader("", position, *versions), values_hash))
         self._bytes[: 1 + len(header)] = bytes([len(header)]) + header
         write_file_atomically(self.path, self._bytes)
 
@@ -167,6 +181,9 @@ class StateDirectory:
             header, payload = decode_envelope(path.read_bytes())
             if compute_hash(payload) != header.payload_hash:
                 raise IntegrityError("the payload does not match its hash")
+            markers = self._list_markers()
+            if markers and self.path / (_MARKER_PREFIX + compute_update_id(header)) not in markers:
+                raise IntegrityError("the header does not match the update's ID")
         except FileNotFoundError:
             return None
         except IntegrityError as error:
@@ -184,11 +201,13 @@ class StateDirectory:
             return True
 
     def save_outbox(self, update: Update) -> None:
+        (self.path / (_MARKER_PREFIX + update.update_id)).touch(0o600)
         write_file_atomically(self.path / "outbox", encode_envelope(update.header, update.payload))
 
     def clear_outbox(self) -> None:
         """No fsync: an entry that reappears is sent again, and the store matches it by ID."""
-        (self.path / "outbox").unlink(missing_ok=True)
+        for path in (self.path / "outbox", *self._list_markers()):
+            path.unlink(missing_ok=True)
 
     def load_model(self, genesis: Genesis) -> tuple[LocalModel, VectorFile, bool]:
         """Return the checkpoint, its file, and whether it was found."""
@@ -212,6 +231,9 @@ class StateDirectory:
         if file.base_version is None and file.residual_version is None:
             file.base_version = self.resume_version
         return file
+
+    def _list_markers(self) -> list[Path]:
+        return list(self.path.glob(_MARKER_PREFIX + "?" * 64))
 
     def _acquire_lock(self) -> None:
         """Lock the directory, and delete the temporary files of a crashed process."""
