@@ -1,11 +1,13 @@
 """Access to the tensors of the user's model as float32 arrays."""
 
 import contextlib
+import itertools
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Mapping
 from typing import Any
 
 import numpy as np
+from numpy.lib.array_utils import byte_bounds
 from numpy.typing import NDArray
 
 from volary.codec.layout import FloatArray, Layout
@@ -64,6 +66,22 @@ class ParameterAdapter(ABC):
         except InputError as error:
             raise InputError(f"the model differs from the consortium's: {error}") from error
 
+    def check_overlap(self) -> None:
+        """Raise InputError if two tensors share memory: a write to one would count as work in the other."""
+        views = self._get_views()
+        extents = sorted((*byte_bounds(view), name) for name, view in views.items() if view.size)
+        for index, (_, end, name) in enumerate(extents):
+            for _, _, other in itertools.takewhile(lambda extent: extent[0] < end, extents[index + 1 :]):  # noqa: B023
+                if np.shares_memory(views[name], views[other]):
+                    raise InputError(
+                        f"tensors {name!r} and {other!r} share memory: keep one, and derive the other from it in the "
+                        "model's code"
+                    )
+
+    def _get_views(self) -> Mapping[str, NDArray[Any]]:
+        """Return arrays with the addresses of the tensors. Their values are not read."""
+        return {}
+
     def _copy_tensor(self, name: str) -> Any:
         """Return what `_restore_tensor` takes. An adapter whose reads round overrides it."""
         return self.read_tensor(name).copy()
@@ -97,6 +115,9 @@ class ArrayParameters(ParameterAdapter):
 
     def write_tensor(self, name: str, values: FloatArray) -> None:
         self._arrays[name][...] = values
+
+    def _get_views(self) -> Mapping[str, NDArray[Any]]:
+        return self._arrays
 
     def _copy_tensor(self, name: str) -> NDArray[Any]:
         return self._arrays[name].copy()

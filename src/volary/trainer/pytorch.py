@@ -25,7 +25,7 @@ from volary.trainer.config import TrainerConfig
 from volary.trainer.events import Observer
 from volary.trainer.parameters import ParameterAdapter
 from volary.trainer.torch_constants import encode_constants, is_constant, load_constants, read_bytes
-from volary.trainer.torch_modules import find_tensors, remove_wrapper_names
+from volary.trainer.torch_modules import describe_memory, find_tensors, remove_distributed_wrapper, remove_wrapper_names
 from volary.trainer.trainer import Trainer
 
 logger = logging.getLogger(__name__)
@@ -98,6 +98,9 @@ class ModuleParameters(ParameterAdapter):
         if local_names := [name for name in self._list_unshared_buffers() if name not in self._constant_bytes]:
             logger.warning("buffers %s keep their local values: the consortium's version 0 lacks them", local_names)
 
+    def _get_views(self) -> Mapping[str, NDArray[Any]]:
+        return {name: describe_memory(tensor) for name, tensor in self._tensors.items() if tensor.data_ptr()}
+
     def _copy_tensor(self, name: str) -> torch.Tensor:
         return self._tensors[name].detach().to("cpu", copy=True)
 
@@ -152,19 +155,21 @@ class TorchTrainer(Trainer):
         self, features: Any, labels: Any, score: ScoreFunction | None = None, legitimate_weight: float = 1.0
     ) -> None:
         """As in `Trainer`, with tensors. `score`, by default the module, runs in evaluation mode without gradients."""
-        module, parts = self._module, _list_tensors(features)
+        module, parts = remove_distributed_wrapper(self._module), _list_tensors(features)
         formats = [(part.device, part.dtype) for part in parts]
 
         def score_arrays(*arrays: NDArray[Any]) -> NDArray[Any]:
             tensors = [torch.from_numpy(array).to(*target) for array, target in zip(arrays, formats, strict=True)]
             modes = [(submodule, submodule.training) for submodule in module.modules()]
-            module.eval()
             try:
+                module.eval()
                 with torch.no_grad():
                     return _convert_to_array((module if score is None else score)(*tensors))
             finally:
                 for submodule, is_training in modes:
-                    submodule.training = is_training
+                    if submodule.training != is_training:
+                        submodule.train(is_training)  # An override may undo what `eval` did, as in a LoRA layer.
+                        submodule.training = is_training
 
         arrays = tuple(map(_convert_to_array, parts))
         super().set_holdout(arrays, _convert_to_array(labels), score_arrays, legitimate_weight)
@@ -197,6 +202,7 @@ def _convert_to_array(values: Any) -> NDArray[Any]:
 def save_initial_model(module: torch.nn.Module, path: str | os.PathLike[str]) -> None:
     """Write the safetensors file that `volary consortium create --model` makes version 0, which `module` equals."""
     parameters = ModuleParameters(module)
+    parameters.check_overlap()
     tensors = {name: np.asarray(parameters.read_tensor(name), order="C") for name in parameters.tensor_shapes}
     for name in tensors:
         parameters.recompute_dependents(name)

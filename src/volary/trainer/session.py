@@ -121,6 +121,7 @@ class Session:
             genesis = await shared.call_store("genesis", lambda: fetch_genesis(shared.client, shared.head))
             self.model, file, has_checkpoint = shared.directory.load_model(genesis)
             parameters.check_layout(self.model.layout)
+            parameters.check_overlap()
             if file.has_unverified_header:
                 await shared.call_store("genesis", self._verify_position)
             if not has_checkpoint:

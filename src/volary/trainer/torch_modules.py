@@ -3,9 +3,11 @@
 import functools
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
+from types import SimpleNamespace
 
 import numpy as np
 import torch
+from numpy.typing import NDArray
 from torch.nn.utils.parametrizations import _SpectralNorm
 from torch.nn.utils.parametrize import ParametrizationList
 from torch.nn.utils.spectral_norm import SpectralNorm
@@ -65,6 +67,25 @@ def find_tensors(root: torch.nn.Module) -> ModuleTensors:
             elif name != "num_batches_tracked":
                 found.buffers[prefix + name] = tensor
     return found
+
+
+def remove_distributed_wrapper(module: torch.nn.Module) -> torch.nn.Module:
+    """Return a module that one rank can call alone. DistributedDataParallel's forward pass waits for all ranks."""
+    uncompiled = getattr(module, "_orig_mod", module)
+    return uncompiled.module if isinstance(uncompiled, torch.nn.parallel.DistributedDataParallel) else module
+
+
+def describe_memory(tensor: torch.Tensor) -> NDArray[np.void]:
+    """Return an array with the address, shape and strides of `tensor`. It must not be read: it may be on a GPU."""
+    size = tensor.element_size()
+    interface = {
+        "version": 3,
+        "data": (tensor.data_ptr(), True),
+        "typestr": f"|V{size}",
+        "shape": tuple(tensor.shape),
+        "strides": tuple(stride * size for stride in tensor.stride()),
+    }
+    return np.asarray(SimpleNamespace(__array_interface__=interface))
 
 
 def _iterate_modules(module: torch.nn.Module, prefix: str) -> Iterator[tuple[str, torch.nn.Module]]:

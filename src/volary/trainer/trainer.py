@@ -134,7 +134,8 @@ class Trainer(BaseTrainer):
         """
         holdout = Holdout(features, labels, score, legitimate_weight)
         if holdout.has_both_classes:
-            holdout.score_rows(holdout.matrix[:3])
+            with self._parameters.preserve_values():
+                holdout.score_rows(holdout.matrix[:3])
         else:
             message = (
                 "this trainer evaluates no version: its holdout has %d fraud records of %d, and needs both classes"
