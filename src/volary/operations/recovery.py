@@ -11,6 +11,7 @@ from volary.aggregator.recomputation import fetch_manifest
 from volary.client.store_client import StoreClient
 from volary.configuration import Credentials
 from volary.operations.change_log import ChangeLog, open_change_log
+from volary.operations.lost_parameters import restore_lost_parameters
 from volary.protocol.encoding import decode_object
 from volary.protocol.errors import Reason, RefusalError, UnavailableError, VolaryError
 from volary.protocol.messages import Loss
@@ -43,6 +44,8 @@ class Recovery:
         await self._restore_pins(change_log)
         await self._report_lost_rollbacks(change_log)
         await self._report_lost_rosters(change_log, loss)
+        if message := await restore_lost_parameters(self.client):
+            self._report_loss(message)
         if refusal is not None and not self._has_found_loss:
             raise refusal
 

@@ -16,9 +16,10 @@ from volary.protocol.roster import Roster, decode_roster
 from volary.store.activity import ActivityTracker
 from volary.store.ballast import Ballast
 from volary.store.blobs.directory import BlobDirectory
-from volary.store.blobs.replication import ReplicatedBlobs
+from volary.store.blobs.replication import BlobDestroyedError, ReplicatedBlobs
 from volary.store.chain.index import ChainIndex
 from volary.store.chain.outcomes import Outcomes, WitnessChecker
+from volary.store.chain.rewind import HeadRewinder
 from volary.store.chain.verifications import Verifications
 from volary.store.commit.committer import Committer
 from volary.store.commit.pacing import Pacing
@@ -91,6 +92,7 @@ class Replica:
         self.ledger = Ledger(self._metadata, self._load_roster)
         genesis_hash = compute_hash(self.genesis_data)
         self.chain = ChainIndex(root / "index.sqlite", genesis_hash, self.ledger, self.blobs, self.peers)
+        self.rewinder = HeadRewinder(self.ledger, self.chain, self.blobs, self.peers, self.membership)
 
     def _create_services(self, layout: Layout) -> None:
         config, ledger, chain, blobs = self.config, self.ledger, self.chain, self.blobs
@@ -154,7 +156,10 @@ class Replica:
         self.blobs.directory.packs.close()
 
     async def _load_roster(self, roster_hash: str) -> Roster:
-        data = await self.blobs.read_blob(BlobKind.CHAIN, roster_hash)
+        try:
+            data = await self.blobs.read_blob(BlobKind.CHAIN, roster_hash)
+        except BlobDestroyedError as error:
+            return await self.rewinder.substitute_roster(roster_hash, error)
         self.membership.adopt_roster(data)
         return decode_roster(data)
 

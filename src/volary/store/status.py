@@ -126,7 +126,7 @@ class StatusReporter:
         reachable_count = sum(health.state != "unreachable" for health in replicas)
         full_replicas = [health.member_id for health in replicas if health.state == "disk_full"]
         if self.ledger.view.control.is_halted:
-            return "recovery", "a client proved that confirmed data was lost; an admin must run `volary store recover`"
+            return "recovery", "confirmed data was lost; an admin must run `volary store recover`"
         if reachable_count < majority_size:
             return "quorum", f"{reachable_count} of {len(replicas)} replicas are reachable, {majority_size} are needed"
         if not self.publisher.is_caught_up:

@@ -121,9 +121,10 @@ class ReplicaTasks:
         for data in (replica.genesis_data, roster_data, record_data, manifest_data):
             if await replica.blobs.read_locally(BlobKind.CHAIN, compute_hash(data)) is None:
                 await replica.blobs.store_locally(Blob(BlobKind.CHAIN, compute_hash(data), memoryview(data)))
-        if not (await replica.ledger.reload()).is_initialized:
+        await replica.rewinder.reload_ledger()
+        if not replica.ledger.view.is_initialized:
             await replica.ledger.create_chain(compute_hash(manifest_data), compute_hash(roster_data))
-        await replica.chain.catch_up()
+        await replica.rewinder.index_chain()
         replica.snapshots.load_snapshots()
         if 0 not in await replica.snapshots.list_intact_versions():
             bundle = await asyncio.to_thread(read_genesis_directory, replica.config.genesis_directory)

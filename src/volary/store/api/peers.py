@@ -20,6 +20,7 @@ from volary.store.blobs.directory import Blob
 from volary.store.blobs.replication import ReplicatedBlobs
 from volary.store.chain.history import read_local_page
 from volary.store.chain.index import ChainIndex
+from volary.store.chain.rewind import HeadRewinder
 from volary.store.contacts import Contacts
 from volary.store.ledger.membership import Membership
 from volary.store.retention.snapshots import Snapshots
@@ -56,6 +57,7 @@ class PeerApi:
     blobs: ReplicatedBlobs
     chain: ChainIndex
     snapshots: Snapshots
+    rewinder: HeadRewinder
     membership: Membership
     contacts: Contacts
     check_free_space: Callable[[], None]
@@ -70,6 +72,7 @@ class PeerApi:
             ("POST", "reads/{kind}", self._read_blobs),
             ("GET", "history/{manifest_hash}/{version_count}", self._get_history),
             ("GET", "snapshots/{manifest_hash}/{version}", self._get_snapshot),
+            ("GET", "committed-versions", self._get_committed_versions),
             ("GET", "health", self._get_health),
             ("GET", "contacts", self._get_contacts),
             ("GET", "roster", self._get_roster),
@@ -150,6 +153,11 @@ class PeerApi:
         if query.is_intact and await self.blobs.select_missing(BlobKind.CHUNK, snapshot.chunk_hashes):
             raise RefusalError(Reason.NOT_FOUND, f"the local snapshot of version {path.version} lacks chunks")
         return create_json_response(snapshot)
+
+    async def _get_committed_versions(self, request: web.Request, caller: Identity) -> web.Response:
+        if (versions := await self.rewinder.list_committed_versions()) is None:
+            raise RefusalError(Reason.NOT_FOUND, "no lost blob keeps this replica from serving")
+        return web.Response(body=encode_object(versions))
 
     async def _get_health(self, request: web.Request, caller: Identity) -> web.Response:
         return create_json_response(self.get_health())

@@ -69,6 +69,9 @@ class ChainIndex:
     def get_manifests(self, first: int, last: int) -> list[bytes]:
         return self._get_database().get_manifests(first, last)
 
+    def count_versions(self) -> int:
+        return self._get_database().count_versions()
+
     def get_hash(self, version: int) -> str | None:
         return self._get_database().get_hash(version)
 

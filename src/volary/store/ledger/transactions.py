@@ -304,3 +304,31 @@ class Ledger:
             (CONTROL_KEY, encode_object(control)),
             (LOSSES_KEY, encode_object([losses[epoch] for epoch in sorted(losses)])),
         )
+
+    async def rewind_head(self, lost_head: LedgerHead, version: int, manifest_hash: str, roster_hash: str) -> bool:
+        """Make `version` the head, drop what names a later one, and halt. The cut stays: no update is merged twice."""
+        view, replace = self.view, msgspec.structs.replace
+        if view.head != lost_head:
+            return False
+        control = replace(
+            view.control,
+            is_halted=True,
+            min_version=max(view.control.min_version, lost_head.version + 1),
+            rollback_pairs=tuple(pair for pair in view.control.rollback_pairs if pair[0] <= version),
+        )
+        losses = {item.epoch: item for item in view.losses}
+        loss = losses.get(control.epoch, Loss(control.epoch, version + 1, version))
+        first_version, last_version = min(loss.first_version, version + 1), max(loss.last_version, lost_head.version)
+        losses[control.epoch] = replace(loss, first_version=first_version, last_version=last_version)
+        seal = replace(view.seal, version=version, cut=lost_head.cut, roster_hash=roster_hash, rollback=msgspec.UNSET)
+        candidates = tuple(item for item in view.evaluation.candidates if item.version <= version)
+        return await self._write(
+            view.require_unchanged(HEAD_KEY, SEAL_KEY, ROSTER_KEY, CONTROL_KEY, PINS_KEY, EVALUATION_KEY),
+            (HEAD_KEY, encode_versioned(LedgerHead(version, manifest_hash, lost_head.cut))),
+            (SEAL_KEY, encode_versioned(seal)),
+            (ROSTER_KEY, encode_object(roster_hash)),
+            (CONTROL_KEY, encode_object(control)),
+            (LOSSES_KEY, encode_object([losses[epoch] for epoch in sorted(losses)])),
+            (PINS_KEY, encode_object([pin for pin in view.pins if pin <= version])),
+            (EVALUATION_KEY, encode_object(replace(view.evaluation, candidates=candidates))),
+        )

@@ -1,0 +1,146 @@
+"""A ledger that is ahead of the blobs on every disk, as after a lost majority or a backup of running replicas."""
+
+import asyncio
+import shutil
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from tests.support.cluster import OBSERVER_ID, wait_until
+from tests.support.retention import ModelCluster, create_retention
+from volary.client.download import download_version
+from volary.identity.signatures import Signer
+from volary.operations.administration import change_roster
+from volary.operations.audit import AuditScope, audit_store
+from volary.operations.change_log import ChangeLog
+from volary.operations.recovery import Recovery
+from volary.protocol.blobs import BlobKind
+from volary.protocol.errors import RefusalError, UnavailableError
+from volary.store.supervisor.administration import trust_member
+
+RETENTION = create_retention(100, 100)
+
+
+@pytest.fixture(autouse=True)
+def shorten_intervals(monkeypatch):
+    monkeypatch.setattr("volary.store.tasks.INVENTORY_INTERVAL", 0.05)
+    monkeypatch.setattr("volary.store.chain.rewind.ATTEMPT_INTERVAL", 0.1)
+
+
+def list_blob_paths(cluster, version):
+    replica = cluster.replicas[0]
+    [manifest] = [item for item, _ in replica.chain.get_recent_versions(64) if item.version == version]
+    root = replica.blobs.directory.root
+    return {
+        "manifest": root / BlobKind.CHAIN / replica.chain.get_hash(version),
+        "record": root / BlobKind.CHAIN / manifest.record_hash,
+        "delta": root / BlobKind.DELTA / manifest.delta_hash,
+    }
+
+
+async def lose_files(cluster, paths):
+    """Only replica 0 keeps its disk, without `paths`."""
+    await asyncio.gather(*map(cluster.stop_replica, range(len(cluster.configs))))
+    for path in paths:
+        path.unlink()
+    for config in cluster.configs[1:]:
+        shutil.rmtree(config.data_directory)
+    if len(cluster.configs) > 1:
+        await asyncio.to_thread(trust_member, cluster.configs[0], force_new_cluster=True)
+    await cluster.start_replicas(*range(len(cluster.configs)))
+
+
+async def recover_store(cluster):
+    lines = []
+    admin = await cluster.connect(cluster.admin_id)
+    await Recovery(admin, cluster.consortium.credentials[cluster.admin_id], lines.append).recover_store()
+    return "\n".join(lines)
+
+
+async def assert_head_has_parameters(cluster, version):
+    client = await cluster.connect(OBSERVER_ID)
+    manifest, _, model = await download_version(client)
+    assert np.array_equal(model, cluster.models[version])
+    assert (await cluster.commit_versions()).head.version == manifest.version + 1
+    return manifest.version
+
+
+@pytest.mark.parametrize(
+    ("replica_count", "part", "has_index"),
+    [(1, "manifest", False), (1, "record", False), (1, "record", True), (3, "manifest", False)],
+)
+async def test_head_moves_back_to_the_last_complete_version(tmp_path, replica_count, part, has_index):
+    async with ModelCluster(tmp_path, RETENTION, replica_count) as cluster:
+        await cluster.advance_head(4)
+        await cluster.restore_version(cluster.admin, 1)
+        await cluster.advance_head(1)
+        for version in (2, 6):
+            await cluster.admin.pin_version(version)
+        await cluster.wait_for_retention()
+        index_paths = [] if has_index else [cluster.configs[0].data_directory / "index.sqlite"]
+        paths = [list_blob_paths(cluster, version)[part] for version in (4, 6)]
+        await lose_files(cluster, paths + index_paths)
+        view = cluster.replicas[0].ledger.view
+        # Without the index, only the manifest of version 4 shows that version 3 was committed.
+        last_version = 2 if part == "manifest" else 3
+        assert (view.head.version, view.control.is_halted, view.pins) == (last_version, True, (2,))
+        assert f"Lost: versions {last_version + 1} to 6." in await recover_store(cluster)
+        assert await assert_head_has_parameters(cluster, last_version) == 7
+        admin = await cluster.connect(cluster.admin_id)
+        for version in range(last_version + 1, 7):
+            with pytest.raises(RefusalError, match="names no model"):
+                await download_version(admin, version)
+        assert np.array_equal((await download_version(admin, 2))[-1], cluster.models[2])
+        assert not [item for item in (await audit_store(admin, AuditScope(()))).findings if item.is_failure]
+
+
+async def test_head_stays_while_a_stopped_replica_may_hold_its_blobs(tmp_path):
+    async with ModelCluster(tmp_path, RETENTION, 3) as cluster:
+        await cluster.advance_head(2)
+        await cluster.wait_for_retention()
+        path = list_blob_paths(cluster, 2)["record"].relative_to(cluster.configs[0].data_directory)
+        await wait_until(lambda: all((config.data_directory / path).exists() for config in cluster.configs))
+        await asyncio.gather(*map(cluster.stop_replica, range(3)))
+        for config in cluster.configs[:2]:
+            (config.data_directory / path).unlink()
+        await cluster.start_replicas(0, 1, wait=False)
+        await wait_until(lambda: 0 in cluster.replicas and cluster.replicas[0].ledger.view.is_initialized)
+        with pytest.raises(UnavailableError):
+            await cluster.replicas[0].rewinder.index_chain()
+        assert cluster.replicas[0].ledger.view.head.version == 2
+        await cluster.start_replicas(2)
+        await cluster.wait_for_retention()
+        assert await assert_head_has_parameters(cluster, 2) == 2
+
+
+async def test_recovery_rolls_back_if_a_delta_is_on_no_disk(tmp_path):
+    async with ModelCluster(tmp_path, RETENTION) as cluster:
+        await cluster.advance_head(5)
+        await lose_files(cluster, [list_blob_paths(cluster, 4)["delta"]])
+        report = await recover_store(cluster)
+        assert "No replica can rebuild versions 4 to 5. Version 6 has the parameters of version 3." in report
+        assert await assert_head_has_parameters(cluster, 3) == 6
+        assert cluster.replicas[0].ledger.view.pins == ()
+        with pytest.raises(RefusalError, match="not halted"):
+            await recover_store(cluster)
+
+
+@pytest.mark.parametrize("has_saved_roster", [False, True])
+async def test_roster_that_is_on_no_disk_is_restored(tmp_path, has_saved_roster):
+    async with ModelCluster(tmp_path, RETENTION) as cluster:
+        await cluster.advance_head(2)
+        credentials, directory = cluster.consortium.credentials[cluster.admin_id], cluster.configs[0].data_directory
+        revoked_id = cluster.trainer_ids[3]
+
+        def revoke_trainer(roster):
+            return replace(roster, members={key: item for key, item in roster.members.items() if key != revoked_id})
+
+        await change_roster(cluster.admin, Signer(credentials), revoke_trainer, ChangeLog.open_chain(credentials, ""))
+        paths = [directory / "blobs" / BlobKind.CHAIN / cluster.replicas[0].membership.hash]
+        await lose_files(cluster, paths if has_saved_roster else [*paths, *directory.glob("roster*")])
+        assert cluster.replicas[0].ledger.view.control.is_halted != has_saved_roster
+        if not has_saved_roster:
+            assert "Restored the lost roster" in await recover_store(cluster)
+        assert revoked_id not in cluster.replicas[0].ledger.view.roster.members
+        await assert_head_has_parameters(cluster, 2)
