@@ -2,14 +2,18 @@
 
 import asyncio
 import base64
+import contextlib
 
+import numpy as np
 import pytest
 
 from tests.support.cluster import Cluster
 from tests.support.proxy import Proxy
+from volary.client import failover, transport
 from volary.client.proxies import list_proxies
 from volary.client.store_client import StoreClient
 from volary.configuration import ClientConfig
+from volary.identity.tls import create_server_context
 from volary.protocol.errors import InputError, UnavailableError
 
 
@@ -60,3 +64,65 @@ def test_malformed_proxy_is_an_input_error(monkeypatch):
     monkeypatch.setenv("HTTPS_PROXY", "http://proxy:port")
     with pytest.raises(InputError, match="HTTPS_PROXY"):
         list_proxies("https://store.example:7443")
+
+
+@contextlib.asynccontextmanager
+async def serve_proxy(monkeypatch, answer_request, credentials=""):
+    """Make `answer_request(reader, writer)` the first route to every host."""
+
+    async def handle_connection(reader, writer):
+        with contextlib.closing(writer), contextlib.suppress(OSError, asyncio.IncompleteReadError):
+            await reader.readuntil(b"\r\n\r\n")
+            await answer_request(reader, writer)
+
+    async with await asyncio.start_server(handle_connection, "127.0.0.1", 0) as server:
+        monkeypatch.setenv("HTTPS_PROXY", f"http://{credentials}127.0.0.1:{server.sockets[0].getsockname()[1]}")
+        monkeypatch.setattr("volary.client.proxies._LOOPBACK_HOSTS", ())
+        yield
+
+
+async def test_proxy_that_terminates_tls_is_bypassed(tmp_path, monkeypatch):
+    async def terminate_tls(_, writer):
+        writer.write(b"HTTP/1.1 200 OK\r\n\r\n")
+        writers.append(writer)
+        await writer.start_tls(create_server_context(cluster.consortium.credentials[cluster.trainer_ids[0]]))
+
+    writers = []
+    async with Cluster(tmp_path) as cluster, serve_proxy(monkeypatch, terminate_tls):
+        client = await cluster.connect(cluster.admin_id, timeout=0)
+        assert (await client.poll_head()).head.version == 0
+    assert len(writers) == 1
+
+
+@pytest.mark.parametrize("password", ["secret", "secret\N{EURO SIGN}"])
+async def test_answer_that_is_not_http_does_not_reveal_the_password(tmp_path, monkeypatch, password):
+    async def send_alert(_, writer):
+        writer.write(b"\x15\x03\x03\x00\x02\x02\x46\r\n\r\n")
+
+    async with Cluster(tmp_path) as cluster, serve_proxy(monkeypatch, send_alert, f"user:{password}@"):
+        client = await cluster.connect(cluster.admin_id, timeout=0)
+        await cluster.stop_replica(0)
+        with pytest.raises(UnavailableError, match="through HTTPS_PROXY: ClientResponseError") as error:
+            await client.poll_head()
+    assert "secret" not in str(error.value)
+
+
+class BufferingProxy(ConnectProxy):
+    """Accepts all bytes of a client at once, and forwards them at `bytes_per_second`."""
+
+    async def _forward_connection(self, reader, writer):
+        reader._limit = 2**30
+        await super()._forward_connection(reader, writer)
+
+
+async def test_upload_that_the_proxy_buffers_is_not_restarted(tmp_path, monkeypatch):
+    tensors = {"weight": np.zeros(5_000_000, np.float32)}
+    async with Cluster(tmp_path, tensors=tensors) as cluster, BufferingProxy(cluster.urls[0]) as proxy:
+        header, payload = cluster.create_update(trainer_id := cluster.trainer_ids[0])
+        assert len(payload) >= transport.MIN_RESUMABLE_SIZE
+        proxy.bytes_per_second = len(payload) / (3.5 * failover.STALL_TIMEOUT_SECONDS)
+        monkeypatch.setenv("HTTPS_PROXY", proxy.url.replace("https://", "http://user:secret@"))
+        monkeypatch.setattr("volary.client.proxies._LOOPBACK_HOSTS", ())
+        client = await cluster.connect(trainer_id)
+        assert (await client.submit_update(header, payload)).trainer == trainer_id
+        assert client.replicas.failure_count == 0

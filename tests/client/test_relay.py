@@ -235,3 +235,21 @@ async def test_unreleased_lease_does_not_block(bank, monkeypatch, module, name, 
     first, second, _ = bank.relays.values()
     async with asyncio.timeout(60) as timeout, first.reserve_uplink(), second.reserve_uplink(is_starving):
         assert not timeout.expired()
+
+
+async def test_relay_that_is_always_late_is_skipped(bank, monkeypatch):
+    """Each of its answers is within the grace."""
+    monkeypatch.setattr(relay_module, "GRACE_SECONDS", 1.5)
+    name = (await bank.clients[bank.urls[0]].poll_head()).manifest.genesis_hash
+    first_url, second_url, _ = rank_candidates(bank.urls, name)
+    first, second = bank.relays[first_url], bank.relays[second_url]
+    data = await first.cache.get_blob(BlobKind.CHAIN, name)
+
+    async def get_blob_late(*_):
+        await asyncio.sleep(1.4)
+        return data
+
+    first.cache.get_blob = get_blob_late
+    for _ in range(8):
+        assert await second.fetch_blob(BlobKind.CHAIN, name) == data
+    assert second.cache.has_blob(BlobKind.CHAIN, name)

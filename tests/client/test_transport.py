@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import socket
 import ssl
 from concurrent.futures import ThreadPoolExecutor
@@ -53,3 +54,25 @@ async def test_only_a_host_that_drops_packets_is_silent(drops_packets):
     await transport.aclose()
     assert isinstance(request.exception(), StallError)
     assert was_silent == drops_packets
+
+
+async def test_unsolicited_response_closes_the_connection(tmp_path):
+    async def answer_twice(reader, writer):
+        with contextlib.closing(writer), contextlib.suppress(OSError):
+            await reader.readuntil(b"\r\n\r\n")
+            writer.write(response := b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok")
+            await is_idle.wait()
+            writer.write(response)
+            await reader.read()
+        is_closed.set()
+
+    is_idle, is_closed = asyncio.Event(), asyncio.Event()
+    async with Cluster(tmp_path) as cluster:
+        context = create_server_context(cluster.configs[0].credentials)
+        transport = Transport(create_client_context(cluster.consortium.credentials[cluster.admin_id]), REPLICA_DNS_NAME)
+        server = await asyncio.start_server(answer_twice, "127.0.0.1", 0, ssl=context)
+        async with server, contextlib.aclosing(transport):
+            url = f"https://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+            assert await transport.send_request(url, Request("GET", "/"), 60) == b"ok"
+            is_idle.set()
+            await asyncio.wait_for(is_closed.wait(), 30)

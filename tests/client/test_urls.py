@@ -4,9 +4,10 @@ import msgspec
 import pytest
 
 from tests.support.cluster import Cluster
+from tests.support.trainers import revoke_member
 from volary.client.replica_list import ReplicaList
 from volary.client.store_client import StoreClient
-from volary.protocol.errors import InputError
+from volary.protocol.errors import InputError, RefusalError
 
 MALFORMED_URLS = [
     "https://a..localhost:1",
@@ -35,3 +36,12 @@ async def test_malformed_url_of_a_roster_is_an_unreachable_replica(tmp_path):
             endpoint.rank = float(endpoint.url in cluster.urls)
         assert (await client.poll_head()).head.version == 0
         assert client.replicas.failure_count == len(MALFORMED_URLS)
+
+
+async def test_refusal_is_final_although_fallback_urls_are_blocked(tmp_path):
+    async with Cluster(tmp_path) as cluster:
+        client = await cluster.connect(cluster.trainer_ids[0], timeout=0)
+        client.replace_replica_list(ReplicaList(urls=frozenset(cluster.reserve_url() for _ in range(3))))
+        await revoke_member(cluster, cluster.trainer_ids[0])
+        with pytest.raises(RefusalError, match="not_a_member"):
+            await client.poll_head()

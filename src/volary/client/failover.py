@@ -56,6 +56,8 @@ class Endpoint:
     penalty_seconds: float = 0.0
     penalty_end: float = 0.0
     has_stalled: bool = False
+    is_fallback: bool = False
+    has_succeeded: bool = False
     slowness_end: float = 0.0
     """Until then it counts as slow. No success ends that, since small requests succeed at a slow replica."""
 
@@ -73,6 +75,7 @@ class Endpoint:
 
     def record_success(self) -> None:
         self.penalty_seconds = self.penalty_end = 0.0
+        self.has_succeeded = True
 
 
 class ReplicaSet:
@@ -96,7 +99,8 @@ class ReplicaSet:
     def replace_urls(self, urls: Iterable[str], fallback_urls: Collection[str] = ()) -> None:
         self._endpoints = {url: self._endpoints.get(url) or Endpoint(url) for url in (*urls, *fallback_urls)}
         for url, endpoint in self._endpoints.items():
-            endpoint.rank = endpoint.rank % 1 + (url in fallback_urls)
+            endpoint.is_fallback = url in fallback_urls
+            endpoint.rank = endpoint.rank % 1 + endpoint.is_fallback
 
     def rank_endpoints(self, is_urgent: bool = False) -> list[Endpoint]:
         now = time.monotonic()
@@ -159,7 +163,7 @@ class ReplicaSet:
             if get_progress() > progress:
                 progress = get_progress()
                 backoff.reset()
-            _raise_final_error(errors, len(endpoints), backoff.is_expired)
+            _raise_final_error(errors, len(endpoints) - self._count_blocked_urls(errors), backoff.is_expired)
             await backoff.wait()
 
     async def call_preferred(
@@ -177,7 +181,7 @@ class ReplicaSet:
             if any(isinstance(error, StallError) for error in errors.values()):
                 stall_timeout = min(self.get_stall_timeout() * _STALL_TIMEOUT_GROWTH, _MAX_RACE_STALL_TIMEOUT_SECONDS)
                 self._stall_timeout.add_sample(stall_timeout)
-            _raise_final_error(errors, len(errors), backoff.is_expired)
+            _raise_final_error(errors, len(errors) - self._count_blocked_urls(errors), backoff.is_expired)
             await backoff.wait()
 
     async def _race_endpoints(
@@ -236,6 +240,13 @@ class ReplicaSet:
         finished.target.record_success()
         return result
 
+    def _count_blocked_urls(self, errors: dict[str, VolaryError]) -> int:
+        """Count the fallback URLs that this client has never reached. Behind forwarders, a firewall may block all."""
+        return sum(
+            endpoint.is_fallback and not endpoint.has_succeeded and isinstance(errors.get(url), UnavailableError)
+            for url, endpoint in self._endpoints.items()
+        )
+
     def _penalize_invalid_peers(self, errors: dict[str, VolaryError]) -> None:
         for url, error in errors.items():
             if isinstance(error, IntegrityError) and url in self._endpoints:
@@ -249,7 +260,7 @@ def _is_busy(error: VolaryError) -> bool:
 def _raise_final_error(errors: dict[str, VolaryError], replica_count: int, is_expired: bool) -> None:
     """Raise the error that ends a call after one pass, which a busy replica may have ended early."""
     final_errors = [error for error in errors.values() if not is_transient(error)]
-    if 2 * len(final_errors) >= replica_count:
+    if final_errors and 2 * len(final_errors) >= replica_count:
         raise max(final_errors, key=lambda error: isinstance(error, RefusalError))
     if is_expired:
         causes = "; ".join(f"{url}: {error}" for url, error in errors.items())

@@ -1,10 +1,15 @@
 """The routes to a server: through the CONNECT proxy that the environment names, or direct."""
 
+import base64
+import logging
+import urllib.parse
 import urllib.request
 
 from yarl import URL
 
 from volary.protocol.errors import InputError
+
+logger = logging.getLogger(__name__)
 
 _LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
 
@@ -20,5 +25,14 @@ def list_proxies(url: str) -> list[URL | None]:
     except ValueError:
         raise InputError("HTTPS_PROXY is not a URL, expected http://HOST:PORT") from None
     if proxy.scheme != "http" or not proxy.host:
+        logger.warning("connecting to %s directly: HTTPS_PROXY does not have the form http://HOST:PORT", url)
         return [None]
     return [None, proxy] if target.host in _LOOPBACK_HOSTS else [proxy, None]
+
+
+def create_proxy_headers(proxy: URL) -> dict[str, str]:
+    """Return the credentials of `proxy` as a header. aiohttp would put those of a URL into its error messages."""
+    if proxy.raw_user is None and proxy.raw_password is None:
+        return {}
+    credentials = urllib.parse.unquote_to_bytes(f"{proxy.raw_user or ''}:{proxy.raw_password or ''}")
+    return {"Proxy-Authorization": f"Basic {base64.b64encode(credentials).decode()}"}

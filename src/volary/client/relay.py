@@ -31,7 +31,8 @@ logger = logging.getLogger(__name__)
 
 GRACE_SECONDS = 6.0
 """A relay may fall this far behind the minimum rate, which covers its own failover between replicas. It
-grows with this trainer's stall timeout at the store, which reflects the same link."""
+grows with this trainer's stall timeout at the store, which reflects the same link. It is one budget for all of a
+relay's blobs, which prompt answers refill."""
 MAX_SLACK_SECONDS = 60.0
 """During a catch-up, the time by which a relay was ahead of the minimum rate extends its later deadlines by up to this
 much. The link is saturated then, so single downloads stall, and replacing their relays would add more downloads."""
@@ -43,6 +44,8 @@ MAX_LEASE_WAIT_SECONDS to the commit gap."""
 
 _INITIAL_PENALTY_SECONDS = 30.0
 _DEADLINE_CHECK_SECONDS = 0.25
+_LATENCY_MARGIN = 3
+"""A relay may take this many times as long as this trainer's own last download without using up its grace."""
 _PROGRESS_GRANULARITY = 2**15
 """A relay sees its progress only in whole TLS records of 16 KiB, and a lost packet delays the next record too."""
 _MIN_CACHE_SIZE = 4 * 2**20
@@ -84,6 +87,7 @@ class Relay:
         self.cache = BlobCache(client, config.cache_size or max(_MIN_CACHE_SIZE, model_size // 4))
         self.is_catching_up = False
         self._slack_seconds: dict[str, float] = {}
+        self._spent_grace_seconds: dict[str, float] = {}
         self._config = config
         self._client = client
         self._member_id = member_id
@@ -193,6 +197,7 @@ class Relay:
             return math.inf
         grace_seconds = GRACE_SECONDS * self._client.replicas.get_stall_timeout() / STALL_TIMEOUT_SECONDS
         due_time = min(source.progress_time, source.start_time + source.reported_size / self._get_min_rate())
+        grace_seconds -= self._spent_grace_seconds.get(source.peer.url, 0.0)
         grace_seconds += _PROGRESS_GRANULARITY / self._get_min_rate()
         return due_time + grace_seconds + self._slack_seconds.get(source.peer.url, 0.0)
 
@@ -219,8 +224,15 @@ class Relay:
                 _record_failure(source.peer, error, source.start_time)
             return None
         source.peer.record_success()
-        self._add_slack(source.peer.url, len(result) / self._get_min_rate() - (time.monotonic() - source.start_time))
+        lead_seconds = len(result) / self._get_min_rate() - (time.monotonic() - source.start_time)
+        self._spend_grace(source.peer.url, -lead_seconds - self._slack_seconds.get(source.peer.url, 0.0))
+        self._add_slack(source.peer.url, lead_seconds)
         return result
+
+    def _spend_grace(self, url: str, delay_seconds: float) -> None:
+        delay_seconds -= _DEADLINE_CHECK_SECONDS + _LATENCY_MARGIN * self.cache.download_seconds
+        spent_seconds = self._spent_grace_seconds.get(url, 0.0) + delay_seconds
+        self._spent_grace_seconds[url] = min(max(0.0, spent_seconds), GRACE_SECONDS)
 
     def _add_slack(self, url: str, seconds: float) -> None:
         self._slack_seconds[url] = min(max(0.0, self._slack_seconds.get(url, 0.0) + seconds), MAX_SLACK_SECONDS)

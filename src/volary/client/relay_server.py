@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import re
+import ssl
 import time
 from collections import OrderedDict
 from collections.abc import AsyncIterator
@@ -12,14 +13,14 @@ from typing import Protocol
 import msgspec
 from aiohttp import web
 
+from volary.client.relay_listener import RelayListener
 from volary.client.store_client import StoreClient
 from volary.concurrency import Notifier, cancel_tasks
 from volary.configuration import Credentials
-from volary.forks import close_on_fork
 from volary.identity.certificates import read_fingerprint, read_identity
 from volary.identity.tls import create_server_context
 from volary.protocol.blobs import BlobKind
-from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError, VolaryError
+from volary.protocol.errors import IntegrityError, Reason, RefusalError, VolaryError
 from volary.protocol.messages import Refusal
 from volary.protocol.roster import Role
 
@@ -59,6 +60,8 @@ class BlobCache:
         self.size = 0
         self.bytes_per_second = float("inf")
         """The throughput of the last large download."""
+        self.download_seconds = 0.0
+        """The duration of the last download of any size."""
         self.saved_deltas: SavedDeltas | None = None
         """Those on this trainer's disk, which outlast a restart."""
         self._client = client
@@ -113,6 +116,8 @@ class BlobCache:
         if self.saved_deltas is not None and self._is_saved(kind, name):
             data = await asyncio.to_thread(self.saved_deltas.load_delta, name)
         data = data or await self._client.get_blob(kind, name, received)
+        if received:
+            self.download_seconds = time.monotonic() - start_time
         if len(received) >= _MIN_RATE_SAMPLE_SIZE:
             self.bytes_per_second = len(received) / max(time.monotonic() - start_time, 1e-3)
         self._blobs[kind, name] = data
@@ -171,13 +176,7 @@ class RelayServer:
         context = create_server_context(credentials, require_certificate=True)
         await runner.setup()
         try:
-            try:
-                listener = await asyncio.get_running_loop().create_server(server, host, port, ssl=context)
-            except OSError as error:
-                raise InputError(f"relay.url: cannot listen on {host}:{port}: {error}") from error
-            with contextlib.closing(listener), contextlib.ExitStack() as stack:
-                for listening_socket in listener.sockets:
-                    stack.enter_context(close_on_fork(listening_socket.fileno()))
+            async with RelayListener(server, context, self._authorize_peer).listen(host, port):
                 yield
         finally:
             for connection in server.connections:
@@ -187,7 +186,8 @@ class RelayServer:
 
     async def _handle_request(self, request: web.BaseRequest) -> web.Response:
         try:
-            return web.Response(body=await self._route_request(request, self._authorize_peer(request)))
+            member_id = self._authorize_peer(request.get_extra_info("ssl_object"))
+            return web.Response(body=await self._route_request(request, member_id))
         except RefusalError as error:
             refusal = Refusal(error.reason, error.message, error.expected)
         except VolaryError as error:
@@ -211,11 +211,9 @@ class RelayServer:
                 raise RefusalError(Reason.NOT_FOUND, "no such endpoint")
         return b""
 
-    def _authorize_peer(self, request: web.BaseRequest) -> str:
-        connection = request.get_extra_info("ssl_object")
-        if connection is None:
+    def _authorize_peer(self, connection: ssl.SSLObject | None) -> str:
+        if connection is None or (certificate := connection.getpeercert(binary_form=True)) is None:
             raise IntegrityError("the connection is closed")
-        certificate = connection.getpeercert(binary_form=True)
         identity = read_identity(certificate)
         if identity.role is not Role.TRAINER or identity.bank != self._bank:
             raise RefusalError(Reason.ROLE_FORBIDDEN, f"{identity.member_id} is not a trainer of bank {self._bank}")

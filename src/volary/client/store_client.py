@@ -135,6 +135,7 @@ class StoreClient:
             )
             request = Request("PUT", f"/v1/updates/{update_id}?{_encode_query(query)}", memoryview(payload)[offset:])
             request.server_fingerprints = self.replica_list.fingerprints
+            request.progress_path = f"/v1/uploads/{update_id}" if size - offset >= MIN_RESUMABLE_SIZE else None
             return await (self._upload_path or self._transport).send_request(url, request, stall_timeout)
 
         async def attempt(url: str, stall_timeout: float) -> Acknowledgement:

@@ -20,10 +20,11 @@ from aiohttp.http import HttpProcessingError
 from yarl import URL
 
 from volary.client.hedging import SILENCE_SECONDS, TransferMeter, current_meter
-from volary.client.proxies import list_proxies
+from volary.client.proxies import create_proxy_headers, list_proxies
+from volary.concurrency import cancel_tasks
 from volary.identity.certificates import read_fingerprint
 from volary.protocol.encoding import Buffer
-from volary.protocol.errors import IntegrityError, RefusalError, UnavailableError
+from volary.protocol.errors import IntegrityError, RefusalError, UnavailableError, VolaryError
 from volary.protocol.messages import Refusal
 
 STALL_TIMEOUT_SECONDS = 2.0
@@ -37,6 +38,9 @@ _TCP_INFO = struct.Struct("=24xI40xI48xQQ")
 """`tcpi_unacked`, `tcpi_rtt`, `tcpi_bytes_acked` and `tcpi_bytes_received` in Linux's `struct tcp_info`."""
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
 _WRITE_SIZE = 2**18
+_PROGRESS_POLL_SECONDS = 1.0
+_POLLED_STALL_FACTOR = 3
+"""A poll of the progress needs round trips, and often a handshake, on the link that the upload saturates."""
 
 
 class StallError(UnavailableError):
@@ -63,6 +67,8 @@ class Request:
     max_size: int = MAX_RESPONSE_SIZE
     server_fingerprints: Collection[str] = ()
     """Unless it is empty, the request is sent only to a server with one of these certificates."""
+    progress_path: str | None = None
+    """A GET whose response changes while the body arrives. A proxy's buffers hide that progress from the kernel."""
 
 
 class _Watchdog:
@@ -77,12 +83,14 @@ class _Watchdog:
         self.is_connected = False
         """The TCP handshake has ended. `transport` is set only after the TLS handshake."""
         self.received_size = 0
+        self.reported_progress = b""
+        """The last response to the request's `progress_path`."""
         self.server_fingerprints = request.server_fingerprints
         self.is_resumable = request.body is not None and len(request.body) >= MIN_RESUMABLE_SIZE
         self._timeout = timeout
         self._wait_seconds = request.wait_seconds
         self._interval = stall_timeout / _SAMPLES_PER_TIMEOUT
-        self._progress: tuple[int, int] | None = None
+        self._progress: tuple[int, int, bytes] | None = None
         self._idle_sample_count = 0
         self._initial_byte_count = self._byte_count = 0
         self._is_acknowledgement_due = False
@@ -128,7 +136,7 @@ class _Watchdog:
         return self._byte_count
 
     def _sample_progress(self) -> None:
-        progress = (self.received_size, self._read_byte_count())
+        progress = (self.received_size, self._read_byte_count(), self.reported_progress)
         self._idle_sample_count = self._idle_sample_count + 1 if progress == self._progress else 0
         self._progress = progress
         if self._idle_sample_count < _SAMPLES_PER_TIMEOUT:
@@ -141,6 +149,21 @@ _current_watchdog: ContextVar[_Watchdog] = ContextVar("current_watchdog")
 
 
 class _AbortingProtocol(ResponseHandler):
+    _is_response_due = False
+
+    def set_response_params(self, **options: Any) -> None:
+        """aiohttp calls it once before each request."""
+        self._is_response_due = True
+        super().set_response_params(**options)
+
+    def feed_data(self, data: Any, size: int = 0) -> None:
+        """aiohttp would queue without limit the responses that no request asked for."""
+        if self._is_response_due:
+            self._is_response_due = False
+            super().feed_data(data, size)
+        else:
+            self.abort()
+
     def close(self) -> None:
         """aiohttp does not await a TLS shutdown, so its socket would outlive the session and the event loop."""
         self.abort()
@@ -234,15 +257,16 @@ class Transport:
         connected = asyncio.Event()
         try:
             return await self._send_through(first_proxy, url, request, stall_timeout, connected)
-        except UnavailableError as error:
+        except (UnavailableError, IntegrityError) as error:
             if connected.is_set() or not other_proxies:
                 raise
             first_error = error
         try:
             return await self._send_through(other_proxies[0], url, request, stall_timeout, connected)
-        except UnavailableError as error:
+        except (UnavailableError, IntegrityError) as error:
+            error_type = IntegrityError if isinstance(first_error, IntegrityError) else type(error)
             direct_error, proxy_error = (first_error, error) if first_proxy is None else (error, first_error)
-            raise type(error)(f"direct: {direct_error}, through HTTPS_PROXY: {proxy_error}") from None
+            raise error_type(f"direct: {direct_error}, through HTTPS_PROXY: {proxy_error}") from None
         finally:
             if connected.is_set():
                 self._proxies[url] = [*other_proxies, first_proxy]
@@ -250,12 +274,19 @@ class Transport:
     async def _send_through(
         self, proxy: URL | None, url: str, request: Request, stall_timeout: float, connected: asyncio.Event
     ) -> bytes:
+        progress_path = None if proxy is None else request.progress_path
+        stall_timeout *= _POLLED_STALL_FACTOR if progress_path else 1
         try:
-            async with asyncio.timeout(None) as timeout:
+            async with asyncio.timeout(None) as timeout, contextlib.AsyncExitStack() as stack:
                 watchdog = _Watchdog(timeout, request, stall_timeout)
+                if progress_path:
+                    poller = asyncio.create_task(self._poll_progress(url, progress_path, watchdog, stall_timeout))
+                    stack.push_async_callback(cancel_tasks, [poller])
                 token = _current_watchdog.set(watchdog)
                 meter = current_meter.get(TransferMeter())
-                meter.get_current_size, meter.is_held = watchdog.get_transferred_size, request.wait_seconds > 0
+                # A proxy would accept the whole body of a hedged call at once, and send it even if that is cancelled.
+                meter.is_held = request.wait_seconds > 0 or progress_path is not None
+                meter.get_current_size = watchdog.get_transferred_size
                 meter.is_silent, meter.is_download = watchdog.is_silent, request.received is not None
                 try:
                     return await self._exchange(proxy, url, request, watchdog)
@@ -279,6 +310,13 @@ class Transport:
                 raise HandshakeRefusedError("the server closed the connection during the TLS handshake") from error
             raise UnavailableError(f"{type(error).__name__}: {error}") from error
 
+    async def _poll_progress(self, url: str, path: str, watchdog: _Watchdog, stall_timeout: float) -> None:
+        current_meter.set(TransferMeter())
+        while True:
+            await asyncio.sleep(_PROGRESS_POLL_SECONDS)
+            with contextlib.suppress(VolaryError):
+                watchdog.reported_progress = await self.send_request(url, Request("GET", path), stall_timeout)
+
     async def _exchange(self, proxy: URL | None, url: str, request: Request, watchdog: _Watchdog) -> bytes:
         offset = len(request.received or b"")
         async with self._session.request(
@@ -287,7 +325,8 @@ class Transport:
             data=_BufferPayload(request.body) if request.body else None,
             headers={"Range": f"bytes={offset}-"} if offset else None,
             allow_redirects=False,
-            proxy=proxy,
+            proxy=proxy and proxy.with_user(None),
+            proxy_headers=create_proxy_headers(proxy) if proxy else None,
             server_hostname=self._server_name,
         ) as response:
             is_success = 200 <= response.status < 300
