@@ -8,6 +8,8 @@
 hid them.
 
 **Fix.** The ledger records the lost range of each epoch. Snapshots, pins, rollbacks and evaluation refuse its numbers.
+A download applies their deltas without counting as one of those versions, so no trainer loads one. `store recover` also
+presents the head at the admin's last pin or rollback, which no trainer may have seen.
 A witness does not tell where the histories diverged, and a restored store may commit before the first witness arrives.
 The range therefore starts after the head with which the replica last started or regained its quorum. The ranges have their
 own key, because a replica of 0.6.0 would drop a new field of the control key.
@@ -15,4 +17,5 @@ own key, because a replica of 0.6.0 would drop a new field of the control key.
 **Cost.** One new ledger key. A version that the restored store recomputed identically is withdrawn too. If the replica
 restarts between a reused number and the halt, the range starts too late. Recoveries by 0.6.0 have no recorded range.
 
-**Test.** `test_lost_numbers_name_no_model` in `tests/operations/test_recovery.py`.
+**Tests.** `test_lost_numbers_name_no_model`, `test_download_passes_through_lost_numbers_without_being_at_one` and
+`test_pinned_version_that_no_other_client_has_seen_is_lost_too` in `tests/operations/test_recovery.py`.

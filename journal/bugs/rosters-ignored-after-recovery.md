@@ -7,6 +7,7 @@
 **Cause.** A new epoch reset the roster number in the client's replica list, but a second comparison used the lost roster.
 
 **Fix.** That comparison follows the reset. The first roster of an epoch also revokes no certificate of the lost one.
+A trainer saves the reset together with the new epoch's head.
 
 **Cost.** None.
 

@@ -3,10 +3,11 @@
 import shutil
 from datetime import timedelta
 
+import numpy as np
 import pytest
 
 from tests.support.cluster import OBSERVER_ID
-from volary.client.download import download_version
+from volary.client.download import LocalModel, download_version, fetch_genesis, follow_route, plan_route
 from volary.identity import certificates
 from volary.identity.pem import encode_pem, load_authority, load_certificate, load_private_key
 from volary.identity.roster import renew_member, revoke_old_certificates
@@ -207,6 +208,39 @@ def test_revocation_and_pin_are_restored_and_other_losses_are_reported(store, ru
     assert "The pin of version 2 is lost" in output
     assert "The rollback to version 1 in version 3 is lost" in output
     run_volary("audit admin.toml")
+
+
+@pytest.mark.parametrize("is_halted", [False, True])
+def test_pinned_version_that_no_other_client_has_seen_is_lost_too(store, run_volary, is_halted):
+    witness = store.commit_versions()
+    store.commit_versions()
+    run_volary("pin admin.toml 3")
+    store.restore_backup()
+    if is_halted:
+        store.halt_store(witness)
+    assert "The pin of version 3 is lost" in run_volary("store recover admin.toml")
+    assert store.poll_head().version == 4
+    store.assert_names_no_model(3)
+
+
+def test_download_passes_through_lost_numbers_without_being_at_one(store, run_volary):
+    witness = store.commit_versions(3)
+    store.restore_backup()
+    store.commit_versions()
+    store.halt_store(witness)
+    run_volary("store recover admin.toml")
+
+    async def follow_chain():
+        client = await store.cluster.connect(OBSERVER_ID)
+        head = await client.poll_head()
+        model = LocalModel(await fetch_genesis(client, head))
+        route = await plan_route(client, model, head, head.head.version)
+        changes = follow_route(model, route, lambda kind, name, _: client.get_blob(kind, name))
+        versions = [model.position.version async for _ in changes if model.position]
+        assert np.array_equal(model.values, await store.cluster.replicas[0].archive.build_model(5))
+        return versions
+
+    assert store.call(follow_chain()) == [0, 1, 5]
 
 
 def test_lost_roster_is_restored_without_a_halt_and_blocks_other_changes(store, run_volary):

@@ -1,5 +1,6 @@
 """`volary export`, `pin`, `unpin`, `rollback` and `reset-evaluation`."""
 
+import contextlib
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Annotated
@@ -24,7 +25,7 @@ from volary.operations.model_files import write_version
 from volary.operations.node_files import load_client_config
 from volary.operations.rollback import roll_back
 from volary.protocol.encoding import encode_object
-from volary.protocol.errors import InputError
+from volary.protocol.errors import InputError, UnavailableError
 
 BestOption = Annotated[bool, typer.Option("--best", help="The best version on the banks' holdouts.")]
 VersionArgument = Annotated[int, typer.Argument(min=0)]
@@ -100,6 +101,7 @@ def restore_version(
         restored_version = find_best_version(await client.get_status()) if version is None else version
         new_version = await roll_back(client, restored_version)
         change_log.save_entry("rollback", new_version, encode_object(restored_version))
+        await _save_head(client, change_log)
         typer.echo(f"Version {new_version} has the parameters of version {restored_version}.")
 
     _run_with_change_log(config, timeout, restore)
@@ -122,6 +124,13 @@ async def _save_pin(client: StoreClient, change_log: ChangeLog, version: int) ->
     await client.pin_version(version)
     if version > 0:  # The store always retains version 0, and does not list it as a pin.
         change_log.save_entry("pin", version)
+        await _save_head(client, change_log)
+
+
+async def _save_head(client: StoreClient, change_log: ChangeLog) -> None:
+    """The store has already accepted the change, so a failure here does not fail the command."""
+    with contextlib.suppress(UnavailableError):
+        change_log.save_head(await client.poll_head())
 
 
 def _run_with_change_log(

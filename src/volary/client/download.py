@@ -19,6 +19,7 @@ from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Genesis, Manifest, Rollback, Snapshot
 from volary.protocol.encoding import compute_hash, decode_object
 from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError
+from volary.protocol.version_ranges import VersionRanges, subtract_ranges
 
 FetchBlob: TypeAlias = Callable[[BlobKind, str, int], Awaitable[bytes]]
 """(kind, name, size) -> verified bytes."""
@@ -92,6 +93,12 @@ class LocalModel:
                     self.recent_deltas = None
         self.on_version(position.version, delta)
 
+    def pass_lost_version(self, delta: bytes) -> None:
+        """Apply the delta of a version whose number names no model. The values are then no version."""
+        with self.lock:
+            self.position = self.recent_deltas = None
+            apply_delta(self.layout, self.values, delta)
+
     def set_position(self, position: Position, lookahead: ScaledDelta | None) -> None:
         """Record that the values are those of `position`."""
         with self.lock:
@@ -114,6 +121,7 @@ class Route:
     chunks: list[tuple[int, str, int]]
     start: tuple[Position, Manifest] | None
     steps: list[tuple[Position, Manifest]]
+    lost_versions: VersionRanges
 
     @property
     def delta_size(self) -> int:
@@ -184,6 +192,7 @@ async def plan_route(
     The chunks of a snapshot that another trainer of the bank is downloading count as free.
     """
     chain, routes = _ChainSegment(client, head), []
+    lost_versions = subtract_ranges(head.response.lost_versions, [(version, version)])
     position, oldest_version = model.position, head.response.oldest_version
     if position is not None and oldest_version <= position.version < version:
         entries = await chain.get_entries(position.version + 1, version)
@@ -191,14 +200,14 @@ async def plan_route(
         if not is_ancestor and position.epoch == head.head.epoch:
             raise ForkError(f"version {position.version} with hash {position.hash} is not an ancestor of the head")
         if is_ancestor and not _find_earlier_rollback(position.version, steps):
-            routes.append(Route([], None, steps))
+            routes.append(Route([], None, steps, lost_versions))
             if routes[0].size <= model.values.nbytes or head.response.snapshot_version <= position.version:
                 return routes[0]
     held = await asyncio.to_thread(describe_snapshot, 0, model.values)
 
     async def create_route(snapshot: Snapshot) -> Route:
         start, *steps = await chain.get_entries(snapshot.version, version)
-        return Route(_list_missing_chunks(model, held, snapshot), start, _skip_undone_versions(steps))
+        return Route(_list_missing_chunks(model, held, snapshot), start, _skip_undone_versions(steps), lost_versions)
 
     snapshot_routes = [await create_route(snapshot := await client.get_snapshot(version))]
     if position is None and oldest_version == 0 and snapshot.version > 0:
@@ -243,15 +252,19 @@ async def follow_route(model: LocalModel, route: Route, fetch_blob: FetchBlob) -
             await asyncio.to_thread(model.write_chunk, index, await anext(blobs))
             yield (transferred_size := transferred_size + size)
         if route.start is not None:
-            await asyncio.to_thread(_apply_version, model, *route.start, None)
+            await asyncio.to_thread(_apply_version, model, *route.start, None, route.lost_versions)
             yield transferred_size
         for position, manifest in route.steps:
-            await asyncio.to_thread(_apply_version, model, position, manifest, await anext(blobs))
+            await asyncio.to_thread(_apply_version, model, position, manifest, await anext(blobs), route.lost_versions)
             yield (transferred_size := transferred_size + manifest.delta_size)
 
 
-def _apply_version(model: LocalModel, position: Position, manifest: Manifest, delta: bytes | None) -> None:
-    if manifest.rollback:
+def _apply_version(
+    model: LocalModel, position: Position, manifest: Manifest, delta: bytes | None, lost_versions: VersionRanges
+) -> None:
+    if any(first <= position.version <= last for first, last in lost_versions):
+        model.pass_lost_version(b"" if delta is None or manifest.rollback else delta)
+    elif manifest.rollback:
         model.apply_rollback(position, manifest.rollback)
     elif delta is None:
         model.set_position(position, None if manifest.lookahead else NO_LOOKAHEAD)

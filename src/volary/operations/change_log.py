@@ -5,9 +5,9 @@ Each change is one file, so concurrent commands need no lock.
 
 import logging
 from pathlib import Path
-from typing import Self
+from typing import Self, TypeVar
 
-from volary.client.store_client import StoreClient
+from volary.client.store_client import StoreClient, VerifiedHead
 from volary.configuration import Credentials
 from volary.files import create_directory, write_file_atomically
 from volary.identity.pem import load_certificate
@@ -15,6 +15,8 @@ from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
 from volary.protocol.errors import InputError, IntegrityError
 from volary.protocol.roster import Roster, Signed, decode_roster
+
+T = TypeVar("T")
 
 logger = logging.getLogger(__name__)
 
@@ -25,7 +27,10 @@ def _get_consortium_directory(credentials: Credentials) -> Path:
 
 
 class ChangeLog:
-    """The changes of one chain, in the files `NUMBER.roster`, `VERSION.pin` and `VERSION.rollback`."""
+    """The changes of one chain, in the files `NUMBER.roster`, `VERSION.pin` and `VERSION.rollback`.
+
+    `VERSION.head` is the signed head at the last pin or rollback: proof that those numbers were used.
+    """
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory
@@ -49,8 +54,12 @@ class ChangeLog:
         except OSError as error:
             logger.warning("`store recover` cannot restore %s %d, which was not saved: %s", kind, number, error)
 
-    def read_entry(self, kind: str, number: int) -> bytes:
-        return self._get_path(kind, number).read_bytes()
+    def read_entry(self, kind: str, number: int, value_type: type[T]) -> T:
+        path = self._get_path(kind, number)
+        try:
+            return decode_object(path.read_bytes(), value_type)
+        except IntegrityError as error:
+            raise InputError(f"{path} is damaged; delete it: {error}") from error
 
     def delete_entry(self, kind: str, number: int) -> None:
         self._get_path(kind, number).unlink(missing_ok=True)
@@ -62,10 +71,12 @@ class ChangeLog:
         self.save_entry("roster", decode_object(signed.body, Roster).number, encode_object(signed))
 
     def read_roster(self, number: int) -> Signed:
-        try:
-            return decode_object(self.read_entry("roster", number), Signed)
-        except IntegrityError as error:
-            raise InputError(f"{self._get_path('roster', number)} is damaged; delete it: {error}") from error
+        return self.read_entry("roster", number, Signed)
+
+    def save_head(self, head: VerifiedHead) -> None:
+        self.save_entry("head", head.head.version, encode_object(head.response.head))
+        for version in self.list_numbers("head")[:-1]:
+            self.delete_entry("head", version)
 
     async def find_lost_rosters(self, client: StoreClient) -> list[Signed]:
         """Return the saved rosters that the store lacks, oldest first. If none is lost, save other admins' rosters."""

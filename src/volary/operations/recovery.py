@@ -14,7 +14,7 @@ from volary.operations.change_log import ChangeLog, open_change_log
 from volary.operations.lost_parameters import restore_lost_parameters
 from volary.protocol.encoding import decode_object
 from volary.protocol.errors import Reason, RefusalError, UnavailableError, VolaryError
-from volary.protocol.messages import Loss
+from volary.protocol.messages import Loss, Witness
 from volary.protocol.roster import Role, Roster, Signed
 from volary.protocol.version_ranges import format_ranges, merge_ranges
 from volary.retry import is_transient
@@ -32,6 +32,7 @@ class Recovery:
         change_log = await self._regain_membership()
         # Before the store resumes, so that a revoked member cannot write in between.
         await self._restore_rosters(change_log)
+        await self._present_saved_head(change_log)
         refusal = loss = None
         try:
             loss = await self.client.recover_store()
@@ -48,6 +49,20 @@ class Recovery:
             self._report_loss(message)
         if refusal is not None and not self._has_found_loss:
             raise refusal
+
+    async def _present_saved_head(self, change_log: ChangeLog) -> None:
+        """This admin may have pinned a version that no trainer has seen."""
+        if not (versions := change_log.list_numbers("head")):
+            return
+        # A halted store answers with a transient refusal, which the client would otherwise retry until its timeout.
+        timeout, self.client.timeout = self.client.timeout, 0
+        try:
+            await self.client.present_witness(Witness(change_log.read_entry("head", versions[-1], Signed)))
+        except UnavailableError:
+            if (await self.client.get_status()).waiting_for != "recovery":
+                raise
+        finally:
+            self.client.timeout = timeout
 
     def _report_loss(self, message: str) -> None:
         self._has_found_loss = True
@@ -133,7 +148,7 @@ class Recovery:
 
     async def _report_lost_rollbacks(self, change_log: ChangeLog) -> None:
         for version in change_log.list_numbers("rollback"):
-            restored_version, rollback = decode_object(change_log.read_entry("rollback", version), int), None
+            restored_version, rollback = change_log.read_entry("rollback", version, int), None
             try:
                 rollback = (await fetch_manifest(self.client, version)).rollback
             except RefusalError as error:

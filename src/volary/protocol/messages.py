@@ -114,6 +114,8 @@ class HeadResponse(msgspec.Struct, frozen=True):
     """Of `HeadQuery.update_id`, as this replica last saw it: `unknown` is final only from the outcome endpoint."""
     rollback_version: int = 0
     """The newest version that is a rollback, or 0. Work on an earlier base must be discarded."""
+    lost_versions: VersionRanges = ()
+    """Their numbers name no model, so a reader passes through them without using one."""
 
 
 class Witness(msgspec.Struct, frozen=True):

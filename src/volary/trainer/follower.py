@@ -97,7 +97,7 @@ async def follow_roster(shared: SharedState, relay: Relay | None, confirmed: asy
             for other_hash in await client.collect_roster_hashes() - {roster_hash}:
                 with contextlib.suppress(VolaryError):
                     await client.follow_roster(other_hash)
-        await shared.save_record(replica_list=client.replica_list)
+        await shared.save_record()
         confirmed.set()
         shared.notify_change()
         with contextlib.suppress(TimeoutError):

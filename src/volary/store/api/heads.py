@@ -66,6 +66,7 @@ class HeadApi:
             snapshot_version=self.snapshots.get_newest_version(publication.head.version),
             oldest_version=self.archive.get_plan().oldest_version,
             rollback_version=view.control.get_rollback_version(publication.head.version),
+            lost_versions=view.get_lost_versions(),
             last_sequence=view.get_last_sequence(caller.member_id),
             outcome=outcome and get_attribution_scope(caller.member_id, caller.role).redact_outcome(outcome),
         )

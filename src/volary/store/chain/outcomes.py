@@ -9,7 +9,7 @@ from volary.identity.signatures import Verifier
 from volary.protocol.errors import IntegrityError, Reason, RefusalError
 from volary.protocol.messages import Acknowledgement, Head, Loss, Outcome, UpdateState, Witness
 from volary.protocol.roster import Role, Signed
-from volary.protocol.version_ranges import format_ranges, merge_ranges
+from volary.protocol.version_ranges import format_ranges
 from volary.store.chain.index import ChainIndex
 from volary.store.ledger.transactions import Ledger
 from volary.store.ledger.view import InboxEntry, LedgerView
@@ -179,6 +179,5 @@ def _extend_loss(loss: Loss, first_version: int, last_version: int) -> Loss:
 
 
 def _describe_running_store(view: LedgerView) -> str:
-    lost_versions = merge_ranges((loss.first_version, loss.last_version) for loss in view.losses)
-    history = f"; earlier recoveries lost {format_ranges(lost_versions)}" if view.losses else ""
+    history = f"; earlier recoveries lost {format_ranges(view.get_lost_versions())}" if view.losses else ""
     return f"the store is not halted: no client has presented proof of lost data in epoch {view.control.epoch}{history}"

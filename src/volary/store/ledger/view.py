@@ -16,6 +16,7 @@ from volary.protocol.errors import Reason, RefusalError
 from volary.protocol.messages import Head, Loss, SealedBuffer
 from volary.protocol.roster import Roster, Signed
 from volary.protocol.update import BufferEntry, UpdateHeader
+from volary.protocol.version_ranges import VersionRanges, merge_ranges
 from volary.store.metadata.interface import Entry, ReadResult, RevisionEquals, ValueCompare
 
 KEY_PREFIX = "volary/1/"
@@ -231,6 +232,9 @@ class LedgerView:
     def check_writable(self) -> None:
         if self.control.is_halted:
             raise RefusalError(Reason.HALTED, "the store lost confirmed data; an admin must run `volary store recover`")
+
+    def get_lost_versions(self) -> VersionRanges:
+        return merge_ranges((loss.first_version, loss.last_version) for loss in self.losses)
 
     def is_version_lost(self, version: int) -> bool:
         return any(loss.first_version <= version <= loss.last_version for loss in self.losses)
