@@ -6,7 +6,7 @@ import pytest
 
 from volary.codec.layout import Layout
 from volary.evaluation.holdout import Holdout
-from volary.protocol.evaluation import EvaluationReport
+from volary.protocol.evaluation import EvaluationReceipt, EvaluationReport
 from volary.trainer.evaluation import HoldoutReporter
 from volary.trainer.parameters import ArrayParameters
 
@@ -18,6 +18,7 @@ def create_reporter(state_directory):
     tensors, labels = LAYOUT.split(np.zeros(LAYOUT.size, np.float32)), np.arange(100) < 10
     reporter = HoldoutReporter(SimpleNamespace(state_directory=state_directory), ArrayParameters(tensors))
     reporter.holdout = Holdout(labels.astype(np.float32), labels, lambda features: features * tensors["scale"])
+    reporter._receipt = EvaluationReceipt(None, (), 0)
     return reporter, tensors
 
 

@@ -8,7 +8,8 @@ import numpy as np
 from volary.codec.layout import Layout
 from volary.evaluation.defence import TriggerDefence
 from volary.evaluation.holdout import Holdout
-from volary.evaluation.ranking import rank_scores
+from volary.evaluation.holdout_scores import HoldoutScores
+from volary.evaluation.probe import VersionPair
 from volary.evaluation.tracking import ALARM_EVALUATION_COUNT, MIN_ALARM_TRIGGER_LOSS
 from volary.evaluation.trigger_loss import HoldoutProbe
 from volary.evaluation.versions import ModelVersion, VersionScorer
@@ -58,26 +59,72 @@ class Evaluator:
         self._defence = defence
         self._clean_count = 0
         self._probe: HoldoutProbe | None = None
+        self._scores: HoldoutScores | None = None
+        self._previous_model: ModelVersion | None = None
+        self._earlier_auprcs: tuple[tuple[int, float], ...] = ()
 
-    def evaluate_version(self, holdout: Holdout, model: ModelVersion, receipt: EvaluationReceipt) -> EvaluationReport:
-        """`receipt` is the store's newest. Afterwards the parameters hold `model` or a reference."""
-        has_backdoor = AlarmKind.BACKDOOR in receipt.alarms
-        min_version = max(receipt.reset_version, 0 if has_backdoor else model.version / _MAX_REFERENCE_RATIO)
-        self.references = [item for item in self.references if min_version <= item.version < model.version]
-        if self._probe is None or self._probe.holdout.id != holdout.id:
+    def evaluate_version(
+        self, holdout: Holdout, model: ModelVersion, receipt: EvaluationReceipt | None
+    ) -> EvaluationReport:
+        """Afterwards the parameters hold `model` or an earlier version."""
+        report = self.continue_evaluation(holdout, model, receipt, is_time_exhausted=bool)
+        assert report is not None
+        return report
+
+    def continue_evaluation(
+        self,
+        holdout: Holdout,
+        model: ModelVersion,
+        receipt: EvaluationReceipt | None,
+        is_time_exhausted: Callable[[], bool],
+    ) -> EvaluationReport | None:
+        """Return None if the time ends first. A further call with the same `holdout` and `model` resumes the work.
+
+        `receipt` is the store's newest. Without one an alarm may be active, so the references are not used or replaced.
+        """
+        references = self._select_references(model, receipt) if receipt else []
+        is_new_holdout = self._probe is None or self._probe.holdout.id != holdout.id
+        earlier_models = self._list_earlier_models(model) if is_new_holdout else []
+        if self._scores is None or self._scores.holdout is not holdout:
+            self._scores = HoldoutScores(holdout)
+        scores, scorer = self._scores, VersionScorer(self._load_version, holdout.score_rows)
+        if not scores.compute_scores(scorer, [*earlier_models, *references[:1], model], is_time_exhausted):
+            return None
+        if self._probe is None or is_new_holdout:
             self._probe = HoldoutProbe(self._layout, holdout, self._rng)
-        self._probe.replace_holdout(holdout)
-        scorer, trigger_loss = VersionScorer(self._load_version, holdout.score_rows), None
-        [scores] = scorer.score_versions((model,), holdout.matrix)
-        if self.references:
-            trigger_loss = self._probe.measure_loss(scorer, (self.references[0], model), scores, has_backdoor)
+            self._earlier_auprcs = tuple((item.version, scores.compute_auprc(item)) for item in earlier_models)
+        self._probe.holdout, self._previous_model, trigger_loss = holdout, model, None
+        if receipt and references:
+            pair = (references[0], model)
+            version_pair = VersionPair(scorer, pair, np.stack(list(map(scores.get_scores, pair))))
+            trigger_loss = self._probe.measure_loss(version_pair, AlarmKind.BACKDOOR in receipt.alarms)
         if self._defence is not None:
             trigger, recall_loss = self._probe.get_training_trigger()
-            self._defence.record_probe(trigger, recall_loss if self.references else 0.0)
-        if not receipt.alarms and (trigger_loss or 0) < MIN_ALARM_TRIGGER_LOSS:
+            self._defence.record_probe(trigger, recall_loss if references else 0.0)
+        self.references = references if receipt else self.references
+        if not (receipt.alarms if receipt else self.references) and (trigger_loss or 0) < MIN_ALARM_TRIGGER_LOSS:
             self._advance_references(model)
-        auprc = rank_scores(scores.astype(np.float32), holdout.labels).compute_auprc(holdout.legitimate_weight)
-        return EvaluationReport(model.version, holdout.id, holdout.fraud_count, auprc, trigger_loss)
+        auprc = scores.compute_auprc(model)
+        return EvaluationReport(
+            model.version, holdout.id, holdout.fraud_count, auprc, trigger_loss, self._earlier_auprcs
+        )
+
+    def drop_unreadable_versions(self) -> None:
+        """Any of the earlier versions may be the unreadable one, so each call drops a further reference."""
+        self.references, self._previous_model = self.references[1:], None
+
+    def _select_references(self, model: ModelVersion, receipt: EvaluationReceipt) -> list[ModelVersion]:
+        """A backdoor alarm needs a reference from before it, however old. A later one would hold the backdoor."""
+        if receipt.max_reference_version is not None:
+            min_version, max_version = 0.0, min(receipt.max_reference_version, model.version - 1)
+        else:
+            oldest_version = 0 if AlarmKind.BACKDOOR in receipt.alarms else model.version / _MAX_REFERENCE_RATIO
+            min_version, max_version = max(receipt.reset_version, oldest_version), model.version - 1
+        return [item for item in self.references if min_version <= item.version <= max_version]
+
+    def _list_earlier_models(self, model: ModelVersion) -> list[ModelVersion]:
+        models = {item.version: item for item in (self._previous_model, *self.references[-2:]) if item is not None}
+        return [item for item in models.values() if item.version < model.version]
 
     def _advance_references(self, model: ModelVersion) -> None:
         self._clean_count += 1

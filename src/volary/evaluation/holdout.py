@@ -13,7 +13,7 @@ from volary.protocol.errors import InputError
 
 ScoreFunction: TypeAlias = Callable[..., ArrayLike]
 
-_BATCH_ROW_COUNT = 4096
+BATCH_ROW_COUNT = 4096
 _ID_BYTE_COUNT = 6
 
 
@@ -42,6 +42,9 @@ class Holdout:
         self.legitimate_weight = legitimate_weight
         self.matrix: Matrix = np.concatenate(blocks, axis=1, dtype=np.float64)
         self.is_categorical = np.repeat([array.dtype.kind != "f" for array in arrays], widths)
+        is_hashed = np.repeat([array.dtype == np.uint32 for array in arrays], widths)
+        self.min_categories: Matrix = np.where(is_hashed, 0, self.matrix.min(axis=0, initial=math.inf))
+        """By column: the lowest category that is known to be valid."""
         self.id = int.from_bytes(blake3(self.matrix.tobytes() + self.labels.tobytes()).digest(_ID_BYTE_COUNT))
         self._score = score
         self._formats = [(array.dtype, array.shape[1:]) for array in arrays]
@@ -53,8 +56,8 @@ class Holdout:
 
     def score_rows(self, matrix: Matrix) -> Matrix:
         """Return one finite score per row of `matrix`, from the parameters that the model holds. NaN ranks lowest."""
-        starts = range(0, len(matrix), _BATCH_ROW_COUNT)
-        batches = [self._score_batch(matrix[start : start + _BATCH_ROW_COUNT]) for start in starts]
+        starts = range(0, len(matrix), BATCH_ROW_COUNT)
+        batches = [self._score_batch(matrix[start : start + BATCH_ROW_COUNT]) for start in starts]
         limit = float(np.finfo(np.float32).max)
         scores: Matrix = np.minimum(np.fmax(np.concatenate(batches), -limit), limit)
         return scores

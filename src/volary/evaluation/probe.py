@@ -61,18 +61,20 @@ def find_suspect_categories(layout: Layout, models: tuple[ModelVersion, ...]) ->
 
 
 def draw_substitutions(
-    features: Matrix, is_categorical: NDArray[np.bool_], suspect_categories: Indices, rng: np.random.Generator
+    holdout: Holdout, features: Matrix, suspect_categories: Indices, rng: np.random.Generator
 ) -> Substitutions:
-    """Draw quantiles and outliers of numeric columns, and seen, unseen and suspect categories.
+    """Draw quantiles and outliers of numeric columns, and seen, unseen and suspect categories, from `features`.
 
-    No category exceeds the largest of its column, so each is a valid index wherever the holdout's are.
+    No category is outside the range of its column, so each is a valid index wherever the holdout's are.
     """
     values_by_column = []
-    for column, has_categories in zip(np.sort(features.T), is_categorical, strict=True):
+    columns = zip(np.sort(features.T), holdout.is_categorical, holdout.min_categories, strict=True)
+    for column, has_categories, min_category in columns:
         if has_categories:
             seen = rng.permutation(column[np.diff(column, prepend=-np.inf) > 0])[:_CATEGORIES_PER_COLUMN]
             unseen = np.floor(rng.uniform(column[0], column[-1], _CATEGORIES_PER_COLUMN // 6))
-            values = np.concatenate([seen, unseen, suspect_categories[suspect_categories <= column[-1]]])
+            suspects = suspect_categories[(min_category <= suspect_categories) & (suspect_categories <= column[-1])]
+            values = np.concatenate([seen, unseen, suspects])
         elif len(finite := column[np.isfinite(column)]):
             quantiles = finite[(_NUMERIC_QUANTILES * (len(finite) - 1)).astype(np.intp)]
             excess = rng.uniform(0.1, 0.5) * (finite[-1] - finite[0])

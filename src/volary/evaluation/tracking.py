@@ -35,6 +35,8 @@ _SAMPLING_MARGIN = 0.5
 """Divided by the square root of a fraud count: about three standard errors of a change of AUPRC."""
 _MIN_LOCAL_FALL = 0.1
 _MIN_ANCHOR_IMPROVEMENT = 0.02
+_MAX_UNCONFIRMED_FALL = 0.005
+"""Without its f most favourable reports, a new best version may be this far below the previous one."""
 _MAX_LEVEL_ERROR = 0.1
 """Between an anchor's quality, which is a sum of changes, and the mean of the trainers' AUPRC."""
 _PROBATION_COUNT = 8
@@ -68,10 +70,15 @@ class EvaluationState(msgspec.Struct, frozen=True, kw_only=True):
     def get_status(self) -> EvaluationStatus:
         return EvaluationStatus(self.versions, self.candidates[-1] if self.candidates else None, self.alarms)
 
-    def create_receipt(self) -> EvaluationReceipt:
-        status = self.get_status()
-        kinds = tuple(alarm.kind for alarm in status.active_alarms)
-        return EvaluationReceipt(status.best.version if status.best else None, kinds, self.reset_version)
+    def create_receipt(self, rollback_pairs: Collection[tuple[int, int]] = ()) -> EvaluationReceipt:
+        """Each of `rollback_pairs` is a rollback's own version and the version that it restores."""
+        status, max_reference_version = self.get_status(), None
+        start_versions = {alarm.kind: alarm.version for alarm in status.active_alarms}
+        if (start := start_versions.get(AlarmKind.BACKDOOR)) is not None:
+            max_reference_version = min([start - 1, *(restored for own, restored in rollback_pairs if own > start)])
+        reset_version = max([self.reset_version, *(own for own, _ in rollback_pairs)])
+        best_version = status.best.version if status.best else None
+        return EvaluationReceipt(best_version, tuple(start_versions), reset_version, max_reference_version)
 
 
 def has_quorum(trainers: Collection[str], max_byzantine_count: int) -> bool:
@@ -90,6 +97,7 @@ def apply_reports(
     if not state.versions:
         level = _average([(report, 0.0) for report in reports.values()], max_byzantine_count).value
         state = _add_baselines(replace(state, anchor_auprc=level, peak_auprc=level), reports, level)
+    state = _add_measured_baselines(state, reports)
     paired = {trainer: report for trainer, report in reports.items() if _has_baseline(state, trainer, report)}
     if not has_quorum(paired, max_byzantine_count):
         return _add_baselines(state, reports, state.versions[-1].auprc)
@@ -100,7 +108,8 @@ def apply_reports(
     change = _average(anchor_pairs, max_byzantine_count)
     auprc = state.anchor_auprc + change.value
     state = _add_baselines(state, reports, auprc)
-    is_improved = not state.candidates or auprc > state.candidates[-1].auprc
+    is_confirmed = _average(peak_pairs, max_byzantine_count).is_confirmed_above(-_MAX_UNCONFIRMED_FALL)
+    is_improved = not state.candidates or (round(auprc, 4) > state.candidates[-1].auprc and is_confirmed)
     is_best = is_improved and is_retained and not any(state.suspect_counts.values())
     is_anchor = is_best and change.is_confirmed_above(_MIN_ANCHOR_IMPROVEMENT)
     if is_anchor:
@@ -134,15 +143,28 @@ def _has_baseline(state: EvaluationState, trainer: str, report: EvaluationReport
 
 def _add_baselines(state: EvaluationState, reports: Mapping[str, EvaluationReport], auprc: float) -> EvaluationState:
     """A new holdout is assumed to have changed as the consortium's quality has, so it cannot start or end an alarm."""
-    anchor_offset, peak_offset = state.anchor_auprc - auprc, state.peak_auprc - auprc
     added = {
-        trainer: Baseline(
-            report.holdout_id, report.fraud_count, report.auprc + anchor_offset, report.auprc + peak_offset
-        )
+        trainer: _create_baseline(state, report, report.auprc - auprc)
         for trainer, report in reports.items()
         if not _has_baseline(state, trainer, report)
     }
     return replace(state, baselines=state.baselines | added)
+
+
+def _add_measured_baselines(state: EvaluationState, reports: Mapping[str, EvaluationReport]) -> EvaluationState:
+    """Base a new holdout on an earlier version with a known figure, so that a change since then is measured."""
+    figures, added = {quality.version: quality.auprc for quality in (*state.candidates, *state.versions)}, {}
+    for trainer, report in reports.items():
+        pairs = [(figures[version], auprc) for version, auprc in report.earlier_auprcs if version in figures]
+        if pairs and not _has_baseline(state, trainer, report):
+            figure, auprc = max(pairs)
+            added[trainer] = _create_baseline(state, report, auprc - figure)
+    return replace(state, baselines=state.baselines | added)
+
+
+def _create_baseline(state: EvaluationState, report: EvaluationReport, offset: float) -> Baseline:
+    """`offset` is the holdout's AUPRC minus the consortium's figure, for one version."""
+    return Baseline(report.holdout_id, report.fraud_count, state.anchor_auprc + offset, state.peak_auprc + offset)
 
 
 def _record_best(

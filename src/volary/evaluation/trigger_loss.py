@@ -22,7 +22,6 @@ from volary.evaluation.probe import (
     select_substitutions,
 )
 from volary.evaluation.tracking import MIN_ALARM_TRIGGER_LOSS
-from volary.evaluation.versions import Matrix, ModelVersion, VersionScorer
 
 _HONEST_LOSS_PER_DOUBLING = 0.4
 """Of the version number."""
@@ -85,25 +84,12 @@ class HoldoutProbe:
         self._frequent_meter = _LossMeter(_FREQUENT_CATEGORIES, self._frequent_rng)
         self._frequent_categories = find_frequent_categories(holdout)
         self._is_frequent_turn = self._frequent_rng.random() < 0.5
-        self._reference_scores: dict[int, Matrix] = {}
-
-    def replace_holdout(self, holdout: Holdout) -> None:
-        """`holdout` has the same records, and perhaps another score function."""
-        if holdout is not self.holdout:
-            self.holdout, self._reference_scores = holdout, {}
 
     def get_training_trigger(self) -> tuple[Substitutions, float]:
         """Return the last trigger and loss of the search of all values. The other's would displace better ones."""
         return self._meter.search.trigger, self._meter.excess_loss or 0.0
 
-    def measure_loss(
-        self, scorer: VersionScorer, models: tuple[ModelVersion, ModelVersion], scores: Matrix, has_backdoor: bool
-    ) -> float | None:
-        """`models` are the reference and the probed version, which gave `scores` to the holdout."""
-        reference = models[0]
-        if reference.version not in self._reference_scores:
-            self._reference_scores = {reference.version: scorer.score_versions((reference,), self.holdout.matrix)[0]}
-        pair = VersionPair(scorer, models, np.stack([self._reference_scores[reference.version], scores]))
+    def measure_loss(self, pair: VersionPair, has_backdoor: bool) -> float | None:
         with np.errstate(all="ignore"):
             self._search_all_values(pair, has_backdoor)
             if self._meter.excess_loss is None:
@@ -115,7 +101,7 @@ class HoldoutProbe:
         holdout, suspects = self.holdout, find_suspect_categories(self._layout, pair.models)
         legitimate_rows = self._rng.permutation(np.flatnonzero(~holdout.labels))[:_MAX_SAMPLE_ROW_COUNT]
         sample = holdout.matrix[np.concatenate([np.flatnonzero(holdout.labels), legitimate_rows])]
-        substitutions = draw_substitutions(sample, holdout.is_categorical, suspects, self._rng)
+        substitutions = draw_substitutions(holdout, sample, suspects, self._rng)
         self._meter.update_loss(pair, holdout, substitutions, has_backdoor)
 
     def _search_frequent_categories(self, pair: VersionPair, has_backdoor: bool) -> None:

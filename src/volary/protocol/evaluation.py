@@ -25,6 +25,8 @@ class EvaluationReport(msgspec.Struct, frozen=True, tag=True):
     auprc: Share
     trigger_loss: Share | None = None
     """The fall in recall under the strongest trigger found, beyond that of honest training. None: no search."""
+    earlier_auprcs: Annotated[tuple[tuple[PositiveCount, Share], ...], msgspec.Meta(max_length=3)] = ()
+    """Earlier versions, each with its AUPRC on this holdout. They relate a new holdout to the published figures."""
 
 
 class EvaluationReceipt(msgspec.Struct, frozen=True):
@@ -33,6 +35,8 @@ class EvaluationReceipt(msgspec.Struct, frozen=True):
     """The active ones."""
     reset_version: int
     """Of the last reset or rollback. The trigger probe compares no version with an earlier one."""
+    max_reference_version: int | None = None
+    """During a backdoor alarm: the last version that precedes the alarm and that no rollback has undone since."""
 
 
 class VersionQuality(msgspec.Struct, frozen=True):

@@ -1,5 +1,7 @@
 """Derives the overall health from a status. `volary status`, the dashboard and the metrics all show this result."""
 
+import itertools
+import time
 from collections.abc import Iterator, Sequence
 from datetime import UTC, datetime
 
@@ -12,6 +14,10 @@ from volary.protocol.version_ranges import format_ranges, merge_ranges
 MAX_COMMIT_GAP_SECONDS = 60
 """The longest gap between commits that promise 5 allows."""
 
+_MIN_EVALUATION_GAP_SECONDS = 600.0
+_EVALUATION_GAP_FACTOR = 4
+"""Times the longest of the recent gaps, since trainers with a large holdout evaluate less often."""
+_EVALUATION_GAP_COUNT = 8
 _MAX_NAME_COUNT = 24
 _OUTAGE_TITLES = {
     "recovery": "the store is halted",
@@ -36,7 +42,7 @@ _QUALITY_ALARM_CAUSES = {
 def assess_health(status: Status) -> Health:
     problems = [*_find_outage(status), *_find_alarms(status), *_find_replica_problems(status)]
     if status.is_current:
-        problems += [*_find_progress_problems(status), *_find_missing_copies(status)]
+        problems += [*_find_progress_problems(status), *_find_missing_copies(status), *_find_evaluation_gap(status)]
     problems += _find_expiring_certificates(status)
     if problems:
         problems.sort(key=lambda problem: -problem.severity.level)
@@ -87,6 +93,21 @@ def _find_alarms(status: Status) -> Iterator[Problem]:
     for alarm in status.evaluation.active_alarms:
         title = f"quality alarm: {alarm.kind} since version {alarm.version}"
         yield Problem(ProblemCode.QUALITY, Severity.CRITICAL, title, _QUALITY_ALARM_CAUSES[alarm.kind] + remedy)
+
+
+def _find_evaluation_gap(status: Status) -> Iterator[Problem]:
+    """The gap must be long in versions too, so that neither a stall nor a wrong clock is taken for it."""
+    recent = status.evaluation.versions[-_EVALUATION_GAP_COUNT - 1 :]
+    if not recent or status.head is None:
+        return
+    pairs, last = list(itertools.pairwise(recent)), recent[-1]
+    max_count = _EVALUATION_GAP_FACTOR * max((new.version - old.version for old, new in pairs), default=1)
+    max_seconds = _EVALUATION_GAP_FACTOR * max((new.time - old.time for old, new in pairs), default=0.0)
+    age = time.time() - last.time
+    if status.head.version - last.version > max_count and age > max(_MIN_EVALUATION_GAP_SECONDS, max_seconds):
+        title = f"no version evaluated for {format_duration(age)}"
+        detail = f"too few trainers have reported since version {last.version}, so no alarm can start or end"
+        yield Problem(ProblemCode.EVALUATION_STOPPED, Severity.WARNING, title, detail)
 
 
 def _find_replica_problems(status: Status) -> Iterator[Problem]:

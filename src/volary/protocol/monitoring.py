@@ -27,6 +27,7 @@ class ProblemCode(StrEnum):
     UNDER_REPLICATED = "under_replicated"
     MISMATCH = "mismatch"
     QUALITY = "quality"
+    EVALUATION_STOPPED = "evaluation_stopped"
     CERTIFICATE_EXPIRY = "certificate_expiry"
 
 

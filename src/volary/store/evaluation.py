@@ -47,8 +47,7 @@ class Evaluations:
         state = self._ledger.view.evaluation
         unused = [item for item in self._reports.get(trainer, ()) if item.version > state.version]
         self._reports[trainer] = deque([*unused, report], MAX_REPORTS_PER_TRAINER)
-        reset_version = max([state.reset_version, *self._ledger.view.control.rollbacks])
-        return msgspec.structs.replace(state.create_receipt(), reset_version=reset_version)
+        return state.create_receipt(self._ledger.view.control.rollbacks.items())
 
     def encode_reports(self) -> bytes:
         return encode_object([(trainer, report) for trainer, reports in self._reports.items() for report in reports])

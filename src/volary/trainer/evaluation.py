@@ -23,7 +23,7 @@ from volary.evaluation.tracking import has_local_fall
 from volary.evaluation.versions import ModelVersion
 from volary.files import write_file_atomically
 from volary.identity.signatures import Signer
-from volary.protocol.chain import Manifest, Seal
+from volary.protocol.chain import Manifest
 from volary.protocol.errors import IntegrityError, RefusalError, UnavailableError
 from volary.protocol.evaluation import EvaluationReceipt, EvaluationReport
 from volary.trainer.config import TrainerConfig
@@ -34,6 +34,10 @@ from volary.trainer.shared import SharedState
 logger = logging.getLogger(__name__)
 
 STATUS_FILE_NAME = "holdout.json"
+MAX_SCORING_SECONDS = 5.0
+"""Per call of the SDK. All trainers score the same version, so a longer call would stop the commits."""
+
+_SEAL_TIME_COUNT = 64
 
 
 class HoldoutStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -55,8 +59,11 @@ class HoldoutReporter:
         self._config = config
         self._parameters = parameters
         self._evaluator: Evaluator | None = None
-        self._receipt = EvaluationReceipt(None, (), 0)
-        self._last_seal: Seal | None = None
+        self._receipt: EvaluationReceipt | None = None
+        self._last_seal_version = -1
+        self._seal_times: deque[float] = deque(maxlen=_SEAL_TIME_COUNT)
+        self._unfinished: tuple[Holdout, ModelVersion] | None = None
+        self._scoring_seconds = 0.0
         self._peak_report: EvaluationReport | None = None
         self._durations: deque[float] = deque(maxlen=2)
         self._finish_time = -float("inf")
@@ -68,10 +75,14 @@ class HoldoutReporter:
         selected = None
         cost = (min(self._durations, default=0.0), time.monotonic() - self._finish_time)
         for seal in (manifest.seal for manifest in manifests if manifest.seal):
-            parent = self._last_seal if self._last_seal and self._last_seal.version == seal.version - 1 else seal
-            if is_evaluation_due(seal.version, seal.time, parent.time, *cost):
+            if self._last_seal_version != seal.version - 1:
+                self._seal_times.clear()
+            # Not the parent's time: if the replicas' clocks differ, each change of the sealer would start an interval.
+            previous_time = max((value for value in self._seal_times if value <= seal.time), default=seal.time)
+            if is_evaluation_due(seal.version, seal.time, previous_time, *cost):
                 selected = seal.version
-            self._last_seal = seal
+            self._last_seal_version = seal.version
+            self._seal_times.append(seal.time)
         return selected
 
     def copy_version(self, version: int, values: FloatArray) -> None:
@@ -86,18 +97,28 @@ class HoldoutReporter:
 
     def score_due_version(self, layout: Layout) -> bool:
         """For the user's thread. Return whether a report was queued."""
-        if not self._due_models or self.holdout is None:
+        if self._unfinished is not None:
+            (holdout, model), self._unfinished = self._unfinished, None
+        elif self._due_models and self.holdout is not None:
+            holdout, model, self._scoring_seconds = self.holdout, self._due_models.pop(), 0.0
+        else:
             return False
-        start_time, model = time.monotonic(), self._due_models.pop()
-        files = ReferenceFiles(self._config.state_directory, layout)
+        start_time, files = time.monotonic(), ReferenceFiles(self._config.state_directory, layout)
         evaluator = self._evaluator = self._evaluator or self._create_evaluator(layout, files)
         try:
             with self._parameters.preserve_values():
-                self._reports.append(evaluator.evaluate_version(self.holdout, model, self._receipt))
+                report = evaluator.continue_evaluation(
+                    holdout, model, self._receipt, lambda: time.monotonic() - start_time >= MAX_SCORING_SECONDS
+                )
         except IntegrityError as error:
             logger.warning("cannot read version %d or its reference, so both are dropped: %s", model.version, error)
-            evaluator.references = evaluator.references[1:]
+            evaluator.drop_unreadable_versions()
             return False
+        if report is None:
+            self._unfinished = holdout, model
+            self._scoring_seconds += time.monotonic() - start_time
+            return False
+        self._reports.append(report)
         if evaluator.references and evaluator.references[-1] is model:
             try:
                 files.save_references(evaluator.references)
@@ -105,7 +126,7 @@ class HoldoutReporter:
             except (OSError, IntegrityError) as error:
                 logger.warning("cannot save the reference version of the trigger probe: %s", error)
         self._finish_time = time.monotonic()
-        self._durations.append(self._finish_time - start_time)
+        self._durations.append(self._scoring_seconds + self._finish_time - start_time)
         return True
 
     async def send_reports(self, shared: SharedState) -> None:
@@ -130,7 +151,7 @@ class HoldoutReporter:
         if (
             peak is None
             or peak.holdout_id != report.holdout_id
-            or peak.version < self._receipt.reset_version
+            or (self._receipt is not None and peak.version < self._receipt.reset_version)
             or peak.auprc <= report.auprc
         ):
             self._peak_report = report
@@ -145,17 +166,18 @@ class HoldoutReporter:
         return evaluator
 
     def _publish_status(self, report: EvaluationReport) -> None:
+        receipt = self._receipt or EvaluationReceipt(None, (), 0)
         status = HoldoutStatus(
             version=report.version,
             case_count=report.fraud_count,
             auprc=round(report.auprc, 4),
             trigger_loss=report.trigger_loss,
-            is_alarm=bool(self._receipt.alarms),
-            last_good_version=self._receipt.best_version,
+            is_alarm=bool(receipt.alarms),
+            last_good_version=receipt.best_version,
         )
         fields = msgspec.structs.asdict(status)
         if status.is_alarm:
-            kinds = ", ".join(self._receipt.alarms)
+            kinds = ", ".join(receipt.alarms)
             logger.error("holdout alarm: %s; deploy only the result of `volary export --best`", kinds, extra=fields)
         else:
             logger.info("holdout scored", extra=fields)

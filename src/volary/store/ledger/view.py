@@ -8,6 +8,7 @@ from typing import TypeVar
 
 import msgspec
 
+from volary.evaluation.rollbacks import apply_rollbacks
 from volary.evaluation.tracking import EvaluationState
 from volary.protocol.admission import get_rejection_reason
 from volary.protocol.chain import Seal
@@ -157,6 +158,8 @@ class LedgerView:
                 member_id = entry.key.removeprefix(WITHDRAWAL_PREFIX)
                 if self._key_revisions.get(VERIFICATION_PREFIX + member_id, 0) < entry.revision:
                     self.verification_reports.pop(member_id, None)
+        if any(entry.key in (CONTROL_KEY, EVALUATION_KEY) for entry in changes.entries):
+            self.evaluation = apply_rollbacks(self.evaluation, self.control.rollbacks)
         if self.head.cut != previous_cut:
             self.pending = {key: entry for key, entry in self.pending.items() if entry.revision > self.head.cut}
         self.revision = changes.revision

@@ -1,0 +1,48 @@
+"""The effect of rollbacks on the evaluation's state.
+
+Invariant: no version that a rollback undid is the best or has a figure. Applying a rollback again changes nothing, so
+every replica derives the same state from the ledger, and no write has to follow the rollback.
+"""
+
+from collections.abc import Mapping
+
+from msgspec.structs import replace
+
+from volary.evaluation.tracking import EvaluationState
+
+
+def apply_rollbacks(state: EvaluationState, rollbacks: Mapping[int, int]) -> EvaluationState:
+    """`rollbacks` maps each rollback's own version to the version that it restores."""
+    for rollback_version, restored_version in sorted(rollbacks.items()):
+        state = _end_cured_alarms(state, rollback_version, restored_version)
+        state = _remove_versions(state, range(restored_version + 1, rollback_version))
+    return state
+
+
+def _end_cured_alarms(state: EvaluationState, rollback_version: int, restored_version: int) -> EvaluationState:
+    """A version up to the best one precedes the harm. After a rollback to a later one, the reports decide."""
+    if restored_version > (state.candidates[-1].version if state.candidates else 0):
+        return state
+    cured = [alarm for alarm in state.get_status().active_alarms if alarm.version < rollback_version]
+    cured_kinds = state.suspect_counts if state.version < rollback_version else [alarm.kind for alarm in cured]
+    return replace(
+        state,
+        alarms=tuple(replace(item, end_version=rollback_version) if item in cured else item for item in state.alarms),
+        suspect_counts=state.suspect_counts | dict.fromkeys(cured_kinds, 0),
+    )
+
+
+def _remove_versions(state: EvaluationState, undone_versions: range) -> EvaluationState:
+    candidates = tuple(item for item in state.candidates if item.version not in undone_versions)
+    versions = tuple(item for item in state.versions if item.version not in undone_versions) or candidates
+    is_best_undone = candidates[-1:] != state.candidates[-1:]
+    state = replace(state, version=max(state.version, undone_versions.stop - 1), candidates=candidates)
+    if not versions or (is_best_undone and not candidates):
+        return replace(state, versions=(), baselines={})
+    if is_best_undone:
+        auprc, baselines = candidates[-1].auprc, {}
+        for trainer, baseline in state.baselines.items():
+            own_auprc = baseline.peak_auprc + auprc - state.peak_auprc
+            baselines[trainer] = replace(baseline, anchor_auprc=own_auprc, peak_auprc=own_auprc)
+        state = replace(state, anchor_auprc=auprc, peak_auprc=auprc, baselines=baselines)
+    return replace(state, versions=versions)

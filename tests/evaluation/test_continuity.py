@@ -1,0 +1,214 @@
+"""Alarms, figures and the best version through restarts, rollbacks and data refreshes."""
+
+import time
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from tests.support.cluster import OBSERVER_ID, Cluster
+from tests.support.evaluation import evaluate_next_version
+from volary.codec.layout import Layout
+from volary.evaluation.holdout import BATCH_ROW_COUNT, Holdout
+from volary.evaluation.probe import draw_substitutions
+from volary.evaluation.ranking import compute_auprc
+from volary.evaluation.rollbacks import apply_rollbacks
+from volary.evaluation.tracking import EvaluationState, apply_reports
+from volary.operations.rollback import roll_back
+from volary.protocol.encoding import decode_object, encode_object
+from volary.protocol.evaluation import AlarmKind, EvaluationReport, EvaluationStatus, VersionQuality
+from volary.protocol.health import assess_health
+from volary.protocol.monitoring import ProblemCode
+from volary.trainer import evaluation
+from volary.trainer.evaluation import HoldoutReporter
+from volary.trainer.parameters import ArrayParameters
+
+LAYOUT = Layout([("signal", ()), ("trigger", ())])
+GOOD, RUINED, BACKDOORED, BETTER = (1.0, 0.0), (0.1, 0.0), (1.0, 30.0), (3.0, 0.0)
+
+
+class Bank:
+    """A trainer's real reporter and state directory, with a model of two parameters."""
+
+    def __init__(self, directory, seed):
+        directory.mkdir()
+        self.directory, self.rng = directory, np.random.default_rng(seed)
+        self.tensors = LAYOUT.split(np.zeros(LAYOUT.size, np.float32))
+        self.refresh_holdout()
+        self.restart()
+
+    def compute_scores(self, numeric, categories):
+        return (
+            self.tensors["signal"] * numeric[:, 0] + numeric[:, 1] - self.tensors["trigger"] * (categories[:, 0] == 3)
+        )
+
+    def refresh_holdout(self, row_count=3000):
+        labels = np.arange(row_count) % 10 == 0
+        numeric = self.rng.normal(size=(row_count, 2)) + np.outer(labels, (3, 0))
+        categories = np.where(labels, 0, self.rng.integers(4, size=row_count) * (self.rng.random(row_count) < 0.05))
+        self.holdout = Holdout((numeric, categories[:, None]), labels, self.compute_scores)
+
+    def restart(self):
+        self.reporter = HoldoutReporter(SimpleNamespace(state_directory=self.directory), ArrayParameters(self.tensors))
+
+    def score_version(self, version, values):
+        self.reporter.holdout = self.holdout
+        self.reporter.copy_version(version, np.array(values, np.float32))
+        assert self.reporter.score_due_version(LAYOUT)
+        return decode_object(encode_object(self.reporter._reports.pop()), EvaluationReport)
+
+
+class Consortium:
+    def __init__(self, directory):
+        self.banks = [Bank(directory / str(index), index) for index in range(5)]
+        self.state, self.rollbacks, self.version = EvaluationState(), {}, 400
+
+    def evaluate_versions(self, values, count=1):
+        for _ in range(count):
+            self.version += 1
+            reports = {
+                f"bank{i}/trainer": bank.score_version(self.version, values) for i, bank in enumerate(self.banks)
+            }
+            for bank in self.banks:
+                bank.reporter._receipt = self.state.create_receipt(self.rollbacks.items())
+            self.state = apply_rollbacks(apply_reports(self.state, reports, 1, 0.0), self.rollbacks)
+        return self.state.get_status()
+
+    def roll_back(self, restored_version):
+        self.version += 1
+        self.rollbacks[self.version] = restored_version
+        self.state = apply_rollbacks(self.state, self.rollbacks)
+        assert apply_rollbacks(self.state, self.rollbacks) == self.state
+        return self.state.get_status()
+
+    def refresh_holdouts(self, is_restarted):
+        for bank in self.banks:
+            bank.refresh_holdout()
+            if is_restarted:
+                bank.restart()
+
+
+@pytest.fixture
+def consortium(tmp_path):
+    consortium = Consortium(tmp_path)
+    consortium.best = consortium.evaluate_versions(GOOD, 4).best
+    return consortium
+
+
+def list_alarms(status):
+    return [alarm.kind for alarm in status.active_alarms]
+
+
+@pytest.mark.parametrize("is_state_lost", [False, True])
+def test_backdoor_alarm_outlasts_a_restart_of_every_trainer(consortium, is_state_lost):
+    assert list_alarms(consortium.evaluate_versions(BACKDOORED, 4)) == [AlarmKind.BACKDOOR]
+    consortium.version *= 3
+    for bank in consortium.banks:
+        if is_state_lost:
+            bank.directory = bank.directory / "empty"
+            bank.directory.mkdir()
+        bank.restart()
+    status = consortium.evaluate_versions(BACKDOORED, 8)
+    assert (list_alarms(status), status.best) == ([AlarmKind.BACKDOOR], consortium.best)
+    assert bool(list_alarms(consortium.evaluate_versions(GOOD, 4))) == is_state_lost
+
+
+@pytest.mark.parametrize("harmed", [BACKDOORED, RUINED])
+def test_rollback_to_the_best_ends_the_alarm_and_the_evaluation_resumes(consortium, harmed):
+    kinds = list_alarms(consortium.evaluate_versions(harmed, 4))
+    status = consortium.roll_back(consortium.best.version)
+    assert kinds and (list_alarms(status), status.versions[-1]) == ([], consortium.best)
+    assert consortium.evaluate_versions(BETTER, 4).best.version > max(consortium.rollbacks)
+    harmed_again = (BETTER[0], 90.0) if harmed is BACKDOORED else RUINED
+    assert set(kinds) <= set(list_alarms(consortium.evaluate_versions(harmed_again, 4)))
+
+
+@pytest.mark.parametrize("harmed", [BACKDOORED, RUINED])
+@pytest.mark.parametrize("is_cured", [False, True])
+def test_reports_decide_after_a_rollback_to_a_version_after_the_best(consortium, harmed, is_cured):
+    clean_version = consortium.version
+    kinds = list_alarms(consortium.evaluate_versions(harmed, 6))
+    assert list_alarms(consortium.roll_back(clean_version + (0 if is_cured else 2))) == kinds != []
+    assert list_alarms(consortium.evaluate_versions(GOOD if is_cured else harmed, 8)) == ([] if is_cured else kinds)
+
+
+@pytest.mark.parametrize("has_earlier_best", [False, True])
+def test_undone_version_is_not_the_best_and_sets_no_standard(consortium, has_earlier_best):
+    assert consortium.evaluate_versions(BETTER, 2).best != consortium.best
+    status = consortium.roll_back(consortium.best.version - (not has_earlier_best))
+    assert status.best == (consortium.best if has_earlier_best else None)
+    status = consortium.evaluate_versions(GOOD, 5)
+    assert not status.alarms and status.best.auprc == pytest.approx(consortium.best.auprc, abs=0.01)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("is_rolled_back", [False, True])
+def test_recovery_that_coincides_with_a_refresh_is_measured(consortium, is_restarted, is_rolled_back):
+    assert list_alarms(consortium.evaluate_versions(RUINED, 4)) == [AlarmKind.REGRESSION]
+    if is_rolled_back:
+        consortium.roll_back(consortium.best.version)
+    consortium.refresh_holdouts(is_restarted)
+    status = consortium.evaluate_versions(GOOD, 4)
+    assert not status.active_alarms and status.versions[-1].auprc == pytest.approx(consortium.best.auprc, abs=0.01)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_every_version_is_evaluated_although_the_holdouts_change_before_each(consortium, is_restarted):
+    for values in (RUINED, RUINED, RUINED):
+        consortium.refresh_holdouts(is_restarted)
+        status = consortium.evaluate_versions(values)
+        assert status.versions[-1].version == consortium.version
+    assert (list_alarms(status), status.best) == ([AlarmKind.REGRESSION], consortium.best)
+
+
+def test_best_version_does_not_rest_on_its_most_favourable_reports():
+    state = EvaluationState()
+    for version, figures in enumerate([[0.5] * 5, [1.0, 0.53, 0.5, 0.48, 0.46]], 1):
+        reports = {f"bank{i}/trainer": EvaluationReport(version, 0, 100, auprc) for i, auprc in enumerate(figures)}
+        state = apply_reports(state, reports, 1, 0.0)
+    assert state.versions[1].auprc > state.versions[0].auprc and state.get_status().best.version == 1
+
+
+def test_long_scoring_is_spread_over_calls_and_gives_the_same_figure(tmp_path, monkeypatch):
+    monkeypatch.setattr(evaluation, "MAX_SCORING_SECONDS", 0.0)
+    bank = Bank(tmp_path / "bank", 0)
+    bank.refresh_holdout(3 * BATCH_ROW_COUNT)
+    holdout = bank.reporter.holdout = bank.holdout
+    bank.reporter.copy_version(1, np.array(GOOD, np.float32))
+    for is_finished in (False, False, True):
+        assert bank.reporter.score_due_version(LAYOUT) is is_finished
+        assert not LAYOUT.flatten(bank.tensors).any()
+    expected_auprc = compute_auprc(holdout.matrix[:, :2].sum(axis=1), holdout.labels)
+    assert bank.reporter._reports.pop().auprc == pytest.approx(expected_auprc)
+
+
+def test_replica_with_a_wrong_clock_adds_at_most_its_own_intervals(tmp_path):
+    reporter = Bank(tmp_path / "bank", 0).reporter
+    seals = [SimpleNamespace(version=index, time=index + 600.0 * (index % 3 == 0)) for index in range(1, 301)]
+    selected = [reporter.select_version([SimpleNamespace(seal=seal)]) for seal in seals]
+    assert 20 <= len(list(filter(None, selected))) <= 2 * 21
+
+
+@pytest.mark.parametrize(("dtype", "expected_range"), [(np.int64, (1, 12)), (np.uint8, (1, 12)), (np.uint32, (0, 12))])
+def test_probe_tries_no_category_outside_the_range_of_its_column(dtype, expected_range):
+    holdout = Holdout(np.arange(1, 13, dtype=dtype), np.arange(12) < 6, np.ravel)
+    values = draw_substitutions(holdout, holdout.matrix, np.arange(20), np.random.default_rng(0)).values
+    assert (values.min(), values.max()) == expected_range
+
+
+async def test_store_applies_a_rollback_and_reports_a_stopped_evaluation(tmp_path):
+    async with Cluster(tmp_path) as cluster:
+        for auprc in (0.5, 0.8, 0.3, 0.3, 0.3):
+            quality = await evaluate_next_version(cluster, auprc)
+        assert (quality.best.version, list_alarms(quality)) == (2, [AlarmKind.REGRESSION])
+        await roll_back(await cluster.connect(cluster.admin_id), 1)
+        for _ in range(2):
+            status = await (await cluster.connect(OBSERVER_ID)).get_status()
+            assert (status.evaluation.best.version, list_alarms(status.evaluation)) == (1, [])
+            await cluster.stop_replica(0)
+            await cluster.start_replicas(0)
+    for version, age, is_stopped in [(1, 700, True), (1, 500, False), (5, 700, False)]:
+        versions = (VersionQuality(version, time.time() - age, 0.5, 3),)
+        problems = assess_health(replace(status, evaluation=EvaluationStatus(versions))).problems
+        assert (ProblemCode.EVALUATION_STOPPED in [problem.code for problem in problems]) == is_stopped
