@@ -90,7 +90,9 @@ def store(cluster):
 
 
 @pytest.mark.parametrize("reused_count", [0, 1, 3])
-def test_lost_numbers_name_no_model(store, run_volary, reused_count):
+def test_lost_numbers_name_no_model(store, run_volary, monkeypatch, reused_count):
+    # An embedded store that pauses between two reads has lost nothing meanwhile.
+    monkeypatch.setattr("volary.store.ledger.transactions._MAX_READ_GAP_SECONDS", 0)
     witness = store.commit_versions(2)
     store.restore_backup()
     for _ in range(reused_count):
@@ -105,6 +107,17 @@ def test_lost_numbers_name_no_model(store, run_volary, reused_count):
     for version in (1, 4):
         run_volary(f"export admin.toml model --version {version}")
     store.commit_versions()
+
+
+@pytest.mark.xfail(strict=True, reason="a restart before the halt erases the version at which the histories diverged")
+def test_number_reused_before_a_restart_and_the_halt_names_no_model(store, run_volary):
+    witness = store.commit_versions(2)
+    store.restore_backup()
+    store.commit_versions()
+    store.restart_replica()
+    store.halt_store(witness)
+    run_volary("store recover admin.toml")
+    store.assert_names_no_model(2)
 
 
 def test_recovery_of_a_running_store_is_refused_but_a_retry_is_not(store, run_volary):

@@ -51,7 +51,7 @@ async def test_pending_update_is_rejected_and_those_of_members_are_merged(tmp_pa
         await replace_member(cluster, revoked)
         assert (await observer.get_outcome(revoked_id)).reason == "revoked"
         update_ids += [await submit_update(cluster, revoked, 2), await submit_update(cluster, last)]
-        await observer.poll_head(1, timeout=30)
+        await wait_until(lambda: cluster.replicas[0].ledger.view.head.version == 2)
         assert [(await observer.get_outcome(name)).state for name in update_ids] == [UpdateState.MERGED] * 3
         assert (await audit_store(observer, AuditScope(recomputed_versions=None))).verdict == "passed"
 

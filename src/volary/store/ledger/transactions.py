@@ -16,7 +16,7 @@ from volary.protocol.chain import Rollback, Seal
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import Reason, RefusalError
 from volary.protocol.messages import Loss
-from volary.protocol.roster import Roster, Signed
+from volary.protocol.roster import Role, Roster, Signed
 from volary.protocol.update import UpdateHeader
 from volary.store.ledger.view import (
     CONTROL_KEY,
@@ -46,7 +46,7 @@ from volary.store.metadata.interface import MAX_BATCH_SIZE, MetadataStore, Revis
 INBOX_WRITE_CONCURRENCY = 16
 """Transactions in flight. At 160 ms each, 40 submits/s never wait for one another (journal/interleaving-test.md)."""
 _MAX_READ_GAP_SECONDS = 2.0
-"""A longer time between two reads means that the replica had lost its quorum."""
+"""A longer time between two reads means that the replica had lost its quorum, unless it is the only replica."""
 
 
 def _create_deferral_put(entry: InboxEntry) -> tuple[str, bytes]:
@@ -97,7 +97,8 @@ class Ledger:
             self.changed.notify_all()
         if is_reload:
             self.view, self._needs_reload = view, False
-        if is_reload or time.monotonic() - self.refresh_time > _MAX_READ_GAP_SECONDS:
+        has_gap = view.is_initialized and time.monotonic() - self.refresh_time > _MAX_READ_GAP_SECONDS
+        if is_reload or (has_gap and len(view.roster.select_members(Role.REPLICA)) > 1):
             self.reconnection_version = max(0, view.head.version)
         self.view_time, self.refresh_time = start_time, time.monotonic()
         return [self.view] * len(barriers)
