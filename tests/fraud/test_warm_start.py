@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from volary.fraud.input.dataset import encode_columns
-from volary.fraud.input.schema import ColumnStatistics, FeatureSchema, Scaling
+from volary.fraud.input.schema import MISSING_CATEGORY_KEY, ColumnStatistics, FeatureSchema, Scaling
 from volary.fraud.model.network import FraudModel, design_model
 from volary.fraud.model.warm_start import change_schema
 
@@ -13,6 +13,7 @@ COLUMNS = {
     **{name: RNG.integers(4, size=ROW_COUNT) for name in ("channel", "country", "merchant")},
     "is_fraud": np.zeros(ROW_COUNT, bool),
 }
+MISSING_KEYS = np.full(ROW_COUNT, MISSING_CATEGORY_KEY)
 
 
 def create_schema(numeric, categorical, **fields):
@@ -45,12 +46,12 @@ def test_added_and_reordered_columns_keep_every_score(old):
         create_schema("amount distance", "merchant", scaling={"amount": Scaling(unit=100.0)}),
     ],
 )
-def test_removed_and_rescaled_columns_count_as_absent(schema):
+@pytest.mark.parametrize("embedding_scale", [1, 30])
+def test_removed_and_rescaled_columns_count_as_missing(schema, embedding_scale):
     model = create_model(create_schema("amount distance", "country merchant"))
+    model.embedding *= embedding_scale
     successor = change_schema(model, schema)
-    _, embedding_rows = model.encode_inputs(encode_columns(model.specification.schema, COLUMNS))
-    model.embedding[embedding_rows[:, 0]] = 0
-    expected = compute_scores(model, amount=np.full(ROW_COUNT, np.nan))
+    expected = compute_scores(model, amount=np.full(ROW_COUNT, np.nan), country=MISSING_KEYS)
     np.testing.assert_allclose(compute_scores(successor), expected, atol=1e-3)
 
 
@@ -61,3 +62,17 @@ def test_retained_columns_keep_their_statistics():
     successor = change_schema(model, create_schema("distance age amount", "merchant", statistics=statistics))
     assert successor.specification.schema.statistics["age"] == new
     np.testing.assert_allclose(compute_scores(successor), compute_scores(model), atol=1e-3)
+
+
+def test_categorical_columns_can_be_added_after_all_were_removed():
+    model = create_model(create_schema("amount", "merchant"))
+    numeric_model = change_schema(model, create_schema("amount", ""))
+    successor = change_schema(numeric_model, create_schema("amount", "country merchant"))
+    np.testing.assert_allclose(compute_scores(successor), compute_scores(model, merchant=MISSING_KEYS), atol=1e-3)
+
+
+def test_added_column_is_standardized_after_all_numeric_columns_were_removed():
+    statistics = {"amount": ColumnStatistics(mean=0.5, deviation=0.7)}
+    schema = create_schema("amount", "merchant", statistics=statistics)
+    categorical_model = change_schema(create_model(schema), create_schema("", "merchant"))
+    assert change_schema(categorical_model, schema).specification.schema.statistics == statistics

@@ -7,21 +7,30 @@ from msgspec import UNSET
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from volary.fraud.input.dataset import encode_columns
 from volary.fraud.input.schema import (
     FEATURES_PER_NUMERIC_COLUMN,
+    MISSING_CATEGORY_KEY,
     FeatureSchema,
     Scaling,
     normalize_column_name,
 )
 from volary.fraud.input.standardization import DEFAULT_STATISTICS
-from volary.fraud.model.network import FraudModel, ModelSpecification, design_model
+from volary.fraud.model.network import (
+    DEFAULT_PARAMETER_COUNT,
+    FIRST_STANDARDIZED_FORMAT,
+    Floats,
+    FraudModel,
+    ModelSpecification,
+    design_model,
+)
 
 
 def change_schema(model: FraudModel, schema: FeatureSchema) -> FraudModel:
     """Return a model for `schema` whose scores equal those of `model`, with these exceptions.
 
-    An added column has zero weights until it is trained. A removed numeric column counts as missing, and a removed
-    categorical one as a zero embedding. A column whose kind or scaling changed is removed and added.
+    An added column has zero weights until it is trained, and a removed one counts as missing. A column whose kind or
+    scaling changed is removed and added.
     """
     successor = FraudModel(_adapt_specification(model.specification, schema))
     (_, old_weight), (bias, weight) = model.layers[0], successor.layers[0]
@@ -30,31 +39,41 @@ def change_schema(model: FraudModel, schema: FeatureSchema) -> FraudModel:
             tensor[...] = model.tensors[name]
     weight.fill(0)
     indices = _find_input_indices(successor.specification)
-    absent_inputs = np.zeros(len(old_weight), np.float32)
-    missing_numbers = np.full((1, len(model.specification.schema.numeric_columns)), np.nan, np.float32)
-    absent_inputs[: missing_numbers.size * FEATURES_PER_NUMERIC_COLUMN] = model.expand_numbers(missing_numbers)[0]
+    missing_inputs = _compute_missing_inputs(model)
     for feature, old_indices in _find_input_indices(model.specification).items():
         if feature in indices:
             weight[indices[feature]] = old_weight[old_indices]
         else:
-            bias += absent_inputs[old_indices] @ old_weight[old_indices]
+            bias += missing_inputs[old_indices] @ old_weight[old_indices]
     return successor
+
+
+def _compute_missing_inputs(model: FraudModel) -> Floats:
+    """Return the first layer's input for a record whose values are all missing."""
+    schema = model.specification.schema
+    numbers = dict.fromkeys(schema.numeric_columns, np.array([np.nan]))
+    keys = dict.fromkeys(schema.categorical_columns, np.array([MISSING_CATEGORY_KEY]))
+    return model.compute_activations(*model.encode_inputs(encode_columns(schema, numbers | keys)))[0].ravel()
 
 
 def _adapt_specification(specification: ModelSpecification, schema: FeatureSchema) -> ModelSpecification:
     """The embedding table keeps its size, because a category's row depends on it."""
-    schema = _carry_statistics(specification.schema, schema)
+    if specification.format_version >= FIRST_STANDARDIZED_FORMAT:
+        schema = _carry_statistics(specification.schema, schema)
+    else:
+        schema = replace(schema, statistics=UNSET)
     if bool(schema.categorical_columns) == bool(specification.schema.categorical_columns):
         return replace(specification, schema=schema)
-    designed = design_model(schema, specification.parameter_count)
+    if not schema.categorical_columns:
+        return replace(specification, schema=schema, embedding_row_count=0, embedding_width=0)
+    designed = design_model(schema, max(specification.parameter_count, DEFAULT_PARAMETER_COUNT))
     row_count, width = designed.embedding_row_count, designed.embedding_width
     return replace(specification, schema=schema, embedding_row_count=row_count, embedding_width=width)
 
 
 def _carry_statistics(old_schema: FeatureSchema, schema: FeatureSchema) -> FeatureSchema:
     """A retained column keeps its statistics, or their absence, because its weights depend on them."""
-    if not (old_statistics := old_schema.statistics):
-        return replace(schema, statistics=UNSET)
+    old_statistics = old_schema.statistics or {}
     old_names = {_identify_numeric_column(old_schema, name): name for name in old_schema.numeric_columns}
     statistics = dict.fromkeys(schema.numeric_columns, DEFAULT_STATISTICS) | (schema.statistics or {})
     for name in schema.numeric_columns:
