@@ -42,7 +42,7 @@ def test_meaningless_schema_does_not_enter_version_0(tmp_path, text, expected):
 
 def test_version_0_has_a_seed_that_decodes_and_the_newest_category_format(tmp_path):
     (path := tmp_path / "schema.toml").write_text('categorical_columns = ["email"]\nallow_identifiers = true')
-    assert decode_specification(create_initial_model(path, 2**53, 10_000)[1]).schema.category_format == 2
+    assert decode_specification(create_initial_model(path, 2**53, 10_000)[1]).schema.category_format == 3
     with pytest.raises(InputError, match="seed"):
         create_initial_model(path, 2**53 + 1)
 

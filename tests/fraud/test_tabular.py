@@ -20,7 +20,7 @@ from volary.fraud.input.schema import MISSING_CATEGORY_KEY, FeatureSchema, compu
 from volary.fraud.input.tabular import infer_schema, read_dataset
 from volary.protocol.errors import InputError
 
-SCHEMA = FeatureSchema(numeric_columns=("amount",), categorical_columns=("mcc", "merchant"), category_format=2)
+SCHEMA = FeatureSchema(numeric_columns=("amount",), categorical_columns=("mcc", "merchant"), category_format=3)
 HEADER = "amount,mcc,merchant,is_fraud\n"
 CLEAN = HEADER + "1234.5,742,café x,1\n,5411,na,0\n-0.25,,,0\n"
 EXPECTED = encode_columns(

@@ -117,4 +117,4 @@ def test_successor_schema_is_reviewed_and_keeps_the_category_format(create_succe
     Path("next.toml").write_text('numeric_columns = ["distance", "amount"]')
     create_successor("--schema next.toml")
     schemas = [load_model(Path(name))[0].specification.schema for name in ("old.safetensors", "new.safetensors")]
-    assert [schema.category_format for schema in schemas] == [2, 2]
+    assert [schema.category_format for schema in schemas] == [3, 3]

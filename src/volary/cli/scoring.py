@@ -12,6 +12,16 @@ import numpy as np
 import typer
 from numpy.typing import NDArray
 
+from volary.cli.read_options import (
+    DecimalCategoriesOption,
+    DecimalMarkOption,
+    EncodingOption,
+    EscapeOption,
+    MultilineOption,
+    QuoteOption,
+    TimestampFormatOption,
+    parse_read_options,
+)
 from volary.configuration import load_config
 from volary.evaluation.ranking import rank_scores
 from volary.files import write_file_atomically
@@ -19,7 +29,6 @@ from volary.fraud.evaluation.metrics import DEFAULT_FALSE_POSITIVE_RATE
 from volary.fraud.input.dataset import Dataset
 from volary.fraud.input.discovery import list_files
 from volary.fraud.input.holdout import load_split
-from volary.fraud.input.options import ReadOptions
 from volary.fraud.input.tabular import stream_dataset
 from volary.fraud.model.files import save_model_with_metadata
 from volary.fraud.model.network import Floats
@@ -30,26 +39,8 @@ from volary.protocol.errors import InputError
 ModelArgument = Annotated[Path, typer.Argument(metavar="MODEL", help="Safetensors file written by `volary export`.")]
 DataArgument = Annotated[Path, typer.Argument(metavar="DATA", help="Parquet or CSV file, directory or quoted glob.")]
 OutputArgument = Annotated[Path, typer.Argument(metavar="OUTPUT")]
-EncodingOption = Annotated[str, typer.Option(help="Text encoding of a CSV file.")]
-DecimalMarkOption = Annotated[str | None, typer.Option(help="'.' or ','. Needed only where numbers are ambiguous.")]
-QuoteOption = Annotated[str, typer.Option(help="Encloses CSV fields. Empty if no field is quoted.")]
-EscapeOption = Annotated[str, typer.Option(help="A backslash if it escapes quotes and delimiters, as in Spark.")]
-MultilineOption = Annotated[
-    bool, typer.Option("--allow-multiline-fields", help="Accept a quoted field whose lines look like rows.")
-]
-TimestampFormatOption = Annotated[
-    str | None, typer.Option(help="For ambiguous timestamps: a strptime format, unix_{s,ms,us,ns} or spreadsheet.")
-]
 
 _OUTPUT_ROW_COUNT = 65_536
-
-
-def parse_read_options(context: typer.Context) -> ReadOptions:
-    """Collect the command's parameters that are named like the fields of ReadOptions."""
-    try:
-        return msgspec.convert({name: context.params[name] for name in ReadOptions.__struct_fields__}, ReadOptions)
-    except msgspec.ValidationError as error:
-        raise InputError(f"{error}; see --help") from None
 
 
 def score_batches(scorer: Scorer, batches: Iterable[Dataset]) -> tuple[Floats, NDArray[np.bool_]]:
@@ -85,6 +76,7 @@ def evaluate_files(
     as_json: Annotated[bool, typer.Option("--json", help="Print one JSON object.")] = False,
     encoding: EncodingOption = "utf-8",
     decimal_mark: DecimalMarkOption = None,
+    decimal_categories: DecimalCategoriesOption = None,
     quote_character: QuoteOption = '"',
     escape_character: EscapeOption = "",
     allow_multiline_fields: MultilineOption = False,
@@ -121,6 +113,7 @@ def score_files(
     output_path: Annotated[Path | None, typer.Option("--output", help="Default: standard output.")] = None,
     encoding: EncodingOption = "utf-8",
     decimal_mark: DecimalMarkOption = None,
+    decimal_categories: DecimalCategoriesOption = None,
     quote_character: QuoteOption = '"',
     escape_character: EscapeOption = "",
     allow_multiline_fields: MultilineOption = False,

@@ -2,7 +2,6 @@
 
 import datetime
 import re
-import unicodedata
 from collections.abc import Callable
 from decimal import Decimal
 from typing import Any
@@ -13,23 +12,26 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import DTypeLike, NDArray
 
-from volary.fraud.input.columns import BOOLEAN_LETTERS, BOOLEAN_WORDS, MISSING_TEXTS, CellError, reject_cells, to_numpy
+from volary.fraud.input.category_text import find_number_text, format_decimal, normalize_category, normalize_format_3
+from volary.fraud.input.columns import CellError, reject_cells, to_numpy
+from volary.fraud.input.options import DecimalCategories
 from volary.fraud.input.schema import MISSING_CATEGORY_KEY, FeatureSchema, compute_text_key
 
-_ALIASES = {**dict.fromkeys(MISSING_TEXTS, ""), **BOOLEAN_WORDS}
-_ASCII_PUNCTUATION = str.maketrans("\u2018\u2019\u201c\u201d\u2010\u2013\u2014\u2212", "''\"\"----")
 _LABELS = {**dict.fromkeys(("1", "t", "y", "yes"), True), **dict.fromkeys(("0", "f", "n", "no"), False)}
-_INTEGER_PATTERN = re.compile(r"\+?(-?)0*(\d+)(?:\.0+|,00?)?", re.ASCII)
-_GROUPED_INTEGER_PATTERN = re.compile(r"(-?[1-9]\d{0,2}(?:[,'\u2019 ]\d{3})+)(?:\.0+)?", re.ASCII)
 _AMBIGUOUS_GROUPS_PATTERN = re.compile(r" *[1-9]\d{0,2}([.,'\u2019]\d{3}){1,2} *", re.ASCII)
 """In a CSV file, "2.066" may be code 2066 as a spreadsheet formats it. Three groups are left to IP addresses."""
-_SCIENTIFIC_PATTERN = re.compile(r"(?P<zero>0e-\d+)|-?\d([.,]\d+)?e\+\d\d", re.ASCII)
 _MAX_KEY_DIGIT_COUNT = 20
 _INEXACT_FLOAT = "the category is a float too large to hold every digit; save it as text or as an integer"
+_AMBIGUOUS_DECIMAL = (
+    "the category has one key as text and another as a number in the model's `category_format`; set"
+    " `decimal_categories` to text if the model was trained on this spelling, or to number if on a typed column"
+)
 
 
 def _format_value(value: object) -> str:
     """Return the text that a CSV file would hold for a typed value."""
+    if isinstance(value, str):
+        return value
     if value is None or value != value:
         return ""
     if isinstance(value, float | np.floating):
@@ -37,8 +39,7 @@ def _format_value(value: object) -> str:
             raise CellError(0, _INEXACT_FLOAT)
         value = int(value) if value == int(value) else Decimal(str(value))
     if isinstance(value, Decimal):
-        text = format(value, "f")
-        return text.rstrip("0").rstrip(".") if "." in text else text
+        return format_decimal(value)
     if isinstance(value, bytes):
         try:
             return value.rstrip(b"\0").decode()
@@ -49,36 +50,9 @@ def _format_value(value: object) -> str:
     raise CellError(0, f"a value of type {type(value).__name__} cannot be a category or a label")
 
 
-def normalize_category(value: object) -> str:
-    """Return canonical text, which is empty for a missing value.
-
-    Spreadsheets and data frames drop leading zeros, append ".0" and change the case of booleans, so none of it counts.
-    """
-    text = value if isinstance(value, str) else _format_value(value)
-    if not text.isascii():  # `lower` would map a final capital sigma to another letter than other sigmas.
-        text = unicodedata.normalize("NFKD", text).replace("\u03a3", "\u03c3")
-    text = text.strip().lower()
-    if not "+" <= text < ":":  # Every number starts with a character in this range.
-        return _ALIASES.get(text, text)
-    if match := _INTEGER_PATTERN.fullmatch(text):
-        return match[1] + match[2]
-    if match := _GROUPED_INTEGER_PATTERN.fullmatch(text):
-        return re.sub("[^-0-9]", "", match[1])
-    if match := _SCIENTIFIC_PATTERN.fullmatch(text):
-        if not match["zero"]:
-            raise CellError(0, "the category is in scientific notation, which loses digits; save it as text")
-        return "0"
-    return text
-
-
 def compute_category_key(value: object, schema: FeatureSchema) -> int:
     """Return the 64-bit key of `value`, or raise CellError. An integer is its own key."""
-    text = normalize_category(value)
-    if schema.category_format == 2:
-        if not text.isascii() or text.endswith("\0"):
-            text = normalize_category(text.translate(_ASCII_PUNCTUATION).rstrip("\0"))
-        if schema.boolean_letters:
-            text = BOOLEAN_LETTERS.get(text, text)
+    text = normalize_category(_format_value(value), schema)
     if not text:
         return int(MISSING_CATEGORY_KEY)
     digits = text.removeprefix("-")
@@ -90,6 +64,8 @@ def compute_category_key(value: object, schema: FeatureSchema) -> int:
 def _map_distinct_values(values: pa.Array, convert: Callable[[Any], int], result_type: DTypeLike) -> NDArray[Any]:
     if pa.types.is_date(values.type) or pa.types.is_null(values.type):
         values = values.cast(pa.string())
+    if pa.types.is_decimal(values.type) and values.type.bit_width < 128:  # Narrower decimals have no hash kernel.
+        values = values.cast(pa.decimal128(38, values.type.scale))
     storage = values.storage if isinstance(values.type, pa.BaseExtensionType) else values
     if pa.types.is_temporal(storage.type) or pa.types.is_nested(storage.type):
         raise CellError(0, f"the column's type {values.type} cannot be a category or a label")
@@ -114,7 +90,10 @@ def _cast_codes(texts: pa.Array) -> pa.Array:
     return codes.cast(pa.uint64()) if pc.all(is_code).as_py() else texts
 
 
-def convert_categories(values: pa.Array, schema: FeatureSchema, is_csv: bool) -> NDArray[np.uint64]:
+def convert_categories(
+    values: pa.Array, schema: FeatureSchema, is_csv: bool, decimal_categories: DecimalCategories | None = "text"
+) -> NDArray[np.uint64]:
+    """`decimal_categories` is the read option for untyped text, and "text" for a column that has a type."""
     if values.type == pa.string():
         values = _cast_codes(values)
     if pa.types.is_integer(values.type):
@@ -124,13 +103,21 @@ def convert_categories(values: pa.Array, schema: FeatureSchema, is_csv: bool) ->
     def compute_key(value: Any) -> int:
         if is_csv and value and _AMBIGUOUS_GROUPS_PATTERN.fullmatch(value):
             raise CellError(0, "the category may have a thousands separator; save codes without one, or use Parquet")
-        return compute_category_key(value, schema)
+        key = compute_category_key(value, schema)
+        if decimal_categories == "text" or schema.category_format == 3:
+            return key
+        number_text = find_number_text(value or "")
+        if number_text is None or (number_key := compute_category_key(number_text, schema)) == key:
+            return key
+        if decimal_categories is None:
+            raise CellError(0, _AMBIGUOUS_DECIMAL)
+        return number_key
 
     return _map_distinct_values(values, compute_key, np.uint64)
 
 
 def _parse_label(value: object) -> bool:
-    if (label := _LABELS.get(normalize_category(value))) is None:
+    if (label := _LABELS.get(normalize_format_3(_format_value(value), boolean_letters=True))) is None:
         raise CellError(0, "expected 0, 1, true, false, yes or no")
     return label
 

@@ -1,16 +1,21 @@
 """What a file does not state about itself."""
 
 import io
-from typing import Literal
+from typing import Literal, TypeAlias
 
 from volary.configuration import Section
 from volary.fraud.input.timestamps import check_timestamp_format
+
+DecimalCategories: TypeAlias = Literal["text", "number"]
 
 
 class ReadOptions(Section, frozen=True, kw_only=True):
     encoding: str = "utf-8"
     decimal_mark: Literal[".", ","] | None = None
     """None takes the mark that the numbers show, and refuses a file in which they are ambiguous."""
+    decimal_categories: DecimalCategories | None = None
+    """Category formats 1 and 2 give the text 2.10 and the number 2.10 different keys. None refuses such a spelling in a
+    CSV field or a Hive directory, where it may be either."""
     quote_character: Literal['"', "'", ""] = '"'
     """Empty: no field is quoted, and a quotation mark is ordinary text."""
     escape_character: Literal["\\", ""] = ""

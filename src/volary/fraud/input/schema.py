@@ -52,11 +52,13 @@ class FeatureSchema(Section, frozen=True, kw_only=True):
     scaling: dict[str, Scaling] = {}  # noqa: RUF012 (msgspec copies an empty default)
     allow_identifiers: bool = False
     """Off because an update shows which embedding rows it changed, and so which cards or accounts a bank has seen."""
-    category_format: Literal[1, 2] | None = None
-    """Format 2 also ignores typographic punctuation and NUL padding, and applies `boolean_letters`. A new model stores
-    2 unless 1 is set. Models up to release 0.5.0 store None, which is 1, so their categories keep their rows."""
-    boolean_letters: bool = True
-    """The categories t and f, which PostgreSQL writes, are true and false."""
+    category_format: Literal[1, 2, 3] | None = None
+    """Format 2 also ignores typographic punctuation and NUL padding, and applies `boolean_letters`. Format 3 also
+    ignores every difference of case and the spelling of a number. A new model stores 3 unless another is set. Models up
+    to release 0.5.0 store None, which is 1, so their categories keep their rows."""
+    boolean_letters: bool | None = None
+    """Whether the categories t and f are true and false. None is True in format 2. In format 3 it applies to lower case
+    only, which PostgreSQL writes, so that the codes T and F differ from 1 and 0."""
     statistics: dict[str, ColumnStatistics] | msgspec.UnsetType = msgspec.UNSET
     """By numeric column. A new model with statistics has format 4."""
 

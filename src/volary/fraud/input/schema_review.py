@@ -54,4 +54,4 @@ def prepare_new_schema(schema: FeatureSchema) -> FeatureSchema:
         hours = compress_numbers(np.array([0.0, 24.0]), scaling.offset, scaling.unit)
         if name in schema.timestamp_columns and hours[1] - hours[0] < 0.1:
             raise ValueError(f"`scaling.{name}` makes all times alike; a timestamp's value is the hour, 0 to 24")
-    return msgspec.structs.replace(schema, category_format=schema.category_format or 2)
+    return msgspec.structs.replace(schema, category_format=schema.category_format or 3)

@@ -94,6 +94,10 @@ class TableFile:
         self.column_names = self._file.column_names
         self.delimiter = self._file.delimiter if isinstance(self._file, CsvFile) else None
 
+    def has_column(self, column: str) -> bool:
+        """Return whether the file itself holds `column`, which otherwise comes from a Hive directory."""
+        return normalize_column_name(column) in map(normalize_column_name, self.column_names)
+
     @contextmanager
     def _translate_errors(self) -> Iterator[None]:
         try:

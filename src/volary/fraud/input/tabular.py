@@ -121,6 +121,7 @@ def stream_dataset(
 def _stream_file(path: Path, schema: FeatureSchema, names: Sequence[str], options: ReadOptions) -> Iterator[Dataset]:
     file = TableFile(path, names, options)
     decimal_mark: str | None = options.decimal_mark
+    stored_columns = set(filter(file.has_column, names))
 
     def convert_column(name: str, batch: RawBatch) -> NDArray[Any]:
         values = batch.columns[name]
@@ -128,7 +129,9 @@ def _stream_file(path: Path, schema: FeatureSchema, names: Sequence[str], option
             if name == schema.label_column:
                 return convert_labels(values)
             if name in schema.categorical_columns:
-                return convert_categories(values, schema, is_csv=file.delimiter is not None)
+                is_csv = name in stored_columns and file.delimiter is not None
+                is_typed = name in stored_columns and not is_csv
+                return convert_categories(values, schema, is_csv, "text" if is_typed else options.decimal_categories)
             if name in schema.timestamp_columns:
                 return convert_timestamps(values, options.timestamp_format)
             return convert_numbers(values, decimal_mark)
@@ -136,6 +139,8 @@ def _stream_file(path: Path, schema: FeatureSchema, names: Sequence[str], option
             raise InputError(
                 f"{path}: column {name!r}, row {batch.row_numbers[error.index]}: {error.problem}"
             ) from None
+        except pa.ArrowException:  # Its message may quote a value.
+            raise InputError(f"{path}: column {name!r}: the type {values.type} is not supported") from None
 
     number_columns = [name for name in schema.numeric_columns if name not in schema.timestamp_columns]
     for batch in file.read_batches(names):

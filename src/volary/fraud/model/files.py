@@ -41,10 +41,12 @@ def create_initial_model(
 
 
 def load_new_schema(path: Path, predecessor: FeatureSchema | None = None) -> FeatureSchema:
-    """`category_format` defaults to that of `predecessor`, whose trained embedding rows depend on it."""
+    """`category_format` and `boolean_letters` default to those of `predecessor`, whose embedding rows need them."""
     schema = load_config(path, FeatureSchema)
     if predecessor is not None and schema.category_format is None:
         schema = replace(schema, category_format=predecessor.category_format or 1)
+    if predecessor is not None and schema.boolean_letters is None:
+        schema = replace(schema, boolean_letters=predecessor.boolean_letters)
     try:
         return prepare_new_schema(schema)
     except ValueError as error:
