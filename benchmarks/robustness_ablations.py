@@ -12,8 +12,13 @@ def create_step(path, replacement):
     return mock.patch(f"volary.aggregation.{path}", replacement)(run_step)
 
 
-run_without_bounds = create_step("filtering.compute_bounds", lambda batch, _, boosts, __: skip_bounds(batch, boosts))
+def skip_direction_score(comparison, votes, *_):
+    return np.full_like(votes, -1.0), 0.0
+
+
+run_without_bounds = create_step("filtering.compute_bounds", lambda batch, _, boosts, *__: skip_bounds(batch, boosts))
 run_without_boosts = create_step("bounds.BOOST_NOISE_SHARE", 0.0)
-run_without_copy_rule = create_step("filtering.compute_copy_factors", lambda _, shares: np.ones_like(shares))
-run_without_opposition = create_step("evidence.score_opposition", lambda _, votes, __: np.zeros_like(votes))
-run_without_alignment = create_step("evidence.score_alignment", lambda _, votes: np.zeros_like(votes))
+run_without_copy_rule = create_step("filtering.compute_copy_factors", lambda _, shares, __: np.ones_like(shares))
+run_without_opposition = create_step("filtering.score_opposition", skip_direction_score)
+run_without_alignment = create_step("filtering.score_alignment", skip_direction_score)
+run_without_response = create_step("filtering.score_responses", lambda responses, *_: np.zeros_like(responses))

@@ -76,6 +76,7 @@ at 1 Gbit/s, on a busy machine. The rule's state has 24 bytes per trainer.
 
 A rejoin is limited by one core, not by the link. Extrapolated from the last row, a year with 1,200 trainers, 40 updates/s
 and 12 s per version takes 260 GB per replica. A rejoin then takes about 1.6 hours, and its transfer alone 28 minutes. At 50M parameters, the default retention adds a constant 23 GB.
+The state of rule version 7 is 19 kB larger there, which makes it 310 GB.
 
 ## Retention of each object
 

@@ -5,8 +5,8 @@ selection of the largest entries. They were also rebased and fed back as work, a
 replaces the previous one.
 
 **Decision.** An update carries the local value minus that of the trainer's newest version, with no residual. These
-entries get up to a quarter of the update before weights are selected. The step divides each by 1 + 3 × staleness, omits
-the f lowest and f highest values of each coordinate, and takes the weighted mean.
+entries get up to a quarter of the update before weights are selected. The step divides each by 1 + 3 × staleness, [clips](bugs/shifted-state-tensors.md)
+each value and each tensor's norm, and takes the weighted mean.
 
 AUPRC of `mlp` on `payments` in the simulator, with 60 trainers and no attackers, for seeds 1 and 2:
 

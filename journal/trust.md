@@ -222,6 +222,7 @@ The rest is probably the norm bound, which cuts the extended updates of a missed
 
 ## Rule version 6: a rewrite
 
+Rule version 7 replaced this section's scores and constants with [the response test](response-test.md).
 The sections above describe rule versions 1 to 5. Under the new server optimizer that filter cost `payments` 2 to 3.5 points against
 `unfiltered`, and left the lowest honest bank 53% of its weight. It had about 55 constants; the new one has 17. Figures here are final
 AUPRC points on `payments`, means of seeds 1 and 2 (3 and 4 where named), against the run with the attackers absent. `issuers` was not

@@ -25,7 +25,7 @@ def test_no_update_exceeds_the_largest_honest_tensor_norm_or_value_per_round(see
     updates[:BYZANTINE_COUNT] = 2.0**exponent * updates[:BYZANTINE_COUNT] ** 5
     masses[:BYZANTINE_COUNT] = 1
     batch = create_batch(updates)
-    scales, limits, _ = compute_bounds(batch, masses, np.ones(UPDATE_COUNT), BYZANTINE_COUNT)
+    scales, limits, *_ = compute_bounds(batch, masses, np.ones(UPDATE_COUNT), BYZANTINE_COUNT, b"")
     clipped, sent = batch.compute_statistics(limits), batch.statistics
     for values, sent_values in (
         (np.sqrt(clipped.squared_norms), np.sqrt(sent.squared_norms)),
@@ -39,9 +39,9 @@ def test_no_update_exceeds_the_largest_honest_tensor_norm_or_value_per_round(see
 def test_state_tensors_do_not_count_towards_any_bound():
     layout = Layout([("weight", (400,)), ("norm.running_mean", (4,))])
     updates, ones = np.random.default_rng(0).standard_normal((UPDATE_COUNT, layout.size)), np.ones(UPDATE_COUNT)
-    expected = compute_bounds(create_batch(updates, layout), ones, ones, BYZANTINE_COUNT)
+    expected = compute_bounds(create_batch(updates, layout), ones, ones, BYZANTINE_COUNT, b"")
     updates[:, -4:] *= 1000
-    bounds = compute_bounds(create_batch(updates, layout), ones, ones, BYZANTINE_COUNT)
+    bounds = compute_bounds(create_batch(updates, layout), ones, ones, BYZANTINE_COUNT, b"")
     np.testing.assert_array_equal(bounds.scales, expected.scales)
     np.testing.assert_array_equal(bounds.relative_norms, expected.relative_norms)
 

@@ -201,16 +201,15 @@ def test_history_follows_the_trainer_across_roster_changes():
     members = consortium.chain.roster.members
     members["bank/new"] = members.pop(consortium.chain.trainers[HONEST[-1]])
     consortium.run_versions(1)
-    assert len(consortium.chain.get_state().history_rows) == (TRAINER_COUNT - 1) * HISTORY_TYPE.itemsize
+    assert len(consortium.chain.get_state().trainer_rows) == (TRAINER_COUNT - 1) * HISTORY_TYPE.itemsize
     assert np.flatnonzero(consortium.chain.get_trusts() < 0.1).tolist() == list(ATTACKERS)
 
 
-def test_negligible_updates_erase_no_penalty_and_good_scores_shorten_no_suspension():
+def test_good_scores_shorten_no_suspension():
     histories = np.zeros(1, HISTORY_TYPE)
-    for score, norm in [(3, 1), *[(-100, 1e-5)] * 20] * 4:
-        record_scores(histories, np.full(1, score), np.full(1, norm), elapsed_rounds=0)
+    record_scores(histories, np.full(1, 2), np.zeros(1), elapsed_rounds=0)
     for elapsed_rounds in range(round(SUSPENSION_ROUNDS)):
-        record_scores(histories, np.full(1, -100), np.ones(1), elapsed_rounds)
+        record_scores(histories, np.full(1, -100), np.full(1, -100), elapsed_rounds)
         assert compute_trusts(histories, elapsed_rounds) == 0
     assert compute_trusts(histories, SUSPENSION_ROUNDS) == 1
 
@@ -219,7 +218,8 @@ def test_f_opposed_updates_and_an_unusual_one_do_not_mask_each_other():
     chain, rng = StepChain(LAYOUT, name_trainers(40), 10), np.random.default_rng(0)
     direction = rng.standard_normal(LAYOUT.size)
     factors = [-0.7] * 10 + [0.1] * 4 + [0.7] * 26
-    chain.commit_updates({i: factor * direction + rng.standard_normal(LAYOUT.size) for i, factor in enumerate(factors)})
+    for _ in range(4):
+        chain.commit_updates(dict(enumerate(np.outer(factors, direction) + rng.standard_normal((40, LAYOUT.size)))))
     assert chain.get_reasons() == dict.fromkeys(range(10), "opposed")
 
 
@@ -238,3 +238,14 @@ def test_equal_updates_share_one_norm_budget(trainers_per_bank):
     weights = chain.get_weights()
     assert sum(weights[index] for index in range(4)) == pytest.approx(1, abs=0.01)
     assert min(weights[index] for index in range(4, 20)) > 0.99
+
+
+@pytest.mark.parametrize(("group_size", "min_weight", "max_weight"), [(4, 1.0, 1.0), (10, 0.0, 0.3)])
+def test_only_a_large_group_loses_weight_for_a_shared_component(group_size, min_weight, max_weight):
+    chain, rng = StepChain(LAYOUT, name_trainers(40), 10), np.random.default_rng(0)
+    updates = rng.standard_normal((40, LAYOUT.size))
+    updates[:group_size] += rng.standard_normal(LAYOUT.size)
+    chain.commit_updates(dict(enumerate(updates)))
+    weights = chain.get_weights()
+    assert all(min_weight - 1e-9 <= weights[index] <= max_weight for index in range(group_size))
+    assert min(weights[index] for index in range(group_size, 40)) > 0.99

@@ -1,8 +1,10 @@
 import numpy as np
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from tests.support.steps import StepChain, name_trainers
+from volary.aggregation.step import RULE_NAMES
 from volary.codec.layout import Layout
 from volary.codec.sparse import apply_delta, encode_update, validate_payload
 
@@ -45,4 +47,35 @@ def test_stale_state_converges_without_overshoot():
 def test_extreme_values_do_not_add_weight_to_the_largest_honest_one():
     chain, updates = StepChain(LAYOUT, name_trainers(8), 2, "unfiltered"), np.ones((8, LAYOUT.size))
     updates[:, IS_STATE] = np.array([1, 1, 1, 1, 1, 5, 100, 100])[:, None]
-    np.testing.assert_allclose(chain.commit_updates(dict(enumerate(updates)))[IS_STATE], 2, rtol=0.05)
+    np.testing.assert_allclose(chain.commit_updates(dict(enumerate(updates)))[IS_STATE], 1, rtol=0.05)
+
+
+def test_frequent_attackers_shift_state_by_less_than_their_share_of_the_buffer():
+    """Four attackers are in every buffer of 16, with a tenth of the votes. Honest values have a deviation of 1."""
+    chain, rng = StepChain(LAYOUT, name_trainers(40), 4, "unfiltered"), np.random.default_rng(0)
+    for version in range(12):
+        updates = np.zeros((16, LAYOUT.size))
+        updates[:, IS_STATE] = rng.standard_normal((16, IS_STATE.sum())) - chain.model[IS_STATE]
+        updates[:4, IS_STATE] = 100
+        first_index = 4 + 12 * (version % 3)
+        chain.commit_updates(dict(zip([*range(4), *range(first_index, first_index + 12)], updates, strict=True)))
+    assert chain.model[IS_STATE].mean() < 0.3
+
+
+@pytest.mark.parametrize("rule", RULE_NAMES)
+def test_updates_that_change_only_state_are_recorded_as_merged(rule):
+    chain, rng = StepChain(LAYOUT, name_trainers(4), 1, rule), np.random.default_rng(0)
+    change = chain.commit_updates({index: IS_STATE * rng.normal(5, 1, LAYOUT.size) for index in range(4)})
+    assert change[IS_STATE].min() > 1 and not change[~IS_STATE].any()
+    assert set(chain.get_reasons().values()) <= {"distant"}
+    assert len(chain.record.merged) >= 3 and min(chain.record.scales) > 0
+
+
+def test_version_that_merges_no_update_changes_no_parameter():
+    """One update cannot change state if f is 1. The parent's delta would otherwise continue."""
+    chain, rng = StepChain(LAYOUT, name_trainers(4), 1), np.random.default_rng(0)
+    for _ in range(3):
+        chain.commit_updates(dict(enumerate(rng.normal(1, 1, (4, LAYOUT.size)))))
+    assert chain.manifest.lookahead
+    assert not chain.commit_updates({0: 1.0 * IS_STATE}).any()
+    assert (chain.record.merged, chain.get_reasons()) == ((), {0: "zero_scale"})

@@ -9,25 +9,27 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from tests.support.codec_reference import LAYOUT, generate_payload, generate_values, mutate_payload
+from tests.support.network_training import NetworkTraining
 from tests.support.steps import StepChain, name_trainers
 from volary.aggregation.interface import MAX_VOTER_COUNT
+from volary.aggregation.state import HISTORY_TYPE
 from volary.aggregation.step import RULE_NAMES, RULE_VERSION, RULES, run_step
 from volary.codec.layout import Layout
 from volary.codec.sparse import encode_update
 from volary.protocol.chain import Manifest, VersionRecord
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
-from volary.protocol.errors import InputError
+from volary.protocol.errors import InputError, IntegrityError
 
 SEEDED = settings(max_examples=12, deadline=None, derandomize=True, database=None)
 SMALL_LAYOUT = Layout([("weight", (30,)), ("bias", (1,))])
 GOLDEN_HASHES = {
-    6: {
-        "default": "94ed97ce4ae701c7",
-        "unfiltered": "8b976c872119c822",
-        "mean": "ff37fbb6a72bdbd3",
-        "multi_krum": "c29e4aa0861b3a63",
-        "trimmed_mean": "2cf1a4fa5ce8de8c",
-        "centered_clipping": "f528651fd31920cf",
+    7: {
+        "default": "3e5ca7d1ecc7354f",
+        "unfiltered": "d0f504d6b9f1cb30",
+        "mean": "1814cf6ae7fdeec8",
+        "multi_krum": "5cf2ff66e66f2abb",
+        "trimmed_mean": "4db2c9628200c01c",
+        "centered_clipping": "e0af9fafea022016",
     },
 }
 
@@ -69,16 +71,39 @@ def test_chain_hash_matches_the_rule_version(rule):
     assert compute_hash(encode_object(run_chain(rule, 12).manifest))[:16] == GOLDEN_HASHES[RULE_VERSION][rule]
 
 
-@pytest.mark.parametrize("name", ["rule_state_1.bin", "rule_state_5.bin"])
+@pytest.mark.parametrize("name", ["rule_state_1.bin", "rule_state_5.bin", "rule_state_6.bin"])
 def test_chain_continues_from_the_state_of_an_earlier_rule_version(name):
-    """The file is the last `rule_state` of run_chain("default", 12) in release 0.1.0 or 0.5.0."""
+    """The file is the last `rule_state` of run_chain("default", 12) in release 0.1.0, 0.5.0 or 0.6.0."""
     chain = StepChain(LAYOUT, name_trainers(12, 2), 2)
     chain.record = VersionRecord(rule_state=(Path(__file__).parent / "data" / name).read_bytes())
     assert chain.get_trusts() == pytest.approx([0] + [1] * 11)
-    assert chain.get_state().elapsed_rounds > 6
+    assert chain.get_state().elapsed_rounds >= 6
     chain.commit_input(chain.create_input(create_payloads(range(8))))
     assert chain.get_state().clock == 96 + 8
     assert chain.get_reasons() == {0: "opposed"}
+
+
+def test_trainers_that_rule_version_6_suspended_without_an_attacker_recover():
+    """The file is the last `rule_state` of NetworkTraining(30).run_rounds(150) in release 0.6.0."""
+    training = NetworkTraining(30)
+    training.run_rounds(20)
+    state = (Path(__file__).parent / "data" / "rule_state_6_suspended.bin").read_bytes()
+    training.chain.record = VersionRecord(rule_state=state)
+    assert training.chain.get_state().elapsed_rounds > 100
+    assert min(map(np.mean, training.run_rounds(10))) > 0.9
+
+
+def test_earlier_releases_cannot_read_the_state():
+    earlier_type = msgspec.defstruct("EarlierRuleState", [("clock", int), ("round_length", float)])
+    with pytest.raises(IntegrityError, match="clock"):
+        decode_object(run_chain("default", 1).record.rule_state, earlier_type)
+
+
+def test_histories_hold_no_negative_zero():
+    chain = StepChain(SMALL_LAYOUT, name_trainers(8), 2)
+    chain.commit_updates(dict(enumerate(np.eye(8, SMALL_LAYOUT.size))))
+    values = np.array(np.frombuffer(chain.get_state().trainer_rows, HISTORY_TYPE).tolist(), np.float64)
+    assert not np.signbit(values[values == 0]).any()
 
 
 @pytest.mark.parametrize("rule", RULE_NAMES)

@@ -71,8 +71,10 @@ class StepChain:
 
     def commit_updates(self, updates, staleness=None):
         """Like `commit_input`, for dense `updates` by trainer index."""
-        payloads = {index: encode_update(self.layout, update) for index, update in updates.items()}
-        return self.commit_input(self.create_input(payloads, staleness))
+        return self.commit_input(self.create_input(self.encode_updates(updates), staleness))
+
+    def encode_updates(self, updates):
+        return {index: encode_update(self.layout, update) for index, update in updates.items()}
 
     def get_weights(self):
         return {int(update.update_id): update.weight for update in self.record.merged}
@@ -81,7 +83,7 @@ class StepChain:
         return {int(update.update_id): update.reason for update in self.record.rejected}
 
     def get_state(self):
-        return decode_state(self.record.rule_state, len(self.trainers))
+        return decode_state(self.record.rule_state, len(self.trainers), self.roster.parameters.max_byzantine_count)
 
     def get_trusts(self):
         state = self.get_state()

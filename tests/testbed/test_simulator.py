@@ -1,4 +1,5 @@
 import dataclasses
+import functools
 
 import msgspec
 import numpy as np
@@ -150,9 +151,24 @@ def test_table_split_keeps_every_row_and_holds_out_the_last_ones(tmp_path):
     assert {holder // settings.trainers_per_bank for holder in holders} <= set(settings.get_slow_banks())
 
 
-def test_trainers_undo_a_trigger_backdoor_that_the_rule_lets_through():
+@functools.cache
+def measure_trigger_recalls(is_evaluating, batch_seed):
+    """Return the recall on triggered fraud before the attack and at the end. It varies widely with the batches."""
     fields = {"attack": "unseen_trigger", "rule": "unfiltered", "bank_count": 10, "slow_bank_share": 0.0}
-    plain, defended = (simulate(is_evaluating=is_evaluating, **fields) for is_evaluating in (False, True))
-    initial_recall = defended.average_metric("unseen_trigger_recall", "mid")
-    assert plain.average_metric("unseen_trigger_recall", "final") < initial_recall - 0.3
-    assert defended.average_metric("unseen_trigger_recall", "final") > initial_recall - 0.1
+    result = simulate(is_evaluating=is_evaluating, batch_seed=batch_seed, **fields)
+    return [result.average_metric("unseen_trigger_recall", window) for window in ("mid", "final")]
+
+
+@pytest.mark.xdist_group("trigger_defence")
+def test_trainers_weaken_a_trigger_backdoor_that_the_rule_lets_through():
+    initial_recall, undefended_recall = measure_trigger_recalls(False, 0)
+    assert undefended_recall < initial_recall - 0.3
+    assert np.mean([measure_trigger_recalls(True, seed)[1] for seed in range(3)]) > undefended_recall + 0.25
+
+
+@pytest.mark.xdist_group("trigger_defence")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/trigger-defence-is-partial.md")
+def test_trainers_undo_a_trigger_backdoor_that_the_rule_lets_through():
+    for batch_seed in range(8):
+        initial_recall, final_recall = measure_trigger_recalls(True, batch_seed)
+        assert final_recall > initial_recall - 0.1

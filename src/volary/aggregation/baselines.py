@@ -3,10 +3,11 @@
 from dataclasses import dataclass
 
 import numpy as np
+from numpy.typing import NDArray
 
 from volary.aggregation.arithmetic import compute_median, divide_or_zero, sum_in_order
 from volary.aggregation.bounds import compute_norms
-from volary.aggregation.coordinates import gather_coordinates
+from volary.aggregation.coordinates import map_coordinates
 from volary.aggregation.interface import RuleInput, RuleOutput
 from volary.aggregation.kernels import Table
 from volary.codec.sparse import encode_delta
@@ -83,10 +84,14 @@ class TrimmedMeanRule:
     def aggregate_updates(self, inputs: RuleInput) -> RuleOutput:
         layout, byzantine_count, weights = inputs.batch.layout, inputs.byzantine_count, _discount_staleness(inputs)
         change, is_selected = np.zeros(layout.size, np.float32), np.ones_like(layout.is_state)
-        for coordinates, values in gather_coordinates(inputs.batch, is_selected, byzantine_count):
-            ordered = np.sort(values * weights[:, None], axis=0)
-            retained = ordered[byzantine_count : len(ordered) - byzantine_count]
-            change[coordinates] = sum_in_order(retained, axis=0) * (self.learning_rate / len(retained))
+
+        def merge_part(coordinates: NDArray[np.intp], values: Table) -> None:
+            values *= weights
+            values.sort()
+            retained = values[:, byzantine_count : len(weights) - byzantine_count]
+            change[coordinates] = sum_in_order(retained) * (self.learning_rate / retained.shape[1])
+
+        map_coordinates(merge_part, inputs.batch, is_selected, byzantine_count)
         return RuleOutput(encode_delta(layout, change, inputs.seal.delta_byte_budget), weights, inputs.state)
 
 

@@ -2,6 +2,8 @@
 
 from dataclasses import dataclass
 
+import numpy as np
+
 from volary.aggregation.averaging import average_step, compute_lookahead
 from volary.aggregation.filtering import filter_updates
 from volary.aggregation.interface import RuleInput, RuleOutput
@@ -22,7 +24,7 @@ class DefaultRule:
 
     def aggregate_updates(self, inputs: RuleInput) -> RuleOutput:
         batch, record_weights = inputs.batch, compute_record_weights(inputs)
-        state = decode_state(inputs.state, len(inputs.roster_trainers))
+        state = decode_state(inputs.state, len(inputs.roster_trainers), inputs.seal.max_byzantine_count)
         filtered = filter_updates(inputs, state, record_weights, self.is_filtering)
         arrivals, bounds = filtered.arrivals, filtered.bounds
 
@@ -30,17 +32,20 @@ class DefaultRule:
         ages = inputs.staleness * round_share
         weights = filtered.weights * compute_staleness_discounts(ages)
         votes = weights * record_weights * arrivals.masses
-        change = merge_updates(batch, bounds, votes, arrivals.masses)
+        change = merge_updates(batch, bounds, votes, arrivals.masses, inputs.missing_count)
         flatten_spectra(batch.layout, change, inputs.seal.seed, batch.thread_count)
-        learning_rate = compute_learning_rate(elapsed_rounds, ages)
+        learning_rate = compute_learning_rate(elapsed_rounds, ages, len(inputs.roster_trainers))
         lookahead = compute_lookahead(change, inputs.seal.delta_byte_budget, round_share, elapsed_rounds)
         # An average delays trainers without a lookahead until they oscillate, so a lower rate limits the noise instead.
         lookahead *= inputs.lookahead_share
         learning_rate *= (1 + inputs.lookahead_share) / 2
         average_step(inputs, change, learning_rate * round_share, lookahead)
-        merge_model_state(inputs, votes, change)
-        delta = encode_delta(batch.layout, change, inputs.seal.delta_byte_budget)
+        state_scales, trained_scales = merge_model_state(inputs, votes, change), bounds.scales.max(axis=1)
+        scales = record_weights * np.where(trained_scales > 0, trained_scales, state_scales)
+        if (weights * scales).any():
+            delta = encode_delta(batch.layout, change, inputs.seal.delta_byte_budget)
+        else:
+            delta, lookahead = b"", 0.0
 
         encoded_state = encode_object(filtered.state)
-        scales = record_weights * bounds.scales.max(axis=1)
         return RuleOutput(delta, weights, encoded_state, filtered.rejection_reasons, lookahead, scales)

@@ -42,6 +42,11 @@ class RuleInput:
         """f, lowered to a minority if rejections left 2f updates or fewer."""
         return min(self.seal.max_byzantine_count, (len(self.trainers) - 1) // 2)
 
+    @property
+    def missing_count(self) -> int:
+        """The number of updates that the buffer lacks for an honest majority. Rejected updates may have been honest."""
+        return max(0, 2 * self.seal.max_byzantine_count + 1 - len(self.trainers))
+
     def select_voters(self) -> NDArray[np.intp]:
         """Return the increasing indices of a sample that no trainer can predict before the seal."""
         voters = set(rank_candidates(self.trainers, self.seal.seed.hex())[:MAX_VOTER_COUNT])

@@ -15,7 +15,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from volary.codec import _native
 from volary.codec.layout import FloatArray, Layout
-from volary.codec.sparse import check_header, decode_blocks
+from volary.codec.sparse import check_header, decode_blocks, read_block_entry_counts
 from volary.protocol.encoding import Buffer
 from volary.protocol.errors import RefusalError
 
@@ -136,12 +136,18 @@ class UpdateBatch:
         self._run_kernel(_native.merge_updates, self.layout.block_count, transforms, floors, merged)
         return merged
 
-    def decode_tensors(self, update: int, is_selected: NDArray[np.bool_]) -> tuple[NDArray[np.uint32], FloatArray]:
-        """Return the flat indices and the values that one update has in the selected tensors."""
-        blocks = np.flatnonzero(self._positions[update])
-        positions, is_decoded = self._positions[update, blocks], is_selected[self.layout.block_tensors[blocks]]
-        entry_count = int(self.statistics.entry_counts[update, is_selected].sum())
-        return decode_blocks(self.layout, self._payloads[update], positions, is_decoded, entry_count)
+    def count_block_entries(self) -> NDArray[np.int64]:
+        """Return the entry count of each block of the layout, summed over the updates."""
+        counts = np.zeros(self.layout.block_count, np.int64)
+        for payload, positions in zip(self._payloads, self._positions, strict=True):
+            counts[positions > 0] += read_block_entry_counts(payload, positions[positions > 0])
+        return counts
+
+    def decode_blocks(self, update: int, blocks: NDArray[np.intp]) -> tuple[NDArray[np.uint32], FloatArray]:
+        """Return the flat indices and the values that one update has in `blocks`."""
+        positions, is_decoded = self._positions[update], np.zeros(self.layout.block_count, np.bool_)
+        is_decoded[blocks] = True
+        return decode_blocks(self.layout, self._payloads[update], positions[positions > 0], is_decoded[positions > 0])
 
     def _broadcast_table(self, values: ArrayLike) -> Table:
         return _broadcast_factors(values, self._shape)

@@ -4,28 +4,58 @@ An update holds its trainer's values minus those of the version that it had at t
 """
 
 import numpy as np
+from numpy.typing import NDArray
 
-from volary.aggregation.arithmetic import compute_weighted_mean
-from volary.aggregation.coordinates import gather_coordinates
+from volary.aggregation.arithmetic import compute_median, divide_or_zero, sum_in_order
+from volary.aggregation.coordinates import map_coordinates
 from volary.aggregation.interface import RuleInput
 from volary.aggregation.kernels import Table
+from volary.aggregation.matrices import multiply_matrices, round_operand
 from volary.codec.layout import FloatArray
 
 STALENESS_FACTOR = 3
 """A difference that is s versions old does not overshoot if it is divided by 1 + 3s."""
 
 
-def merge_model_state(inputs: RuleInput, votes: Table, change: FloatArray) -> None:
-    """Overwrite those tensors of `change` with the weighted mean.
+def merge_model_state(inputs: RuleInput, votes: Table, change: FloatArray) -> Table:
+    """Overwrite those tensors of `change` with a robust weighted mean.
 
-    The f lowest and the f highest values of each coordinate are omitted, so honest values bound the result.
+    Return each update's largest factor in that mean, or 0 if the mean has none of its values.
     """
-    layout, byzantine_count = inputs.batch.layout, inputs.byzantine_count
+    layout, byzantine_count = inputs.batch.layout, inputs.seal.max_byzantine_count
+    scales = np.zeros(len(votes))
     if not layout.is_state.any():
-        return
+        return scales
     for index in np.flatnonzero(layout.is_state):
         change[layout.slices[index]] = 0
-    for coordinates, values in gather_coordinates(inputs.batch, layout.is_state, byzantine_count):
-        values /= 1 + STALENESS_FACTOR * inputs.staleness[:, None]
-        rows = np.argsort(values, axis=0, kind="stable")[byzantine_count : len(values) - byzantine_count]
-        change[coordinates] = compute_weighted_mean(np.take_along_axis(values, rows, axis=0).T, votes[rows].T)
+    divisors = 1 + STALENESS_FACTOR * inputs.staleness
+    shares = divide_or_zero(votes, sum_in_order(votes))
+
+    def merge_part(coordinates: NDArray[np.intp], values: Table) -> Table:
+        values /= divisors
+        tensor_starts = np.flatnonzero(np.diff(np.searchsorted(layout.offsets, coordinates, side="right"))) + 1
+        tensors = [_merge_tensor(tensor, shares, byzantine_count) for tensor in np.split(values, tensor_starts)]
+        change[coordinates] = np.concatenate([means for means, _ in tensors])
+        return np.asarray(np.max([factors for _, factors in tensors], axis=0))
+
+    parts = map_coordinates(merge_part, inputs.batch, layout.is_state, byzantine_count)
+    return np.asarray(np.max([scales, *parts], axis=0))
+
+
+def _merge_tensor(values: Table, shares: Table, byzantine_count: int) -> tuple[Table, Table]:
+    """Return one value per row of [coordinate, update], and each update's factor.
+
+    Each result lies between two honest values, or between 0 and one in a buffer without an honest majority. Attackers
+    shift it by at most their `shares` times the median norm. The clipping is symmetric, since f values at one end
+    would make a trimmed mean omit the f honest values at the other end.
+    """
+    update_count = values.shape[1]
+    ordered = np.pad(values, ((0, 0), (0, max(0, 2 * byzantine_count + 1 - update_count))))
+    ordered.sort()
+    lowest, highest = ordered[:, byzantine_count], ordered[:, -1 - byzantine_count]
+    limits = np.maximum(-lowest, highest)
+    relative = round_operand(np.clip(values * divide_or_zero(1.0, limits)[:, None], -1.0, 1.0), len(values))
+    norms = np.sqrt(np.einsum("ij,ij->j", relative, relative))
+    factors = np.minimum(divide_or_zero(compute_median(norms), norms), 1.0)
+    means = limits * multiply_matrices(relative, (factors * shares)[:, None])[:, 0]
+    return np.clip(means, lowest, highest), factors

@@ -8,11 +8,16 @@ from numpy.typing import NDArray
 from volary.aggregation.arithmetic import divide_or_zero, sum_in_order
 from volary.aggregation.bounds import Bounds
 from volary.aggregation.interface import RuleInput
-from volary.aggregation.kernels import Sketches, Table, UpdateBatch
+from volary.aggregation.kernels import DEFAULT_SKETCH_WIDTH, Sketches, Table, UpdateBatch
 from volary.protocol.roster import get_bank
 
-COPY_DISTANCE_SHARE = 0.5
+COPY_DISTANCE_SHARE = 0.2
 """Of the median cosine distance to the nearest other update. A closer update counts partly as a copy."""
+TOLERATED_GROUP_SHARE = 0.05
+"""Of the buffer, but at least the next: the partial copies that an update may have within that whole distance."""
+MIN_TOLERATED_GROUP = 2.0
+_FIXED_SKETCH_SEED = b"response"
+_FIXED_SKETCH_WIDTH = 4096
 
 
 class Comparison(NamedTuple):
@@ -22,41 +27,62 @@ class Comparison(NamedTuple):
     voters: NDArray[np.intp]
     delta_cosines: Table
     """Of each update with the parent's delta."""
-    bank_count: int
+    banks: NDArray[np.intp]
+    """The index of each update's bank among those of the buffer."""
+    fixed_sketches: Sketches
+    """Under one hash for all versions, so that they compare with earlier buffers."""
 
 
 def compare_updates(inputs: RuleInput, bounds: Bounds) -> Comparison:
-    """The sketches' hash comes from the seal's seed, so no trainer can hide a direction from it."""
+    """The cosines' hash comes from the seal's seed, so no trainer can hide a direction from it."""
     layout, seed, voters = inputs.batch.layout, inputs.seal.seed, inputs.select_voters()
-    (sketches,) = inputs.batch.compute_sketches(seed, bounds.scales, bounds.limits)
+    sketches, fixed_sketches = inputs.batch.compute_sketches(
+        [seed, _FIXED_SKETCH_SEED], bounds.scales, bounds.limits, [DEFAULT_SKETCH_WIDTH, _FIXED_SKETCH_WIDTH]
+    )
     (delta,) = UpdateBatch(layout, [inputs.parent_delta]).compute_sketches(seed, ~layout.is_state)
     banks = np.unique([get_bank(trainer) for trainer in inputs.trainers], return_inverse=True)[1]
-    cosines = _compute_cosines(sketches, sketches.select_rows(voters))
-    return Comparison(
-        cosines, banks[:, None] != banks[voters], voters, _compute_cosines(sketches, delta)[:, 0], int(banks.max()) + 1
-    )
+    cosines = compute_cosines(sketches, sketches.select_rows(voters))
+    delta_cosines = compute_cosines(sketches, delta)[:, 0]
+    return Comparison(cosines, banks[:, None] != banks[voters], voters, delta_cosines, banks, fixed_sketches)
 
 
-def compute_copy_factors(comparison: Comparison, spent_shares: Table) -> Table:
+def compute_copy_factors(comparison: Comparison, spent_shares: Table, byzantine_count: int) -> Table:
     """Return factors of the weights with which equal updates together spend at most one trainer's norm budget.
 
-    Trainers of one bank are more alike than others, so their pairs may have a smaller distance of their own.
+    Updates that share only a component keep their weight in a small group. A larger group loses more than it gains.
     """
-    voters, update_count = comparison.voters, len(spent_shares)
-    distances, copy_shares = 1 - comparison.cosines, np.zeros_like(comparison.cosines)
-    is_own_bank = ~comparison.is_other_bank & np.not_equal.outer(np.arange(update_count), voters)
-    copy_distance = 1.0
-    for is_pair in (comparison.is_other_bank, is_own_bank):
-        if is_pair.any():
-            nearest = np.sort(distances.min(axis=1, where=is_pair, initial=1.0)[is_pair.any(axis=1)])
-            copy_distance = min(copy_distance, COPY_DISTANCE_SHARE * nearest[len(nearest) // 2])
-            copy_shares += is_pair * np.clip(divide_or_zero(copy_distance - distances, copy_distance), 0.0, 1.0)
-    copied_shares = sum_in_order(copy_shares * spent_shares[voters]) * (update_count / len(voters))
-    factors: Table = 1 / np.maximum(spent_shares + copied_shares, 1.0)
+    distances, voters, update_count = 1 - comparison.cosines, comparison.voters, len(spent_shares)
+    nearest_distances = _find_nearest_distances(comparison, distances, byzantine_count)
+    # An update with little noise is close to all others, and no group of attackers is a third of the buffer.
+    group_distances = np.minimum(nearest_distances, np.sort(distances)[:, len(voters) // 3, None])
+
+    def count_copies(max_distances: Table) -> Table:
+        shares = np.clip(divide_or_zero(max_distances - distances, max_distances), 0.0, 1.0)
+        return sum_in_order(shares * spent_shares[voters]) * (update_count / len(voters))
+
+    copied_shares = spent_shares + count_copies(COPY_DISTANCE_SHARE * nearest_distances)
+    group_ratios = count_copies(group_distances) / max(TOLERATED_GROUP_SHARE * update_count, MIN_TOLERATED_GROUP)
+    factors: Table = 1 / np.maximum(np.maximum(copied_shares, group_ratios * group_ratios), 1.0)
     return factors
 
 
-def _compute_cosines(left: Sketches, right: Sketches) -> Table:
+def _find_nearest_distances(comparison: Comparison, distances: Table, byzantine_count: int) -> Table:
+    """Return for each [update, voter] the median distance to the nearest other update, or 0 if both are the same.
+
+    Trainers of one bank are more alike than others, so their pairs may have a smaller distance of their own. A median
+    needs over 2f distances, and is at least the next after the 2f that f attackers can set by copying f others.
+    """
+    is_own_bank = ~comparison.is_other_bank & np.not_equal.outer(np.arange(len(distances)), comparison.voters)
+    nearest_distances, median = np.zeros_like(distances), 1.0
+    for is_pair in (comparison.is_other_bank, is_own_bank):
+        nearest = np.sort(distances.min(axis=1, where=is_pair, initial=1.0)[is_pair.any(axis=1)])
+        if len(nearest) > 2 * byzantine_count:
+            median = min(median, nearest[max(len(nearest) // 2, 2 * byzantine_count)])
+        nearest_distances[is_pair] = median
+    return nearest_distances
+
+
+def compute_cosines(left: Sketches, right: Sketches) -> Table:
     """Return the cosine of each row of `left` with each row of `right`; 0 for a zero row."""
     norm_products = np.outer(np.sqrt(left.compute_squared_norms()), np.sqrt(right.compute_squared_norms()))
     return divide_or_zero(left.compute_products(right), norm_products)

@@ -20,7 +20,7 @@ from volary.protocol.errors import InputError, Reason, RefusalError
 from volary.protocol.roster import Role, Roster
 from volary.protocol.update import BufferEntry
 
-RULE_VERSION = 6
+RULE_VERSION = 7
 """Rises with every release that changes the bytes of any step."""
 RULES: Mapping[str, Rule] = {
     "default": DefaultRule(),

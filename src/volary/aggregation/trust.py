@@ -1,4 +1,4 @@
-"""Accumulates outlier scores into one penalty per trainer (a CUSUM test), and turns penalties into weights."""
+"""Accumulates scores into two penalties per trainer (CUSUM tests), and turns penalties into weights."""
 
 from typing import NamedTuple
 
@@ -10,11 +10,11 @@ from volary.aggregation.kernels import Table
 OPPOSED = "opposed"
 COLLUDING = "colluding"
 
-TOLERATED_SCORE = 1.5
-"""In typical deviations, like the penalties."""
-RECOVERY_PER_ROUND = 0.25
-FREE_PENALTY = 2.5
-"""Trust is 1 up to this penalty, and falls linearly to 0 at twice this, where a suspension starts."""
+REJECTED_PENALTY = 2.0
+"""Trust is 1 up to a penalty of 1, and falls linearly to 0 at this."""
+MAX_RESPONSE_PENALTY = 4.0
+INITIAL_DESCENT_ROUNDS = 2.0
+"""Honest updates disagree more often after these, so ordinary scores may then lower the direction penalty to -1."""
 SUSPENSION_ROUNDS = 50.0
 MIN_WEIGHT = 0.05
 """A lower weight is a rejection."""
@@ -25,31 +25,59 @@ class Weighting(NamedTuple):
     rejection_reasons: dict[int, str]
 
 
-def record_scores(histories: NDArray[np.void], scores: Table, relative_norms: Table, elapsed_rounds: float) -> None:
-    """Change `histories` in place. A score counts by its update's norm, so negligible updates erase no penalty."""
-    rises = (scores - TOLERATED_SCORE) * np.minimum(relative_norms, 1.0)
-    penalties = np.maximum(histories["penalty"] + np.maximum(rises, -RECOVERY_PER_ROUND * relative_norms), 0.0)
-    is_suspended = penalties >= 2 * FREE_PENALTY
-    histories["penalty"] = np.where(is_suspended, FREE_PENALTY, penalties)
-    histories["suspension_end"][is_suspended] = elapsed_rounds + SUSPENSION_ROUNDS
+def record_scores(
+    histories: NDArray[np.void], direction_scores: Table, response_scores: Table, elapsed_rounds: float
+) -> None:
+    """Change `histories` in place.
+
+    The direction of a rejected update is no evidence once the model has converged, so that penalty ends in a
+    suspension, which no score extends or shortens. A response is measured at any weight, so a trainer regains its
+    weight as soon as it responds.
+    """
+    min_penalty = -min(elapsed_rounds / INITIAL_DESCENT_ROUNDS, 1.0)
+    penalties = np.maximum(histories["direction_penalty"] + direction_scores, min_penalty)
+    was_suspended = _find_suspensions(histories, elapsed_rounds)
+    is_suspended = was_suspended | (penalties >= REJECTED_PENALTY)
+    histories["direction_penalty"] = np.where(is_suspended, 1.0, penalties)
+    histories["suspension_end"][is_suspended & ~was_suspended] = elapsed_rounds + SUSPENSION_ROUNDS
+    histories["response_penalty"] = np.clip(histories["response_penalty"] + response_scores, 0.0, MAX_RESPONSE_PENALTY)
 
 
 def compute_trusts(histories: NDArray[np.void], elapsed_rounds: float) -> Table:
-    trusts = np.minimum(2 - histories["penalty"].astype(np.float64) / FREE_PENALTY, 1.0)
-    return np.where(histories["suspension_end"].astype(np.float64) > elapsed_rounds, 0.0, trusts)
+    penalties = np.maximum(histories["direction_penalty"], histories["response_penalty"], dtype=np.float64)
+    trusts = np.clip(REJECTED_PENALTY - penalties, 0.0, 1.0)
+    return np.where(_find_suspensions(histories, elapsed_rounds), 0.0, trusts)
+
+
+def compute_votes(trusts: Table, norms: Table, byzantine_count: int) -> Table:
+    """Return the updates' weights in typical values, of which any `byzantine_count` hold less than half.
+
+    Distrusted trainers may be honest. So at most `byzantine_count` lose their vote, and a majority size always remains.
+    """
+    majority_size = 2 * byzantine_count + 1
+    distrusted = np.argsort(trusts, kind="stable")[: min(byzantine_count, len(trusts) - majority_size)]
+    votes = norms.copy()
+    votes[distrusted] *= trusts[distrusted]
+    # With j votes at the cap, the cap is 1 / majority_size of the total if it is the sum of the rest over (size - j).
+    caps = np.cumsum(np.sort(votes))[-majority_size:] / np.arange(1, majority_size + 1)
+    return np.asarray(np.minimum(votes, caps.min()))
 
 
 def import_trusts(histories: NDArray[np.void], trusts: Table, elapsed_rounds: float) -> None:
     """Change `histories` so that they give `trusts`. A trainer that those would reject is suspended."""
-    histories["penalty"] = np.where(trusts < 1, FREE_PENALTY * (2 - trusts), 0.0)
+    histories["direction_penalty"] = np.where(trusts < 1, REJECTED_PENALTY - trusts, 0.0)
     histories["suspension_end"] = np.where(trusts < MIN_WEIGHT, elapsed_rounds + SUSPENSION_ROUNDS, 0.0)
 
 
 def compute_weights(trusts: Table, copy_factors: Table, byzantine_count: int) -> Weighting:
-    """At most `byzantine_count` updates are rejected, so every version merges a majority of its buffer."""
+    """At most `byzantine_count` updates are rejected, so a full buffer always merges a majority."""
     raw_weights = trusts * copy_factors
     weights, reasons = np.maximum(raw_weights, MIN_WEIGHT), {}
     for index in np.argsort(raw_weights, kind="stable")[:byzantine_count].tolist():
         if raw_weights[index] < MIN_WEIGHT:
             weights[index], reasons[index] = 0, COLLUDING if copy_factors[index] < trusts[index] else OPPOSED
     return Weighting(weights, reasons)
+
+
+def _find_suspensions(histories: NDArray[np.void], elapsed_rounds: float) -> NDArray[np.bool_]:
+    return histories["suspension_end"].astype(np.float64) > elapsed_rounds

@@ -133,12 +133,19 @@ def decode_sparse(layout: Layout, data: Buffer) -> tuple[NDArray[np.uint32], Flo
     return indices, values
 
 
+def read_block_entry_counts(payload: Buffer, positions: NDArray[np.uint32]) -> NDArray[np.int64]:
+    """Return the `count` field of the blocks of a valid `payload` that start at the byte offsets `positions`."""
+    data = np.frombuffer(payload, np.uint8)
+    return data[positions + 2] + (data[positions + 3].astype(np.int64) << 8)
+
+
 def decode_blocks(
-    layout: Layout, payload: Buffer, positions: NDArray[np.uint32], is_decoded: NDArray[np.bool_], entry_count: int
+    layout: Layout, payload: Buffer, positions: NDArray[np.uint32], is_decoded: NDArray[np.bool_]
 ) -> tuple[NDArray[np.uint32], FloatArray]:
-    """Like `decode_sparse`, for some blocks, which hold `entry_count` entries. `positions` has every block's offset."""
+    """Like `decode_sparse`, for some blocks. `positions` has every block's offset."""
     bounds = [*positions.tolist(), len(payload) - _TRAILER_SIZE]
     blocks = (payload[bounds[index] : bounds[index + 1]] for index in np.flatnonzero(is_decoded))
+    entry_count = int(read_block_entry_counts(payload, positions[is_decoded]).sum())
     return decode_sparse(layout, _add_header(layout, *blocks, entry_count.to_bytes(_TRAILER_SIZE, "little")))
 
 

@@ -1,0 +1,17 @@
+# Attackers shifted BatchNorm's statistics
+
+**Found by** [a model's search for attacks](../independent-search.md#2-state-tensors).
+
+**Symptom.** `state_shift` cost up to 15 points of balanced accuracy with AUPRC unchanged.
+
+**Cause.** The merge omitted the f lowest and f highest values. f attackers at one end displace f honest values at the other, and
+frequent attackers have a quarter of the values but a tenth of the votes.
+
+**Fix.** Each value is clipped symmetrically to an honest magnitude, and each tensor, in those units, to the median norm. The result is
+the weighted mean, limited to the honest range. With `mlp` and 36 trainers, the loss fell from 12.1 and 2.7 points (`issuers` and
+`payments`, seed 1) to 1.1 and 0.6.
+
+**Cost.** Runs without attackers changed by 0.3 points of AUPRC in either direction.
+
+**Test.** `test_frequent_attackers_shift_state_by_less_than_their_share_of_the_buffer` in `tests/aggregation/test_model_state.py`.
+`test_extreme_values_do_not_add_weight_to_the_largest_honest_one` now expects the honest majority's value, 1, instead of 2.

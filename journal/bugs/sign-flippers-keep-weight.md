@@ -1,0 +1,28 @@
+# Sign flippers that were not caught in the first rounds kept their weight
+
+**Found by** a model's check of `scenarios/attack.toml` on other data, and earlier by the project's own simulations.
+
+**Symptom.** Plain `sign_flip` cost up to 13 points of AUPRC if it started late, among 6 banks, or under AdamW.
+
+**Cause.** Opposition is evidence only while honest updates agree, and alignment only while the attack moves the model far.
+
+**Fix.** [The response test](../response-test.md), which needs neither, with two changes:
+
+- A response of 0 lowers the penalty. Otherwise an honest trainer whose records the movements do not concern is rejected for ever.
+- An outlying cosine with the reference no longer counts as 0. That rewarded the most opposed updates: one of two flippers kept its
+  weight. It was meant against [framing](framing-by-negated-updates.md).
+
+Final AUPRC against the run without the attackers, with 6 banks of 4 trainers, on seeds 101 and 102, which were not used for tuning:
+
+| Data | Start | Rule version 6 | Rule version 7 |
+|---|---|---|---|
+| `payments` | At once | -6.8, -0.5 | +0.2, -0.1 |
+| `payments` | After a tenth | -6.0, -0.9 | +0.4, +0.1 |
+| `issuers` | At once | -0.6, -3.3 | -2.1, +0.3 |
+| `issuers` | After a tenth | -13.5, -2.8 | -1.7, +0.1 |
+| `clusters` | At once | -3.3, -1.6 | 0.0, -0.1 |
+| `clusters` | After a tenth | -1.0, -1.0 | +0.1, 0.0 |
+
+**Cost.** One more sketch per update, and 8 KB per record.
+
+**Test.** `tests/aggregation/test_response.py`.
