@@ -88,8 +88,8 @@ def test_residual_decays_once_per_update():
     accumulator, flat = create_accumulator()
     model = np.ones(LAYOUT.size, np.float32)
     accumulator.load_model(model)
-    flat += 1
-    for expected in (1, 0.9, 0.81):
+    for expected in (1, 1.9, 2.71):
+        flat += 1
         with accumulator.collect_work(model, 0.9) as values:
             np.testing.assert_allclose(values, expected, rtol=1e-6)
         accumulator.load_model(model)

@@ -19,7 +19,7 @@ from numpy.typing import NDArray
 
 from volary.client.download import NO_LOOKAHEAD, ScaledDelta
 from volary.codec.layout import FloatArray, Layout
-from volary.codec.sparse import apply_delta, decode_sparse, encode_with_feedback, transfer_entries
+from volary.codec.sparse import apply_delta, count_entries, decode_sparse, encode_with_feedback, transfer_entries
 from volary.protocol.errors import InputError
 from volary.trainer.parameters import ParameterAdapter
 from volary.trainer.state_tensors import StateTensors
@@ -65,7 +65,8 @@ class WorkAccumulator:
         needs_base = layout.size <= MAX_BASE_COPY_SIZE or not all(map(self._is_float32_view, self._tensors))
         self._base = layout.split(np.zeros(layout.size, np.float32)) if needs_base else None
         self._untrained_hashes: dict[str, int] | None = {}
-        """Of each tensor as it was loaded, smallest tensor first. None once work was detected."""
+        """Of each trained tensor as it was loaded, smallest tensor first. None once work was detected."""
+        self._has_state_work = False
         self._is_subtracted = dict.fromkeys(self._tensors, False)
         """Whether a tensor's part of the vector has its base subtracted. Absent while that changes: if an exception
         leaves it so, the part is dropped, since it could turn the parameters themselves into work."""
@@ -84,15 +85,21 @@ class WorkAccumulator:
     @property
     def has_detected_work(self) -> bool:
         """The value of `has_work()` at the last load or rebase. It reads no parameter."""
-        return self._untrained_hashes is None
+        return self._untrained_hashes is None or self._has_state_work
 
     def has_work(self) -> bool:
-        """Return whether training changed any parameter since the load. It stops at the smallest changed tensor."""
+        """Return whether training changed any parameter since the load."""
+        if not self._has_trained_work() and self.is_loaded:
+            self._has_state_work = self._state.has_changes()
+        return self.has_detected_work
+
+    def _has_trained_work(self) -> bool:
+        """Like `has_work`, without the state tensors. It stops at the smallest changed tensor."""
         if self._untrained_hashes is not None:
             self._parameters.check_layout(self._layout)
             if any(self._hash_tensor(name) != digest for name, digest in self._untrained_hashes.items()):
                 self._untrained_hashes = None
-        return self.has_detected_work
+        return self._untrained_hashes is None
 
     def rebase_work(
         self, model: FloatArray, deltas: Sequence[bytes] | None, lookahead: ScaledDelta = NO_LOOKAHEAD
@@ -101,7 +108,7 @@ class WorkAccumulator:
         if not self.is_loaded or (self._base is None and deltas is None):
             return False
         self._parameters.check_layout(self._layout)
-        had_work, self.is_loaded = self.has_work(), False
+        had_work, self.is_loaded = self.has_work() and self._has_trained_work(), False
         with np.errstate(all="ignore"):
             self._state.rebase_values(model_tensors := self._layout.split(model))
             if self._base is not None:
@@ -119,16 +126,18 @@ class WorkAccumulator:
     def collect_work(self, model: FloatArray | None, decay: float = 1.0) -> Iterator[FloatArray]:
         """Yield residual plus new work. What remains of it is multiplied by `decay` and becomes the residual.
 
+        Without new work the residual is withheld: it is so small that it would lower the bounds of real updates.
         On exit `model`, unless it is None, is loaded into the parameters. Raises InputError, and changes nothing,
         if a parameter is not finite.
         """
-        was_loaded = self.is_loaded
+        was_loaded, has_work = self.is_loaded, self.has_work_in_residual or self._has_trained_work()
         self._add_parameters()
-        self.has_work_in_residual = True
+        self.has_work_in_residual = has_work
+        values = self._values if has_work else np.zeros(self._layout.size, np.float32)
         if model is not None and was_loaded:
-            self._state.compute_differences(self._layout.split(model), self._state_values)
+            self._state.compute_differences(self._layout.split(model), self._layout.split(values))
         try:
-            yield self._values
+            yield values
         except Exception:
             self._load_model(None, 1.0, was_loaded)
             raise
@@ -137,7 +146,7 @@ class WorkAccumulator:
 
     def load_model(self, model: FloatArray, lookahead: ScaledDelta = NO_LOOKAHEAD) -> None:
         """Move the work in the parameters to the residual, and load `model` plus `lookahead` into them."""
-        self.has_work_in_residual |= self.has_work()
+        self.has_work_in_residual |= self._has_trained_work()
         self._add_parameters()
         self._load_model(model, 1.0)
         if lookahead is not NO_LOOKAHEAD:
@@ -148,7 +157,7 @@ class WorkAccumulator:
         self.is_loaded, self._is_subtracted = False, {}
         self._values.fill(0)
         self._is_subtracted = dict.fromkeys(self._tensors, False)
-        self._untrained_hashes, self.has_work_in_residual = {}, False
+        self._untrained_hashes, self._has_state_work, self.has_work_in_residual = {}, False, False
 
     def discard_residual(self, model: FloatArray, deltas: Sequence[bytes] | None) -> bool:
         """Forget the residual, and keep the work in the parameters. Return whether that was possible.
@@ -182,7 +191,7 @@ class WorkAccumulator:
     def restore_payload(self, payload: bytes) -> None:
         """Add an update that was not merged to the residual."""
         apply_delta(self._layout, self._values, payload)
-        self.has_work_in_residual = True
+        self.has_work_in_residual |= count_entries(self._layout, payload) > 0
 
     def extract_residual(self) -> FloatArray:
         """Return residual plus new work, for a later accumulator. This one must not be used afterwards."""
@@ -235,7 +244,7 @@ class WorkAccumulator:
         if model is not None:
             self._state.load_values(model_tensors)
             self.lookahead = NO_LOOKAHEAD
-        self._untrained_hashes = self._hash_parameters()
+        self._untrained_hashes, self._has_state_work = self._hash_parameters(), False
         self.is_loaded = was_loaded or model is not None
 
     def _rebase_tensor(
@@ -293,7 +302,7 @@ class WorkAccumulator:
         return not tensor.size or np.may_share_memory(tensor, self._parameters.read_tensor(name))
 
     def _hash_parameters(self) -> dict[str, int]:
-        tensors = self._tensors | self._state_values
+        tensors = self._tensors
         return {name: self._hash_tensor(name) for name in sorted(tensors, key=lambda name: tensors[name].size)}
 
     def _hash_tensor(self, name: str) -> int:

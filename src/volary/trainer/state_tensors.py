@@ -22,6 +22,10 @@ class StateTensors:
             self._parameters.write_tensor(name, model[name])
             self._loaded[name] = self._parameters.read_tensor(name).copy()
 
+    def has_changes(self) -> bool:
+        """Return whether training changed any entry since `load_values`."""
+        return any((self._parameters.read_tensor(name) != loaded).any() for name, loaded in self._loaded.items())
+
     def rebase_values(self, model: Mapping[str, FloatArray]) -> None:
         """Entries that training has changed keep their values, and the others follow `model`."""
         for name in self.names:
