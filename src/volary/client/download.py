@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import threading
 from collections import Counter, deque
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
@@ -18,7 +19,7 @@ from volary.concurrency import cancel_tasks
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Genesis, Manifest, Rollback, Snapshot
 from volary.protocol.encoding import compute_hash, decode_object
-from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError
+from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError, UnavailableError
 from volary.protocol.version_ranges import VersionRanges, subtract_ranges
 
 FetchBlob: TypeAlias = Callable[[BlobKind, str, int], Awaitable[bytes]]
@@ -94,7 +95,7 @@ class LocalModel:
         self.on_version(position.version, delta)
 
     def pass_lost_version(self, delta: bytes) -> None:
-        """Apply the delta of a version whose number names no model. The values are then no version."""
+        """Apply a delta after which the values are no version: its number names no model, or chunks are missing."""
         with self.lock:
             self.position = self.recent_deltas = None
             apply_delta(self.layout, self.values, delta)
@@ -288,6 +289,51 @@ async def _prefetch_blobs(blobs: Sequence[tuple[BlobKind, str, int]], fetch_blob
             tasks.popleft()
     finally:
         await cancel_tasks(tasks)
+
+
+class RollingDownload:
+    """Downloads a model that takes longer than the store retains one snapshot.
+
+    Deltas move the chunks that have arrived to each newer snapshot, from which the next chunk comes. It finishes if
+    the link is faster than the deltas, and transfers no more than a route from the first snapshot.
+    """
+
+    def __init__(self, client: StoreClient, model: LocalModel, fetch_blob: FetchBlob) -> None:
+        self._client = client
+        self._model = model
+        self._fetch_blob = fetch_blob
+        self._version: int | None = None
+        """The version of the chunks that have arrived."""
+        self._last_lag = math.inf
+
+    async def download_part(self, head: VerifiedHead) -> Route | None:
+        """Download deltas or one chunk. Return the route to `head` once no chunk is missing."""
+        chain, snapshot = _ChainSegment(self._client, head), await self._client.get_snapshot(head.head.version)
+        if self._version is not None and head.response.oldest_version <= self._version:
+            if (lag := snapshot.version - self._version) < 0:
+                raise UnavailableError(f"the newest snapshot is version {snapshot.version}, expected {self._version}")
+            await self._apply_deltas(await chain.get_entries(self._version + 1, snapshot.version))
+            if 0 < lag < self._last_lag:  # Still catching up.
+                self._version, self._last_lag = snapshot.version, lag
+                return None
+        self._version, self._last_lag = snapshot.version, math.inf
+        held = await asyncio.to_thread(describe_snapshot, 0, self._model.values)
+        if chunks := _list_missing_chunks(self._model, held, snapshot):
+            index, name, size = chunks[0]
+            await asyncio.to_thread(self._model.write_chunk, index, await self._fetch_blob(BlobKind.CHUNK, name, size))
+            return None
+        start, *steps = await chain.get_entries(snapshot.version, head.head.version)
+        self._version = None
+        return Route([], start, _skip_undone_versions(steps), head.response.lost_versions)
+
+    async def _apply_deltas(self, entries: Sequence[tuple[Position, Manifest]]) -> None:
+        """A rollback has no delta to apply. The chunks that it changed no longer match, so they are missing again."""
+        manifests = [manifest for _, manifest in _skip_undone_versions(entries) if not manifest.rollback]
+        deltas = [(BlobKind.DELTA, manifest.delta_hash or "", manifest.delta_size) for manifest in manifests]
+        async with contextlib.aclosing(_prefetch_blobs(deltas, self._fetch_blob)) as blobs:
+            for manifest in manifests:
+                await asyncio.to_thread(self._model.pass_lost_version, await anext(blobs))
+                self._version = manifest.version
 
 
 async def fetch_genesis(client: StoreClient, head: VerifiedHead | None = None) -> Genesis:

@@ -6,7 +6,15 @@ import functools
 import logging
 import time
 
-from volary.client.download import LocalModel, create_lookahead, find_undoing_rollback, follow_route, plan_route
+from volary.client.download import (
+    LocalModel,
+    RollingDownload,
+    Route,
+    create_lookahead,
+    find_undoing_rollback,
+    follow_route,
+    plan_route,
+)
 from volary.client.progress import show_progress
 from volary.client.relay import Relay
 from volary.client.store_client import POLL_SECONDS, VerifiedHead
@@ -132,6 +140,9 @@ class ModelFollower:
         resume_version = shared.directory.resume_version
         self._max_version = shared.head.head.version if resume_version is None else resume_version
         self._history: model_history.ModelHistory | None = None
+        self._snapshot_version: int | None = None
+        """The snapshot at which an unfinished route starts."""
+        self._rolling_download = RollingDownload(shared.client, model, self._fetch_blob)
 
     @property
     def model_version(self) -> int:
@@ -175,7 +186,9 @@ class ModelFollower:
         try:
             await self._restore_from_history(head := self._shared.head)
             if self._model.position is None or self._model.position.hash != head.head.hash:
-                await self._download_head(head)
+                if (route := await self._plan_route(head)) is None:
+                    return
+                await self._download_head(head, route)
             if self._model.lookahead is None:
                 await self._download_lookahead(head.manifest)
             await self._delete_expired_history()
@@ -215,9 +228,19 @@ class ModelFollower:
         self._shared.notify_change()
         return version
 
-    async def _download_head(self, head: VerifiedHead) -> None:
+    async def _plan_route(self, head: VerifiedHead) -> Route | None:
+        """If retention has outrun a download, the next would fare no better: download a part, and return None."""
+        version, oldest_version = self._snapshot_version, head.response.oldest_version
+        if version is not None and max(version, self.model_version) < oldest_version:
+            route = await self._rolling_download.download_part(head)
+            self._record_change()
+            return route
         fetch_cached_chunk = functools.partial(self._relay.fetch_cached_blob, BlobKind.CHUNK) if self._relay else None
         route = await plan_route(self._shared.client, self._model, head, head.head.version, fetch_cached_chunk)
+        self._snapshot_version = route.start[0].version if route.start else None
+        return route
+
+    async def _download_head(self, head: VerifiedHead, route: Route) -> None:
         total_size = route.size
         due_version = self._reporter.select_version([manifest for _, manifest in route.steps])
         seconds = total_size / head.response.parameters.downlink_bytes_per_second
@@ -235,6 +258,7 @@ class ModelFollower:
                             await asyncio.to_thread(self._reporter.copy_version, version, self._model.values)
                     if time.monotonic() - self._checkpoint_time >= self._checkpoint_interval:
                         await asyncio.to_thread(self.save_checkpoint)
+        self._snapshot_version = None
         if route.chunks:
             await asyncio.to_thread(self.save_checkpoint)
 
