@@ -15,7 +15,7 @@ from volary.store.supervisor import wal
 from volary.store.supervisor.administration import distrust_member, inspect_member, trust_member
 from volary.store.supervisor.database import check_database
 from volary.store.supervisor.directory import Marker, MemberDirectory
-from volary.store.supervisor.messages import DirectoryState
+from volary.store.supervisor.messages import DirectoryState, ListMembers
 
 VALUE, DAMAGED_VALUE = b"pinned version 6" + b"." * 2000, b"pinned version 4" + b"." * 2000
 """Long enough for a database page of their own, which etcd does not rewrite when it applies a barrier."""
@@ -165,12 +165,15 @@ async def test_two_forced_clusters_do_not_both_serve(cluster):
     await asyncio.gather(*(replica.kill() for replica in cluster))
     for replica in (first, second):
         trust_member(replica.config, force_new_cluster=True)
+        # Otherwise the slower one may find itself removed before it has elected itself.
+        replica.dropped_operations = (ListMembers,)
     distrust_member(third.config)
     first.start()
     second.start()
     for replica in (first, second):
         await wait_until(lambda replica=replica: "another ledger" in (replica.supervisor.wait_reason or ""))
         assert not replica.supervisor.is_voter
+    first.dropped_operations = second.dropped_operations = ()
     third.start()
     await first.put("after", b"")
     assert await read_values(second) == {"pins": VALUE, "after": b""}

@@ -39,6 +39,8 @@ FAST_SETTINGS = SupervisorSettings(
     removal_delay=0.4,
     stopped_learner_timeout=0.5,
     cold_start_seconds=0.5,
+    unvouched_start_seconds=0.0,
+    first_start_seconds=0.0,
 )
 
 
@@ -57,11 +59,11 @@ class SupervisedReplica:
         self._cluster = cluster
         self._task = None
 
-    def start(self):
+    def start(self, loss_reporter=None):
         self.supervisor = EtcdSupervisor(
             self.config, self.member_id, lambda: self.roster, self._call_peer, self._cluster.settings
         )
-        self._task = asyncio.create_task(self.supervisor.run())
+        self._task = asyncio.create_task(self.supervisor.run(loss_reporter))
 
     @property
     def is_up(self):
@@ -130,6 +132,8 @@ class SupervisedReplica:
 class EtcdCluster(contextlib.AsyncExitStack):
     """Iterating yields the replicas. `get_advertised_port` may put a proxy in front of each peer port."""
 
+    peer_host = "127.0.0.1"
+
     def __init__(self, directory, replica_count=3, settings=FAST_SETTINGS, get_advertised_port=None, **changes):
         super().__init__()
         self.directory = directory
@@ -179,7 +183,7 @@ class EtcdCluster(contextlib.AsyncExitStack):
         member_id = f"bank-{len(self._listen_ports)}/replica"
         port = self._listen_ports[member_id] = self._network.reserve_port()
         url = f"https://127.0.0.1:{self._network.reserve_port()}"
-        return MemberSpec(member_id, Role.REPLICA, url, f"https://127.0.0.1:{self._get_advertised_port(port)}")
+        return MemberSpec(member_id, Role.REPLICA, url, f"https://{self.peer_host}:{self._get_advertised_port(port)}")
 
     def _create_replica(self, member_id, credentials):
         config = StoreConfig(

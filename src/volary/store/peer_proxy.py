@@ -1,7 +1,8 @@
 """The process that listens on a replica's etcd peer port, and forwards to etcd's Unix socket.
 
 Invariant: etcd receives bytes only from a certificate that the roster lists for a replica. etcd itself can check the
-issuer but not the roster. This is a process of its own, so that Raft messages never wait for the replica's requests.
+issuer but not the roster. `volary.store.peer_tunnels` does the same for etcd's outgoing connections.
+This is a process of its own, so that Raft messages never wait for the replica's requests.
 """
 
 import asyncio
@@ -11,25 +12,24 @@ import socket
 import ssl
 import sys
 from collections import Counter
+from pathlib import Path
 
 import msgspec
 
 from volary.event_loop import create_event_loop
-from volary.identity.certificates import read_fingerprint
+from volary.store.peer_tunnels import PeerTunnels, configure_socket, join_streams, read_peer_fingerprint
 
 MAX_HANDSHAKE_COUNT = 64
 _HANDSHAKE_TIMEOUT = 5.0
 _ACCEPT_INTERVAL_SECONDS = 0.002
 """Limits handshakes to 500 per second, about half a core."""
-_UNACKNOWLEDGED_TIMEOUT_MS = 5000
-"""etcd writes a heartbeat to each stream every 1.7 s. If that fails, it sends its messages on new connections."""
-_READ_SIZE = 2**16
 
 
 class ProxyOptions(msgspec.Struct, frozen=True):
-    """The process's only argument, as JSON. Each line of its standard input replaces the admitted fingerprints."""
+    """The process's only argument, as JSON. Each line of its standard input replaces the fingerprints by URL."""
 
     listener_descriptor: int
+    tunnel_descriptor: int
     etcd_socket_path: str
     authority_certificate: str
     certificate: str
@@ -39,11 +39,14 @@ class ProxyOptions(msgspec.Struct, frozen=True):
 class _PeerProxy:
     def __init__(self, options: ProxyOptions) -> None:
         self._options = options
-        # Not identity.tls: it requires TLS 1.3, which the etcd 3.4 peers of a rolling upgrade lack.
         self._context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH, cafile=options.authority_certificate)
         self._context.load_cert_chain(options.certificate, options.private_key)
+        self._context.minimum_version = ssl.TLSVersion.TLSv1_3
         self._context.verify_mode = ssl.CERT_REQUIRED
         socket_directory, self._socket_name = os.path.split(options.etcd_socket_path)
+        self._tunnels = PeerTunnels(
+            Path(socket_directory), options.authority_certificate, options.certificate, options.private_key
+        )
         os.chdir(socket_directory)  # A Unix socket's address has at most 107 bytes.
         self._fingerprints: list[str] = []
         self._handshake_hosts: dict[asyncio.Task[None], str] = {}
@@ -54,6 +57,7 @@ class _PeerProxy:
         loop, lines = asyncio.get_running_loop(), asyncio.StreamReader()
         await loop.connect_read_pipe(lambda: asyncio.StreamReaderProtocol(lines), sys.stdin)
         self._replace_fingerprints(await lines.readline())
+        await self._tunnels.start_server(socket.socket(fileno=self._options.tunnel_descriptor))
         async with asyncio.TaskGroup() as group:
             acceptor = group.create_task(self._accept_connections())
             async for line in lines:
@@ -61,7 +65,9 @@ class _PeerProxy:
             acceptor.cancel()
 
     def _replace_fingerprints(self, line: bytes) -> None:
-        self._fingerprints = line.decode().split()
+        fingerprints_by_url = msgspec.json.decode(line or b"{}", type=dict[str, list[str]])
+        self._tunnels.replace_fingerprints(fingerprints_by_url)
+        self._fingerprints = [item for fingerprints in fingerprints_by_url.values() for item in fingerprints]
         for task, fingerprint in self._admitted_fingerprints.items():
             if fingerprint not in self._fingerprints:
                 task.cancel()
@@ -90,7 +96,7 @@ class _PeerProxy:
             finally:
                 del self._handshake_hosts[task]
             stack.callback(writer.close)
-            fingerprint = read_fingerprint(writer.get_extra_info("ssl_object").getpeercert(binary_form=True))
+            fingerprint = read_peer_fingerprint(writer)
             if fingerprint not in self._fingerprints:
                 writer.transport.abort()
                 return
@@ -98,29 +104,16 @@ class _PeerProxy:
             stack.callback(self._admitted_fingerprints.pop, task)
             etcd_reader, etcd_writer = await asyncio.open_unix_connection(self._socket_name)
             stack.callback(etcd_writer.close)
-            directions = ((reader, etcd_writer), (etcd_reader, writer))
-            copies = [asyncio.create_task(_copy_stream(*direction)) for direction in directions]
-            for copy in copies:
-                stack.callback(copy.cancel)
-            await next(asyncio.as_completed(copies))
+            await join_streams((reader, writer), (etcd_reader, etcd_writer))
 
     async def _complete_handshake(self, connection: socket.socket) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
-        connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _UNACKNOWLEDGED_TIMEOUT_MS)
+        configure_socket(connection)
         loop, reader = asyncio.get_running_loop(), asyncio.StreamReader()
         protocol = asyncio.StreamReaderProtocol(reader)
         transport, _ = await loop.connect_accepted_socket(
             lambda: protocol, connection, ssl=self._context, ssl_handshake_timeout=_HANDSHAKE_TIMEOUT
         )
         return reader, asyncio.StreamWriter(transport, protocol, reader, loop)
-
-
-async def _copy_stream(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-    with contextlib.suppress(OSError):
-        while (data := await reader.read(_READ_SIZE)) and not writer.is_closing():
-            writer.write(data)
-            await writer.drain()
 
 
 if __name__ == "__main__":

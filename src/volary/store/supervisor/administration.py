@@ -37,12 +37,28 @@ def lock_directory(path: Path) -> Iterator[None]:
         os.close(descriptor)
 
 
+def _check_owner(directory: MemberDirectory) -> None:
+    """The replica could not read the files that another user creates, and `chown -R` would make them suspect."""
+    if directory.path.exists() and (owner_id := directory.path.stat().st_uid) != os.geteuid():
+        raise InputError(
+            f"{directory.path} belongs to user ID {owner_id}; run this command as that user, with `runuser -u USER --`"
+        )
+
+
+def _find_directory(config: StoreConfig) -> MemberDirectory:
+    directory = MemberDirectory(get_directory_path(config))
+    if not directory.path.exists():
+        raise InputError(f"no readable etcd log: {directory.path} does not exist")
+    return directory
+
+
 def initialize_member(config: StoreConfig) -> None:
     """Permit this replica to take part in the creation of the cluster. A directory that has a log is not changed.
 
     The permission has no effect once any other replica has a log: this one then joins as a learner.
     """
     directory = MemberDirectory(get_directory_path(config))
+    _check_owner(directory)
     with lock_directory(directory.path):
         if directory.inspect() is DirectoryState.EMPTY:
             directory.reset(nonce=secrets.token_hex(16))
@@ -50,7 +66,7 @@ def initialize_member(config: StoreConfig) -> None:
 
 def inspect_member(config: StoreConfig) -> tuple[DirectoryState, WalSummary]:
     """Return the directory's state and the position of its log, or raise InputError if it has no readable log."""
-    directory = MemberDirectory(get_directory_path(config))
+    directory = _find_directory(config)
     with lock_directory(directory.path):
         return directory.inspect(), _read_log(directory)
 
@@ -60,7 +76,8 @@ def trust_member(config: StoreConfig, *, force_new_cluster: bool = False) -> Non
 
     With `force_new_cluster` this member becomes the only one, even if it was a learner; the others rejoin it.
     """
-    directory = MemberDirectory(get_directory_path(config))
+    directory = _find_directory(config)
+    _check_owner(directory)
     with lock_directory(directory.path):
         summary = _read_log(directory)
         if force_new_cluster:
@@ -81,8 +98,9 @@ def trust_member(config: StoreConfig, *, force_new_cluster: bool = False) -> Non
 def distrust_member(config: StoreConfig) -> None:
     """Keep this log from voting. The member rejoins once the others have a quorum, and no file is deleted before."""
     directory = MemberDirectory(get_directory_path(config))
-    with lock_directory(directory.path):
-        directory.distrust()
+    if directory.path.exists():
+        with lock_directory(directory.path):
+            directory.distrust()
 
 
 def _read_log(directory: MemberDirectory) -> WalSummary:

@@ -74,8 +74,25 @@ def decide_start(
         may_start = has_quorum or _may_cold_start(member_id, replica_ids, reports, waited_seconds, settings)
         return Action.START if may_start else Action.WAIT
     if own_report.directory_state is DirectoryState.INITIALIZED and _may_bootstrap(member_id, replica_ids, reports):
-        return Action.BOOTSTRAP
+        is_early = is_first_start(reports) and waited_seconds < settings.first_start_seconds
+        return Action.WAIT if is_early else Action.BOOTSTRAP
     return Action.REJOIN if has_quorum else Action.WAIT
+
+
+def is_unvouched_start(member_id: str, replica_ids: Collection[str], reports: Mapping[str, Report]) -> bool:
+    """Return whether this member could complete a majority that lacks a write, if one of its disks was reverted.
+
+    That write is then on a replica that does not answer. A process that has not restarted since it voted, and has
+    every entry that the others know to be committed, vouches for their logs.
+    """
+    trusted = {key: report for key, report in reports.items() if report.directory_state is DirectoryState.TRUSTED}
+    if member_id not in trusted or len(trusted) < get_majority(len(replica_ids)) or set(replica_ids) <= set(reports):
+        return False
+    commit_index = max(report.commit_index for report in trusted.values())
+    return not any(
+        report.is_serving or (report.has_voted and report.position.last_index >= commit_index)
+        for report in trusted.values()
+    )
 
 
 def collect_founder_nonces(reports: Mapping[str, Report]) -> frozenset[str]:

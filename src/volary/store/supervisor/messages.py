@@ -38,6 +38,15 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     """Random for each supervisor process. Empty from releases before 0.7.0, which compare no ledgers or logs."""
     fingerprint: str = ""
     """Of the certificate that the process uses. Empty from releases before 0.7.0."""
+    commit_index: int = 0
+    """Current unless `is_serving`."""
+    has_voted: bool = False
+    """This process has run its directory in a quorum, so no revert of the disk lies between then and now."""
+
+
+class EntryDigest(msgspec.Struct, frozen=True):
+    log_index: int
+    hash: str
 
 
 class LedgerState(msgspec.Struct, frozen=True):
@@ -77,6 +86,15 @@ class GetLedgerState(msgspec.Struct, frozen=True, tag=True):
     revision: int
 
 
+class CompareLog(msgspec.Struct, frozen=True, tag=True):
+    """The requester's last committed entries. The store halts if it lacks `last_write`. Answered with `is_log_lost`."""
+
+    last_entry: EntryDigest
+    last_write: EntryDigest | None
+    head_version: int
+    """The newest version that the requester has indexed."""
+
+
 class ListMembers(msgspec.Struct, frozen=True, tag=True):
     pass
 
@@ -98,7 +116,7 @@ class PromoteLearner(msgspec.Struct, frozen=True, tag=True):
 MembershipOperation = ListMembers | AddLearner | RemoveMember | PromoteLearner
 """Answered with the Membership after the operation."""
 
-Operation = GetReport | GetLedgerState | MembershipOperation
+Operation = GetReport | GetLedgerState | CompareLog | MembershipOperation
 
 
 class Request(msgspec.Struct, frozen=True):
@@ -113,4 +131,5 @@ class Reply(msgspec.Struct, frozen=True):
     report: Report | None = None
     membership: Membership | None = None
     ledger_state: LedgerState | None = None
+    is_log_lost: bool | None = None
     error: str | None = None

@@ -5,43 +5,81 @@ import contextlib
 import socket
 import sys
 from collections.abc import AsyncIterator, Callable, Mapping
+from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
 
 from volary.configuration import Credentials
+from volary.identity.certificates import create_authority
+from volary.identity.pem import AUTHORITY_CERTIFICATE_NAME, AUTHORITY_KEY_NAME, encode_pem
 from volary.identity.roster import parse_url
 from volary.protocol.roster import Member
 from volary.store import peer_proxy
+from volary.store.config import EtcdConfig
 from volary.store.supervisor.decisions import ExitCause
 from volary.store.supervisor.process import PEER_SOCKET_NAME, ChildProcess, run_process
 
+_TRUSTED_CERTIFICATES_NAME = "trusted.crt"
+
+
+@dataclass(frozen=True)
+class PeerProxy:
+    process: ChildProcess
+    etcd_options: dict[str, object]
+    etcd_variables: dict[str, str]
+    """They send etcd's outgoing connections through the proxy. Go exempts loopback addresses."""
+
 
 @contextlib.asynccontextmanager
-async def run_peer_proxy(url: str, credentials: Credentials, socket_directory: Path) -> AsyncIterator[ChildProcess]:
-    """Listen at `url` until the block ends. Connections wait in the backlog until `follow_replicas` runs."""
-    with _create_listener(url) as listener:
+async def run_peer_proxy(
+    config: EtcdConfig, credentials: Credentials, socket_directory: Path
+) -> AsyncIterator[PeerProxy]:
+    """Listen until the block ends. Connections wait in the backlog until `follow_replicas` runs."""
+    with (
+        _create_listener(config.listen_peer_url) as listener,
+        socket.create_server(("127.0.0.1", 0)) as tunnel_listener,
+    ):
         options = peer_proxy.ProxyOptions(
             listener.fileno(),
+            tunnel_listener.fileno(),
             str(socket_directory / PEER_SOCKET_NAME),
             str(credentials.authority_certificate),
             str(credentials.certificate),
             str(credentials.private_key),
         )
+        trusted_path = _create_tunnel_authority(socket_directory, credentials)
+        variables = {
+            "HTTPS_PROXY": f"http://127.0.0.1:{tunnel_listener.getsockname()[1]}",
+            # etcd's JSON gateway connects to this address.
+            "NO_PROXY": config.listen_client_url.removeprefix("https://"),
+        }
         command = [sys.executable, "-P", "-m", peer_proxy.__name__, msgspec.json.encode(options).decode()]
-        async with run_process(command, inherited_descriptors=[listener.fileno()]) as process:
-            yield process
+        async with run_process(command, inherited_descriptors=[listener.fileno(), tunnel_listener.fileno()]) as process:
+            yield PeerProxy(process, {"peer-trusted-ca-file": trusted_path}, variables)
+
+
+def _create_tunnel_authority(directory: Path, credentials: Credentials) -> Path:
+    """Create the authority with which the proxy answers for a peer's host. Return the file that etcd must trust."""
+    authority = create_authority()
+    (directory / AUTHORITY_KEY_NAME).write_bytes(encode_pem(authority.private_key))
+    (directory / AUTHORITY_CERTIFICATE_NAME).write_bytes(certificate := encode_pem(authority.certificate))
+    path = directory / _TRUSTED_CERTIFICATES_NAME
+    path.write_bytes(certificate + credentials.authority_certificate.read_bytes())
+    return path
 
 
 async def follow_replicas(
     proxy: ChildProcess, get_replicas: Callable[[], Mapping[str, Member]], interval_seconds: float
 ) -> ExitCause:
-    """Send `proxy` the replicas' fingerprints whenever they change, and return when it has exited."""
+    """Send `proxy` the replicas' fingerprints by peer URL whenever they change, and return when it has exited."""
     sent_line = None
     async with asyncio.TaskGroup() as group:
         exit_task = group.create_task(proxy.wait_for_exit())
         while not exit_task.done():
-            line = " ".join(fingerprint for member in get_replicas().values() for fingerprint in member.fingerprints)
+            line = msgspec.json.encode(
+                {item.peer_url or "": item.fingerprints for item in get_replicas().values()}
+            ).decode()
             if line != sent_line:
                 proxy.write_line(sent_line := line)
             await asyncio.wait([exit_task], timeout=interval_seconds)

@@ -9,6 +9,7 @@ from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import UnavailableError, VolaryError
 from volary.protocol.roster import Member
 from volary.store.supervisor.messages import (
+    CompareLog,
     GetLedgerState,
     GetReport,
     LedgerState,
@@ -66,6 +67,16 @@ class SupervisorPeers:
         if reply.ledger_state is None:
             raise UnavailableError(f"{peer_id}: {reply.error}")
         return reply.ledger_state
+
+    async def compare_log(self, reports: Mapping[str, Report], request: CompareLog) -> bool:
+        """Return whether a serving replica lacks the entries in `request`. One of release 0.6.0 cannot tell."""
+        peer_ids = [key for key, report in reports.items() if report.is_serving and report.instance_id]
+        if not peer_ids:
+            return False
+        reply = await self._send_request(peer_id := random.choice(peer_ids), request, _OPERATION_TIMEOUT)
+        if reply.is_log_lost is None:
+            raise UnavailableError(f"{peer_id}: {reply.error}")
+        return reply.is_log_lost
 
     async def fetch_report(self, peer_id: str) -> Report | None:
         try:

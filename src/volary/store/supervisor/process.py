@@ -10,7 +10,7 @@ import re
 import signal
 import subprocess
 import tempfile
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -69,6 +69,7 @@ def build_options(
         "client-cert-auth": "true",
         # Admits only this replica. --client-cert-allowed-hostname would also refuse the gateway's own connection.
         "trusted-ca-file": certificate,
+        "tls-min-version": "TLS1.3",
         # The peer proxy terminates incoming TLS. The certificate options below are for outgoing connections.
         "listen-peer-urls": f"unix://{PEER_SOCKET_NAME}",
         "peer-cert-file": certificate,
@@ -77,7 +78,7 @@ def build_options(
         "heartbeat-interval": round(settings.heartbeat_seconds * 1000),
         "election-timeout": round(settings.election_timeout * 1000),
         "pre-vote": "true",
-        # The check refuses a learner while any other member is down. decisions.py keeps the quorum instead.
+        # The check refuses a learner while any other member is down. voters.py keeps the quorum instead.
         "strict-reconfig-check": "false",
         "auto-compaction-mode": "periodic",
         "auto-compaction-retention": f"{settings.compaction_seconds}s",
@@ -141,11 +142,15 @@ class ChildProcess:
 
 @contextlib.asynccontextmanager
 async def run_process(
-    command: Sequence[str], working_directory: Path | None = None, inherited_descriptors: Sequence[int] = ()
+    command: Sequence[str],
+    working_directory: Path | None = None,
+    inherited_descriptors: Sequence[int] = (),
+    variables: Mapping[str, str] | None = None,
 ) -> AsyncIterator[ChildProcess]:
     """Run `command` until the block ends. The kernel kills it if the calling thread or its process ends first."""
     # etcd would apply its ETCD_* and proxy variables.
     environment = {name: value for name, value in os.environ.items() if not re.search("(?i)^etcd_|_proxy$", name)}
+    environment |= variables or {}
     environment["GOMAXPROCS"] = str(min(_MAX_THREAD_COUNT, len(os.sched_getaffinity(0))))
     process = await asyncio.create_subprocess_exec(
         *command,

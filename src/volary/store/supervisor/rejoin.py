@@ -32,8 +32,8 @@ class Rejoin:
         while True:
             step = decide_join_step(membership, peer_url)
             operation = self._evict_learner(step, reports) if isinstance(step, EtcdMember) else step
-            logger.info("changing the etcd membership", extra={"operation": repr(operation)})
             membership = await self._peers.request_operation(reports, operation)
+            logger.info("changed the etcd membership", extra={"operation": repr(operation)})
             if isinstance(operation, AddLearner):
                 return InitialCluster(peer_url, [member.peer_url for member in membership.members], is_new=False)
 

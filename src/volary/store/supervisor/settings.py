@@ -13,8 +13,12 @@ class SupervisorSettings:
     report_timeout: float = 2.0
     cold_start_seconds: float = 3.0
     """A cold start waits this long for the replicas that do not answer."""
+    unvouched_start_seconds: float = 45.0
+    """It first waits this long if a reverted disk could hide their writes. A commit is due 60 s after the start."""
     max_cold_start_seconds: float = 15.0
     """A trusted member then starts regardless, since the replica with the newest log may be unable to run etcd."""
+    first_start_seconds: float = 2.5
+    """Before a cluster is created, the replicas of an existing one get this long to send a heartbeat."""
     checkpoint_seconds: float = 5.0
     """Between rotations of the directory's token, and between comparisons of the replicas' ledgers."""
     maintenance_seconds: float = 2.0

@@ -30,9 +30,12 @@ from volary.store.supervisor.decisions import (
     decide_start,
     find_required_version,
     is_first_start,
+    is_unvouched_start,
 )
 from volary.store.supervisor.directory import MemberDirectory, get_directory_path
+from volary.store.supervisor.log_check import LogCheck, LossReporter
 from volary.store.supervisor.messages import (
+    CompareLog,
     DirectoryState,
     GetLedgerState,
     GetReport,
@@ -88,14 +91,19 @@ class EtcdSupervisor:
         self._options = build_options(config.etcd, config.credentials, self._settings, self._directory.path)
         self._credentials = config.credentials
         self._fingerprint = compute_fingerprint(load_certificate(config.credentials.certificate))
-        self._listen_peer_url = config.etcd.listen_peer_url
-        parse_url(self._listen_peer_url)
+        self._config = config.etcd
+        parse_url(config.etcd.listen_peer_url)
         self._gateway = EtcdGateway(config.etcd.listen_client_url, config.credentials)
         self._peers = SupervisorPeers(member_id, get_replicas, call_peer, self._settings)
         self._member: RunningMember | None = None
         self._is_inspected = False
         self._failure_count = self._stall_count = self._unfinished_rejoin_count = 0
         self._removal_time = -math.inf
+        self._has_voted = False
+        self._log_check = LogCheck(self._gateway, self._directory, self._peers)
+        self._logged_reasons: set[str] = set()
+        self.announced_urls: dict[str, str] = {}
+        """By member ID: replicas that the local roster does not list, and that called while this one had no log."""
         self._gate_reason: str | None = None
         self._exit_reason: str | None = None
         self.metadata: MetadataStore = EtcdMetadataStore(self._gateway, lambda: self.is_voter)
@@ -121,8 +129,14 @@ class EtcdSupervisor:
     def is_leader(self) -> bool:
         return self._member is not None and self._member.is_leader
 
-    async def run(self) -> None:
+    def record_announcement(self, member_id: str, url: str) -> None:
+        """A replica with a lost disk knows only the first roster, and a later replica may hold the only log."""
+        if self._is_inspected and self._member is None and self._directory.state is not DirectoryState.TRUSTED:
+            self.announced_urls[member_id] = url
+
+    async def run(self, loss_reporter: LossReporter | None = None) -> None:
         """Keep the member running until this call is cancelled."""
+        self._log_check.loss_reporter = loss_reporter
         backoff = Backoff(initial_delay=0.2)
         while True:
             try:
@@ -168,6 +182,8 @@ class EtcdSupervisor:
         member = self._get_voting_member()
         if isinstance(request.operation, GetLedgerState):
             return Reply(ledger_state=await member.ledger_check.read_state(request.operation.revision))
+        if isinstance(request.operation, CompareLog):
+            return Reply(is_log_lost=await self._log_check.compare_peer_log(request.operation))
         members = await member.voters.apply_request(request.member_id, request.instance_id, request.operation)
         return Reply(membership=Membership(members, self._peers.get_peer_urls().get(request.member_id)))
 
@@ -184,28 +200,48 @@ class EtcdSupervisor:
             etcd_version=self._binary.version,
             instance_id=self._peers.instance_id,
             fingerprint=self._fingerprint,
+            commit_index=self._directory.summary.commit_index,
+            has_voted=self._has_voted or (self._member is not None and self._member.has_voted),
         )
 
     async def _pass_gate(self) -> dict[str, object]:
         """Wait until etcd may start, prepare the directory, and return the additional options for this start."""
         await asyncio.to_thread(self._directory.inspect)
         self._is_inspected = True
+        await asyncio.to_thread(self._log_check.read_own_entries)
         rejoin = Rejoin(self._peers, self._settings)
         start_time = time.monotonic()
+        unvouched_deadline = start_time + self._settings.unvouched_start_seconds
         while True:
             waited_seconds = time.monotonic() - start_time
             reports = await self._peers.collect_reports() | {self._peers.member_id: self._create_report()}
             try:
+                if time.monotonic() < unvouched_deadline and (reason := self._describe_unvouched_start(reports)):
+                    start_time = time.monotonic()
+                    raise UnavailableError(reason)
+                await self._log_check.compare_own_log(reports)
+                reports[self._peers.member_id] = self._create_report()
                 return await self._prepare_start(reports, waited_seconds, rejoin)
             except UnavailableError as error:
                 self._set_wait_reason(str(error))
             await asyncio.sleep(self._settings.poll_seconds)
+
+    def _describe_unvouched_start(self, reports: dict[str, Report]) -> str | None:
+        replica_ids = self._peers.get_peer_urls().keys()
+        if not is_unvouched_start(self._peers.member_id, replica_ids, reports):
+            return None
+        return (
+            f"waiting up to {self._settings.unvouched_start_seconds:.0f} s for "
+            f"{', '.join(sorted(replica_ids - reports.keys()))}, whose log may be newer than those that answer"
+        )
 
     async def _prepare_start(self, reports: dict[str, Report], waited: float, rejoin: Rejoin) -> dict[str, object]:
         member_id, peer_urls = self._peers.member_id, self._peers.get_peer_urls()
         match decide_start(member_id, peer_urls, reports, waited, self._failure_count, self._settings):
             case Action.START:
                 return await self._prepare_restart()
+            case Action.BOOTSTRAP if self.announced_urls and is_first_start(reports):
+                raise UnavailableError(f"no store is created: one exists at {', '.join(sorted(self.announced_urls))}")
             case Action.BOOTSTRAP:
                 nonces = collect_founder_nonces(reports)
                 await asyncio.to_thread(self._directory.write_checkpoint, founder_nonces=nonces)
@@ -216,7 +252,9 @@ class EtcdSupervisor:
                 states = {key: reports[key].directory_state if key in reports else "no answer" for key in peer_urls}
                 others = ", ".join(f"{key}: {state}" for key, state in states.items() if key != member_id)
                 reason = f"the directory is {self._describe_directory()}; no quorum ({others})"
-                if is_first_start(reports):
+                if self.announced_urls or not is_first_start(reports):
+                    reason += '; if a majority has lost its disks, see "Lost majority" in the manual'
+                else:
                     reason += "; a first start needs `volary store init` and `volary store run` at every replica"
                 raise UnavailableError(reason)
 
@@ -251,22 +289,28 @@ class EtcdSupervisor:
 
     async def _run_processes(self, start_options: dict[str, object]) -> ExitCause:
         member = RunningMember(self._gateway, self._directory, self._peers, self._settings, self._create_report)
-        command = build_command(self._binary, self._options | start_options)
         with create_socket_directory() as socket_directory:
             async with (
-                run_peer_proxy(self._listen_peer_url, self._credentials, socket_directory) as proxy,
-                run_process(command, socket_directory) as process,
+                run_peer_proxy(self._config, self._credentials, socket_directory) as proxy,
+                run_process(
+                    build_command(self._binary, self._options | start_options | proxy.etcd_options),
+                    socket_directory,
+                    variables=proxy.etcd_variables,
+                ) as process,
             ):
                 self._member, self.pid, self._gate_reason = member, process.pid, None
-                cause = await member.supervise(process, proxy, self._stall_count)
+                self._logged_reasons.clear()
+                self.announced_urls.clear()
+                cause = await member.supervise(process, proxy.process, self._stall_count)
         if member.has_voted:
-            self._stall_count = 0
+            self._stall_count, self._has_voted = 0, True
             if cause is ExitCause.REPLACE:
                 self._removal_time = time.monotonic()
         if member.ledger_check.confirmed_digest is not None:
             self._unfinished_rejoin_count = 0
+            self._log_check.discard_own_entries()
         self._stall_count += cause is ExitCause.STALLED and not member.has_voted
-        proxy_error = proxy.error_message and f"its peer proxy failed with {proxy.error_message}"
+        proxy_error = proxy.process.error_message and f"its peer proxy failed with {proxy.process.error_message}"
         self._exit_reason = f"etcd stopped: {process.error_message or proxy_error or _STOP_REASONS[cause]}"
         logger.warning("etcd stopped", extra={"cause": cause, "reason": self._exit_reason})
         return cause
@@ -293,6 +337,7 @@ class EtcdSupervisor:
         return f"suspect ({self._directory.suspicion})" if is_suspect else self._directory.state
 
     def _set_wait_reason(self, reason: str) -> None:
-        if reason != self._gate_reason:
+        if reason not in self._logged_reasons:
+            self._logged_reasons.add(reason)
             logger.info("etcd is not started", extra={"reason": reason})
         self._gate_reason = reason

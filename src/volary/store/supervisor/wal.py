@@ -37,6 +37,19 @@ class WalSummary(NamedTuple):
     commit_index: int
 
 
+class LogEntry(NamedTuple):
+    log_index: int
+    term: int
+    is_request: bool
+    """Not a change of the members."""
+    data: bytes
+
+
+def get_first_index(segment: Path) -> int:
+    """A segment's name is its sequence number and the index of the entry that was next at its creation."""
+    return int(segment.stem.partition("-")[2], 16)
+
+
 def list_segments(directory: Path) -> list[Path]:
     return sorted(directory.glob("*.wal"))
 
@@ -46,6 +59,7 @@ class WriteAheadLog:
 
     def __init__(self, directory: Path) -> None:
         self._directory = directory
+        self._entries: list[LogEntry] | None = None
         self._rewind(None)
 
     def read_summary(self) -> WalSummary:
@@ -64,6 +78,16 @@ class WriteAheadLog:
             if _ENTRY in self._last_records:
                 break
         return self._summarize()
+
+    def read_entries(self, first_segment: Path) -> list[LogEntry]:
+        """Return the consecutive entries up to the end of the log that `first_segment` and the later ones hold."""
+        entries = self._entries = []
+        try:
+            self._rewind(first_segment)
+            self._read_segments([segment for segment in list_segments(self._directory) if segment >= first_segment])
+        finally:
+            self._entries = None
+        return entries
 
     def commit_all_entries(self) -> None:
         """Append a record that raises the commit index to the last entry. etcd must not be running.
@@ -148,6 +172,8 @@ class WriteAheadLog:
             raise IntegrityError("CRC mismatch")
         self._crc = stored_crc
         self._last_records[record_type] = data
+        if self._entries is not None and record_type in (_ENTRY, _SNAPSHOT):
+            _update_entries(self._entries, record_type, data)
 
     def _summarize(self) -> WalSummary:
         if _METADATA not in self._last_records:
@@ -159,6 +185,18 @@ class WriteAheadLog:
         entry_position = LogPosition(entry.get(2, 0), entry.get(3, 0))
         snapshot_position = LogPosition(snapshot.get(2, 0), snapshot.get(1, 0))
         return WalSummary(metadata.get(1, 0), max(entry_position, snapshot_position), hard_state.get(3, 0))
+
+
+def _update_entries(entries: list[LogEntry], record_type: int, data: bytes) -> None:
+    """An entry replaces those from its index on. A snapshot from the leader replaces a log that does not contain it."""
+    integers, strings = parse_message(data)
+    log_index, term = integers.get(3 if record_type == _ENTRY else 1, 0), integers.get(2, 0)
+    offset = log_index - entries[0].log_index if entries else -1
+    if record_type == _ENTRY:
+        del entries[offset if 0 <= offset <= len(entries) else 0 :]
+        entries.append(LogEntry(log_index, term, integers.get(1, 0) == 0, strings.get(4, b"")))
+    elif offset >= len(entries) or (offset >= 0 and entries[offset].term != term):
+        entries.clear()
 
 
 def _has_unwritten_sector(frame: bytes, file_offset: int) -> bool:

@@ -1,0 +1,105 @@
+"""Whom etcd's connections reach, which TLS versions its ports accept, and who may change its directory."""
+
+import os
+import re
+import socket
+import ssl
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from tests.support.cluster import wait_until
+from tests.support.etcd import EtcdCluster
+from volary.identity.roster import parse_url
+from volary.identity.tls import create_client_context
+from volary.protocol.errors import InputError, UnavailableError
+from volary.store.supervisor import initialize_member
+from volary.store.supervisor.administration import distrust_member, inspect_member, trust_member
+
+
+class TunnelledCluster(EtcdCluster):
+    peer_host = "0.0.0.0"
+    """Linux connects it to this machine, but etcd does not take it for a loopback address, which bypasses the proxy."""
+
+
+async def can_write(replica):
+    try:
+        await replica.put("key", timeout=0)
+    except UnavailableError:
+        return False
+    return True
+
+
+@pytest.mark.parametrize("fault", ["revoked certificate", "certificate of another replica"])
+async def test_server_without_the_listed_certificate_is_no_part_of_a_quorum(tmp_path, fault):
+    """Raft needs one connection for each direction, and etcd opens both itself if its peer opens none."""
+    async with TunnelledCluster(tmp_path) as cluster:
+        first, second, third = await cluster.start()
+        await third.kill()
+        await first.put("saved")
+        second_member = cluster.roster[second.member_id]
+        third_member = replace(cluster.roster[third.member_id], peer_url="https://malformed..example:2380")
+        if fault == "certificate of another replica":
+            third_member = replace(third_member, fingerprints=second_member.fingerprints)
+            second.roster = cluster.roster | {first.member_id: replace(cluster.roster[first.member_id], peer_url=None)}
+        second_member = replace(second_member, fingerprints=("0" * 64,))
+        first.roster = cluster.roster | {second.member_id: second_member, third.member_id: third_member}
+
+        async def has_no_quorum():
+            return not await can_write(first) and not first.supervisor._create_report().is_serving
+
+        await wait_until(has_no_quorum, 30)
+        with pytest.raises(UnavailableError):
+            await first.put("unsaved", timeout=2)
+        first.roster = second.roster = cluster.roster
+        assert "saved" in await second.read_keys()
+
+
+async def test_wiped_member_rejoins_through_the_proxy(tmp_path):
+    async with TunnelledCluster(tmp_path) as cluster:
+        first, second, _ = await cluster.start()
+        await first.put("saved", bytes(2**19))
+        await second.kill()
+        second.wipe()
+        second.start()
+        assert await second.read_keys() == {"saved"}
+
+
+async def test_both_ports_require_tls_1_3(tmp_path):
+    async with EtcdCluster(tmp_path, 1) as cluster:
+        (replica,) = await cluster.start()
+        context = create_client_context(replica.config.credentials)
+        context.minimum_version = context.maximum_version = ssl.TLSVersion.TLSv1_2
+        for url in (replica.config.etcd.listen_peer_url, replica.config.etcd.listen_client_url):
+            with (
+                socket.create_connection(parse_url(url), 30) as connection,
+                pytest.raises(OSError, match=r"SSL|EOF|reset"),
+            ):
+                context.wrap_socket(connection, server_hostname="localhost").close()
+
+
+async def test_commands_of_another_user_leave_no_file_that_the_replica_cannot_read(tmp_path, monkeypatch):
+    async with EtcdCluster(tmp_path, 1) as cluster:
+        (replica,) = cluster
+        distrust_member(replica.config)
+        for command in (inspect_member, trust_member):
+            with pytest.raises(InputError, match="no readable etcd log"):
+                command(replica.config)
+        assert not replica.config.data_directory.exists()
+        await cluster.start()
+        await replica.kill()
+        paths = set(replica.directory.rglob("*"))
+        monkeypatch.setattr(os, "geteuid", lambda: os.getuid() + 1)
+        for command in (initialize_member, trust_member, lambda config: trust_member(config, force_new_cluster=True)):
+            with pytest.raises(InputError, match="runuser"):
+                command(replica.config)
+        assert set(replica.directory.rglob("*")) == paths
+
+
+def test_documented_state_directory_has_the_owner_and_group_that_systemd_expects():
+    """Otherwise systemd changes each file's owner at the first start, and on btrfs with it the token's ctime."""
+    root = Path(__file__).parents[2]
+    [user] = re.findall(r"^User=(\w+)$", (root / "deploy/volary-store.service").read_text(), re.MULTILINE)
+    [command] = re.findall(r"^install -d .*/var/lib/volary$", (root / "docs/deployment.md").read_text(), re.MULTILINE)
+    assert f"-o {user} -g {user} " in command
