@@ -127,6 +127,8 @@ SIGKILL keeps the page cache, so these runs do not test fsync. Torn records are 
 
 ## The supervisor's behaviour in each event
 
+This section describes release 0.6.0. The entries in `bugs/` record what later changed.
+
 ### First start
 
 Run `volary store init store.toml` once at each founding replica, then `volary store run store.toml`. The first start

@@ -59,11 +59,11 @@ class SupervisedReplica:
         self._cluster = cluster
         self._task = None
 
-    def start(self, loss_reporter=None):
+    def start(self):
         self.supervisor = EtcdSupervisor(
             self.config, self.member_id, lambda: self.roster, self._call_peer, self._cluster.settings
         )
-        self._task = asyncio.create_task(self.supervisor.run(loss_reporter))
+        self._task = asyncio.create_task(self.supervisor.run())
 
     @property
     def is_up(self):

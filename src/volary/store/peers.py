@@ -20,7 +20,7 @@ import msgspec
 
 from volary.client.transport import Request, StallError, Transport
 from volary.concurrency import Batcher, cancel_tasks
-from volary.identity.certificates import REPLICA_DNS_NAME
+from volary.identity.certificates import REPLICA_DNS_NAME, read_fingerprint
 from volary.identity.signatures import Verifier
 from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import decode_object, encode_object
@@ -187,10 +187,13 @@ class Peers:
                 self._heartbeats[peer] = asyncio.create_task(self._check_health(peer, self._get_url(peer)))
 
     async def _check_health(self, peer: str, url: str) -> None:
+        """The request names the own URL, at which a peer whose roster lacks this replica can get a newer one."""
+        member = self._membership.replicas.get(self._member_id)
+        query = urlencode({"url": (member and member.url) or ""})
         start_time = time.monotonic()
         try:
             async with asyncio.timeout(_HEARTBEAT_TIMEOUT_SECONDS):
-                body = await self._call_peer(peer, "/v1/peer/health", None, _FETCH_STALL_SECONDS)
+                body = await self._call_peer(peer, f"/v1/peer/health?{query}", None, _FETCH_STALL_SECONDS)
             health = msgspec.json.decode(body or b"", type=ReplicaHealth)
         except (UnavailableError, TimeoutError, msgspec.DecodeError) as error:
             previous = self._health.get(peer)
@@ -205,13 +208,24 @@ class Peers:
             self._durations[peer].append(time.monotonic() - start_time)
 
     async def discover_roster(self, seed_urls: Sequence[str], verifier: Verifier) -> None:
-        """Adopt a newer roster from any replica: the saved one may list certificates that were since replaced."""
+        """Adopt a newer roster from any replica: the saved one may list certificates that were since replaced.
+
+        Anyone with a revoked replica's key can announce a URL. A roster from there needs the signature of a listed
+        admin, unless this replica knows only the first roster, as after the loss of its disk.
+        """
+        membership = self._membership
+        known_urls = {*seed_urls, *map(self._get_url, self.list_peers())}
 
         async def ask_replica(url: str) -> None:
             with contextlib.suppress(UnavailableError, IntegrityError):
                 data = await self._request(url, "/v1/peer/roster", None, _FETCH_STALL_SECONDS, ()) or b""
-                roster, _ = verifier.verify(decode_object(data, Signed), Roster, Role.ADMIN)
-                if roster.number > self._membership.roster.number:
-                    self._membership.adopt_roster(data)
+                signed = decode_object(data, Signed)
+                roster, admin = verifier.verify(signed, Roster, Role.ADMIN)
+                is_listed = membership.has_certificate(
+                    admin.member_id, Role.ADMIN, read_fingerprint(signed.certificate)
+                )
+                is_credible = url in known_urls or is_listed or membership.roster.number == 0
+                if is_credible and roster.number > membership.roster.number:
+                    membership.adopt_roster(data)
 
-        await asyncio.gather(*map(ask_replica, {*seed_urls, *map(self._get_url, self.list_peers())}))
+        await asyncio.gather(*map(ask_replica, {*known_urls, *membership.announced_urls.values()}))

@@ -83,6 +83,7 @@ class Replica:
                 self.member_id,
                 lambda: self.membership.replicas,
                 lambda member_id, body: self.peers.call_supervisor(member_id, body),
+                announced_ids=self.membership.announced_urls.keys(),
             )
         # After the supervisor: if it refuses the configuration, no HTTP session is left open.
         context = create_client_context(config.credentials)
@@ -98,6 +99,8 @@ class Replica:
         config, ledger, chain, blobs = self.config, self.ledger, self.chain, self.blobs
         self.outcomes = Outcomes(ledger, chain)
         self.witnesses = WitnessChecker(ledger, chain, self.outcomes, self.verifier)
+        if self.supervisor is not None:
+            self.supervisor.set_loss_reporter(self.witnesses)
         self.submissions = Submissions(layout, ledger, self.outcomes, blobs)
         self.uploads = Uploads()
         self.verifications = Verifications(config.retention.update_versions, ledger, chain, self.verifier)

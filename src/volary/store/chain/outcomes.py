@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from volary.identity.certificates import Identity, is_renewal_of, read_fingerprint
 from volary.identity.signatures import Verifier
-from volary.protocol.errors import IntegrityError, Reason, RefusalError
+from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from volary.protocol.messages import Acknowledgement, Head, Loss, Outcome, UpdateState, Witness
 from volary.protocol.roster import Role, Signed
 from volary.protocol.version_ranges import format_ranges
@@ -121,6 +121,22 @@ class WitnessChecker:
         lost_version = base_version if base_version > self._ledger.view.head.version else None
         if await self._record_loss(epoch, base_version, lost_version, roster_number):
             logger.critical("a client holds proof of a lost update", extra={"update_id": update_id})
+
+    def get_indexed_version(self) -> int:
+        """Return the newest version that this replica has seen, without the ledger. A damaged index gives 0."""
+        try:
+            return max(0, self._chain.count_versions() - 1)
+        except UnavailableError:
+            return 0
+
+    async def report_lost_write(self, head_version: int) -> None:
+        """Halt, since a replica with `head_version` has a lost write, unless a recovery has passed that version."""
+        view = await self._ledger.refresh()
+        if view.control.min_version > head_version:
+            return
+        lost_version = head_version if head_version > self._ledger.reconnection_version else None
+        if await self._record_loss(view.control.epoch, head_version, lost_version, roster_number=0):
+            logger.critical("a replica holds proof of a lost write", extra={"version": head_version})
 
     async def _record_loss(self, epoch: int, seen_version: int, lost_version: int | None, roster_number: int) -> bool:
         """Reserve the numbers up to `seen_version`, and halt unless an admin has already ended `epoch`.

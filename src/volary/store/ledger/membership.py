@@ -1,10 +1,13 @@
 """The newest roster that this replica knows. It is saved, since peers must be found before the ledger can be read."""
 
+import contextlib
 from collections.abc import Callable
 from pathlib import Path
 
+from volary.identity.roster import parse_url
 from volary.identity.signatures import Verifier
 from volary.protocol.encoding import compute_hash, encode_object
+from volary.protocol.errors import InputError
 from volary.protocol.roster import Member, Role, Signed, decode_roster
 from volary.store.ledger.roster_files import load_roster, save_roster
 
@@ -14,13 +17,27 @@ class Membership:
         self._path = path
         self.listeners: list[Callable[[], None]] = []
         self._set_roster(load_roster(path, verifier) or encode_object(initial_roster))
+        self._saved_data = self.data
+        self._chain_id = initial_roster.chain_id
+        self.announced_urls: dict[str, str] = {}
+        """By member ID: unlisted replicas that called while this one did not serve. They may have a newer roster."""
+
+    def record_announcement(self, member_id: str, url: str, chain_id: str) -> None:
+        if chain_id == self._chain_id:
+            with contextlib.suppress(InputError):
+                parse_url(url)
+                self.announced_urls[member_id] = url
 
     def adopt_roster(self, data: bytes) -> None:
         if data != self.data:
             self._set_roster(data)
+            for member_id in self.replicas:
+                self.announced_urls.pop(member_id, None)
             for listener in self.listeners:
                 listener()
+        if data != self._saved_data:
             save_roster(self._path, data)
+            self._saved_data = data
 
     def _set_roster(self, data: bytes) -> None:
         self.data: bytes = data

@@ -45,15 +45,23 @@ class _BatchResponse(msgspec.Struct):
 
 
 class EtcdMetadataStore:
-    """Every call raises UnavailableError at once while `is_available()` is false."""
+    """A call raises UnavailableError at once unless `is_available()`, and a write also unless `is_writable()`."""
 
-    def __init__(self, gateway: EtcdGateway, is_available: Callable[[], bool] = lambda: True) -> None:
+    def __init__(
+        self,
+        gateway: EtcdGateway,
+        is_available: Callable[[], bool] = lambda: True,
+        is_writable: Callable[[], bool] = lambda: True,
+    ) -> None:
         self._gateway = gateway
         self._is_available = is_available
+        self._is_writable = is_writable
 
     async def transact(self, transactions: Sequence[Transaction]) -> list[int | None]:
         check_batch(transactions)
         self._check_available()
+        if not self._is_writable():
+            raise UnavailableError("a majority of the replicas has not yet joined this replica's etcd")
         request = {"success": [_encode_transaction(transaction) for transaction in transactions]}
         response = await self._gateway.call("kv/txn", request, _BatchResponse)
         return [response.header.revision if item.response_txn.succeeded else None for item in response.responses]

@@ -114,6 +114,7 @@ def _may_bootstrap(member_id: str, replica_ids: Collection[str], reports: Mappin
     return (
         set(reports) == set(replica_ids)
         and is_first_start(reports)
+        and len({report.peer_urls for report in reports.values()}) == 1
         and states.count(DirectoryState.INITIALIZED) >= get_majority(len(replica_ids))
     )
 

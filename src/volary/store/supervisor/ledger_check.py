@@ -23,6 +23,8 @@ logger = logging.getLogger(__name__)
 class LedgerCheck:
     def __init__(self, gateway: EtcdGateway, peers: SupervisorPeers) -> None:
         self.is_confirmed = False
+        self.is_sole_survivor = False
+        """The only member after the loss of a majority, which does not run yet. It may be read, but not written."""
         self.confirmed_digest: LedgerDigest | None = None
         """The last one that a majority had."""
         self.wait_reason: str | None = None
@@ -55,9 +57,8 @@ class LedgerCheck:
         # Release 0.6.0 cannot compare, and must not keep the first upgraded replica from serving.
         equal_ids |= {key for key, report in reports.items() if report.is_serving and not report.instance_id}
         equal_ids |= {self._peers.member_id} & replica_ids
-        # The survivor of a lost majority can be read alone: without a majority's disks it acknowledges nothing.
-        is_sole_survivor = len(own_state.etcd_ids) == 1 and len(reports) + 1 < majority and not differing
-        if len(equal_ids) >= majority or is_sole_survivor:
+        self.is_sole_survivor = len(own_state.etcd_ids) == 1 and len(reports) + 1 < majority and not differing
+        if len(equal_ids) >= majority:
             self.is_confirmed, self.confirmed_digest, self.wait_reason = True, digest, None
         elif not self.is_confirmed or any(state.was_confirmed for state in differing.values()):
             self._set_wait_reason(f"{len(equal_ids)} replicas have this etcd's ledger, {majority} must", names)
@@ -81,7 +82,7 @@ class LedgerCheck:
         return states
 
     def _report_damage(self, message: str) -> IntegrityError:
-        self.is_confirmed = False
+        self.is_confirmed = self.is_sole_survivor = False
         return IntegrityError(message)
 
     def _set_wait_reason(self, reason: str, differing_names: str) -> None:

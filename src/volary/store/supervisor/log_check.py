@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import NamedTuple, Protocol
 
 from volary.protocol.encoding import compute_hash, encode_object
-from volary.protocol.errors import IntegrityError
+from volary.protocol.errors import IntegrityError, UnavailableError
 from volary.retry import retry_operation
 from volary.store.metadata.gateway import EtcdGateway
 from volary.store.supervisor.decisions import get_majority
@@ -60,10 +60,14 @@ class LogCheck:
     def discard_own_entries(self) -> None:
         self._own_entries = None
 
-    async def compare_own_log(self, reports: Mapping[str, Report]) -> None:
+    async def compare_own_log(self, reports: Mapping[str, Report], may_wait: bool) -> None:
         """Distrust a log whose committed entries a serving majority lacks, after that majority has seen the proof."""
         serving_count = sum(report.is_serving for report in reports.values())
-        if (entries := self._own_entries) is None or serving_count < get_majority(len(self._peers.get_peer_urls())):
+        if (entries := self._own_entries) is None:
+            return
+        if serving_count < get_majority(len(self._peers.get_peer_urls())):
+            if serving_count and may_wait:
+                raise UnavailableError("waiting for a serving majority to compare this log with")
             return
         head_version = self.loss_reporter.get_indexed_version() if self.loss_reporter else 0
         if await self._peers.compare_log(reports, CompareLog(*entries, head_version)):

@@ -5,9 +5,10 @@ import contextlib
 import logging
 import math
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 
 from volary.identity.certificates import compute_fingerprint
+from volary.identity.genesis import read_initial_roster
 from volary.identity.pem import load_certificate
 from volary.identity.roster import parse_url
 from volary.protocol.encoding import decode_object, encode_object
@@ -82,7 +83,9 @@ class EtcdSupervisor:
         get_replicas: Callable[[], Mapping[str, Member]],
         call_peer: CallPeer,
         settings: SupervisorSettings | None = None,
+        announced_ids: Collection[str] = (),
     ) -> None:
+        """`announced_ids` is a live view of the replicas that have called, and that the local roster does not list."""
         if config.etcd is None:
             raise InputError("the store configuration has no [etcd] table")
         self._settings = settings or SupervisorSettings()
@@ -102,11 +105,11 @@ class EtcdSupervisor:
         self._has_voted = False
         self._log_check = LogCheck(self._gateway, self._directory, self._peers)
         self._logged_reasons: set[str] = set()
-        self.announced_urls: dict[str, str] = {}
-        """By member ID: replicas that the local roster does not list, and that called while this one had no log."""
+        self._announced_ids = announced_ids
+        self._chain_id = read_initial_roster(config.genesis_directory).chain_id
         self._gate_reason: str | None = None
         self._exit_reason: str | None = None
-        self.metadata: MetadataStore = EtcdMetadataStore(self._gateway, lambda: self.is_voter)
+        self.metadata: MetadataStore = EtcdMetadataStore(self._gateway, self._is_readable, lambda: self.is_voter)
         self.rejoin_count = 0
         """Incremented when the directory is replaced, before `metadata` becomes available again."""
         self.pid: int | None = None
@@ -129,14 +132,16 @@ class EtcdSupervisor:
     def is_leader(self) -> bool:
         return self._member is not None and self._member.is_leader
 
-    def record_announcement(self, member_id: str, url: str) -> None:
-        """A replica with a lost disk knows only the first roster, and a later replica may hold the only log."""
-        if self._is_inspected and self._member is None and self._directory.state is not DirectoryState.TRUSTED:
-            self.announced_urls[member_id] = url
+    def _is_readable(self) -> bool:
+        return self.is_voter or (
+            self._member is not None and self._member.is_voter and self._member.ledger_check.is_sole_survivor
+        )
 
-    async def run(self, loss_reporter: LossReporter | None = None) -> None:
-        """Keep the member running until this call is cancelled."""
+    def set_loss_reporter(self, loss_reporter: LossReporter) -> None:
         self._log_check.loss_reporter = loss_reporter
+
+    async def run(self) -> None:
+        """Keep the member running until this call is cancelled."""
         backoff = Backoff(initial_delay=0.2)
         while True:
             try:
@@ -219,7 +224,7 @@ class EtcdSupervisor:
                 if time.monotonic() < unvouched_deadline and (reason := self._describe_unvouched_start(reports)):
                     start_time = time.monotonic()
                     raise UnavailableError(reason)
-                await self._log_check.compare_own_log(reports)
+                await self._log_check.compare_own_log(reports, waited_seconds < self._settings.cold_start_seconds)
                 reports[self._peers.member_id] = self._create_report()
                 return await self._prepare_start(reports, waited_seconds, rejoin)
             except UnavailableError as error:
@@ -240,19 +245,20 @@ class EtcdSupervisor:
         match decide_start(member_id, peer_urls, reports, waited, self._failure_count, self._settings):
             case Action.START:
                 return await self._prepare_restart()
-            case Action.BOOTSTRAP if self.announced_urls and is_first_start(reports):
-                raise UnavailableError(f"no store is created: one exists at {', '.join(sorted(self.announced_urls))}")
+            case Action.BOOTSTRAP if self._announced_ids and is_first_start(reports):
+                raise UnavailableError(f"no store is created: one exists at {', '.join(sorted(self._announced_ids))}")
             case Action.BOOTSTRAP:
                 nonces = collect_founder_nonces(reports)
                 await asyncio.to_thread(self._directory.write_checkpoint, founder_nonces=nonces)
-                return build_cluster_options(InitialCluster(peer_urls[member_id], peer_urls.values(), is_new=True))
+                cluster = InitialCluster(peer_urls[member_id], peer_urls.values(), is_new=True)
+                return build_cluster_options(cluster, self._chain_id)
             case Action.REJOIN:
                 return await self._prepare_rejoin(reports, waited, rejoin)
             case Action.WAIT:
                 states = {key: reports[key].directory_state if key in reports else "no answer" for key in peer_urls}
                 others = ", ".join(f"{key}: {state}" for key, state in states.items() if key != member_id)
                 reason = f"the directory is {self._describe_directory()}; no quorum ({others})"
-                if self.announced_urls or not is_first_start(reports):
+                if self._announced_ids or not is_first_start(reports):
                     reason += '; if a majority has lost its disks, see "Lost majority" in the manual'
                 else:
                     reason += "; a first start needs `volary store init` and `volary store run` at every replica"
@@ -263,7 +269,7 @@ class EtcdSupervisor:
         # If the log is deleted now, etcd fails for lack of peers; with the default state it would create a cluster.
         options: dict[str, object] = {"initial-cluster-state": "existing"}
         if (peer_url := self._peers.get_peer_urls().get(self._peers.member_id)) is not None:
-            options |= build_cluster_options(InitialCluster(peer_url, [peer_url], is_new=False))
+            options |= build_cluster_options(InitialCluster(peer_url, [peer_url], is_new=False), self._chain_id)
         return options
 
     async def _prepare_rejoin(self, reports: dict[str, Report], waited: float, rejoin: Rejoin) -> dict[str, object]:
@@ -285,7 +291,7 @@ class EtcdSupervisor:
         self._unfinished_rejoin_count += 1
         self._failure_count = 0
         await asyncio.to_thread(self._directory.reset)
-        return build_cluster_options(cluster)
+        return build_cluster_options(cluster, self._chain_id)
 
     async def _run_processes(self, start_options: dict[str, object]) -> ExitCause:
         member = RunningMember(self._gateway, self._directory, self._peers, self._settings, self._create_report)
@@ -300,7 +306,6 @@ class EtcdSupervisor:
             ):
                 self._member, self.pid, self._gate_reason = member, process.pid, None
                 self._logged_reasons.clear()
-                self.announced_urls.clear()
                 cause = await member.supervise(process, proxy.process, self._stall_count)
         if member.has_voted:
             self._stall_count, self._has_voted = 0, True

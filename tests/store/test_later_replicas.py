@@ -1,0 +1,107 @@
+"""Replicas whose roster is older than the replicas that run, and the first writes after a lost majority."""
+
+import asyncio
+import shutil
+
+import pytest
+
+from tests.support.cluster import Cluster, wait_until
+from tests.support.etcd import EtcdCluster
+from tests.support.trainers import change_roster
+from volary.identity.pem import load_authority
+from volary.identity.provisioning import MemberSpec, provision_member
+from volary.identity.roster import add_members, revoke_members
+from volary.protocol.errors import UnavailableError
+from volary.protocol.roster import Role
+from volary.store.server import initialize_store
+from volary.store.supervisor import initialize_member
+from volary.store.supervisor.administration import trust_member
+from volary.store.supervisor.messages import AddLearner
+
+
+async def start_later_replica(cluster):
+    spec = MemberSpec("later/replica", Role.REPLICA, cluster.reserve_url(), cluster.reserve_url())
+    directory = cluster.consortium.directory
+    cluster.consortium.credentials[spec.member_id], member = provision_member(
+        directory, load_authority(directory), spec
+    )
+    await change_roster(cluster, lambda roster: add_members(roster, {spec.member_id: member}))
+    cluster.configs.append(cluster.create_store_config(spec))
+    await cluster.start_replicas(index := len(cluster.configs) - 1)
+    return index
+
+
+async def test_wiped_founders_create_no_second_store_and_rejoin_a_later_replica(tmp_path):
+    async with Cluster(tmp_path, replica_count=2) as cluster:
+        later_index = await start_later_replica(cluster)
+        head = (await cluster.commit_versions()).head
+        await wait_until(lambda: cluster.replicas[later_index].chain.get_hash(head.version))
+        await asyncio.gather(cluster.stop_replica(0), cluster.stop_replica(1))
+        for config in cluster.configs[:2]:
+            shutil.rmtree(config.data_directory)
+            initialize_store(config)
+        for index in (0, 1):
+            await cluster.start_replicas(index, wait=False)
+            supervisor = (await wait_until(lambda index=index: cluster.replicas.get(index))).supervisor
+            await wait_until(
+                lambda supervisor=supervisor: "later/replica: trusted" in (supervisor.wait_reason or ""), 20
+            )
+            assert supervisor.pid is None and "store init" not in supervisor.wait_reason
+
+        await asyncio.gather(*map(cluster.stop_replica, range(3)))
+        shutil.rmtree(cluster.configs[0].data_directory)
+        trust_member(cluster.configs[later_index], force_new_cluster=True)
+        await cluster.start_replicas(0, later_index)
+        assert cluster.replicas[0].chain.get_hash(head.version) == head.hash
+
+
+async def test_replica_that_missed_a_move_gets_the_roster_from_the_new_replica(tmp_path):
+    async with Cluster(tmp_path, replica_count=3) as cluster:
+        await change_roster(cluster, lambda roster: revoke_members(roster, [cluster.trainer_ids[3]]))
+        await wait_until(lambda: cluster.replicas[2].membership.roster.number == 1)
+        await cluster.stop_replica(2)
+        await wait_until(lambda: all(item.get_health().state == "ready" for item in cluster.replicas.values()))
+        roster = cluster.replicas[0].membership.roster
+        await change_roster(cluster, lambda roster: revoke_members(roster, [cluster.replica_ids[2]]))
+        later_index = await start_later_replica(cluster)
+        member = {cluster.replica_ids[2]: roster.members[cluster.replica_ids[2]]}
+        await change_roster(cluster, lambda roster: add_members(roster, member))
+        await wait_until(lambda: cluster.replicas[later_index].membership.roster.number == 4)
+        await asyncio.gather(cluster.stop_replica(0), cluster.stop_replica(1))
+        await cluster.start_replicas(2, wait=False)
+        await wait_until(lambda: 2 in cluster.replicas and cluster.replicas[2].membership.roster.number == 4, 30)
+
+
+async def test_forced_member_accepts_writes_only_once_a_majority_votes(tmp_path):
+    async with EtcdCluster(tmp_path) as cluster:
+        survivor, second, _ = await cluster.start()
+        await survivor.put("saved")
+        await asyncio.gather(*(replica.kill() for replica in cluster))
+        trust_member(survivor.config, force_new_cluster=True)
+        survivor.start()
+        assert await survivor.read_keys() == {"saved"}
+        second.wipe()
+        second.dropped_operations = (AddLearner,)
+        second.start()
+        with pytest.raises(UnavailableError):
+            await survivor.put("on one disk", timeout=1)
+        second.dropped_operations = ()
+        await survivor.put("on two disks")
+        assert await second.read_keys() == {"saved", "on two disks"}
+
+
+async def test_chains_with_equal_addresses_have_different_etcd_clusters(tmp_path):
+    async with EtcdCluster(tmp_path, 1) as cluster:
+        (replica,) = cluster
+        cluster_ids = set()
+        for chain_id in ("first successor", "second successor"):
+            initialize_member(replica.config)
+            replica.start()
+            replica.supervisor._chain_id = chain_id
+            await replica.wait_until_voter()
+            cluster_ids.add(
+                (await replica.supervisor._gateway.call("maintenance/status", {}, dict))["header"]["cluster_id"]
+            )
+            await replica.kill()
+            replica.wipe()
+        assert len(cluster_ids) == 2

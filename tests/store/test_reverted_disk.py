@@ -1,0 +1,96 @@
+"""A disk that returns to an earlier state, unnoticed, while the only other holder of a write is down."""
+
+import asyncio
+import shutil
+
+import pytest
+
+from tests.support.cluster import Cluster
+from tests.support.etcd import EtcdCluster
+from volary.retry import retry_operation
+from volary.store.supervisor import supervisor, wal
+from volary.store.supervisor.decisions import is_unvouched_start
+from volary.store.supervisor.directory import Marker, MemberDirectory
+from volary.store.supervisor.messages import DirectoryState, Report
+from volary.store.supervisor.settings import SupervisorSettings
+from volary.store.supervisor.wal import LogPosition
+
+
+def revert_directory(path, backup):
+    shutil.rmtree(path)
+    backup.rename(path)
+    MemberDirectory(path).write_marker(Marker())
+
+
+async def test_cold_start_waits_for_the_replica_that_may_hold_a_newer_log(tmp_path):
+    async with EtcdCluster(tmp_path, unvouched_start_seconds=600, cold_start_seconds=2) as cluster:
+        reverted, intact, outdated = await cluster.start()
+        await outdated.kill()
+        backup = reverted.copy_directory()
+        await intact.put("saved")
+        await asyncio.gather(reverted.kill(), intact.kill())
+        revert_directory(reverted.directory, backup)
+        reverted.start()
+        outdated.start()
+        await asyncio.sleep(2 * cluster.settings.cold_start_seconds)
+        assert "whose log may be newer" in outdated.supervisor.wait_reason
+        assert reverted.supervisor.pid is outdated.supervisor.pid is None
+        intact.start()
+        for replica in cluster:
+            assert await replica.read_keys() == {"saved"}
+
+
+def test_only_a_process_that_kept_running_and_missed_nothing_vouches_for_a_start():
+    def create_report(last_index, has_voted=False):
+        position = LogPosition(1, last_index)
+        return Report(
+            directory_state=DirectoryState.TRUSTED, position=position, commit_index=last_index, has_voted=has_voted
+        )
+
+    def is_unvouched(**reports):
+        return is_unvouched_start("own", ["own", "second", "third"], {"own": create_report(5), **reports})
+
+    assert is_unvouched(second=create_report(5))
+    assert is_unvouched(second=create_report(4, has_voted=True))
+    assert not is_unvouched(second=create_report(5, has_voted=True))
+    assert not is_unvouched(second=create_report(4), third=Report(directory_state=DirectoryState.EMPTY))
+    assert not is_unvouched()
+
+
+@pytest.mark.parametrize("is_reverted", [False, True])
+async def test_returning_replica_halts_the_store_if_it_proves_a_lost_update(tmp_path, monkeypatch, is_reverted):
+    settings = SupervisorSettings(unvouched_start_seconds=0, cold_start_seconds=0.5, first_start_seconds=0)
+    monkeypatch.setattr(supervisor, "SupervisorSettings", lambda: settings)
+    async with Cluster(tmp_path, replica_count=3) as cluster:
+        path = cluster.configs[0].data_directory / "etcd"
+        await asyncio.gather(cluster.stop_replica(2), cluster.stop_replica(0))
+        backup = shutil.copytree(path, tmp_path / "backup")
+        await cluster.start_replicas(0)
+        trainer = await cluster.connect(cluster.trainer_ids[0])
+        update_id = (await trainer.submit_update(*cluster.create_update(cluster.trainer_ids[0]))).update_id
+        await cluster.replicas[1].ledger.refresh()
+        await asyncio.gather(cluster.stop_replica(0), cluster.stop_replica(1))
+        if is_reverted:
+            revert_directory(path, backup)
+        await cluster.start_replicas(0, 2)
+        await cluster.start_replicas(1)
+        for replica in cluster.replicas.values():
+            view = await retry_operation(replica.ledger.refresh, 60)
+            assert (view.control.is_halted, update_id in view.pending) == (is_reverted, not is_reverted)
+        assert cluster.replicas[1].supervisor.rejoin_count == is_reverted
+
+
+def test_entries_that_a_leader_replaced_are_not_read_as_committed():
+    entries = []
+
+    def append_record(record_type, integers):
+        wal._update_entries(entries, record_type, wal._encode_message(integers))
+        return [(entry.term, entry.log_index) for entry in entries]
+
+    for log_index in (7, 8, 9):
+        append_record(wal._ENTRY, {2: 1, 3: log_index})
+    assert append_record(wal._ENTRY, {2: 2, 3: 8}) == [(1, 7), (2, 8)]
+    assert append_record(wal._SNAPSHOT, {1: 7, 2: 1}) == [(1, 7), (2, 8)]
+    assert append_record(wal._SNAPSHOT, {1: 8, 2: 3}) == []
+    assert append_record(wal._ENTRY, {2: 3, 3: 9}) == [(3, 9)]
+    assert append_record(wal._SNAPSHOT, {1: 50, 2: 3}) == []
