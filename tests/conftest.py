@@ -1,6 +1,10 @@
+import functools
 import logging
 
 import pytest
+
+from volary.store.supervisor import supervisor
+from volary.store.supervisor.settings import SupervisorSettings
 
 REAL_TIME_FILES = {"test_attack_run.py", "test_faults.py", "test_machines.py", "test_runs.py", "test_walkthrough.py"}
 """Each runs a consortium of processes on a real-time schedule, and can saturate two cores."""
@@ -15,6 +19,14 @@ def pytest_collection_modifyitems(items):
     items.sort(key=lambda item: item.path.name not in REAL_TIME_FILES)
     for item in items:
         item.add_marker(pytest.mark.xdist_group("real_time" if item.path.name in REAL_TIME_FILES else item.path.stem))
+
+
+@pytest.fixture(autouse=True)
+def shorten_cold_start(monkeypatch):
+    """Replicas in this process do not wait 45 s for a replica that a test has stopped. Replica processes do."""
+    monkeypatch.setattr(
+        supervisor, "SupervisorSettings", functools.partial(SupervisorSettings, unvouched_start_seconds=0)
+    )
 
 
 @pytest.fixture(autouse=True)

@@ -8,11 +8,10 @@ import pytest
 from tests.support.cluster import Cluster
 from tests.support.etcd import EtcdCluster
 from volary.retry import retry_operation
-from volary.store.supervisor import supervisor, wal
+from volary.store.supervisor import wal
 from volary.store.supervisor.decisions import is_unvouched_start
 from volary.store.supervisor.directory import Marker, MemberDirectory
 from volary.store.supervisor.messages import DirectoryState, Report
-from volary.store.supervisor.settings import SupervisorSettings
 from volary.store.supervisor.wal import LogPosition
 
 
@@ -58,9 +57,7 @@ def test_only_a_process_that_kept_running_and_missed_nothing_vouches_for_a_start
 
 
 @pytest.mark.parametrize("is_reverted", [False, True])
-async def test_returning_replica_halts_the_store_if_it_proves_a_lost_update(tmp_path, monkeypatch, is_reverted):
-    settings = SupervisorSettings(unvouched_start_seconds=0, cold_start_seconds=0.5, first_start_seconds=0)
-    monkeypatch.setattr(supervisor, "SupervisorSettings", lambda: settings)
+async def test_returning_replica_halts_the_store_if_it_proves_a_lost_update(tmp_path, is_reverted):
     async with Cluster(tmp_path, replica_count=3) as cluster:
         path = cluster.configs[0].data_directory / "etcd"
         await asyncio.gather(cluster.stop_replica(2), cluster.stop_replica(0))

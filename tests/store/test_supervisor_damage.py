@@ -23,7 +23,7 @@ VALUE, DAMAGED_VALUE = b"pinned version 6" + b"." * 2000, b"pinned version 4" + 
 
 @pytest.fixture
 async def cluster(tmp_path):
-    async with EtcdCluster(tmp_path) as cluster:
+    async with EtcdCluster(tmp_path, rejoin_delay=0) as cluster:
         yield cluster
 
 

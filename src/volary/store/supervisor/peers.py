@@ -10,9 +10,11 @@ from volary.protocol.errors import UnavailableError, VolaryError
 from volary.protocol.roster import Member
 from volary.store.supervisor.messages import (
     CompareLog,
+    EtcdMember,
     GetLedgerState,
     GetReport,
     LedgerState,
+    ListMembers,
     Membership,
     MembershipOperation,
     Operation,
@@ -61,6 +63,17 @@ class SupervisorPeers:
         if reply.membership is None:
             raise UnavailableError(f"{peer_id}: {reply.error}")
         return reply.membership
+
+    async def find_member(self, etcd_id: int) -> EtcdMember | None:
+        """Return None if no serving replica lists `etcd_id`. They may be of two clusters, after two forced starts."""
+        reports = {key: report for key, report in (await self.collect_reports()).items() if report.is_serving}
+        if not reports:
+            raise UnavailableError("no other replica has a quorum")
+        for peer_id, report in reports.items():
+            for member in (await self.request_operation({peer_id: report}, ListMembers())).members:
+                if member.etcd_id == etcd_id:
+                    return member
+        return None
 
     async def fetch_ledger_state(self, peer_id: str, revision: int) -> LedgerState:
         reply = await self._send_request(peer_id, GetLedgerState(revision), _OPERATION_TIMEOUT)

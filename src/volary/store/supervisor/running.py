@@ -16,7 +16,6 @@ from volary.store.supervisor.directory import MemberDirectory
 from volary.store.supervisor.ledger_check import LedgerCheck
 from volary.store.supervisor.messages import (
     EtcdMember,
-    ListMembers,
     PromoteLearner,
     Report,
 )
@@ -162,8 +161,7 @@ class RunningMember:
         await asyncio.to_thread(self._directory.refresh_summary)
         if not (etcd_id := self._directory.summary.etcd_id):
             return None
-        membership = await self._peers.request_operation(await self._peers.collect_reports(), ListMembers())
-        own_member = next((member for member in membership.members if member.etcd_id == etcd_id), None)
+        own_member = await self._peers.find_member(etcd_id)
         is_overdue = time.monotonic() - self._start_time > self._settings.learner_timeout
         return ExitCause.REPLACE if own_member is None or (own_member.is_learner and is_overdue) else None
 
