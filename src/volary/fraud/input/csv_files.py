@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from volary.fraud.input.columns import RawBatch
 from volary.fraud.input.csv_syntax import QUOTING_ADVICE, CsvSyntax, RowSyntaxError
+from volary.fraud.input.discovery import describe_path
 from volary.fraud.input.options import ReadOptions
 from volary.fraud.input.schema import normalize_column_name
 from volary.protocol.errors import InputError
@@ -63,8 +64,9 @@ class CsvFile:
                     return
         if not best_count:
             raise InputError(
-                f"{self._path}: none of the first {_MAX_HEADER_ROW} rows, read with `encoding` {self._options.encoding}"
-                f" and `quote_character` {quote}, is a header with the columns {list(expected_columns)}"
+                f"{describe_path(self._path)}: none of the first {_MAX_HEADER_ROW} rows,"
+                f" read with `encoding` {self._options.encoding} and `quote_character` {quote},"
+                f" is a header with the columns {list(expected_columns)}"
             )
 
     def read_batches(self, indices: dict[str, int]) -> Iterator[RawBatch]:
@@ -80,8 +82,8 @@ class CsvFile:
                     is_checked = syntax.has_quote(block) and not self._options.allow_multiline_fields
                     if is_checked and (index := syntax.find_enclosed_rows(table)) is not None:
                         raise InputError(
-                            f"{self._path}: row {row_numbers[index]}: a quoted field seems to enclose other rows;"
-                            f" set `allow_multiline_fields` if it is one value. Otherwise {QUOTING_ADVICE}"
+                            f"{describe_path(self._path)}: row {row_numbers[index]}: a quoted field seems to enclose"
+                            f" other rows; set `allow_multiline_fields` if it is one value. Otherwise {QUOTING_ADVICE}"
                         )
                     if not (is_record := _find_records(table)).all():
                         table, row_numbers = table.filter(is_record), row_numbers[is_record]
@@ -89,7 +91,7 @@ class CsvFile:
                     yield RawBatch(columns, row_numbers)
                     first_row += row_count
             except RowSyntaxError as error:
-                raise InputError(f"{self._path}: row {first_row}: {error}") from None
+                raise InputError(f"{describe_path(self._path)}: row {first_row}: {error}") from None
 
     def _parse_block(self, block: bytes, first_row: int) -> tuple[pa.Table, list[int]]:
         """Return the rows of `block`, and the indices of the blank rows that were left out."""
@@ -123,7 +125,7 @@ class CsvFile:
             )
         except pa.ArrowInvalid:
             if problems:
-                raise InputError(f"{self._path}: {'; '.join(problems)}") from None
+                raise InputError(f"{describe_path(self._path)}: {'; '.join(problems)}") from None
             raise
         return table, skipped_indices
 

@@ -1,18 +1,27 @@
 """The files that a path names: one file, a directory tree or a glob pattern."""
 
+import contextlib
 import os
 import re
+from collections import deque
 from collections.abc import Iterator
+from fnmatch import fnmatchcase
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, TypeAlias
 from urllib.parse import unquote
 
 from volary.protocol.errors import InputError
 
-_IGNORED_NAME_PATTERN = re.compile(r"\..*|_[^=]*|.*(\.(crc|tmp|part|partial|filepart|_COPYING_)|_\$folder\$|~)")
-"""Hidden files, the markers and staging directories of Spark and Hadoop, and incomplete transfers."""
-_TRANSACTION_LOGS = {"_delta_log": "Delta Lake", ".hoodie": "Hudi", "metadata/*.metadata.json": "Iceberg"}
+Pattern: TypeAlias = tuple[str, ...]
+"""The components of a glob that remain to be matched. Empty matches a whole tree."""
+
+_HIDDEN_NAME_PATTERN = re.compile(r"\..*|_[^=]*", re.DOTALL)
+"""Hidden files, and the markers and staging directories of Spark and Hadoop."""
+_TEMPORARY_SUFFIXES = (".crc", ".tmp", ".part", ".partial", ".filepart", "._copying_", "_$folder$", "~")
+_WILDCARD_PATTERN = re.compile(r"[*?[]")
+_TRANSACTION_LOGS = {"_delta_log": "Delta Lake", ".hoodie": "Hudi", "metadata/*.metadata.json*": "Iceberg"}
 _NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
+_CALENDAR_PARTITION_PATTERN = re.compile(r"(year|month|day|date|dt|ds)=[\d-]{1,10}", re.IGNORECASE)
 
 
 class FileRevision(NamedTuple):
@@ -25,16 +34,22 @@ class FileRevision(NamedTuple):
 
 
 def list_files(path: Path) -> list[FileRevision]:
-    """Return the data files of `path` in the order of their paths. An existing path is never read as a pattern."""
+    """Return the data files of `path` in the byte order of their paths. An existing path is never read as a pattern."""
     try:
-        if path.exists() and not path.is_dir():
-            return [_read_revision(path)]
-        visited: set[Path] = set()
-        files = [_read_revision(file) for match in _expand_pattern(path) for file in _walk_tree(match, visited)]
+        root = next(directory for directory in (path, *path.parents) if directory.exists())
+        if not _WILDCARD_PATTERN.search(str(path.relative_to(root))):
+            root = path
+        paths = sorted(_find_files(root, path.relative_to(root).parts), key=os.fsencode)
+        files = list(map(_read_revision, paths))
+        _reject_table_files(paths)
     except OSError as error:
-        raise InputError(f"{error.filename}: {error.strerror}") from None
+        raise InputError(f"{describe_path(Path(error.filename or path))}: {error.strerror}") from None
+    if paths == [path]:
+        return files
     if not any(file.size for file in files):
-        raise InputError(f"{path}: there is no data file; empty files and names that start with . or _ are ignored")
+        raise InputError(
+            f"{describe_path(path)}: there is no data file; empty files and names that start with . or _ are ignored"
+        )
     return [file for file in files if file.size]
 
 
@@ -44,43 +59,83 @@ def parse_partitions(path: Path) -> dict[str, str | None]:
     return {unquote(column): None if value == _NULL_PARTITION else unquote(value) for column, value in pairs}
 
 
+def describe_path(path: Path) -> str:
+    """Return `path` for a message. A Hive value belongs to the records, so the inode number stands in for it."""
+    masked_path = Path(
+        *(
+            name.partition("=")[0] + "=*" if "=" in name and not _CALENDAR_PARTITION_PATTERN.fullmatch(name) else name
+            for name in path.parts
+        )
+    )
+    if masked_path != path:
+        with contextlib.suppress(OSError):
+            return f"{masked_path} (inode {path.lstat().st_ino})"
+    return str(masked_path)
+
+
 def _read_revision(path: Path) -> FileRevision:
     status = path.stat()
     return FileRevision(path, status.st_ino, status.st_size, status.st_ctime_ns)
 
 
-def _expand_pattern(path: Path) -> list[Path]:
-    root = next(directory for directory in (path, *path.parents) if directory.exists())
-    pattern = str(path.relative_to(root))
-    if not re.search(r"[*?[]", pattern):
-        return [path]
-    try:
-        matches = [match.relative_to(root) for match in sorted(root.glob(pattern))]
-    except ValueError as error:
-        raise InputError(f"{path}: {error}") from None
-    for directory in {directory for match in matches for directory in match.parents}:
-        _reject_transaction_log(root / directory)
-    return [root / match for match in matches if not any(map(_IGNORED_NAME_PATTERN.fullmatch, match.parts))]
+def _find_files(root: Path, root_pattern: Pattern) -> Iterator[Path]:
+    """Unlike `Path.glob`, follow symbolic links and raise OSError for what cannot be read.
+
+    No file is repeated. Links are followed last, so that a file keeps the Hive directories of its own path.
+    """
+    pending = deque([(root, root_pattern)])
+    visited: set[tuple[str, Pattern]] = set()
+    while pending:
+        path, pattern = pending.popleft()
+        path.stat()  # Raises for a broken link, such as one to a volume that is not mounted.
+        if (key := (os.path.realpath(path), pattern)) in visited:
+            continue
+        visited.add(key)
+        if not path.is_dir():
+            if not pattern:
+                yield path
+            continue
+        if pattern[:1] == ("**",):
+            pending.appendleft((path, pattern[1:]))
+        for child, child_pattern in _match_children(path, pattern):
+            (pending.append if child.is_symlink() else pending.appendleft)((child, child_pattern))
 
 
-def _walk_tree(path: Path, visited: set[Path]) -> Iterator[Path]:
-    """`visited` holds resolved paths, so that a symbolic link never repeats a file."""
-    if (resolved := Path(os.path.realpath(path, strict=True))) in visited:
+def _match_children(directory: Path, pattern: Pattern) -> Iterator[tuple[Path, Pattern]]:
+    if pattern and not _WILDCARD_PATTERN.search(pattern[0]):
+        with contextlib.suppress(FileNotFoundError):
+            (directory / pattern[0]).lstat()
+            yield directory / pattern[0], pattern[1:]
         return
-    visited.add(resolved)
-    if not path.is_dir():
-        yield path
-        return
-    _reject_transaction_log(path)
-    for child in sorted(path.iterdir(), key=lambda child: (child.is_symlink() and child.is_dir(), child.name)):
-        if not _IGNORED_NAME_PATTERN.fullmatch(child.name):
-            yield from _walk_tree(child, visited)
+    is_recursive = pattern[:1] in ((), ("**",))
+    for child in sorted(directory.iterdir()):
+        if (is_recursive or fnmatchcase(child.name, pattern[0])) and not _is_ignored(child):
+            yield child, pattern if is_recursive else pattern[1:]
 
 
-def _reject_transaction_log(directory: Path) -> None:
-    for pattern, table_format in _TRANSACTION_LOGS.items():
-        if any(directory.glob(pattern)):
-            raise InputError(
-                f"{directory}: the files of this {table_format} table include deleted and superseded records;"
-                " export it as plain Parquet"
-            )
+def _is_ignored(path: Path) -> bool:
+    """A Hive value may end like a temporary name, as in `merchant=auto.part`."""
+    if _HIDDEN_NAME_PATTERN.fullmatch(path.name):
+        return True
+    if not path.name.lower().endswith(_TEMPORARY_SUFFIXES):
+        return False
+    if "=" not in path.name or not path.is_dir():
+        return True
+    if path.suffix.lower() == ".tmp" and path.with_suffix("").exists():
+        raise InputError(
+            f"{describe_path(path)}: this may be a partition or a temporary copy of the one without {path.suffix};"
+            " start a temporary directory's name with a period, or write the period of a value as %2E"
+        )
+    return False
+
+
+def _reject_table_files(paths: list[Path]) -> None:
+    """A table's log may lie in any directory above a file, on its own path or on that of a link to it."""
+    parents = {Path(resolve(path)).parent for path in paths for resolve in (os.path.abspath, os.path.realpath)}
+    for directory in sorted({directory for parent in parents for directory in (parent, *parent.parents)}):
+        for pattern, table_format in _TRANSACTION_LOGS.items():
+            if any(directory.glob(pattern)):
+                raise InputError(
+                    f"{describe_path(directory)}: the files of this {table_format} table include deleted and superseded"
+                    " records; export it as plain Parquet to another directory"
+                )

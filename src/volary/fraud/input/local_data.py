@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 
 from volary.fraud.input.dataset import Dataset
-from volary.fraud.input.discovery import FileRevision, list_files
+from volary.fraud.input.discovery import FileRevision, describe_path, list_files
 from volary.fraud.input.holdout import DEFAULT_HOLDOUT_FRACTION, HoldoutSplit, update_split
 from volary.fraud.input.options import ReadOptions
 from volary.fraud.input.sampling import DEFAULT_SAMPLE_BYTE_COUNT, Sample, Sampler
@@ -97,7 +97,8 @@ class LocalData:
                 self._sampler.add_source(file, self._stream_batches(file.path))
         sample = self._sampler.copy_sample()
         if not len(sample.training):
-            raise InputError(f"{self._config.path}: {'every record is held out' if sample.holdout else 'no records'}")
+            problem = "every record is held out" if sample.holdout else "no records"
+            raise InputError(f"{describe_path(self._config.path)}: {problem}")
         return sample
 
     def resample_files(self) -> None:
@@ -108,7 +109,7 @@ class LocalData:
             nonlocal poll_time
             if time.monotonic() >= poll_time + _POLL_INTERVAL_SECONDS:
                 if self._list_files() != self._sampled_files:
-                    raise InputError(f"{self._config.path} changed while it was read")
+                    raise InputError(f"{describe_path(self._config.path)} changed while it was read")
                 poll_time = time.monotonic()
 
         try:

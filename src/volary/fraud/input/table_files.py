@@ -17,7 +17,7 @@ import pyarrow.parquet
 
 from volary.fraud.input.columns import RawBatch
 from volary.fraud.input.csv_files import CODECS, CsvFile
-from volary.fraud.input.discovery import parse_partitions
+from volary.fraud.input.discovery import describe_path, parse_partitions
 from volary.fraud.input.options import ReadOptions
 from volary.fraud.input.schema import normalize_column_name
 from volary.protocol.errors import InputError
@@ -70,13 +70,15 @@ class ParquetFile:
                 yield RawBatch(columns, row_count + 1 + np.arange(len(batch)))
                 row_count += len(batch)
             if row_count != (expected_count := file.metadata.num_rows):
-                raise InputError(f"{self._path}: the file is damaged: {row_count} of {expected_count} rows were read")
+                problem = f"the file is damaged: {row_count} of {expected_count} rows were read"
+                raise InputError(f"{describe_path(self._path)}: {problem}")
 
     def _decode_column(self, name: str, values: pa.Array) -> pa.Array:
         try:
             values.validate(full=True)
         except pa.ArrowException:
-            raise InputError(f"{self._path}: column {name!r} has a value that is no valid {values.type}") from None
+            problem = f"column {name!r} has a value that is no valid {values.type}"
+            raise InputError(f"{describe_path(self._path)}: {problem}") from None
         return values.dictionary_decode() if pa.types.is_dictionary(values.type) else values
 
 
@@ -103,7 +105,7 @@ class TableFile:
         try:
             yield
         except (OSError, EOFError, lzma.LZMAError, pa.ArrowException, csv.Error, UnicodeError) as error:
-            raise InputError(f"{self._path}: {self._describe_error(error)}") from None
+            raise InputError(f"{describe_path(self._path)}: {self._describe_error(error)}") from None
 
     def _describe_error(self, error: Exception) -> str:
         if isinstance(error, OSError) and error.errno:
@@ -125,9 +127,9 @@ class TableFile:
         names = list(map(normalize_column_name, self.column_names))
         keys = {column: normalize_column_name(column) for column in columns}
         if missing := [column for column, key in keys.items() if key not in names and key not in self._partitions]:
-            raise InputError(f"{self._path}: columns {missing} are missing")
+            raise InputError(f"{describe_path(self._path)}: columns {missing} are missing")
         if repeated := [column for column, key in keys.items() if names.count(key) > 1]:
-            raise InputError(f"{self._path}: columns {repeated} occur more than once")
+            raise InputError(f"{describe_path(self._path)}: columns {repeated} occur more than once")
         indices = {column: names.index(key) for column, key in keys.items() if key in names}
         with self._translate_errors():
             for batch in self._file.read_batches(indices):
@@ -141,23 +143,26 @@ class TableFile:
 def _detect_parquet(path: Path) -> bool:
     """Return False for what may be CSV, and raise InputError for other formats."""
     if not stat.S_ISREG(path.stat().st_mode):
-        raise InputError(f"{path}: this is not a regular file; write the content of a pipe to a file first")
+        raise InputError(
+            f"{describe_path(path)}: this is not a regular file; write the content of a pipe to a file first"
+        )
     with path.open("rb") as file:
         start, suffix = file.read(16), path.suffix.lower()
     if not start:
-        raise InputError(f"{path}: the file is empty")
+        raise InputError(f"{describe_path(path)}: the file is empty")
     if start.startswith(_PARQUET_MAGIC):
         return True
     formats = [name for magic, name in _UNSUPPORTED_FORMATS.items() if start.startswith(magic)]
     if (format_suffix := Path(path.stem).suffix.lower() if suffix in CODECS else suffix) in _UNSUPPORTED_SUFFIXES:
         formats.append(f"a {format_suffix} file")
     if formats and suffix != ".parquet":
-        raise InputError(f"{path}: this is {formats[0]}; save the table as CSV or Parquet")
+        raise InputError(f"{describe_path(path)}: this is {formats[0]}; save the table as CSV or Parquet")
     for magic, expected_suffix in _COMPRESSION_MAGICS.items():
         if start.startswith(magic) and (".parquet" in path.suffixes or not suffix.startswith(expected_suffix)):
             raise InputError(
-                f"{path}: the file is compressed; decompress it or, if it is CSV, name it *{expected_suffix}"
+                f"{describe_path(path)}: the file is compressed;"
+                f" decompress it or, if it is CSV, name it *{expected_suffix}"
             )
     if suffix == ".parquet" and not start.startswith(b"PAR"):
-        raise InputError(f"{path}: the name ends in .parquet, but the content is not Parquet")
+        raise InputError(f"{describe_path(path)}: the name ends in .parquet, but the content is not Parquet")
     return suffix == ".parquet"

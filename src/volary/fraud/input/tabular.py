@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from volary.fraud.input.categories import convert_categories, convert_labels
 from volary.fraud.input.columns import CellError, RawBatch, is_text, match_pattern
 from volary.fraud.input.dataset import Dataset, allocate_dataset, concatenate_datasets, encode_columns
-from volary.fraud.input.discovery import list_files
+from volary.fraud.input.discovery import describe_path, list_files
 from volary.fraud.input.numbers import convert_numbers, find_decimal_mark
 from volary.fraud.input.options import ReadOptions
 from volary.fraud.input.schema import DEFAULT_LABEL_COLUMN, FeatureSchema, normalize_column_name
@@ -64,7 +64,7 @@ def classify_columns(path: Path, label_column: str, options: ReadOptions) -> dic
     names = [name.strip() for name in names if normalize_column_name(name) != normalize_column_name(label_column)]
     batch = next(file.read_batches([*names, label_column]), None)
     if batch is None:
-        raise InputError(f"{path}: the file has no records")
+        raise InputError(f"{describe_path(path)}: the file has no records")
     if file.delimiter:
         return {name: classify_text(batch.columns[name]) for name in names}
     return {name: classify_type(batch.columns[name].type) for name in names}
@@ -137,10 +137,12 @@ def _stream_file(path: Path, schema: FeatureSchema, names: Sequence[str], option
             return convert_numbers(values, decimal_mark)
         except CellError as error:
             raise InputError(
-                f"{path}: column {name!r}, row {batch.row_numbers[error.index]}: {error.problem}"
+                f"{describe_path(path)}: column {name!r}, row {batch.row_numbers[error.index]}: {error.problem}"
             ) from None
         except pa.ArrowException:  # Its message may quote a value.
-            raise InputError(f"{path}: column {name!r}: the type {values.type} is not supported") from None
+            raise InputError(
+                f"{describe_path(path)}: column {name!r}: the type {values.type} is not supported"
+            ) from None
 
     number_columns = [name for name in schema.numeric_columns if name not in schema.timestamp_columns]
     for batch in file.read_batches(names):
