@@ -1,11 +1,13 @@
 """`volary evaluate`, `score`, `calibrate` and `export-onnx`: use an exported model without the store."""
 
+import math
+import os
 import sys
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
-from itertools import count
+from contextlib import contextmanager, suppress
+from itertools import count, repeat
 from pathlib import Path
-from typing import Annotated, TextIO
+from typing import Annotated, TextIO, TypeAlias
 
 import msgspec
 import numpy as np
@@ -29,7 +31,7 @@ from volary.fraud.evaluation.metrics import DEFAULT_FALSE_POSITIVE_RATE
 from volary.fraud.input.dataset import Dataset
 from volary.fraud.input.discovery import list_files
 from volary.fraud.input.holdout import load_split
-from volary.fraud.input.tabular import stream_dataset
+from volary.fraud.input.tabular import stream_dataset, stream_sourced_batches
 from volary.fraud.model.files import save_model_with_metadata
 from volary.fraud.model.network import Floats
 from volary.fraud.scoring.calibration import CALIBRATION_KEY, Calibration, fit_calibration
@@ -40,7 +42,12 @@ ModelArgument = Annotated[Path, typer.Argument(metavar="MODEL", help="Safetensor
 DataArgument = Annotated[Path, typer.Argument(metavar="DATA", help="Parquet or CSV file, directory or quoted glob.")]
 OutputArgument = Annotated[Path, typer.Argument(metavar="OUTPUT")]
 
+Source: TypeAlias = tuple[Path, NDArray[np.int64]]
+"""A file, and the row numbers of consecutive records."""
+
 _OUTPUT_ROW_COUNT = 65_536
+_THRESHOLD_MARGIN = 2e-5
+"""Relative, or absolute below 1. It exceeds the differences of float32 rounding between batch sizes and runtimes."""
 
 
 def score_batches(scorer: Scorer, batches: Iterable[Dataset]) -> tuple[Floats, NDArray[np.bool_]]:
@@ -66,6 +73,29 @@ def guard_output(output_path: Path, model_path: Path, data_path: Path | None = N
         raise InputError(f"cannot write {output_path}: {error.strerror}") from error
 
 
+@contextmanager
+def open_output(output_path: Path | None, model_path: Path, data_path: Path) -> Iterator[TextIO]:
+    """None is standard output."""
+    if output_path is not None:
+        with guard_output(output_path, model_path, data_path), output_path.open("w", encoding="utf-8") as file:
+            yield file
+        return
+    try:
+        yield sys.stdout
+        sys.stdout.flush()
+    except BrokenPipeError:
+        raise  # Typer exits without a message, as `head` expects.
+    except OSError as error:
+        with suppress(OSError):
+            sys.stdout.close()  # Otherwise the interpreter fails to flush it again at exit.
+        raise InputError(f"cannot write standard output: {error.strerror}") from error
+
+
+def round_threshold(score: float) -> float:
+    """Return a threshold of six decimals that no record tied with `score` exceeds, whichever runtime scores it."""
+    return math.ceil((score + _THRESHOLD_MARGIN * max(1, abs(score))) * 1e6) / 1e6
+
+
 def evaluate_files(
     context: typer.Context,
     model_path: ModelArgument,
@@ -85,25 +115,35 @@ def evaluate_files(
     """Report AUPRC and recall at a fixed false-positive rate on labelled records."""
     options, scorer = parse_read_options(context), Scorer(model_path)
     ranking = rank_scores(*score_batches(scorer, stream_dataset(data_path, scorer.schema, options)))
+    threshold = round_threshold(ranking.find_threshold(false_positive_rate))
     report = {
         "record_count": len(ranking.fraud_scores) + len(ranking.legitimate_scores),
         "fraud_count": len(ranking.fraud_scores),
         "auprc": round(ranking.compute_auprc(), 6),
         "balanced_accuracy": round(ranking.compute_balanced_accuracy(), 6),
         "false_positive_rate": false_positive_rate,
-        "recall": round(ranking.compute_recall(false_positive_rate), 6),
-        "threshold": round(ranking.find_threshold(false_positive_rate), 6),
+        "recall": round(float(np.mean(ranking.fraud_scores > np.float64(threshold))), 6),
+        "threshold": threshold,
     }
     print(msgspec.json.encode(report).decode() if as_json else "\n".join(f"{k:<21}{v}" for k, v in report.items()))
 
 
-def write_scores(file: TextIO, scores: Floats, calibration: Calibration | None) -> None:
-    file.write("record,score,probability\n" if calibration else "record,score\n")
-    row_format = "{},{:.6f},{:.8f}\n" if calibration else "{},{:.6f}\n"
+def format_sources(sources: Iterable[Source]) -> Iterator[str]:
+    """Yield the fields `file` and `row` of each record. A spreadsheet never reads an absolute path as a formula."""
+    for path, row_numbers in sources:
+        name = os.fsencode(path.absolute()).decode(errors="backslashreplace").replace('"', '""')
+        yield from (f',"{name}",{number}' for number in row_numbers.tolist())
+
+
+def write_scores(file: TextIO, scores: Floats, calibration: Calibration | None, sources: list[Source] | None) -> None:
+    header = "record,score,probability" if calibration else "record,score"
+    file.write(f"{header}\n" if sources is None else f"{header},file,row\n")
+    row_format = "{},{:.6f},{:.8f}{}\n" if calibration else "{},{:.6f}{}\n"
+    suffixes = repeat("") if sources is None else format_sources(sources)
     for start in range(0, len(scores), _OUTPUT_ROW_COUNT):
         part = scores[start : start + _OUTPUT_ROW_COUNT]
         probabilities = [calibration.compute_probabilities(part).tolist()] if calibration else []
-        file.write("".join(map(row_format.format, count(start + 1), part.tolist(), *probabilities)))
+        file.write("".join(map(row_format.format, count(start + 1), part.tolist(), *probabilities, suffixes)))
 
 
 def score_files(
@@ -111,6 +151,7 @@ def score_files(
     model_path: ModelArgument,
     data_path: DataArgument,
     output_path: Annotated[Path | None, typer.Option("--output", help="Default: standard output.")] = None,
+    with_source: Annotated[bool, typer.Option("--with-source", help="Add each record's file and row.")] = False,
     encoding: EncodingOption = "utf-8",
     decimal_mark: DecimalMarkOption = None,
     decimal_categories: DecimalCategoriesOption = None,
@@ -121,12 +162,17 @@ def score_files(
 ) -> None:
     """Write CSV with each record's number, score and, for a calibrated model, probability. No label is needed."""
     options, scorer = parse_read_options(context), Scorer(model_path)
-    scores, _ = score_batches(scorer, stream_dataset(data_path, scorer.schema, options, has_labels=False))
-    if output_path is None:
-        write_scores(sys.stdout, scores, scorer.calibration)
-        return
-    with guard_output(output_path, model_path, data_path), output_path.open("w", encoding="utf-8") as file:
-        write_scores(file, scores, scorer.calibration)
+    sources: list[Source] | None = [] if with_source else None
+
+    def stream_batches() -> Iterator[Dataset]:
+        for batch in stream_sourced_batches(data_path, scorer.schema, options, has_labels=False):
+            if sources is not None:
+                sources.append((batch.path, batch.row_numbers))
+            yield batch.dataset
+
+    scores, _ = score_batches(scorer, stream_batches())
+    with open_output(output_path, model_path, data_path) as file:
+        write_scores(file, scores, scorer.calibration, sources)
 
 
 def calibrate_model(

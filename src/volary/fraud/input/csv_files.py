@@ -3,6 +3,7 @@
 import csv
 import io
 import lzma
+import re
 from collections.abc import Collection, Iterator
 from itertools import islice
 from pathlib import Path
@@ -25,6 +26,8 @@ CODECS = {".gz": "gzip", ".gzip": "gzip", ".bz2": "bz2", ".zst": "zstd", ".zstd"
 _DELIMITERS = ",;\t|"
 _MAX_HEADER_ROW = 50
 _HEADER_CHARACTER_COUNT = 100_000
+_EMPTY_LINE_PATTERN = re.compile(rb"(?:^|(?<=\n)|(?<=\r)(?!\n))(?=[\r\n])")
+_NUMBER_PATTERN = re.compile(r"[-+(]?\d[\d.,]*\)?")
 
 
 class CsvFile:
@@ -53,15 +56,26 @@ class CsvFile:
         expected_names = set(map(normalize_column_name, expected_columns))
         quote, escape = self._options.quote_character or None, self._options.escape_character or None
         best_count = 0
+        title_rows: list[list[str]] = []
         for delimiter in _DELIMITERS:
             lines.seek(text.startswith("\ufeff"))
             rows = csv.reader(lines, delimiter=delimiter, quotechar=quote, escapechar=escape, skipinitialspace=True)
-            for number, row in enumerate(islice(rows, _MAX_HEADER_ROW), 1):
-                if (count := len(expected_names.intersection(map(normalize_column_name, row)))) > best_count:
-                    best_count, self.column_names, self.delimiter = count, row, delimiter
-                    self._header_row, self._header_end = number, lines.tell()
+            earlier_rows: list[list[str]] = []
+            for row in islice(rows, _MAX_HEADER_ROW):
+                if (count := _count_names(row, expected_names)) > best_count:
+                    best_count, self.column_names, self.delimiter, title_rows = count, row, delimiter, earlier_rows[:]
+                    self._header_row, self._header_end = len(earlier_rows) + 1, lines.tell()
                 if best_count == len(expected_names):
-                    return
+                    break
+                earlier_rows.append(row)
+            if best_count == len(expected_names):
+                break
+        for number, row in enumerate(title_rows, 1):
+            if _resembles_record(row, len(self.column_names)) or _count_names(row, expected_names) > best_count / 2:
+                raise InputError(
+                    f"{describe_path(self._path)}: row {number} seems to be a record or another header, but the header"
+                    f" is row {self._header_row}; move the header to the top, or delete the row if it is a title"
+                )
         if not best_count:
             raise InputError(
                 f"{describe_path(self._path)}: none of the first {_MAX_HEADER_ROW} rows,"
@@ -69,7 +83,7 @@ class CsvFile:
                 f" is a header with the columns {list(expected_columns)}"
             )
 
-    def read_batches(self, indices: dict[str, int]) -> Iterator[RawBatch]:
+    def read_batches(self, indices: dict[str, int], keep_empty_records: bool) -> Iterator[RawBatch]:
         syntax = CsvSyntax(self.delimiter, self._options)
         first_row = self._header_row + 1
         with self._open_text() as file:
@@ -86,12 +100,18 @@ class CsvFile:
                             f" other rows; set `allow_multiline_fields` if it is one value. Otherwise {QUOTING_ADVICE}"
                         )
                     if not (is_record := _find_records(table)).all():
+                        if keep_empty_records:
+                            is_record = ~np.isin(row_numbers - first_row, self._find_blank_rows(block))
                         table, row_numbers = table.filter(is_record), row_numbers[is_record]
                     columns = {column: table[index].combine_chunks() for column, index in indices.items()}
                     yield RawBatch(columns, row_numbers)
                     first_row += row_count
             except RowSyntaxError as error:
                 raise InputError(f"{describe_path(self._path)}: row {first_row}: {error}") from None
+
+    def _find_blank_rows(self, block: bytes) -> list[int]:
+        """pyarrow reads an empty line as a row of empty fields, but reports a line of one space as too short."""
+        return self._parse_block(_EMPTY_LINE_PATTERN.sub(b" ", block), 0)[1]
 
     def _parse_block(self, block: bytes, first_row: int) -> tuple[pa.Table, list[int]]:
         """Return the rows of `block`, and the indices of the blank rows that were left out."""
@@ -128,6 +148,18 @@ class CsvFile:
                 raise InputError(f"{describe_path(self._path)}: {'; '.join(problems)}") from None
             raise
         return table, skipped_indices
+
+
+def _count_names(row: list[str], expected_names: set[str]) -> int:
+    return len(expected_names.intersection(map(normalize_column_name, row)))
+
+
+def _resembles_record(row: list[str], column_count: int) -> bool:
+    """A title has another field count than the header, or is a label and at most one value among empty fields."""
+    values = list(filter(None, map(str.strip, row)))
+    if not values or len(row) != column_count:
+        return False
+    return len(values) > min(2, column_count / 2) or bool(_NUMBER_PATTERN.fullmatch(values[0]))
 
 
 def _find_records(table: pa.Table) -> NDArray[np.bool_]:

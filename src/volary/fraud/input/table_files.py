@@ -122,8 +122,11 @@ class TableFile:
             return f"the file is truncated, damaged or not compressed as its suffix {self._path.suffix} states"
         return "the file is not valid CSV"
 
-    def read_batches(self, columns: Sequence[str]) -> Iterator[RawBatch]:
-        """Yield non-empty batches of `columns` in file order. Memory use does not depend on the file's size."""
+    def read_batches(self, columns: Sequence[str], keep_empty_records: bool = False) -> Iterator[RawBatch]:
+        """Yield non-empty batches of `columns` in file order. Memory use does not depend on the file's size.
+
+        With `keep_empty_records`, a CSV row that has every field is a record even if all of them are empty.
+        """
         names = list(map(normalize_column_name, self.column_names))
         keys = {column: normalize_column_name(column) for column in columns}
         if missing := [column for column, key in keys.items() if key not in names and key not in self._partitions]:
@@ -132,7 +135,11 @@ class TableFile:
             raise InputError(f"{describe_path(self._path)}: columns {repeated} occur more than once")
         indices = {column: names.index(key) for column, key in keys.items() if key in names}
         with self._translate_errors():
-            for batch in self._file.read_batches(indices):
+            if isinstance(self._file, CsvFile):
+                batches = self._file.read_batches(indices, keep_empty_records)
+            else:
+                batches = self._file.read_batches(indices)
+            for batch in batches:
                 if row_count := len(batch.row_numbers):
                     for column in keys.keys() - indices.keys():
                         value = pa.scalar(self._partitions[keys[column]], pa.string())

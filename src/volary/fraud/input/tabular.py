@@ -5,7 +5,7 @@ import re
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from pathlib import Path
-from typing import Any, Literal, TypeAlias
+from typing import Any, Literal, NamedTuple, TypeAlias
 
 import numpy as np
 import pyarrow as pa
@@ -109,16 +109,29 @@ def infer_schema(
         raise InputError(f"the files have no usable feature column: {error}") from error
 
 
+class SourcedBatch(NamedTuple):
+    path: Path
+    row_numbers: NDArray[np.int64]
+    """As in RawBatch."""
+    dataset: Dataset
+
+
 def stream_dataset(
     path: Path, schema: FeatureSchema, options: ReadOptions | None = None, *, has_labels: bool = True
 ) -> Iterator[Dataset]:
     """Yield every record of a file, directory or glob in order. Without `has_labels` the label column is not read."""
-    names = [*schema.feature_columns, schema.label_column] if has_labels else schema.feature_columns
+    return (batch.dataset for batch in stream_sourced_batches(path, schema, options or ReadOptions(), has_labels))
+
+
+def stream_sourced_batches(
+    path: Path, schema: FeatureSchema, options: ReadOptions, has_labels: bool
+) -> Iterator[SourcedBatch]:
     for file in list_files(path):
-        yield from _stream_file(file.path, schema, names, options or ReadOptions())
+        yield from _stream_file(file.path, schema, options, has_labels)
 
 
-def _stream_file(path: Path, schema: FeatureSchema, names: Sequence[str], options: ReadOptions) -> Iterator[Dataset]:
+def _stream_file(path: Path, schema: FeatureSchema, options: ReadOptions, has_labels: bool) -> Iterator[SourcedBatch]:
+    names = [*schema.feature_columns, schema.label_column] if has_labels else schema.feature_columns
     file = TableFile(path, names, options)
     decimal_mark: str | None = options.decimal_mark
     stored_columns = set(filter(file.has_column, names))
@@ -145,11 +158,12 @@ def _stream_file(path: Path, schema: FeatureSchema, names: Sequence[str], option
             ) from None
 
     number_columns = [name for name in schema.numeric_columns if name not in schema.timestamp_columns]
-    for batch in file.read_batches(names):
+    for batch in file.read_batches(names, keep_empty_records=not has_labels):  # A labelled record is never empty.
         decimal_mark = decimal_mark or find_decimal_mark(batch.columns[name] for name in number_columns)
         if decimal_mark is None and file.delimiter in (",", None):
             decimal_mark = "."
-        yield encode_columns(schema, {name: convert_column(name, batch) for name in names})
+        dataset = encode_columns(schema, {name: convert_column(name, batch) for name in names})
+        yield SourcedBatch(path, batch.row_numbers, dataset)
 
 
 def read_dataset(path: Path, schema: FeatureSchema, options: ReadOptions | None = None) -> Dataset:

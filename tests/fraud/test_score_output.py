@@ -1,0 +1,101 @@
+"""Every record gets its own score, and the reported threshold holds for them."""
+
+import csv
+import io
+import json
+import subprocess
+import sys
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet
+import pytest
+
+from tests.fraud.test_commands import run_command
+from tests.fraud.test_scoring import write_model
+from volary import InputError, Scorer
+from volary.cli import scoring
+from volary.fraud.input import csv_syntax
+from volary.fraud.input.schema import FeatureSchema
+
+SCHEMA = FeatureSchema(numeric_columns=("amount",), categorical_columns=("merchant",))
+
+
+@pytest.fixture
+def model_path(tmp_path):
+    return write_model(tmp_path, SCHEMA)
+
+
+def score_path(model_path, path, *options):
+    return list(csv.DictReader(io.StringIO(run_command("score", model_path, path, *options))))
+
+
+def assert_scores(model_path, rows, records):
+    expected = [prediction.score for prediction in Scorer(model_path).score_records(records)]
+    assert [float(row["score"]) for row in rows] == pytest.approx(expected, abs=1e-4)
+    assert [int(row["record"]) for row in rows] == list(range(1, len(records) + 1))
+
+
+def test_scores_of_a_directory_join_by_position_and_by_source(tmp_path, model_path, monkeypatch):
+    monkeypatch.setattr(scoring, "_OUTPUT_ROW_COUNT", 5)
+    table = pa.table({"amount": np.arange(12.0), "merchant": ["ACME", "ACME EAST", "B"] * 4})
+    pyarrow.parquet.write_to_dataset(table, directory := tmp_path / 'a, "b"', partition_cols=["merchant"])
+    records = pyarrow.parquet.read_table(directory).to_pylist()
+    assert_scores(model_path, score_path(model_path, directory), records)
+    rows = score_path(model_path, directory, "--with-source")
+    assert list(rows[0]) == ["record", "score", "file", "row"]
+    assert_scores(model_path, rows, records)
+    amounts = [pyarrow.parquet.ParquetFile(row["file"]).read()["amount"][int(row["row"]) - 1].as_py() for row in rows]
+    assert amounts == [record["amount"] for record in records]
+
+
+@pytest.mark.parametrize("line_end", ["\n", "\r\n", "\r"])
+@pytest.mark.parametrize("block_length", [3, 1000])
+def test_empty_record_is_scored_and_blank_line_is_not(tmp_path, model_path, monkeypatch, line_end, block_length):
+    monkeypatch.setattr(csv_syntax, "_BLOCK_LENGTH", block_length)
+    lines = ["amount,merchant", "", '1,"a\n\nb"', ",", "", " ", "2,b", '"",""', "", ""]
+    (path := tmp_path / "a.csv").write_bytes(line_end.join(lines).encode())
+    rows = score_path(model_path, path, "--with-source")
+    values = [(1, "a\n\nb"), (None, None), (2, "b"), (None, None)]
+    assert_scores(model_path, rows, [{"amount": amount, "merchant": merchant} for amount, merchant in values])
+    assert [row["row"] for row in rows] == ["3", "4", "7", "8"]
+
+
+def test_blank_line_of_one_column_is_a_record(tmp_path):
+    model_path = write_model(tmp_path, FeatureSchema(numeric_columns=("amount",)))
+    (path := tmp_path / "a.csv").write_text("amount\n1\n\n2\n")
+    assert_scores(model_path, score_path(model_path, path), [{"amount": amount} for amount in (1, None, 2)])
+
+
+@pytest.mark.parametrize("rows", ["1.5,a,x,y", "1.5,,,", "Title\n,a,x,y", "AMOUNT,merchant\n1,a"])
+def test_record_above_the_header_is_refused(tmp_path, rows):
+    model_path = write_model(
+        tmp_path, FeatureSchema(numeric_columns=("amount",), categorical_columns=("merchant", "c"))
+    )
+    (path := tmp_path / "a.csv").write_text(f"{rows}\namount,merchant,c,d\n2,b,x,y\n")
+    with pytest.raises(InputError, match=r"row [12] seems to be a record"):
+        score_path(model_path, path)
+    path.write_text("Card report, March 1, 2024\nAccount:,1234,,\n,,,\namount,merchant,c,d\n2,b,x,y\n")
+    assert len(score_path(model_path, path)) == 1
+
+
+def test_threshold_flags_at_most_its_share(tmp_path, model_path):
+    indices = np.arange(400)
+    table = pa.table({"amount": indices % 20, "merchant": indices % 20, "is_fraud": indices >= 380})
+    pyarrow.parquet.write_table(table, path := tmp_path / "a.parquet")
+    scorer = Scorer(model_path)
+    scores = np.array([scorer.score_record(record).score for record in table[:20].to_pylist()])
+    assert len(set(scores)) == 20
+    for flagged_count in range(19):
+        rate = flagged_count / 20 + 0.01
+        report = json.loads(run_command("evaluate", model_path, path, "--json", "--false-positive-rate", rate))
+        assert np.sum(scores > report["threshold"]) == flagged_count
+        assert report["recall"] == flagged_count / 20
+
+
+def test_full_standard_output_is_an_error_without_a_traceback(tmp_path, model_path):
+    (path := tmp_path / "a.csv").write_text("amount,merchant\n1,a\n")
+    with open("/dev/full", "w") as output:
+        command = [sys.executable, "-m", "volary", "score", model_path, path]
+        result = subprocess.run(command, stdout=output, stderr=subprocess.PIPE, text=True, check=False)
+    assert (result.returncode, result.stderr) == (1, "error: cannot write standard output: No space left on device\n")
