@@ -54,7 +54,8 @@ def test_download_outlasts_retention(tmp_path, monkeypatch, has_rollback):
 
     monkeypatch.setattr(ModelFollower, "_download_blob", download_slowly)
     monkeypatch.setattr("volary.trainer.follower._MAX_POLL_INTERVAL_SECONDS", 0.01)
-    with run_cluster(tmp_path, parameters=SINGLE_UPDATE, tensors=tensors, retention=retention) as cluster:
+    options = {"tensors": tensors, "retention": retention, "bank_submits_per_second": 1000}
+    with run_cluster(tmp_path, parameters=SINGLE_UPDATE, **options) as cluster:
         with RecordedTrainer(cluster, 1) as trainer:
             version = trainer.synchronize(discard_work=True)
         assert len(chunk_names) > CHUNK_COUNT

@@ -14,6 +14,7 @@ from numpy.typing import ArrayLike, NDArray
 from volary.codec import _native
 from volary.codec.layout import FINGERPRINT_SIZE, FloatArray, Layout
 from volary.codec.selection import Segment, Selection, select_largest, select_update_entries
+from volary.codec.state_blocks import encode_body
 from volary.protocol.encoding import Buffer
 from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError
 
@@ -219,7 +220,7 @@ def _encode_segments(layout: Layout, segments: list[Segment], density: float) ->
 
 
 def _encode_selection(layout: Layout, selection: Selection, precision: _Precision) -> bytes:
-    return _add_header(layout, _native.encode_body(layout.block_offsets, *selection, *precision))
+    return _add_header(layout, encode_body(layout, selection, *precision))
 
 
 def _add_header(layout: Layout, *parts: Buffer) -> bytes:
