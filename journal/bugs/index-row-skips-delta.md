@@ -13,10 +13,14 @@ row by `parent`. Anything else starts a rebuild of the index. The list of deltas
 the last requested version. Clients needed no change: they already verify every manifest that they apply against its
 child, up to the signed head.
 
+A wrong snapshot that an earlier release built would make every later one of that replica wrong. So each replica
+compares each of its snapshots once with its peers', and replaces one that differs from a majority's.
+
 **Remaining.** No manifest holds a hash of the parameters, so a client takes a snapshot's chunk names on trust. A wrong
-snapshot that an earlier release built is not detected.
+snapshot is served until that comparison, which follows within seconds if a majority is up.
 
-**Cost.** One more query, and one partial decoding per manifest.
+**Cost.** One more query, and one partial decoding per manifest. One small request per snapshot and peer.
 
-**Tests.** `tests/store/test_index_damage.py`: `test_missing_version_row_is_not_skipped_in_a_snapshot` and
+**Tests.** `tests/store/test_index_damage.py`: `test_missing_version_row_is_not_skipped_in_a_snapshot`,
+`test_wrong_snapshots_of_one_replica_are_replaced_by_the_majority` and
 `test_damaged_file_never_gives_a_wrong_answer`.

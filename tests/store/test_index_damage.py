@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from tests.support.cluster import Cluster, wait_until
+from tests.support.retention import ModelCluster, create_retention
 from volary.client.download import download_version
 from volary.protocol.chain import Manifest, MergedUpdate, VersionRecord
 from volary.protocol.encoding import compute_hash, encode_object
@@ -128,6 +129,19 @@ async def test_missing_version_row_is_not_skipped_in_a_snapshot(tmp_path, monkey
         replica = cluster.replicas[0]
         await wait_until(lambda: 4 in replica.snapshots.by_version)
         assert np.array_equal(await replica.archive.build_model(4), expected)
+
+
+async def test_wrong_snapshots_of_one_replica_are_replaced_by_the_majority(tmp_path, monkeypatch):
+    monkeypatch.setattr("volary.store.tasks.RETENTION_INTERVAL", 0.05)
+    async with ModelCluster(tmp_path, create_retention(100, 2), replica_count=3) as cluster:
+        await cluster.advance_head(4)
+        await cluster.wait_for_retention()
+        snapshots, expected = cluster.replicas[0].snapshots, dict(cluster.replicas[1].snapshots.by_version)
+        for version in (2, 4):
+            await snapshots.store_model(version, cluster.models[version] + 1)
+        await wait_until(lambda: snapshots.by_version == expected)
+        await cluster.advance_head(2)
+        await cluster.check_versions(range(7))
 
 
 @pytest.mark.parametrize("is_migrated", [False, True])

@@ -143,6 +143,7 @@ class Archive:
             # Only these snapshots let older ones be deleted, or cannot be replaced by deltas.
             versions &= {*plan.rollbacks, *(first for first, _ in plan.list_version_ranges())}
         repairs: list[Callable[[], Awaitable[None]]] = [
+            self._snapshots.replace_outvoted_snapshots,
             functools.partial(self._copy_pinned_snapshots, plan),
             self.repair_deltas,
         ]

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import logging
+from collections import Counter
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 
@@ -28,6 +30,9 @@ _CHUNK_CONCURRENCY = 2
 """Low, so that a snapshot does not delay the fsyncs of submits."""
 
 
+logger = logging.getLogger(__name__)
+
+
 def is_description_intact(path: Path) -> bool:
     return path.suffix == f".{compute_hash(read_file_if_readable(path) or b'')}"
 
@@ -44,6 +49,7 @@ class Snapshots:
         self._blobs = blobs
         self._peers = peers
         self._verified_versions: set[int] = set()
+        self._confirmed_snapshots: set[Snapshot] = set()
         self.by_version: dict[int, Snapshot] = {}
 
     def load_snapshots(self) -> None:
@@ -159,14 +165,31 @@ class Snapshots:
     async def find_peer_snapshot(self, max_version: int) -> Snapshot | None:
         """Return the newest intact snapshot up to `max_version` at any peer, whatever that peer's settings."""
 
-        async def fetch_snapshot(peer: str) -> Snapshot | None:
+        snapshots = await self._fetch_descriptions(f"{self._get_peer_path(max_version)}?is_newest=true")
+        return max(snapshots, key=lambda snapshot: snapshot.version, default=None)
+
+    async def _fetch_descriptions(self, path: str) -> list[Snapshot]:
+        async def fetch_description(peer: str) -> Snapshot | None:
             with contextlib.suppress(UnavailableError):
-                if body := await self._peers.fetch_resource(peer, f"{self._get_peer_path(max_version)}?is_newest=true"):
+                if body := await self._peers.fetch_resource(peer, path):
                     return msgspec.json.decode(body, type=Snapshot)
             return None
 
-        snapshots = await map_concurrently(fetch_snapshot, self._peers.list_reachable_peers())
-        return max(filter(None, snapshots), key=lambda snapshot: snapshot.version, default=None)
+        return list(filter(None, await map_concurrently(fetch_description, self._peers.list_reachable_peers())))
+
+    async def replace_outvoted_snapshots(self) -> None:
+        """Each snapshot derives from the previous one, so a wrong one would make all later ones wrong."""
+        self._confirmed_snapshots.intersection_update(self.by_version.values())
+        for own in sorted(set(self.by_version.values()) - self._confirmed_snapshots, key=lambda item: -item.version):
+            votes = Counter([own, *await self._fetch_descriptions(self._get_peer_path(own.version))])
+            [(snapshot, vote_count)] = votes.most_common(1)
+            if 2 * vote_count <= 1 + len(self._peers.list_peers()):
+                continue
+            if snapshot != own:
+                logger.error("replacing a snapshot that differs from the majority's", extra={"version": own.version})
+                await self.delete_snapshots([own.version])
+                await self.copy_snapshot(snapshot)
+            self._confirmed_snapshots.add(snapshot)
 
     async def copy_snapshot(self, snapshot: Snapshot) -> None:
         await self._blobs.repair_blobs(BlobKind.CHUNK, snapshot.chunk_hashes)
