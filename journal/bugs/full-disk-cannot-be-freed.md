@@ -10,6 +10,8 @@
 | A replica that returned after a long outage filled its disk | It kept its old snapshot and deltas until the new snapshot was complete | A full replica gives them up if a majority of ready peers holds the version, or if they cannot rebuild it and one peer can |
 
 The ballast alone was tried first. It serves the embedded store, but a replica with etcd used it up before retention ran.
+The first version of the second step also deleted the snapshot that starts the retained range, which kept the deltas
+before it from being freed.
 
 **Cost.** 8 MiB per replica. Commits stop if a majority is below half of the reserve, where they used to continue to 0
 bytes.

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from tests.support.cluster import wait_until
 from tests.support.retention import ModelCluster, create_retention
+from volary.files import TEMPORARY_SUFFIX
 from volary.protocol.blobs import BlobKind
 from volary.store.ballast import BALLAST_BYTES, Ballast
 from volary.store.blobs.directory import BlobDirectory
@@ -39,7 +40,7 @@ def measure_usage(root):
     size = 0
     for path in (*(root / BlobKind.CHUNK).iterdir(), *(root / BlobKind.DELTA).iterdir()):
         with contextlib.suppress(FileNotFoundError):
-            size += path.stat().st_size
+            size += 0 if path.suffix == TEMPORARY_SUFFIX else path.stat().st_size
     return size
 
 

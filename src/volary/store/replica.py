@@ -75,7 +75,7 @@ class Replica:
         directory = BlobDirectory(root / "blobs", config.min_free_disk_bytes)
         if not directory.has_space_for(0):
             with contextlib.suppress(UnavailableError):
-                delete_redundant_snapshots(root / "snapshots", directory)
+                delete_redundant_snapshots(root / "snapshots", directory, config.retention)
         self.supervisor: EtcdSupervisor | None = None
         if config.etcd is not None:
             self.supervisor = EtcdSupervisor(

@@ -15,7 +15,8 @@ import msgspec
 
 from volary.files import TEMPORARY_SUFFIX, create_directory, is_data_lost, write_file_atomically
 from volary.protocol.blobs import BlobKind, verify_blob
-from volary.protocol.encoding import Hash
+from volary.protocol.chain import Manifest
+from volary.protocol.encoding import Hash, decode_object
 from volary.protocol.errors import IntegrityError
 from volary.store.blobs.packs import MAX_PACK_BYTES, ChainPacks
 from volary.store.blobs.payload_log import PayloadLog
@@ -134,6 +135,14 @@ class BlobDirectory:
         if kind is BlobKind.UPDATE:
             return self.payloads.list_update_ids()
         return {name for name in os.listdir(self.root / kind) if not name.endswith(TEMPORARY_SUFFIX)}
+
+    def read_recent_manifests(self) -> dict[str, Manifest]:
+        """Return the unpacked manifests by hash. Some may belong to a step that never committed."""
+        manifests = {}
+        for name in self.list_names(BlobKind.CHAIN):
+            with contextlib.suppress(IntegrityError):
+                manifests[name] = decode_object(self.read_blob(BlobKind.CHAIN, name) or b"", Manifest)
+        return manifests
 
     def delete_blobs(self, kind: BlobKind, names: Iterable[str]) -> None:
         if kind is BlobKind.UPDATE:

@@ -15,7 +15,7 @@ import msgspec
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest
 from volary.protocol.encoding import compute_hash, decode_object
-from volary.protocol.errors import IntegrityError, UnavailableError
+from volary.protocol.errors import UnavailableError
 from volary.protocol.roster import Roster
 from volary.store.blobs.directory import Blob
 from volary.store.blobs.replication import BlobDestroyedError, ReplicatedBlobs
@@ -105,12 +105,8 @@ class HeadRewinder:
 
     def _list_parents(self) -> list[tuple[int, str]]:
         """The index may be damaged too. A stored manifest may be uncommitted, but its parent is committed."""
-        directory, versions = self._blobs.directory, []
-        for name in directory.list_names(BlobKind.CHAIN):
-            with contextlib.suppress(IntegrityError):
-                manifest = decode_object(directory.read_blob(BlobKind.CHAIN, name) or b"", Manifest)
-                versions.append((manifest.version - 1, manifest.parent) if manifest.parent else (0, name))
-        return versions
+        manifests = self._blobs.directory.read_recent_manifests()
+        return [(item.version - 1, item.parent) if item.parent else (0, name) for name, item in manifests.items()]
 
     async def _collect_versions(self, head_hash: str) -> set[tuple[int, str]]:
         """Return none unless every replica is blocked at `head_hash`, and none has a newer roster than this one."""

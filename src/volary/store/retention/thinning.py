@@ -12,20 +12,28 @@ from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest, Snapshot
 from volary.protocol.encoding import decode_object
 from volary.store.blobs.directory import BlobDirectory
+from volary.store.config import RetentionConfig
+from volary.store.retention.plan import RetentionPlan
 from volary.store.retention.snapshots import is_description_intact
 
 logger = logging.getLogger(__name__)
 
 
-def delete_redundant_snapshots(snapshot_directory: Path, blobs: BlobDirectory) -> None:
-    """Delete the oldest ones until the volume is no longer full."""
+def delete_redundant_snapshots(snapshot_directory: Path, blobs: BlobDirectory, config: RetentionConfig) -> None:
+    """Delete the oldest ones until the volume is no longer full.
+
+    The one that starts the retained range stays: the deltas before it can be deleted only while it exists.
+    """
+    head_version = max((manifest.version for manifest in blobs.read_recent_manifests().values()), default=0)
+    oldest_version = RetentionPlan(config, head_version, ()).oldest_version
     paths = filter(is_description_intact, snapshot_directory.glob("*"))
     snapshots = {path: decode_object(path.read_bytes(), Snapshot) for path in paths}
     ordered = sorted(snapshots.items(), key=lambda item: item[1].version)
+    start_version = max((item.version for _, item in ordered if item.version <= oldest_version), default=0)
     for (base_path, base), (path, snapshot) in itertools.pairwise(ordered):
         if not blobs.is_full():
             return
-        if not _has_deltas(
+        if snapshot.version == start_version or not _has_deltas(
             blobs, _get_manifest_hash(base_path), _get_manifest_hash(path), snapshot.version - base.version
         ):
             continue
