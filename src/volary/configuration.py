@@ -6,6 +6,7 @@ from typing import Annotated, Any, TypeVar
 
 import msgspec
 
+from volary.files import write_file_atomically
 from volary.protocol.errors import InputError
 
 T = TypeVar("T")
@@ -28,6 +29,8 @@ class ClientConfig(Section, frozen=True, kw_only=True):
 
     credentials: Credentials
     replica_urls: Annotated[tuple[str, ...], msgspec.Meta(min_length=1)]
+    chain_id: Annotated[str, msgspec.Meta(max_length=128)] | None = None
+    """The only chain to use: "" for a consortium's first model. None: that of the first signed response."""
 
 
 def load_config(path: Path, config_type: type[T]) -> T:
@@ -48,4 +51,4 @@ def load_config(path: Path, config_type: type[T]) -> T:
 
 def save_config(path: Path, config: Section, comment: str = "") -> None:
     """Write `config` as TOML, then `comment`. A field that is None must have None as its default."""
-    path.write_bytes(msgspec.toml.encode(config, enc_hook=str) + comment.encode())
+    write_file_atomically(path, msgspec.toml.encode(config, enc_hook=str) + comment.encode(), mode=0o644)

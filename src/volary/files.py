@@ -1,8 +1,11 @@
 """Durable file writes."""
 
+import contextlib
 import errno
+import fcntl
 import os
 import secrets
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from volary.protocol.encoding import Buffer
@@ -31,6 +34,17 @@ def sync_directory(directory: Path) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+@contextlib.contextmanager
+def lock_directories(directories: Iterable[Path]) -> Iterator[None]:
+    """Wait until no other process holds the lock of any of `directories`."""
+    with contextlib.ExitStack() as stack:
+        for directory in sorted({path.resolve() for path in directories}):
+            descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+            stack.callback(os.close, descriptor)
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+        yield
 
 
 def create_directory(directory: Path) -> None:

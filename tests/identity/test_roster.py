@@ -15,7 +15,7 @@ from volary.identity.roster import (
 )
 from volary.identity.signatures import Signer, Verifier
 from volary.protocol.errors import Reason, RefusalError
-from volary.protocol.roster import Member, Parameters, Role
+from volary.protocol.roster import Member, Parameters, Role, Roster
 
 TRAINER = Member(Role.TRAINER, ("fingerprint",))
 
@@ -112,3 +112,12 @@ def test_last_admin_and_last_replica_stay(consortium):
 def test_honest_updates_must_be_a_majority_of_the_buffer(consortium):
     assert find_refusal(consortium, consortium.roster, parameters=Parameters(5, 2)) is None
     assert find_refusal(consortium, consortium.roster, parameters=Parameters(4, 2)) is Reason.ROSTER_INVALID
+
+
+@pytest.mark.parametrize(
+    ("previous_count", "count", "is_raised"), [(1, 3, False), (0, 6, True), (3, 4, True), (6, 10, True), (12, 13, True)]
+)
+def test_adding_trainers_raises_a_byzantine_count_of_zero(previous_count, count, is_raised):
+    roster = Roster(0, None, Parameters(1, 0), create_trainers(range(previous_count)))
+    parameters = add_members(roster, create_trainers(range(previous_count, count))).parameters
+    assert parameters == (Parameters(4, 1) if is_raised else Parameters(1, 0))

@@ -15,7 +15,8 @@ from volary.configuration import load_config
 from volary.identity.roster import parse_url
 from volary.identity.signatures import Signer
 from volary.identity.tls import create_client_context
-from volary.operations.administration import Enrollment, change_roster
+from volary.operations.administration import change_roster
+from volary.operations.enrollment import Enrollment
 from volary.operations.node_files import load_client_config
 from volary.protocol.errors import InputError, Reason, RefusalError
 from volary.protocol.messages import UpdateState

@@ -1,5 +1,6 @@
 """A successor model runs beside its predecessor with the same certificates, and neither accepts the other's objects."""
 
+import functools
 import itertools
 import json
 import operator
@@ -12,12 +13,16 @@ import safetensors.numpy
 from msgspec.structs import replace
 
 import volary
+from tests.support.interruption import run_interrupted
 from volary.cli.common import run_with_client
-from volary.configuration import load_config
+from volary.configuration import load_config, save_config
 from volary.fraud.model.files import load_model
+from volary.identity.genesis import read_genesis_directory
+from volary.identity.roster import parse_url
 from volary.operations.node_files import load_client_config
-from volary.protocol.errors import InputError, Reason, RefusalError, VolaryError
+from volary.protocol.errors import InputError, Reason, RefusalError, UnavailableError, VolaryError
 from volary.protocol.messages import Witness
+from volary.store.config import StoreConfig
 from volary.trainer.state import StateDirectory
 
 
@@ -118,3 +123,92 @@ def test_successor_schema_is_reviewed_and_keeps_the_category_format(create_succe
     create_successor("--schema next.toml")
     schemas = [load_model(Path(name))[0].specification.schema for name in ("old.safetensors", "new.safetensors")]
     assert [schema.category_format for schema in schemas] == [3, 3]
+
+
+ADMIN_CONFIGS = ("consortium/admin.toml", "consortium/admin-next.toml")
+
+
+def format_port_offset(cluster):
+    """Return an option that moves every port below those of `cluster`. Nothing listens on the results."""
+    ports = [parse_url(url)[1] for spec in cluster.replica_specs for url in (spec.url, spec.peer_url)]
+    return f"--port-offset {min(ports) - max(ports) - 10}"
+
+
+def test_command_is_refused_by_a_replica_of_another_chain(run_volary, create_successor):
+    create_successor()
+    configs = [load_client_config(Path(path)) for path in ADMIN_CONFIGS]
+    for config, other in (configs, configs[::-1]):
+        save_config(Path("misdirected.toml"), replace(config, replica_urls=other.replica_urls))
+        for command in ("export {} wrong.safetensors", "consortium revoke {} lab", "status {}", "pin {} 0"):
+            with pytest.raises(UnavailableError, match="serves another model"):
+                run_volary(f"{command.format('misdirected.toml')} --timeout 0")
+        mixed_config = replace(config, replica_urls=other.replica_urls + config.replica_urls)
+
+        async def poll_other_chain_first(client, url=other.replica_urls[0]):
+            for endpoint in client.replicas.rank_endpoints():
+                endpoint.rank = float(endpoint.url != url)
+            return await client.poll_head()
+
+        assert run_with_client(mixed_config, 5, poll_other_chain_first).response.head.chain_id == config.chain_id
+    for path in ("lab/trainer-next.toml", "consortium/store-next.toml"):
+        assert load_client_config(Path(path)).chain_id == configs[1].chain_id != configs[0].chain_id
+
+
+def test_second_successor_cannot_take_the_ports_of_the_first(create_successor):
+    create_successor()
+    with pytest.raises(InputError, match="genesis-next uses port"):
+        create_successor("--output-directory third", "third")
+    assert not list(Path().glob("**/*third*"))
+
+
+@pytest.mark.parametrize("cluster", [{"replica_count": 3}], indirect=True)
+def test_added_replica_cannot_take_the_ports_of_another_model(cluster, run_volary):
+    run_volary("export admin.toml old.safetensors")
+    run_volary(f"consortium create-successor admin.toml next old.safetensors {format_port_offset(cluster)}")
+    run_volary("consortium request west/store")
+    used_url, free_url = (
+        load_client_config(Path("next/store0/replica-next.toml")).replica_urls[0],
+        cluster.reserve_url(),
+    )
+    for urls in (f"--url {used_url} --peer-url {free_url}", f"--url {free_url} --peer-url {used_url}"):
+        with pytest.raises(InputError, match="genesis-next uses port"):
+            run_volary(f"consortium add admin.toml west/store.csr --bank west --role replica {urls}")
+
+
+def test_both_chains_accept_the_shared_certificates_after_each_command(run_volary, create_successor):
+    create_successor()
+    for admin_config in ADMIN_CONFIGS:
+        run_volary(f"consortium renew {admin_config} --bank consortium --role admin consortium/admin.csr")
+        for config in ADMIN_CONFIGS:
+            run_volary(f"consortium set {config} -S 50")
+    run_volary("consortium request lab/late")
+    for action in ("add", "renew"):
+        # Another validity gives the second command the expiry date of a much later one.
+        for admin_config, validity_days in zip(ADMIN_CONFIGS, (100, 300), strict=True):
+            run_volary(f"consortium {action} {admin_config} --bank lab lab/late.csr --validity-days {validity_days}")
+        for config in ("lab/late.toml", "lab/late-next.toml"):
+            run_volary(f"consortium show {config}")
+    run_volary("consortium request lab/other")
+    run_volary(f"consortium add {ADMIN_CONFIGS[0]} --bank lab lab/other.csr")
+    with pytest.raises(InputError, match="another key, role or host"):
+        run_volary(f"consortium add {ADMIN_CONFIGS[1]} --bank lab lab/other.csr --role observer")
+    run_volary("consortium show lab/other.toml")
+
+
+def test_creation_is_repeatable_after_an_interruption_at_each_write(cluster, run_volary):
+    run_volary("export admin.toml old.safetensors")
+    for step_index in itertools.count():
+        name = f"model{step_index}"
+        command = f"consortium create-successor admin.toml {name} old.safetensors {format_port_offset(cluster)}"
+        is_interrupted = run_interrupted(functools.partial(run_volary, command), step_index)
+        if not (genesis_directory := cluster.consortium.directory / f"genesis-{name}").exists():
+            run_volary(command)
+        chain_id = read_genesis_directory(genesis_directory).signed_roster.chain_id
+        paths = list(Path(name).glob("*/*.toml"))
+        assert len(paths) == len(cluster.consortium.roster.members)
+        assert {load_client_config(path).chain_id for path in paths} == {chain_id}
+        read_genesis_directory(load_config(Path(f"{name}/store0/replica-{name}.toml"), StoreConfig).genesis_directory)
+        shutil.rmtree(genesis_directory)
+        if not is_interrupted:
+            break
+    assert step_index >= 2 * len(paths)

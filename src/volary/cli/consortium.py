@@ -1,5 +1,6 @@
 """`volary consortium`: creation and membership."""
 
+import functools
 from collections.abc import Callable
 from pathlib import Path
 from typing import Annotated
@@ -24,6 +25,7 @@ from volary.cli.common import (
 from volary.cli.samples import SampleOption, report_unstandardized_columns
 from volary.cli.successor import create_successor_model
 from volary.client.store_client import StoreClient
+from volary.files import lock_directories
 from volary.fraud.model.files import create_initial_model
 from volary.fraud.model.network import DEFAULT_PARAMETER_COUNT, decode_specification
 from volary.identity.certificates import DEFAULT_VALIDITY_DAYS
@@ -36,11 +38,12 @@ from volary.identity.roster import (
     set_record_counts,
 )
 from volary.identity.signatures import Signer
-from volary.operations.administration import Enrollment, Grant, change_roster, extend_certificate_file
+from volary.operations.administration import change_roster, extend_certificate_file
 from volary.operations.change_log import open_change_log
 from volary.operations.creation import ReplicaRequest, create_consortium
+from volary.operations.enrollment import Enrollment, Grant
 from volary.operations.model_files import InitialModel, load_initial_model
-from volary.operations.node_files import get_request_path, load_client_config, write_signing_request
+from volary.operations.node_files import get_request_path, has_listed_ports, load_client_config, write_signing_request
 from volary.operations.record_counts import read_record_counts
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Role, Roster, get_bank
@@ -135,10 +138,13 @@ def add_applicants(
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
     """Add members. Writes NAME.crt, NAME.toml and authority.crt beside each request."""
-    enrollment = _load_enrollment(config, requests, Grant(bank, role, url, peer_url, validity_days))
-    counts = dict.fromkeys(enrollment.applicants if record_count else (), record_count)
+
+    def add_with_record_counts(enrollment: Enrollment, roster: Roster, chain_id: str) -> Roster:
+        counts = dict.fromkeys(enrollment.applicants if record_count else (), record_count)
+        return set_record_counts(enrollment.add_applicants(roster, chain_id), counts)
+
     _enroll_applicants(
-        config, timeout, enrollment, lambda roster: set_record_counts(enrollment.add_applicants(roster), counts)
+        config, timeout, requests, Grant(bank, role, url, peer_url, validity_days), add_with_record_counts
     )
 
 
@@ -152,10 +158,10 @@ def renew_certificates(
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
     """Issue new certificates to members. The previous one is accepted until `revoke --old-certificates`."""
-    enrollment = _load_enrollment(config, requests, Grant(bank, role, validity_days=validity_days))
     if ExpiryMonitor(admin_certificate := load_admin_config(config).credentials.certificate).is_expired:
         extend_certificates(config, [admin_certificate])
-    _enroll_applicants(config, timeout, enrollment, enrollment.renew_applicants)
+    grant = Grant(bank, role, validity_days=validity_days)
+    _enroll_applicants(config, timeout, requests, grant, Enrollment.renew_applicants)
 
 
 @commands.command("extend")
@@ -183,7 +189,7 @@ def revoke_access(
 ) -> None:
     """Remove members and close their connections. Their pending updates are rejected as `revoked`."""
     revoke = revoke_old_certificates if old_certificates else revoke_members
-    _apply_edit(config, timeout, lambda roster: revoke(roster, _resolve_targets(roster, targets)))
+    _apply_edit(config, timeout, lambda roster, _: revoke(roster, _resolve_targets(roster, targets)))
 
 
 @commands.command("set")
@@ -216,7 +222,7 @@ def set_parameters(
     changes = {name: value for name, value in options.items() if value is not None}
     if not changes:
         raise InputError("pass at least one parameter to change")
-    _apply_edit(config, timeout, lambda roster: replace(roster, parameters=replace(roster.parameters, **changes)))
+    _apply_edit(config, timeout, lambda roster, _: replace(roster, parameters=replace(roster.parameters, **changes)))
 
 
 @commands.command("set-record-counts")
@@ -227,7 +233,7 @@ def change_record_counts(
 ) -> None:
     """Declare how many training records the listed trainers have. Every member can read the counts."""
     counts = read_record_counts(path)
-    _apply_edit(config, timeout, lambda roster: set_record_counts(roster, counts))
+    _apply_edit(config, timeout, lambda roster, _: set_record_counts(roster, counts))
 
 
 @commands.command("show")
@@ -269,27 +275,29 @@ def _resolve_targets(roster: Roster, targets: list[str]) -> set[str]:
     return member_ids
 
 
-def _load_enrollment(config: Path, requests: list[Path], grant: Grant) -> Enrollment:
-    return Enrollment(load_admin_config(config).credentials.authority_certificate.parent, requests, grant)
-
-
-def _enroll_applicants(config: Path, timeout: float, enrollment: Enrollment, edit: Callable[[Roster], Roster]) -> None:
-    roster, chain_id = _apply_edit(config, timeout, edit)
-    with report_system_errors():
+def _enroll_applicants(
+    config: Path, timeout: float, requests: list[Path], grant: Grant, edit: Callable[[Enrollment, Roster, str], Roster]
+) -> None:
+    credentials = load_admin_config(config).credentials
+    with report_system_errors(), lock_directories(path.parent for path in requests):
+        enrollment = Enrollment(credentials, requests, grant)
+        roster, chain_id = _apply_edit(config, timeout, functools.partial(edit, enrollment))
         config_paths = enrollment.write_files(roster, chain_id)
     for member_id, applicant in enrollment.applicants.items():
         paths = f"{applicant.get_path('.crt')}, {config_paths[member_id]}"
         typer.echo(f"{member_id} ({roster.members[member_id].role}): {paths}")
+        if grant.url is not None and not has_listed_ports(config_paths[member_id], roster.members[member_id]):
+            typer.echo(f"warning: {config_paths[member_id]} was kept, and has other ports than the URLs.", err=True)
 
 
-def _apply_edit(config: Path, timeout: float, edit: Callable[[Roster], Roster]) -> tuple[Roster, str]:
-    """Return the new roster and the ID of its chain."""
+def _apply_edit(config: Path, timeout: float, edit: Callable[[Roster, str], Roster]) -> tuple[Roster, str]:
+    """`edit` receives the current roster and the ID of its chain. Return the new roster and that ID."""
     admin_config = load_admin_config(config)
 
     async def apply_edit(client: StoreClient) -> tuple[Roster, str]:
         change_log = await open_change_log(client, admin_config.credentials)
-        roster = await change_roster(client, Signer(admin_config.credentials), edit, change_log)
-        return roster, client.verifier.chain_id or ""
+        signer, chain_id = Signer(admin_config.credentials), client.verifier.chain_id or ""
+        return await change_roster(client, signer, lambda roster: edit(roster, chain_id), change_log), chain_id
 
     roster, chain_id = run_with_client(admin_config, timeout, apply_edit)
     _print_summary(roster)

@@ -39,10 +39,10 @@ def create_successor_model(
     """Start a new model with the current members and certificates, from the weights of an export."""
     admin = load_admin_config(config)
     initial_model = _load_warm_start(export, schema, model, sample or [])
-    roster, _ = run_with_client(admin, timeout, lambda client: client.get_roster())
+    roster, signed = run_with_client(admin, timeout, lambda client: client.get_roster())
     plan = SuccessorPlan(name, port_offset, output_directory or Path(name))
     with report_system_errors():
-        paths = create_successor(plan, admin.credentials, roster, initial_model)
+        paths = create_successor(plan, admin.credentials, roster, signed.chain_id, initial_model)
     typer.echo(f"Created model {name}. Each bank copies {plan.output_directory}/BANK/* to the directory of its keys.")
     for member_id in roster.select_members(Role.ADMIN):
         typer.echo(f"{member_id} (admin): {paths[member_id]}")

@@ -85,7 +85,7 @@ class StoreClient:
     def __init__(self, config: ClientConfig, timeout: float = 30.0, witness: Witness | None = None) -> None:
         self.timeout = timeout
         self.witness = witness or Witness()
-        self.verifier = Verifier(config.credentials.authority_certificate)
+        self.verifier = Verifier(config.credentials.authority_certificate, config.chain_id)
         self._configured_urls = set(map(_check_replica_url, config.replica_urls))
         self.replicas = ReplicaSet(self._configured_urls)
         self.roster: Roster | None = None
@@ -99,15 +99,20 @@ class StoreClient:
         self._head = self._verify_signed(self.witness.head, Head) if self.witness.head else None
 
     async def __aenter__(self) -> Self:
-        self._transport = Transport(self._context, REPLICA_DNS_NAME, may_use_proxy=True)
+        self._transport = self._create_transport()
         return self
 
     async def __aexit__(self, *exception_info: object) -> None:
         await self._transport.aclose()
 
+    def _create_transport(self) -> Transport:
+        return Transport(
+            self._context, REPLICA_DNS_NAME, may_use_proxy=True, get_chain_id=lambda: self.verifier.chain_id
+        )
+
     async def maintain_upload_path(self) -> NoReturn:
         """Until cancelled, keep a connection ready for `submit_update`. It saves round trips with large updates."""
-        transport = Transport(self._context, REPLICA_DNS_NAME, may_use_proxy=True)
+        transport = self._create_transport()
         self._upload_path = UploadPath(transport, self.replicas)
         try:
             await self._upload_path.maintain_connection()

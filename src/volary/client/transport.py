@@ -6,10 +6,11 @@ import errno
 import socket
 import ssl
 import struct
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from contextvars import ContextVar
 from dataclasses import dataclass
 from typing import Any
+from urllib.parse import quote
 
 import aiohttp
 import msgspec
@@ -25,7 +26,7 @@ from volary.concurrency import cancel_tasks
 from volary.identity.certificates import read_fingerprint
 from volary.protocol.encoding import Buffer
 from volary.protocol.errors import IntegrityError, RefusalError, UnavailableError, VolaryError
-from volary.protocol.messages import Refusal
+from volary.protocol.messages import CHAIN_HEADER, Refusal
 
 STALL_TIMEOUT_SECONDS = 2.0
 MAX_RESPONSE_SIZE = 256 * 2**20
@@ -226,7 +227,14 @@ class Transport:
     A peer's certificate must carry `server_name`, which proves its role before any request is sent.
     """
 
-    def __init__(self, context: ssl.SSLContext, server_name: str, may_use_proxy: bool = False) -> None:
+    def __init__(
+        self,
+        context: ssl.SSLContext,
+        server_name: str,
+        may_use_proxy: bool = False,
+        get_chain_id: Callable[[], str | None] = lambda: None,
+    ) -> None:
+        self._get_chain_id = get_chain_id
         self._may_use_proxy = may_use_proxy
         self._proxies: dict[str, list[URL | None]] = {}
         """By server URL. The route that last connected comes first."""
@@ -319,11 +327,14 @@ class Transport:
 
     async def _exchange(self, proxy: URL | None, url: str, request: Request, watchdog: _Watchdog) -> bytes:
         offset = len(request.received or b"")
+        headers = {"Range": f"bytes={offset}-"} if offset else {}
+        if (chain_id := self._get_chain_id()) is not None:
+            headers[CHAIN_HEADER] = quote(chain_id)
         async with self._session.request(
             request.method,
             URL(url + request.path, encoded=True),
             data=_BufferPayload(request.body) if request.body else None,
-            headers={"Range": f"bytes={offset}-"} if offset else None,
+            headers=headers,
             allow_redirects=False,
             proxy=proxy and proxy.with_user(None),
             proxy_headers=create_proxy_headers(proxy) if proxy else None,

@@ -106,6 +106,12 @@ def is_renewal_of(der: bytes, reference_der: bytes) -> bool:
     return certificate.subject == reference.subject and (is_later or certificate.public_key() == reference.public_key())
 
 
+def can_substitute(certificate: x509.Certificate, required: x509.Certificate) -> bool:
+    """Return whether `certificate` has the subject, the key and every host name of `required`."""
+    has_names = set(_get_alternative_names(certificate)) >= set(_get_alternative_names(required))
+    return has_names and (certificate.subject, certificate.public_key()) == (required.subject, required.public_key())
+
+
 def _find_original(certificate: x509.Certificate) -> x509.Certificate:
     for uri in _get_alternative_names(certificate).get_values_for_type(x509.UniformResourceIdentifier):
         original = x509.load_der_x509_certificate(base64.b64decode(uri.removeprefix(_ORIGINAL_URI_PREFIX)))

@@ -7,6 +7,7 @@ from typing import TypeVar
 from cryptography import x509
 from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric.types import PrivateKeyTypes, PublicKeyTypes
 
 from volary.identity.certificates import Authority, PrivateKey
 from volary.protocol.errors import InputError
@@ -33,9 +34,17 @@ def load_signing_request(path: Path) -> x509.CertificateSigningRequest:
     return _load_file(path, x509.load_pem_x509_csr, "signing request")
 
 
+def load_public_key(private_key_path: Path) -> PublicKeyTypes:
+    return _read_private_key(private_key_path).public_key()
+
+
+def _read_private_key(path: Path) -> PrivateKeyTypes:
+    return _load_file(path, lambda data: serialization.load_pem_private_key(data, None), "private key")
+
+
 def load_private_key(path: Path, certificate: x509.Certificate) -> PrivateKey:
     """Load the key at `path`, which must belong to `certificate`."""
-    private_key = _load_file(path, lambda data: serialization.load_pem_private_key(data, None), "private key")
+    private_key = _read_private_key(path)
     if not isinstance(private_key, PrivateKey) or private_key.public_key() != certificate.public_key():
         raise InputError(f"{path}: not the private key of certificate {certificate.subject.rfc4514_string()}")
     return private_key

@@ -85,7 +85,7 @@ def check_parameters(parameters: Parameters) -> None:
 
 def parse_url(url: str) -> tuple[str, int]:
     """Return the host and port of `https://HOST:PORT`, or raise InputError."""
-    host, port = _split_url(url)
+    host, port = split_url(url)
     try:
         host.encode("idna")
     except UnicodeError:
@@ -99,7 +99,7 @@ def check_new_urls(roster: Roster, parent: Roster) -> None:
         parse_url(url)
 
 
-def _split_url(url: str) -> tuple[str, int]:
+def split_url(url: str) -> tuple[str, int]:
     """Unlike `parse_url`, accept a host name that cannot be resolved. A stored roster may hold one."""
     try:
         parts = urlsplit(url)
@@ -112,12 +112,21 @@ def _split_url(url: str) -> tuple[str, int]:
 
 
 def add_members(roster: Roster, members: Mapping[str, Member]) -> Roster:
-    """Add new members. If that raises 10% of the trainers above f, f follows and K rises to at least 4f."""
+    """Add new members. If that raises 10% of the trainers above f, f follows and K rises to at least 4f.
+
+    f = 0 rises too: once there are enough trainers for the default K, and with each addition from 10 trainers on.
+    """
     for member_id in members.keys() & roster.members.keys():
         raise InputError(f"{member_id} is already a member; renew its certificate instead")
     extended = replace(roster, members={**roster.members, **members})
-    previous, default = (derive_parameters(len(item.select_members(Role.TRAINER))) for item in (roster, extended))
-    if default.max_byzantine_count <= max(previous.max_byzantine_count, roster.parameters.max_byzantine_count):
+    previous_count, count = (len(item.select_members(Role.TRAINER)) for item in (roster, extended))
+    previous, default = derive_parameters(previous_count), derive_parameters(count)
+    byzantine_count = roster.parameters.max_byzantine_count
+    needs_protection = count > previous_count and (
+        previous_count < default.buffer_size <= count or count >= TRAINERS_PER_BYZANTINE_TRAINER
+    )
+    is_unprotected = byzantine_count == 0 and needs_protection
+    if not is_unprotected and default.max_byzantine_count <= max(previous.max_byzantine_count, byzantine_count):
         return extended
     parameters = replace(
         roster.parameters,
@@ -177,7 +186,7 @@ def _list_urls(members: Mapping[str, Member]) -> list[str]:
 
 
 def _check_replicas(replicas: Mapping[str, Member], previous_replicas: Mapping[str, Member] | None) -> None:
-    for (host, port), count in Counter(map(_split_url, _list_urls(replicas))).items():
+    for (host, port), count in Counter(map(split_url, _list_urls(replicas))).items():
         if count > 1:
             raise InputError(f"address {host}:{port} occurs {count} times among the replicas' URLs")
     if len(replicas) > 1 and any(member.peer_url is None for member in replicas.values()):

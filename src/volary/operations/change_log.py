@@ -100,6 +100,6 @@ class ChangeLog:
 
 
 async def open_change_log(client: StoreClient, credentials: Credentials) -> ChangeLog:
-    if client.verifier.chain_id is None:
-        await client.get_roster()
-    return ChangeLog.open_chain(credentials, client.verifier.chain_id or "")
+    """Also verifies that the store accepts the client's certificate, and serves its chain."""
+    _, signed = await client.get_roster()
+    return ChangeLog.open_chain(credentials, signed.chain_id)

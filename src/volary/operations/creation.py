@@ -25,6 +25,7 @@ from volary.operations.node_files import (
     GENESIS_DIRECTORY_NAME,
     PUBLIC_FILE_MODE,
     Applicant,
+    Chain,
     get_request_path,
     load_applicant,
     write_node_files,
@@ -73,7 +74,7 @@ def create_consortium(
             write_file_atomically(
                 applicant.get_path(".crt"), encode_pem(certificates[spec.member_id]), PUBLIC_FILE_MODE
             )
-            write_node_files(applicant, roster, authority, staging / GENESIS_DIRECTORY_NAME)
+            write_node_files(applicant, authority, Chain("", roster, staging / GENESIS_DIRECTORY_NAME))
         staging.replace(directory)
     sync_directory(directory.absolute().parent)
     paths = [applicant.get_path(".toml") for applicant, _ in specs]

@@ -5,23 +5,33 @@ A successor model NAME shares the key and certificate, and adds STEM-NAME.toml.
 
 import ipaddress
 import itertools
-import shutil
 from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
+from urllib.parse import urlsplit
 
 from volary.configuration import ClientConfig, Credentials, Section, load_config, save_config
-from volary.files import create_directory, write_file_atomically
+from volary.files import TEMPORARY_SUFFIX, create_directory, write_file_atomically
 from volary.identity.certificates import (
     Authority,
     PublicKey,
     create_private_key,
     create_signing_request,
+    encode_certificate,
+    is_issued_by,
     parse_member_id,
+    read_identity,
     read_signing_request,
 )
-from volary.identity.pem import AUTHORITY_CERTIFICATE_NAME, encode_pem, load_certificate, load_signing_request
-from volary.identity.roster import parse_url
+from volary.identity.genesis import read_initial_roster
+from volary.identity.pem import (
+    AUTHORITY_CERTIFICATE_NAME,
+    encode_pem,
+    load_certificate,
+    load_public_key,
+    load_signing_request,
+)
+from volary.identity.roster import parse_url, split_url
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Member, Role, Roster
 from volary.store.config import EtcdConfig, StoreConfig
@@ -49,11 +59,21 @@ class Applicant:
         return self.path.with_suffix(suffix)
 
 
+@dataclass(frozen=True)
+class Chain:
+    """What the node files of one model are generated from."""
+
+    chain_id: str
+    roster: Roster
+    genesis_directory: Path
+
+
 class _NodeConfig(Section, frozen=True, kw_only=True, forbid_unknown_fields=False):
     credentials: Credentials
     data_directory: Path | None = None
     state_directory: Path | None = None
     replica_urls: tuple[str, ...] = ()
+    chain_id: str | None = None
 
 
 def load_client_config(path: Path) -> ClientConfig:
@@ -62,10 +82,13 @@ def load_client_config(path: Path) -> ClientConfig:
     if node.data_directory is not None:
         store = load_config(path, StoreConfig)
         host = {"": "127.0.0.1", "0.0.0.0": "127.0.0.1", "::": "::1"}.get(store.listen_host, store.listen_host)
-        return ClientConfig(credentials=store.credentials, replica_urls=(_format_url(host, store.listen_port),))
+        chain_id = read_initial_roster(store.genesis_directory).chain_id
+        return ClientConfig(
+            credentials=store.credentials, replica_urls=(_format_url(host, store.listen_port),), chain_id=chain_id
+        )
     if not node.replica_urls:
         raise InputError(f"{path}: `replica_urls` is missing or empty")
-    return ClientConfig(credentials=node.credentials, replica_urls=node.replica_urls)
+    return ClientConfig(credentials=node.credentials, replica_urls=node.replica_urls, chain_id=node.chain_id)
 
 
 def read_state_directory(path: Path) -> Path | None:
@@ -91,7 +114,7 @@ def write_signing_request(path: Path, member_id: str) -> None:
 
 
 def load_applicant(path: Path, authority: Authority) -> Applicant:
-    """Verify the request at `path`, and that the files to be written beside it replace no other consortium's."""
+    """Verify the request at `path`, and that the files to be written beside it replace no other member's."""
     if path.suffix != ".csr" or path.with_suffix(".crt").name == AUTHORITY_CERTIFICATE_NAME:
         raise InputError(f"{path}: a signing request's file name must end in .csr and must not be authority.csr")
     authority_path = path.with_name(AUTHORITY_CERTIFICATE_NAME)
@@ -99,46 +122,103 @@ def load_applicant(path: Path, authority: Authority) -> Applicant:
         raise InputError(f"{authority_path} belongs to another consortium; move {path.name} to another directory")
     request = load_signing_request(path)
     try:
-        return Applicant(path, *read_signing_request(request))
+        applicant = Applicant(path, *read_signing_request(request))
     except InputError as error:
         raise InputError(f"{path}: {error}") from error
+    if (certificate_path := applicant.get_path(".crt")).exists():
+        certificate = load_certificate(certificate_path)
+        is_member = is_issued_by(certificate, authority.certificate)
+        if not is_member or read_identity(encode_certificate(certificate)).member_id != applicant.member_id:
+            raise InputError(f"{certificate_path} belongs to another member; move {path.name} to another directory")
+    if (key_path := applicant.get_path(".key")).exists():
+        check_request_key(applicant, key_path)
+    return applicant
 
 
-def write_node_files(applicant: Applicant, roster: Roster, authority: Authority, genesis_directory: Path) -> Path:
-    """Write what a node needs besides its key and certificate, and return its configuration file."""
-    member, directory = roster.members[applicant.member_id], applicant.path.parent
+def check_request_key(applicant: Applicant, key_path: Path) -> None:
+    if load_public_key(key_path) != applicant.public_key:
+        raise InputError(
+            f"{applicant.path} is not the request of {key_path}, which its certificate would not fit; "
+            "use the request of that key, or move a new key's request to another directory"
+        )
+
+
+def write_node_files(applicant: Applicant, authority: Authority, chain: Chain) -> Path:
+    """Write what a node needs besides its key and certificate, and return its configuration file, which is kept."""
+    directory, stem = applicant.path.parent, applicant.path.stem
     write_file_atomically(directory / AUTHORITY_CERTIFICATE_NAME, encode_pem(authority.certificate), PUBLIC_FILE_MODE)
-    return write_node_config(directory, applicant.path.stem, member, roster, genesis_directory)
-
-
-def get_genesis_name(chain_id: str) -> str:
-    return f"{GENESIS_DIRECTORY_NAME}-{chain_id.partition('.')[0]}" if chain_id else GENESIS_DIRECTORY_NAME
-
-
-def write_node_config(directory: Path, stem: str, member: Member, roster: Roster, genesis_directory: Path) -> Path:
-    """Return the node's configuration file for the model in `genesis_directory`. An existing file is kept."""
-    if member.role is Role.REPLICA and directory.resolve() != genesis_directory.parent.resolve():
-        shutil.copytree(genesis_directory, directory / genesis_directory.name, dirs_exist_ok=True)
-    suffix = genesis_directory.name.removeprefix(GENESIS_DIRECTORY_NAME)
-    path = directory / f"{stem}{suffix}.toml"
-    if not path.exists():
-        config = _create_node_config(stem, suffix, member, roster)
-        save_config(path, config, _DATA_TABLE_COMMENT if member.role is Role.TRAINER else "")
+    copy_genesis_directory(directory, applicant.member_id, chain)
+    path = get_config_path(directory, stem, chain.chain_id)
+    # Release 0.6.0 left an empty file on a full disk.
+    if not path.exists() or path.stat().st_size == 0:
+        write_node_config(directory, stem, applicant.member_id, chain)
     return path
 
 
-def _create_node_config(stem: str, suffix: str, member: Member, roster: Roster) -> Section:
+def _get_suffix(chain_id: str) -> str:
+    return f"-{chain_id.partition('.')[0]}" if chain_id else ""
+
+
+def get_genesis_name(chain_id: str) -> str:
+    return GENESIS_DIRECTORY_NAME + _get_suffix(chain_id)
+
+
+def get_config_path(directory: Path, stem: str, chain_id: str) -> Path:
+    return directory / f"{stem}{_get_suffix(chain_id)}.toml"
+
+
+def copy_genesis_directory(directory: Path, member_id: str, chain: Chain) -> None:
+    """Only a replica needs it."""
+    source, destination = chain.genesis_directory, directory / get_genesis_name(chain.chain_id)
+    if chain.roster.members[member_id].role is Role.REPLICA and directory.resolve() != source.parent.resolve():
+        create_directory(destination)
+        for path in source.iterdir():
+            if path.is_file() and path.suffix != TEMPORARY_SUFFIX:
+                write_file_atomically(destination / path.name, path.read_bytes(), PUBLIC_FILE_MODE)
+
+
+def write_node_config(directory: Path, stem: str, member_id: str, chain: Chain) -> None:
+    member = chain.roster.members[member_id]
+    comment = _DATA_TABLE_COMMENT if member.role is Role.TRAINER else ""
+    save_config(get_config_path(directory, stem, chain.chain_id), _create_node_config(stem, member, chain), comment)
+
+
+def has_listed_ports(config_path: Path, replica: Member) -> bool:
+    """Return whether the configuration listens on the ports of `replica`'s URLs. Behind a forwarder it need not."""
+    config = load_config(config_path, StoreConfig)
+    ports = [config.listen_port, *([urlsplit(config.etcd.listen_peer_url).port] if config.etcd else [])]
+    return ports == [parse_url(url)[1] for url in (replica.url, replica.peer_url) if url is not None]
+
+
+def list_replica_addresses(roster: Roster) -> set[tuple[str, int]]:
+    """Return the hosts and ports on which the replicas listen with their generated configurations."""
+    addresses = set()
+    for replica in roster.select_members(Role.REPLICA).values():
+        addresses.add(split_url(str(replica.url)))
+        if replica.peer_url is not None:
+            host, peer_port = split_url(replica.peer_url)
+            addresses |= {(host, peer_port), (host, _select_client_port(replica.peer_url, roster))}
+    return addresses
+
+
+def _create_node_config(stem: str, member: Member, chain: Chain) -> Section:
     credentials = Credentials(
         authority_certificate=Path(AUTHORITY_CERTIFICATE_NAME),
         certificate=Path(f"{stem}.crt"),
         private_key=Path(f"{stem}.key"),
     )
-    urls = _list_replica_urls(roster)
+    urls, suffix = _list_replica_urls(chain.roster), _get_suffix(chain.chain_id)
     if member.role is Role.REPLICA:
-        return _create_store_config(credentials, stem, suffix, member, roster)
+        return _create_store_config(credentials, stem, suffix, member, chain.roster)
     if member.role is Role.TRAINER:
-        return TrainerConfig(credentials=credentials, replica_urls=urls, state_directory=Path(f"{stem}{suffix}-state"))
-    return ClientConfig(credentials=credentials, replica_urls=urls)
+        # Banks upgrade trainers last, and release 0.6.0 refuses the key, so a first model's trainer file omits it.
+        return TrainerConfig(
+            credentials=credentials,
+            replica_urls=urls,
+            chain_id=chain.chain_id or None,
+            state_directory=Path(f"{stem}{suffix}-state"),
+        )
+    return ClientConfig(credentials=credentials, replica_urls=urls, chain_id=chain.chain_id)
 
 
 def _list_replica_urls(roster: Roster) -> tuple[str, ...]:
@@ -147,10 +227,10 @@ def _list_replica_urls(roster: Roster) -> tuple[str, ...]:
 
 def _select_client_port(peer_url: str, roster: Roster) -> int:
     """Return the highest port below that of `peer_url` that no replica on the same host uses."""
-    host, own_peer_port = parse_url(peer_url)
+    host, own_peer_port = split_url(peer_url)
 
     def list_ports(urls: Iterable[str | None]) -> set[int]:
-        return {port for other_host, port in map(parse_url, filter(None, urls)) if other_host == host}
+        return {port for other_host, port in map(split_url, filter(None, urls)) if other_host == host}
 
     peer_ports = list_ports(replica.peer_url for replica in roster.select_members(Role.REPLICA).values())
     used_ports = peer_ports | list_ports(_list_replica_urls(roster))

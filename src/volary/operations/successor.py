@@ -5,21 +5,28 @@ It runs beside its predecessor, on other ports, and its `chain_id` keeps the sig
 
 import re
 import secrets
-import tempfile
 from dataclasses import dataclass
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from volary.configuration import Credentials
-from volary.files import create_directory
+from volary.files import create_directory, lock_directories, sync_directory
 from volary.identity.certificates import compute_fingerprint, parse_member_id
 from volary.identity.genesis import write_genesis_directory
 from volary.identity.pem import load_certificate
 from volary.identity.roster import check_roster, parse_url
 from volary.identity.signatures import Signer
 from volary.operations.model_files import InitialModel
-from volary.operations.node_files import get_genesis_name, write_node_config
+from volary.operations.node_files import (
+    Chain,
+    copy_genesis_directory,
+    get_config_path,
+    get_genesis_name,
+    list_replica_addresses,
+    write_node_config,
+)
+from volary.operations.sibling_chains import check_addresses_unused, read_sibling_rosters
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Role, Roster
 
@@ -35,31 +42,57 @@ class SuccessorPlan:
     """Receives one directory per bank, whose content belongs beside that bank's keys."""
 
 
-def create_successor(plan: SuccessorPlan, admin: Credentials, current: Roster, model: InitialModel) -> dict[str, Path]:
-    """Write version 0 beside the admin's authority certificate. Return the new configuration file of each member."""
+def create_successor(
+    plan: SuccessorPlan, admin: Credentials, current: Roster, current_chain_id: str, model: InitialModel
+) -> dict[str, Path]:
+    """Write version 0 beside the admin's authority certificate. Return the new configuration file of each member.
+
+    The genesis directory gets its name last. Until then, a repeated call replaces every file of the interrupted one.
+    """
     if not _NAME_PATTERN.fullmatch(plan.name):
         raise InputError(f"NAME is {plan.name!r}, expected 1 to 32 ASCII letters, digits, '_' and '-'")
     chain_id, admin_directory = f"{plan.name}.{secrets.token_hex(16)}", admin.authority_certificate.parent
     genesis_directory = admin_directory / get_genesis_name(chain_id)
-    for directory in (genesis_directory, plan.output_directory):
-        if directory.exists() and any(directory.iterdir()):
-            raise InputError(f"{directory} is not empty; an existing model is never overwritten")
-    roster = _create_first_roster(current, plan.port_offset)
-    with tempfile.TemporaryDirectory(dir=admin_directory) as temporary_directory:
-        staging = Path(temporary_directory) / "genesis"
+    pending_directory = admin_directory / f"pending-{genesis_directory.name}"
+    with lock_directories([admin_directory]):
+        locations = {key: _locate_member_files(key, current, plan, admin_directory) for key in current.members}
+        paths = {member_id: get_config_path(*location, chain_id) for member_id, location in locations.items()}
+        _check_unused([genesis_directory])
+        if not pending_directory.exists():
+            _check_unused([plan.output_directory, *paths.values()])
+        roster = _create_first_roster(current, plan.port_offset)
+        remedy = f"choose another --port-offset than {plan.port_offset}"
+        for host, port in sorted((addresses := list_replica_addresses(roster)) & list_replica_addresses(current)):
+            raise InputError(f"the current model uses port {port} of {host}; {remedy}")
+        check_addresses_unused(addresses, read_sibling_rosters(admin, current_chain_id), remedy)
         signed_roster = Signer(admin, chain_id).sign(roster)
-        write_genesis_directory(staging, chain_id, model.tensors, signed_roster, model.application)
+        write_genesis_directory(pending_directory, chain_id, model.tensors, signed_roster, model.application)
         create_directory(plan.output_directory)
-        staging.replace(genesis_directory)
-    paths = {}
-    for member_id, member in roster.members.items():
-        bank, name = parse_member_id(member_id)
-        certificate_path = admin_directory / f"{name}.crt"
-        fingerprint = compute_fingerprint(load_certificate(certificate_path)) if certificate_path.exists() else None
-        directory = admin_directory if fingerprint in member.fingerprints else plan.output_directory / bank
-        create_directory(directory)
-        paths[member_id] = write_node_config(directory, name, member, roster, genesis_directory)
+        chain = Chain(chain_id, roster, pending_directory)
+        for member_id, (directory, stem) in locations.items():
+            create_directory(directory)
+            copy_genesis_directory(directory, member_id, chain)
+            write_node_config(directory, stem, member_id, chain)
+        pending_directory.replace(genesis_directory)
+        sync_directory(admin_directory)
     return paths
+
+
+def _locate_member_files(
+    member_id: str, roster: Roster, plan: SuccessorPlan, admin_directory: Path
+) -> tuple[Path, str]:
+    """Return the directory and the stem."""
+    bank, name = parse_member_id(member_id)
+    certificate_path = admin_directory / f"{name}.crt"
+    fingerprint = compute_fingerprint(load_certificate(certificate_path)) if certificate_path.exists() else None
+    is_local = fingerprint in roster.members[member_id].fingerprints
+    return admin_directory if is_local else plan.output_directory / bank, name
+
+
+def _check_unused(paths: list[Path]) -> None:
+    for path in paths:
+        if any(path.iterdir()) if path.is_dir() else path.exists():
+            raise InputError(f"{path} exists; an existing model is never overwritten")
 
 
 def transfer_tensors(exported: InitialModel, model: InitialModel) -> list[str]:
@@ -74,15 +107,9 @@ def transfer_tensors(exported: InitialModel, model: InitialModel) -> list[str]:
 
 def _create_first_roster(current: Roster, port_offset: int) -> Roster:
     replicas = current.select_members(Role.REPLICA)
-    used_addresses = {parse_url(url) for member in replicas.values() for url in (member.url, member.peer_url) if url}
 
     def shift_port(url: str | None) -> str | None:
-        if url is None:
-            return None
-        shifted = f"{url.rpartition(':')[0]}:{parse_url(url)[1] + port_offset}"
-        if parse_url(shifted) in used_addresses:
-            raise InputError(f"the current model uses {shifted}; choose another --port-offset than {port_offset}")
-        return shifted
+        return None if url is None else f"{url.rpartition(':')[0]}:{parse_url(url)[1] + port_offset}"
 
     moved = {
         member_id: replace(member, url=shift_port(member.url), peer_url=shift_port(member.peer_url))

@@ -18,6 +18,8 @@ from volary.protocol.version_ranges import VersionRanges
 MAX_POLL_SECONDS = 60.0
 MAX_WARM_UP_BYTES = 2**18
 MAX_MANIFESTS_PER_REQUEST = 1024
+CHAIN_HEADER = "Volary-Chain"
+"""The percent-encoded `chain_id` that a client expects."""
 RESTORED_ROSTER_PATH = "/v1/recover/roster"
 
 

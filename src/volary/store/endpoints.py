@@ -25,7 +25,9 @@ from volary.store.replica import Replica
 
 def create_application(replica: Replica) -> web.Application:
     metrics = Metrics(replica.status_reporter.get_status)
-    access = AccessControl(replica.membership, replica.ledger, replica.publisher, metrics, replica.contacts)
+    access = AccessControl(
+        replica.signer.chain_id, replica.membership, replica.ledger, replica.publisher, metrics, replica.contacts
+    )
     app = web.Application(middlewares=[access.handle_request])
     for group in _create_route_groups(replica, metrics):
         app.add_routes(map(access.guard_route, group.list_routes()))

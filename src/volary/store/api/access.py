@@ -7,6 +7,7 @@ exception is the restoration of a lost roster, whose body a listed admin has sig
 import errno
 import logging
 from typing import cast
+from urllib.parse import unquote
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
@@ -14,7 +15,7 @@ from cryptography import x509
 
 from volary.identity.certificates import Identity, read_fingerprint, read_identity
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
-from volary.protocol.messages import RESTORED_ROSTER_PATH, Refusal
+from volary.protocol.messages import CHAIN_HEADER, RESTORED_ROSTER_PATH, Refusal
 from volary.protocol.roster import Role
 from volary.store.api.connections import MAX_UNADMITTED_BYTES, Connection
 from volary.store.api.messages import create_json_response
@@ -77,8 +78,15 @@ def _get_header_size(request: web.Request) -> int:
 
 class AccessControl:
     def __init__(
-        self, membership: Membership, ledger: Ledger, publisher: Publisher, metrics: Metrics, contacts: Contacts
+        self,
+        chain_id: str,
+        membership: Membership,
+        ledger: Ledger,
+        publisher: Publisher,
+        metrics: Metrics,
+        contacts: Contacts,
     ) -> None:
+        self._chain_id = chain_id
         self._membership = membership
         self._ledger = ledger
         self._publisher = publisher
@@ -105,6 +113,7 @@ class AccessControl:
         is_admitted = False
         try:
             connection = _get_connection(request)
+            self._check_chain(request)
             caller = connection.caller or await self._authenticate_caller(request, connection)
             if "Transfer-Encoding" in request.headers:
                 raise RefusalError(Reason.BAD_REQUEST, "Transfer-Encoding is not accepted: send Content-Length")
@@ -135,6 +144,11 @@ class AccessControl:
         if not is_admitted:
             response.force_close()
         return response
+
+    def _check_chain(self, request: web.Request) -> None:
+        """Successors share their certificates. The refusal is transient, so that the client tries its other URLs."""
+        if CHAIN_HEADER in request.headers and (chain_id := unquote(request.headers[CHAIN_HEADER])) != self._chain_id:
+            raise UnavailableError(f"this replica serves another model than that of chain_id {chain_id[:128]!r}")
 
     async def _authenticate_caller(self, request: web.Request, connection: Connection) -> Identity:
         certificate = _get_peer_certificate(request)
