@@ -16,9 +16,12 @@ from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalEr
 from volary.protocol.messages import SealedBuffer
 from volary.protocol.update import BufferEntry
 
+_DOWNLOADS_PER_REPLICA = 8
+
 
 async def read_remote_blobs(client: StoreClient, kind: BlobKind, names: Sequence[str]) -> list[bytes]:
-    return await map_concurrently(functools.partial(client.get_blob, kind), names, concurrency=8)
+    concurrency = _DOWNLOADS_PER_REPLICA * len(client.replicas.urls)
+    return await map_concurrently(functools.partial(client.get_blob, kind), names, concurrency)
 
 
 def list_entries(record: VersionRecord) -> list[BufferEntry]:

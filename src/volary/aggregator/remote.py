@@ -3,25 +3,26 @@
 It keeps no state of its own. Its report in the store tells it where to resume.
 """
 
+import asyncio
 import functools
 import logging
 import time
-from collections.abc import AsyncIterator
-from typing import NoReturn
+from collections import deque
 
 from volary.aggregator.recomputation import find_mismatch, read_remote_blobs
 from volary.aggregator.reports import VersionResult, authenticate_reports, publish_results
 from volary.aggregator.worker import compute_version
 from volary.client.store_client import StoreClient
-from volary.concurrency import run_periodically
+from volary.concurrency import cancel_tasks, run_periodically
 from volary.identity.signatures import Signer
 from volary.protocol.encoding import compute_hash
-from volary.protocol.errors import IntegrityError, Reason, RefusalError
+from volary.protocol.errors import IntegrityError, Reason, RefusalError, VolaryError
 from volary.protocol.messages import Proposal
 from volary.protocol.verification import describe_alarm
 from volary.protocol.version_ranges import VersionRanges, collect_ranges, subtract_ranges
 
 SEAL_RETRY_INTERVAL = 1.0
+ROSTER_POLL_INTERVAL = 1.0
 REPORT_INTERVAL = 1.0
 REMINDER_INTERVAL = 60.0
 """Between two log lines for an alarm, and between two attempts at a version that could not be recomputed."""
@@ -37,13 +38,34 @@ class RemoteAggregator:
         self._proposed_hash: str | None = None
         self._unpublished_results: dict[int, VersionResult] = {}
         self._skipped_versions: set[int] = set()
+        self._has_report = False
         self._next_reminder_time = 0.0
 
-    async def run_forever(self) -> NoReturn:
-        await run_periodically(self._verify_and_propose, SEAL_RETRY_INTERVAL)
+    async def run_forever(self) -> None:
+        tasks = [
+            asyncio.create_task(run_periodically(self._follow_roster, ROSTER_POLL_INTERVAL)),
+            asyncio.create_task(run_periodically(self._verify_and_propose, SEAL_RETRY_INTERVAL)),
+        ]
+        try:
+            await asyncio.gather(*tasks)
+        finally:
+            await cancel_tasks(tasks)
+
+    async def _follow_roster(self) -> None:
+        for roster_hash in await self._client.collect_roster_hashes():
+            try:
+                await self._client.follow_roster(roster_hash)
+            except VolaryError as error:
+                logger.warning("roster %s cannot be read: %s", roster_hash, error)
 
     async def _verify_and_propose(self) -> None:
-        await self.verify_committed_versions()
+        try:
+            await self.verify_committed_versions()
+        except IntegrityError as error:
+            # A store that lost versions contradicts its earlier answers until it is recovered.
+            logger.error("the store's answers are inconsistent: %s", error)
+            self._unpublished_results.clear()
+            return
         try:
             await self.propose_next_version()
         except IntegrityError as error:
@@ -64,24 +86,27 @@ class RemoteAggregator:
 
     async def verify_committed_versions(self) -> None:
         """Recompute and report each retained version that this member's report lacks."""
-        report_time = time.monotonic()
-        async for version, manifest in self._iterate_unchecked_versions():
-            await self._verify_version(version, manifest)
+        report_time, versions = time.monotonic(), deque(await self._list_unchecked_versions())
+        is_behind = False
+        while versions:
+            version = versions.pop() if is_behind else versions.popleft()
+            # Once retention has overtaken a download, the next oldest version would expire during its own.
+            is_behind |= not await self._verify_version(version)
             if time.monotonic() - report_time >= REPORT_INTERVAL:
                 await self._publish_results()
                 report_time = time.monotonic()
         await self._publish_results()
 
-    async def _iterate_unchecked_versions(self) -> AsyncIterator[tuple[int, bytes]]:
+    async def _list_unchecked_versions(self) -> list[int]:
         head = (await self._client.poll_head()).head
         response = await self._client.get_verification_reports()
         report = authenticate_reports(self._client.verifier, response).get(self._signer.identity.member_id)
+        self._has_report = report is not None
         matched, mismatched = (report.matched, report.mismatched) if report else ((), ())
         self._remind_if_due(mismatched)
         checked = matched + mismatched + collect_ranges([*self._unpublished_results, *self._skipped_versions])
-        for first, last in subtract_ranges([(response.first_retained_version, head.version)], checked):
-            for item in enumerate(await self._client.get_manifests(first, last), first):
-                yield item
+        ranges = subtract_ranges([(response.first_retained_version, head.version)], checked)
+        return [version for first, last in ranges for version in range(first, last + 1)]
 
     def _remind_if_due(self, mismatched: VersionRanges) -> None:
         if time.monotonic() >= self._next_reminder_time:
@@ -90,21 +115,26 @@ class RemoteAggregator:
             if mismatched:
                 logger.critical("alarm: %s", describe_alarm(self._signer.identity.member_id, mismatched))
 
-    async def _verify_version(self, version: int, manifest: bytes) -> None:
+    async def _verify_version(self, version: int) -> bool:
+        """Return False if the version cannot be recomputed."""
         try:
+            (manifest,) = await self._client.get_manifests(version, version)
             is_proposed = compute_hash(manifest) == self._proposed_hash
             mismatch = None if is_proposed else await find_mismatch(self._client, manifest, self._thread_count)
         except (RefusalError, IntegrityError) as error:
             logger.warning("version %d cannot be verified: %s", version, error, extra={"version": version})
             self._skipped_versions.add(version)
-            return
+            return False
         self._unpublished_results[version] = VersionResult(compute_hash(manifest), mismatch is None)
         if mismatch is None:
             logger.info("version verified", extra={"version": version})
         else:
             logger.critical("alarm: version %d is wrong: %s", version, mismatch, extra={"version": version})
+        return True
 
     async def _publish_results(self) -> None:
-        if self._unpublished_results:
+        """Even an empty report tells the store to expect this member's results."""
+        if self._unpublished_results or not self._has_report:
             await publish_results(self._client, self._signer, self._unpublished_results)
+            self._has_report = True
             self._unpublished_results.clear()

@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 from dataclasses import dataclass
 
-from volary.client.store_client import StoreClient
+from volary.client.store_client import StoreClient, VerifiedHead
 from volary.identity.certificates import read_identity
 from volary.identity.signatures import Signer, Verifier
 from volary.protocol.chain import Manifest
@@ -33,6 +33,24 @@ def authenticate_reports(verifier: Verifier, response: VerificationReports) -> d
     return reports
 
 
+async def drop_lost_history(
+    client: StoreClient, report: VerificationReport, polled: VerifiedHead
+) -> VerificationReport:
+    """Return `report`, or what remains of it if the store has declared its head lost.
+
+    Its confirmations can no longer be tied to the chain. Its alarms for versions that were not lost remain.
+    """
+    lost_versions = polled.response.lost_versions
+    if subtract_ranges([(report.head_version, report.head_version)], lost_versions):
+        return report
+    if report.head_version <= polled.head.version:
+        (manifest,) = await client.get_manifests(report.head_version, report.head_version)
+        if compute_hash(manifest) == report.head_hash:
+            return report
+    mismatched = subtract_ranges(report.mismatched, lost_versions)[:MAX_RANGE_COUNT]
+    return VerificationReport(report.number, polled.head.version, polled.head.hash, (), mismatched)
+
+
 async def publish_results(client: StoreClient, signer: Signer, results: Mapping[int, VersionResult]) -> None:
     """`results` is by version. A result replaces this member's earlier one."""
     matched = collect_ranges(version for version, result in results.items() if result.is_equal)
@@ -41,7 +59,8 @@ async def publish_results(client: StoreClient, signer: Signer, results: Mapping[
     while True:
         reports = authenticate_reports(client.verifier, await client.get_verification_reports())
         previous = reports.get(signer.identity.member_id) or VerificationReport(0, 0, "", (), ())
-        head = (await client.poll_head(previous.head_version)).head
+        polled = await client.poll_head(previous.head_version)
+        head, previous = polled.head, await drop_lost_history(client, previous, polled)
         hashes = [(version, result.manifest_hash) for version, result in results.items()]
         hashes += [(previous.head_version, previous.head_hash)] if previous.number else []
         await _check_one_chain(client, [*hashes, (head.version, head.hash)])

@@ -32,7 +32,7 @@ def run_aggregate(
         async with StoreClient(config) as client:
             aggregator = RemoteAggregator(client, Signer(config.credentials), thread_count)
             if not once:
-                await aggregator.run_forever()
+                return await aggregator.run_forever()
             try:
                 typer.echo(f"Version {await aggregator.propose_next_version()} is committed.")
             finally:

@@ -112,12 +112,14 @@ class ReplicaSet:
         timeout: float,
         get_progress: Callable[[], int] = int,
         is_urgent: bool = False,
+        rotation: int = 0,
     ) -> T:
         """Return the first result of `attempt(url, stall_timeout)`.
 
         Raises a final refusal at once, a replica-specific error after every replica was tried, and UnavailableError
         once every replica was tried and `get_progress()` has not risen for `timeout` seconds.
         With `is_urgent`, a failed replica goes last until another call has found that it works again.
+        Calls with consecutive values of `rotation` start at different replicas among the equally good ones.
         """
         backoff, progress, may_wait = Backoff(timeout), get_progress(), not is_urgent
 
@@ -139,7 +141,7 @@ class ReplicaSet:
 
         while True:
             errors: dict[str, VolaryError] = {}
-            endpoints = self.rank_endpoints(is_urgent)
+            endpoints = _rotate_best_endpoints(self.rank_endpoints(is_urgent), rotation)
             for index, endpoint in enumerate(endpoints):
                 try:
                     result = await self._call_hedged(
@@ -251,6 +253,15 @@ class ReplicaSet:
         for url, error in errors.items():
             if isinstance(error, IntegrityError) and url in self._endpoints:
                 self._endpoints[url].record_failure()
+
+
+def _rotate_best_endpoints(endpoints: list[Endpoint], rotation: int) -> list[Endpoint]:
+    now = time.monotonic()
+    # A fallback URL has a rank of 1 or more.
+    tiers = [(endpoint.get_sort_key(now, is_urgent=False)[:-1], endpoint.rank >= 1) for endpoint in endpoints]
+    best_count = sum(tier == tiers[0] for tier in tiers)
+    offset = rotation % max(1, best_count)
+    return endpoints[offset:best_count] + endpoints[:offset] + endpoints[best_count:]
 
 
 def _is_busy(error: VolaryError) -> bool:

@@ -93,6 +93,7 @@ class StoreClient:
         self._context = create_client_context(config.credentials)
         self._expiry = ExpiryMonitor(config.credentials.certificate)
         self._witnessed_failure_count = -1
+        self._payload_indices = itertools.count()
         self._upload_path: UploadPath | None = None
         self.replica_list = ReplicaList()
         self._cached_manifest = self._cached_certificate = b""
@@ -221,7 +222,9 @@ class StoreClient:
                 raise
             return data
 
-        return await self.replicas.call_any(attempt, self.timeout, partial.__len__)
+        # Payloads arrive faster than one replica's `download_bytes_per_second`, so every replica serves a share.
+        rotation = next(self._payload_indices) if kind is BlobKind.UPDATE else 0
+        return await self.replicas.call_any(attempt, self.timeout, partial.__len__, rotation=rotation)
 
     async def get_snapshot(self, version: int) -> Snapshot:
         """Return the newest snapshot from which `version` can be rebuilt."""

@@ -7,7 +7,7 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 
 from volary.aggregator.recomputation import find_mismatch
-from volary.aggregator.reports import VersionResult, authenticate_reports, publish_results
+from volary.aggregator.reports import VersionResult, authenticate_reports, drop_lost_history, publish_results
 from volary.client.store_client import StoreClient
 from volary.identity.signatures import Signer
 from volary.operations.chain_checker import Finding, FindingCode
@@ -70,7 +70,9 @@ class VersionCoverage:
 
     async def load_reports(self) -> None:
         response = await self._client.get_verification_reports()
-        for member_id, report in authenticate_reports(self._client.verifier, response).items():
+        polled = await self._client.poll_head()
+        for member_id, stored_report in authenticate_reports(self._client.verifier, response).items():
+            report = await drop_lost_history(self._client, stored_report, polled)
             (manifest,) = await self._client.get_manifests(report.head_version, report.head_version)
             if compute_hash(manifest) != report.head_hash:
                 message = f"{member_id} verified a chain in which this version has hash {report.head_hash}"

@@ -42,7 +42,12 @@ _QUALITY_ALARM_CAUSES = {
 def assess_health(status: Status) -> Health:
     problems = [*_find_outage(status), *_find_alarms(status), *_find_replica_problems(status)]
     if status.is_current:
-        problems += [*_find_progress_problems(status), *_find_missing_copies(status), *_find_evaluation_gap(status)]
+        problems += [
+            *_find_progress_problems(status),
+            *_find_missing_copies(status),
+            *_find_overdue_versions(status),
+            *_find_evaluation_gap(status),
+        ]
     problems += _find_expiring_certificates(status)
     if problems:
         problems.sort(key=lambda problem: -problem.severity.level)
@@ -148,6 +153,14 @@ def _find_missing_copies(status: Status) -> Iterator[Problem]:
         versions = format_ranges(merge_ranges((copies.first, copies.last) for copies in all_copies))
         detail = f"as few as {min_count} of {replica_count} replicas are known to hold {versions}"
         yield Problem(ProblemCode.UNDER_REPLICATED, severity, "versions are under-replicated", detail)
+
+
+def _find_overdue_versions(status: Status) -> Iterator[Problem]:
+    if status.overdue_versions:
+        detail = f"nobody has recomputed {format_ranges(status.overdue_versions)}; check `volary aggregate`"
+        yield Problem(
+            ProblemCode.VERIFICATION_BEHIND, Severity.WARNING, "verification is behind or has stopped", detail
+        )
 
 
 def _find_expiring_certificates(status: Status) -> Iterator[Problem]:

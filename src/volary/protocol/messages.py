@@ -210,6 +210,8 @@ class Status(msgspec.Struct, frozen=True):
     """Alarms: by member, the versions that differ from its recomputation. Either it or the store is wrong."""
     unverified_versions: VersionRanges = ()
     """No member has reported a recomputation that equals them."""
+    overdue_versions: VersionRanges = ()
+    """Recent versions that the aggregators should have recomputed by now."""
     evaluation: EvaluationStatus = EvaluationStatus()
     age_seconds: float | None = None
     """Since the replica last read the ledger from a quorum. None if it has not since it started."""

@@ -26,6 +26,7 @@ class ProblemCode(StrEnum):
     UNRECOVERABLE = "unrecoverable"
     UNDER_REPLICATED = "under_replicated"
     MISMATCH = "mismatch"
+    VERIFICATION_BEHIND = "verification_behind"
     QUALITY = "quality"
     EVALUATION_STOPPED = "evaluation_stopped"
     CERTIFICATE_EXPIRY = "certificate_expiry"

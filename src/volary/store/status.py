@@ -56,8 +56,13 @@ class StatusReporter:
         status = replace(self._describe_store(), expiring_certificates=self._find_expiring_certificates(scope))
         if status.is_current:
             versions = self.chain.get_recent_versions(RECENT_VERSION_COUNT)
-            rates = compute_rates(versions, self.pacing.get_seconds_since_commit())
-            status = replace(status, rates=rates, activity=self.activity.get_activity(scope, status))
+            seconds_since_commit = self.pacing.get_seconds_since_commit()
+            status = replace(
+                status,
+                rates=compute_rates(versions, seconds_since_commit),
+                activity=self.activity.get_activity(scope, status),
+                overdue_versions=self.verifications.find_overdue_versions(seconds_since_commit),
+            )
         return replace(status, health=assess_health(status))
 
     def list_trainers(self, scope: AttributionScope, status: Status) -> TrainerList:

@@ -6,7 +6,7 @@ from volary.identity.certificates import Identity
 from volary.identity.signatures import Verifier
 from volary.protocol.encoding import decode_object
 from volary.protocol.errors import IntegrityError, Reason, RefusalError
-from volary.protocol.roster import Signed
+from volary.protocol.roster import Role, Signed
 from volary.protocol.verification import (
     MAX_REPORT_SIZE,
     VERIFIER_ROLES,
@@ -15,9 +15,11 @@ from volary.protocol.verification import (
     describe_alarm,
     find_unverified_versions,
 )
-from volary.protocol.version_ranges import VersionRanges
-from volary.store.chain.index import ChainIndex
+from volary.protocol.version_ranges import VersionRanges, collect_ranges, subtract_ranges
+from volary.store.chain.index import RECENT_VERSION_COUNT, ChainIndex
 from volary.store.ledger.transactions import Ledger
+
+MAX_VERIFICATION_DELAY_SECONDS = 60.0
 
 logger = logging.getLogger(__name__)
 
@@ -46,6 +48,24 @@ class Verifications:
 
     def get_unverified_versions(self) -> VersionRanges:
         return find_unverified_versions(self._ledger.view.head.version, self._decode_reports().values())
+
+    def find_overdue_versions(self, seconds_since_commit: float) -> VersionRanges:
+        """Return the recent versions that no member has recomputed in time, once an aggregator has reported."""
+        view, reports = self._ledger.view, self._decode_reports()
+        if all(view.roster.members[member_id].role is not Role.AGGREGATOR for member_id in reports):
+            return ()
+        versions = self._chain.get_recent_versions(RECENT_VERSION_COUNT)
+        seals = [(manifest.seal, record) for manifest, record in versions if manifest.seal]
+        # Seals carry other replicas' clocks, so ages are measured from the last merge.
+        now = max((seal.time for seal, record in seals if record.merged), default=0.0) + seconds_since_commit
+        last_expired_version = view.head.version - min(self._retained_version_count, RECENT_VERSION_COUNT - 1)
+        due_versions = collect_ranges(
+            seal.version
+            for seal, _ in seals
+            if seal.version <= last_expired_version or now - seal.time > MAX_VERIFICATION_DELAY_SECONDS
+        )
+        checked = [item for report in reports.values() for item in report.matched + report.mismatched]
+        return subtract_ranges(due_versions, [*checked, *view.get_lost_versions()])
 
     async def save_report(self, sender: Identity, signed: Signed) -> None:
         member_id, report = sender.member_id, self._authenticate_report(sender, signed)
