@@ -17,7 +17,7 @@ from volary.client.store_client import StoreClient
 from volary.operations.viewer import serve_viewer
 from volary.protocol.attribution import AttributionScope
 from volary.protocol.chain import Manifest, MergedUpdate, RejectedUpdate, Seal, VersionRecord
-from volary.protocol.errors import UnavailableError
+from volary.protocol.errors import Reason, RefusalError, UnavailableError
 from volary.protocol.evaluation import Alarm, AlarmKind, EvaluationStatus, VersionQuality
 from volary.protocol.health import assess_health
 from volary.protocol.messages import ReplicaHealth, Status
@@ -218,3 +218,30 @@ async def test_viewer_serves_only_its_random_path():
             assert "default-src 'none'" in response.headers["Content-Security-Policy"]
         async with session.get(url.rsplit("/", 2)[0] + "/v1/dashboard") as response:
             assert response.status == 404
+
+
+async def test_health_line_does_not_blame_the_replicas_for_a_refusal_or_a_stopped_viewer(open_dashboard):
+    async def refuse_member():
+        raise RefusalError(Reason.NOT_A_MEMBER, "the roster does not list this certificate")
+
+    async with open_dashboard(SimpleNamespace(get_dashboard=refuse_member)) as page:
+        await page.wait_for_text("#summary", "^the store refuses this member's certificate")
+        await page.evaluate_script("fetch = () => Promise.reject(new TypeError('Failed to fetch')); 0")
+        await page.wait_for_text("#summary", "^the server of this page is unreachable")
+
+
+async def test_replica_that_has_not_read_the_ledger_shows_unknown_figures(open_dashboard):
+    trainers = [TrainerSummary("north/a", TrainerState.UNKNOWN, None, False, None)]
+    async with open_dashboard(create_fixed_client(trainers=trainers, waiting_for="quorum")) as page:
+        await page.wait_for_text("#quality", "^Unknown until")
+        assert (await page.read_rows("#banks"))[0][:2] == ["north", "unknown of 1"]
+        assert (await page.read_rows("#trainers"))[0][2] == "none since the replicas started"
+
+
+async def test_tile_counts_mergeable_updates_and_a_lower_best_version_is_explained(open_dashboard):
+    qualities = (VersionQuality(1, 4.0, 0.5, 3), VersionQuality(2, 8.0, 0.625, 3))
+    fields = {"pending_count": 3, "mergeable_count": 2, "parameters": Parameters(4, 1), "age_seconds": 0.0}
+    client = create_fixed_client(evaluation=EvaluationStatus(qualities, qualities[0]), **fields)
+    async with open_dashboard(client) as page:
+        await page.wait_for_text("#buffer-fill", "^2 / 4$")
+        assert "without its f most favourable reports" in await page.read_text("#quality")

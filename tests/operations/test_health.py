@@ -147,3 +147,23 @@ async def test_later_exchanges_carry_only_new_contacts(monkeypatch):
         await reader.fetch_contacts()
     assert [reader.get_trainer_ages()[f"north/{index}"] for index in (0, 99)] == [10, 20]
     assert body_sizes[1] < body_sizes[0] / 10
+
+
+def test_trainers_are_not_silent_before_they_could_reconnect(cluster, monkeypatch):
+    monkeypatch.setattr("volary.store.activity.RECONNECTION_SECONDS", 3600)
+    cluster.call(cluster.commit_versions())
+    cluster.call(cluster.stop_replica(0))
+    cluster.call(cluster.start_replicas(0))
+    admin = cluster.call(cluster.connect(cluster.admin_id))
+    status = cluster.call(admin.get_status())
+    assert status.activity is None and "trainers active" not in status.health.summary
+    monkeypatch.setattr("volary.store.activity.RECONNECTION_SECONDS", 0)
+    assert "0 of 4 trainers active" in cluster.call(admin.get_status()).health.summary
+
+
+def test_buffer_line_omits_the_update_of_a_revoked_trainer(cluster, run_volary):
+    for trainer in cluster.trainer_ids[:2]:
+        cluster.call(cluster.call(cluster.connect(trainer)).submit_update(*cluster.create_update(trainer)))
+    run_volary(f"consortium revoke admin.toml {cluster.trainer_ids[0]}")
+    text = run_volary("status admin.toml")
+    assert "1 of K = 3 updates" in text and "has 1 of the 3 updates" in text

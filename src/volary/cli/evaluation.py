@@ -7,17 +7,21 @@ from volary.protocol.errors import VolaryError
 from volary.protocol.messages import Status
 
 _SHOWN_VERSION_COUNT = 6
+_BEST_VERSION_RULE = "a higher figure must hold without its f most favourable reports, and while no alarm is suspected"
 
 
 def describe_quality(status: Status) -> dict[str, str]:
     versions, best = status.evaluation.versions, status.evaluation.best
+    if status.age_seconds is None and not status.is_current:
+        return {"Holdout AUPRC": f"unknown until {status.replica} has caught up"}
     if not versions:
         return {"Holdout AUPRC": _explain_absence(status)}
     figures = ", ".join(f"{quality.auprc:.3f} (v{quality.version})" for quality in versions[-_SHOWN_VERSION_COUNT:])
     age = max(0, time.time() - versions[-1].time)
+    remark = f"; {_BEST_VERSION_RULE}" if best and best.auprc < versions[-1].auprc else ""
     return {
         "Holdout AUPRC": f"{figures}; the last from {versions[-1].reporter_count} trainers, {age:.0f} s ago",
-        "Best": f"version {best.version}, AUPRC {best.auprc:.3f}" if best else "",
+        "Best": f"version {best.version}, AUPRC {best.auprc:.3f}{remark}" if best else "",
     }
 
 

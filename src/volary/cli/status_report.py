@@ -27,7 +27,8 @@ def print_status(status: Status) -> None:
         age = "" if status.seconds_since_commit is None else f", {status.seconds_since_commit:.0f} s old"
         lines["Head"] = f"version {head.version}, hash {head.hash[:16]}, epoch {head.epoch}{age}"
     if (parameters := status.parameters) is not None:
-        lines["Buffer"] = f"{status.pending_count} of K = {parameters.buffer_size} updates"
+        fill = status.pending_count if status.mergeable_count is None else status.mergeable_count
+        lines["Buffer"] = f"{fill} of K = {parameters.buffer_size} updates"
         lines["Roster"] = (
             f"{status.trainer_count} trainers, f = {parameters.max_byzantine_count}, "
             f"S = {parameters.max_staleness}, rule {parameters.rule}"
@@ -76,6 +77,9 @@ def convert_trainers(trainer_list: TrainerList | None) -> dict[str, object]:
 
 
 def print_trainers(trainer_list: TrainerList) -> None:
+    def describe_last_contact(age: int | None) -> str:
+        return "none since the replicas started" if age is None else f"{format_duration(age)} ago"
+
     def describe_last_outcome(trainer: TrainerSummary) -> str:
         if (outcome := trainer.last_outcome) is None:
             return f"none since version {trainer_list.first_version}"
@@ -88,7 +92,7 @@ def print_trainers(trainer_list: TrainerList) -> None:
         [
             trainer.member_id,
             trainer.state + (", update pending" if trainer.has_pending_update else ""),
-            "not seen" if (age := trainer.seconds_since_contact) is None else f"{format_duration(age)} ago",
+            describe_last_contact(trainer.seconds_since_contact),
             describe_last_outcome(trainer),
         ]
         for trainer in trainer_list.trainers

@@ -7,7 +7,7 @@ from collections.abc import AsyncIterator
 from aiohttp import web
 
 from volary.client.store_client import StoreClient
-from volary.protocol.errors import VolaryError
+from volary.protocol.errors import Reason, RefusalError, VolaryError
 from volary.store.dashboard.routes import add_page_routes
 
 
@@ -19,7 +19,8 @@ async def serve_viewer(client: StoreClient, port: int) -> AsyncIterator[str]:
         try:
             return await client.get_dashboard()
         except VolaryError as error:
-            raise web.HTTPBadGateway(text=str(error)) from error
+            is_refused = isinstance(error, RefusalError) and error.reason is Reason.NOT_A_MEMBER
+            raise (web.HTTPForbidden if is_refused else web.HTTPBadGateway)(text=str(error)) from error
 
     app, prefix = web.Application(), f"/{secrets.token_urlsafe(16)}"
     add_page_routes(app, get_document, prefix)

@@ -210,6 +210,8 @@ class Status(msgspec.Struct, frozen=True):
     """Alarms: by member, the versions that differ from its recomputation. Either it or the store is wrong."""
     unverified_versions: VersionRanges = ()
     """No member has reported a recomputation that equals them."""
+    mergeable_count: int | None = None
+    """While `waiting_for` is `updates`: the pending updates that count towards K, unlike a stale or revoked one."""
     overdue_versions: VersionRanges = ()
     """Recent versions that the aggregators should have recomputed by now."""
     evaluation: EvaluationStatus = EvaluationStatus()

@@ -16,6 +16,8 @@ from volary.store.ledger.transactions import Ledger
 
 SILENCE_SECONDS = 30.0
 """A running trainer polls every few seconds, however long its local work takes."""
+RECONNECTION_SECONDS = 10.0
+"""After an outage, running trainers and the replicas' exchange of contacts need this long."""
 RATE_WINDOW_SECONDS = 60.0
 
 
@@ -48,7 +50,8 @@ class ActivityTracker:
         is_starved = status.waiting_for == "updates" and (status.seconds_since_commit or 0.0) > MAX_COMMIT_GAP_SECONDS
         self._read_new_versions()
         ages, now = self._contacts.get_trainer_ages(), time.time()
-        absent_state = TrainerState.SILENT if status.is_current and self._contacts.is_complete else TrainerState.UNKNOWN
+        is_known = status.is_current and self._contacts.is_complete and not self._is_reconnecting()
+        absent_state = TrainerState.SILENT if is_known else TrainerState.UNKNOWN
         pending_trainers = {entry.update.trainer for entry in self._ledger.view.pending.values()}
 
         def summarize_trainer(member_id: str) -> TrainerSummary:
@@ -79,6 +82,11 @@ class ActivityTracker:
             inactive_bank_count=len(inactive_banks),
             inactive_banks=tuple(bank for bank in sorted(inactive_banks) if scope.bank in (None, bank)),
         )
+
+    def _is_reconnecting(self) -> bool:
+        """A store that had no version has had no outage that could hide a running trainer."""
+        ledger = self._ledger
+        return ledger.reconnection_version > 0 and time.monotonic() - ledger.reconnection_time < RECONNECTION_SECONDS
 
     def _read_new_versions(self) -> None:
         for manifest, record in self._chain.get_recent_versions(RECENT_VERSION_COUNT):

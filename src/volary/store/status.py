@@ -88,6 +88,7 @@ class StatusReporter:
             head=self.ledger.view.get_head() if self.publisher.is_lagging else head,
             seconds_since_commit=self.pacing.get_seconds_since_commit() if publication else None,
             pending_count=len(self.ledger.view.pending),
+            mergeable_count=self.ledger.view.count_mergeable_updates() if waiting_for == "updates" else None,
             parameters=roster.parameters,
             trainer_count=trainer_count,
             replicas=tuple(sorted(replicas, key=lambda health: health.member_id)),

@@ -1,5 +1,8 @@
 // Formatting, tables and charts. Every value from the store enters the page as a text node.
 
+const BEST_VERSION_RULE =
+  "A higher figure becomes the best only if it holds without its f most favourable reports, and no alarm is suspected.";
+
 export function createElement(tag, properties, ...children) {
   const element = Object.assign(document.createElement(tag), properties);
   element.append(...children);
@@ -89,5 +92,6 @@ export function renderQuality(id, { versions, best, alarms }, now) {
     ),
     createElement("div", { className: "points" }, createTick(minimum, "0"), createTick(maximum, "100%"), ...points),
     createCaption(`version ${first.version}`, `version ${last.version}`),
+    best && best.auprc < last.auprc ? createCaption(BEST_VERSION_RULE) : "",
   );
 }

@@ -12,6 +12,8 @@ const SEVERITY_LABELS = { healthy: "Healthy", warning: "Warning", critical: "Cri
 
 let dashboard = null;
 let requestError = null;
+// Why the last request failed, if the replicas are not the cause.
+let localCause = null;
 // Date.now() keeps running while the computer is suspended, unlike performance.now().
 let responseTime = Date.now();
 
@@ -29,7 +31,8 @@ function renderHealth(label, { severity, summary, problems }) {
 function renderDisconnection(responseAge) {
   const problems = [{ severity: "critical", title: "Last request", detail: requestError ?? "no response yet" }];
   if (dashboard) problems.push({ severity: "muted", title: "Last known health", detail: dashboard.status.health.summary });
-  const summary = `no replica has answered for ${formatDuration(responseAge)}, so the store's health is unknown`;
+  const cause = localCause ?? `no replica has answered for ${formatDuration(responseAge)}`;
+  const summary = `${cause}, so the store's health is unknown`;
   renderHealth("No answer", { severity: "critical", summary, problems });
 }
 
@@ -58,7 +61,8 @@ function renderFigures(status, responseAge, isStale) {
   const setFigure = (id, text, code) => setContent(id, isStale ? "unknown" : createText(getProblemSeverity(code), text));
   const { rates, activity } = status;
   setContent("head-version", status.head?.version ?? "-");
-  setContent("buffer-fill", `${formatNumber(status.pending_count)} / ${formatNumber(status.parameters?.buffer_size)}`);
+  const fill = status.age_seconds === null ? null : (status.mergeable_count ?? status.pending_count);
+  setContent("buffer-fill", `${formatNumber(fill)} / ${formatNumber(status.parameters?.buffer_size)}`);
   setFigure("commit-age", formatDuration(status.seconds_since_commit + responseAge), "stalled");
   setFigure("commit-rate", formatNumber(rates?.commits_per_minute, 1), "stalled");
   setFigure("merge-rate", formatNumber(rates?.merged_updates_per_second, 1), "stalled");
@@ -67,7 +71,9 @@ function renderFigures(status, responseAge, isStale) {
 }
 
 function renderTimedSections(staleSeconds) {
-  renderQuality("quality", dashboard.status.evaluation, dashboard.trainers.time + staleSeconds);
+  const { evaluation, age_seconds: ageSeconds } = dashboard.status;
+  if (ageSeconds === null && !dashboard.is_current) setContent("quality", "Unknown until this replica has caught up");
+  else renderQuality("quality", evaluation, dashboard.trainers.time + staleSeconds);
   renderTrainers(dashboard, staleSeconds);
 }
 
@@ -109,15 +115,22 @@ function renderChain({ status, chain, reasons, is_current: isCurrent }) {
   renderTable("rejections", chain.rejection_counts.map(([reason, count]) => [reason, formatNumber(count), reasons[reason]]));
 }
 
+function findLocalCause(error, response) {
+  if (response?.status === 403) return "the store refuses this member's certificate";
+  // fetch rejects with a TypeError if the connection fails, and with a DOMException after its timeout.
+  return !response && error instanceof TypeError ? "the server of this page is unreachable" : null;
+}
+
 async function pollStore() {
+  let response = null;
   try {
-    const response = await fetch("v1/dashboard", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+    response = await fetch("v1/dashboard", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
     if (!response.ok) throw new Error(`HTTP ${response.status}, ${await response.text()}`);
-    [dashboard, responseTime, requestError] = [await response.json(), Date.now(), null];
+    [dashboard, responseTime, requestError, localCause] = [await response.json(), Date.now(), null, null];
     renderChain(dashboard);
     renderTimedSections(0);
   } catch (error) {
-    requestError = error.message;
+    [requestError, localCause] = [error.message, findLocalCause(error, response)];
   }
   setTimeout(pollStore, POLL_INTERVAL_MS);
   renderStatus();

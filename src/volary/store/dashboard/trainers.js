@@ -46,7 +46,7 @@ function decodeTrainer([name, state, contactAge, isPending, outcome], dashboard,
   const isInactive = state === "silent" || state === "idle";
   const searchText = `${name} ${state} ${reason ? `rejected ${reason} ${reasons[reason]}` : ""}`.toLowerCase();
   const stateText = (staleSeconds ? `was ${state}` : state) + (isPending ? ", update pending" : "");
-  const contactText = contactAge === null ? "not seen" : `${formatDuration(contactAge + staleSeconds)} ago`;
+  const contactText = contactAge === null ? "none since the replicas started" : `${formatDuration(contactAge + staleSeconds)} ago`;
   const texts = { stateText, contactText, outcomeText, searchText };
   return { name, bank: name.split("/")[0], state, isInactive, reason, mergedCount, rejectedCount, weightSum, ...texts };
 }
@@ -56,6 +56,7 @@ function summarizeBank([name, members]) {
     name,
     trainerCount: members.length,
     activeCount: members.filter((trainer) => trainer.state === "active").length,
+    isUnknown: members.some((trainer) => trainer.state === "unknown"),
     isInactive: members.every((trainer) => trainer.isInactive),
     mergedCount: sumField(members, "mergedCount"),
     rejectedCount: sumField(members, "rejectedCount"),
@@ -84,7 +85,7 @@ function renderBanks(names) {
   const totalWeight = sumField(banks, "weightSum");
   const createCells = (bank) => [
     bank.name,
-    createText(bank.isInactive ? "critical" : "", `${bank.activeCount} of ${bank.trainerCount}`),
+    createText(bank.isInactive ? "critical" : "", `${bank.isUnknown ? "unknown" : bank.activeCount} of ${bank.trainerCount}`),
     ...createTotalCells(bank),
     banks.length > 1 ? formatNumber((100 * bank.weightSum) / totalWeight, 1, "%") : "-",
   ];

@@ -73,6 +73,8 @@ class Ledger:
         """Monotonic time at which that read began. The view holds every write from before it."""
         self.reconnection_version = 0
         """The head at the first read after a start or a lost quorum. A loss of confirmed data needs one of these."""
+        self.reconnection_time = float("-inf")
+        """Monotonic time of that read."""
 
     async def close(self) -> None:
         await self._reads.close()
@@ -99,7 +101,7 @@ class Ledger:
             self.view, self._needs_reload = view, False
         has_gap = view.is_initialized and time.monotonic() - self.refresh_time > _MAX_READ_GAP_SECONDS
         if is_reload or (has_gap and len(view.roster.select_members(Role.REPLICA)) > 1):
-            self.reconnection_version = max(0, view.head.version)
+            self.reconnection_version, self.reconnection_time = max(0, view.head.version), time.monotonic()
         self.view_time, self.refresh_time = start_time, time.monotonic()
         return [self.view] * len(barriers)
 
