@@ -1,9 +1,13 @@
 import asyncio
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
+from tests.support.cluster import run_cluster
+from tests.support.trainers import SINGLE_UPDATE, RecordedTrainer, read_merged_values
 from volary.concurrency import cancel_tasks
+from volary.store.commit import pacing
 from volary.trainer import starvation
 
 
@@ -30,3 +34,22 @@ async def test_only_a_slow_uplink_skips_the_delay(monkeypatch, upload_seconds, i
     await is_waiting.wait()
     assert shared.is_work_requested is not is_delayed
     await cancel_tasks([task])
+
+
+@pytest.mark.parametrize(
+    ("is_starving", "upload_seconds", "entry_count"), [(True, 4.5, 7500), (True, 1.0, 15_000), (False, 4.5, 15_000)]
+)
+def test_slow_trainer_sends_a_smaller_update_to_a_starving_store(
+    tmp_path, monkeypatch, is_starving, upload_seconds, entry_count
+):
+    monkeypatch.setattr(pacing, "STARVATION_START_SECONDS", 0.0 if is_starving else 600.0)
+    monkeypatch.setattr(starvation, "MAX_DELAY_SECONDS", 0.0)
+    options = {"parameters": SINGLE_UPDATE, "tensors": {"weight": np.zeros(1_000_000, np.float32)}}
+    with run_cluster(tmp_path, **options) as cluster, RecordedTrainer(cluster) as trainer:
+        trainer.synchronize()
+        trainer._session.shared.upload_seconds = upload_seconds
+        trainer.flat += np.random.default_rng(0).uniform(1, 2, len(trainer.flat))
+        assert trainer.wait_for_signal(30 * is_starving) == is_starving
+        trainer.submit()
+        values = read_merged_values(cluster, trainer.flush().update_id)[1]
+    assert np.count_nonzero(values) == pytest.approx(entry_count, rel=0.05)

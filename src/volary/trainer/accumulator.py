@@ -19,7 +19,14 @@ from numpy.typing import NDArray
 
 from volary.client.download import NO_LOOKAHEAD, ScaledDelta
 from volary.codec.layout import FloatArray, Layout
-from volary.codec.sparse import apply_delta, count_entries, decode_sparse, encode_with_feedback, transfer_entries
+from volary.codec.sparse import (
+    DEFAULT_DENSITY,
+    apply_delta,
+    count_entries,
+    decode_sparse,
+    encode_with_feedback,
+    transfer_entries,
+)
 from volary.protocol.errors import InputError
 from volary.trainer.parameters import ParameterAdapter
 from volary.trainer.state_tensors import StateTensors
@@ -41,6 +48,7 @@ class UpdateDraft:
     base_version: int
     head_version: int
     max_staleness: int
+    density: float = DEFAULT_DENSITY
 
 
 Encoder: TypeAlias = Callable[[UpdateDraft], tuple[bytes, int]]
@@ -51,7 +59,7 @@ _SparseChange: TypeAlias = tuple[NDArray[np.uint32], FloatArray]
 
 
 def encode_draft(draft: UpdateDraft) -> tuple[bytes, int]:
-    return encode_with_feedback(draft.layout, draft.values), draft.base_version
+    return encode_with_feedback(draft.layout, draft.values, density=draft.density), draft.base_version
 
 
 class WorkAccumulator:

@@ -9,6 +9,7 @@ from typing import NamedTuple, Protocol
 
 from volary.client.download import NO_LOOKAHEAD, Position, ScaledDelta
 from volary.codec.layout import FloatArray, Layout
+from volary.codec.sparse import DEFAULT_DENSITY
 from volary.protocol.errors import InputError, VolaryError
 from volary.protocol.messages import Outcome
 from volary.trainer.accumulator import RESIDUAL_DECAY, Encoder, UpdateDraft, WorkAccumulator, encode_draft
@@ -35,6 +36,8 @@ class StoreStatus(NamedTuple):
     is_work_requested: bool
     last_outcome: Outcome | None
     rollback_version: int = 0
+    density: float = DEFAULT_DENSITY
+    """Of an update that is submitted now."""
 
     @property
     def submit_staleness(self) -> int:
@@ -300,7 +303,7 @@ class BaseTrainer(ABC):
         version = model.position.version if model.position else -1
         is_loadable = version >= rebased_version
         with self._accumulator.collect_work(model.values if is_loadable else None, RESIDUAL_DECAY) as values:
-            draft = UpdateDraft(model.layout, values, model.values, *limits)
+            draft = UpdateDraft(model.layout, values, model.values, *limits, status.density)
             payload, base_version = (self._encoder or encode_draft)(draft)
             try:
                 update_id = self._queue_update(base_version, rebased_version, payload)

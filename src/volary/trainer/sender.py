@@ -6,12 +6,13 @@ import time
 
 from volary.client.relay import Relay
 from volary.codec.layout import Layout
-from volary.codec.sparse import get_max_payload_size
+from volary.codec.sparse import DEFAULT_DENSITY, get_max_payload_size
 from volary.protocol.errors import Reason, RefusalError
 from volary.protocol.messages import Outcome, UpdateState
 from volary.trainer.base import UnmergedPayload
 from volary.trainer.events import AcknowledgementEvent, OutcomeEvent, RefusalEvent, SubmitEvent
 from volary.trainer.shared import SharedState
+from volary.trainer.starvation import REDUCED_DENSITY
 from volary.trainer.state import Update, create_update
 
 LARGE_UPDATE_SIZE = 2**18
@@ -34,6 +35,7 @@ class UpdateSender:
         self._relay = relay
         self._has_custom_encoder = has_custom_encoder
         self._recovered_update = shared.outbox
+        self._layout = layout
         self._has_large_updates = get_max_payload_size(layout) >= LARGE_UPDATE_SIZE
 
     async def maintain_upload_path(self) -> None:
@@ -77,7 +79,9 @@ class UpdateSender:
                 start_time = time.monotonic()
                 acknowledgement = await self._client.submit_update(update.header, update.payload, was_retry)
                 if self._has_large_updates and not was_retry:
-                    shared.upload_seconds = time.monotonic() - start_time
+                    is_reduced = len(update.payload) <= get_max_payload_size(self._layout, REDUCED_DENSITY)
+                    factor = DEFAULT_DENSITY / REDUCED_DENSITY if is_reduced else 1
+                    shared.upload_seconds = factor * (time.monotonic() - start_time)
             return acknowledgement.epoch
 
         epoch = await shared.call_store("submit", attempt)

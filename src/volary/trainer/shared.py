@@ -41,7 +41,7 @@ class SharedState:
         self.is_model_requested = False
         self.is_work_requested = False
         self.upload_seconds = 0.0
-        """The duration of the last upload: 0 before the first, and if updates are small."""
+        """The duration of the last upload, scaled to the default density: 0 before the first, and for a small model."""
         self.outages: dict[str, tuple[float, UnavailableError]] = {}
         """By activity: when it began to fail, and its last error."""
         self.error: BaseException | None = None

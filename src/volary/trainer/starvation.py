@@ -7,6 +7,7 @@ After random delays, the commit ends the request when about as many have answere
 import asyncio
 import contextlib
 
+from volary.codec.sparse import DEFAULT_DENSITY
 from volary.protocol.roster import Role
 from volary.retry import SYSTEM_RANDOM
 from volary.trainer.shared import SharedState
@@ -17,6 +18,7 @@ SLOW_UPLOAD_SECONDS = 3.0
 
 A lower value would also match the uploads of a burst at the store, whose trainers would then cause the next burst.
 """
+REDUCED_DENSITY = DEFAULT_DENSITY / 2
 _MIN_FILL_SECONDS = 3.0
 _MAX_UPDATES_PER_SECOND = 70
 """The buffer fills no faster if every trainer of the roster is up. At 1 Gbit/s replicas accept about 100 of 1 MB."""
@@ -30,6 +32,11 @@ def compute_max_delay(trainer_count: int, pending_count: int, buffer_size: int, 
     fill_delay = _MIN_FILL_SECONDS * spare_count / max(1, buffer_size - pending_count)
     rate_delay = (trainer_count - pending_count) / _MAX_UPDATES_PER_SECOND if spare_count else 0.0
     return min(MAX_DELAY_SECONDS, max(fill_delay, rate_delay))
+
+
+def select_density(is_starving: bool, upload_seconds: float) -> float:
+    """A slow bank sends smaller updates to a starving store, so that it can send them twice if a replica fails."""
+    return REDUCED_DENSITY if is_starving and upload_seconds >= SLOW_UPLOAD_SECONDS else DEFAULT_DENSITY
 
 
 async def follow_starvation(shared: SharedState) -> None:

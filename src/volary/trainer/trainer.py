@@ -29,6 +29,7 @@ from volary.trainer.events import Observer
 from volary.trainer.parameters import ArrayParameters, ParameterAdapter
 from volary.trainer.session import Session
 from volary.trainer.signals import defer_signals
+from volary.trainer.starvation import select_density
 from volary.trainer.state import StateDirectory, create_update
 
 logger = logging.getLogger(__name__)
@@ -207,6 +208,7 @@ class Trainer(BaseTrainer):
             is_requested,
             shared.last_outcome,
             rollback_version=head.response.rollback_version,
+            density=select_density(head.response.is_starving, shared.upload_seconds),
         )
 
     def _wait_until(
