@@ -20,8 +20,14 @@ trainer that submits regularly carried it for ever, reduced by 0.9 per update.
 The residual is dropped without the newer work in the parameters. That needs the base, which a large model recomputes
 from the deltas. Where the two cannot be separated, the update declares the older version.
 
+While the store is unreachable the head is unknown, so an update then carries no residual.
+
+**Still open.** The store checks only `base_version`. An update that is submitted while the store is reachable, and then
+delayed by over S/4 versions, can be merged with a residual of up to 1.75 S versions' age.
+
 **Rejected.** Dropping the residual only after S versions without a submit leaves old work in every active trainer.
-Always declaring the residual's version as `base_version` would make the `mean` rule discount fresh work up to tenfold.
+Always declaring the residual's version as `base_version` would make the `mean` rule discount fresh work up to tenfold,
+and the store would refuse fresh work of slow banks because of the residual that it carries.
 
 **Cost.** Error feedback restarts about every 96 versions at the default S. A model of over 8M parameters that are not
 float32 in main memory keeps a copy of its base, which is one more model of memory, and rebases by it.

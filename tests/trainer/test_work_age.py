@@ -5,11 +5,14 @@ import pytest
 
 from tests.support.cluster import run_cluster
 from tests.support.trainers import RecordedTrainer, poll_until, read_merged_values
+from volary.client.store_client import StoreClient
 from volary.codec.layout import Layout
 from volary.codec.sparse import apply_delta, encode_delta
+from volary.protocol.errors import UnavailableError
 from volary.protocol.messages import UpdateState
 from volary.protocol.roster import Parameters
 from volary.trainer import accumulator
+from volary.trainer.events import OutcomeEvent
 from volary.trainer.parameters import ArrayParameters
 
 MAX_STALENESS = 4
@@ -85,6 +88,43 @@ def test_work_that_was_moved_to_the_residual_expires_with_it(cluster):
         assert trainer.submit() is None
         add_work(trainer, cluster, "second", 0.1)
         assert submit_and_count(trainer, cluster)["first"] == 0
+
+
+OPEN_DELAY = pytest.mark.xfail(strict=True, reason="the store does not know the age of the residual in an update")
+
+
+@pytest.mark.parametrize("is_outage_known", [True, pytest.param(False, marks=OPEN_DELAY)])
+def test_residual_expires_while_its_update_is_delayed(tmp_path, monkeypatch, is_outage_known):
+    def make_unavailable(name):
+        async def call_store(client, *arguments, **options):
+            if is_unavailable and client is trainer._session.shared.client:
+                raise UnavailableError("injected")
+            return await function(client, *arguments, **options)
+
+        function = getattr(StoreClient, name)
+        monkeypatch.setattr(StoreClient, name, call_store)
+
+    is_unavailable = False
+    with (
+        run_cluster(tmp_path, parameters=PARAMETERS, tensors=TENSORS) as cluster,
+        RecordedTrainer(cluster, 1) as trainer,
+    ):
+        add_work(trainer, cluster, "first", 1)
+        submit_and_count(trainer, cluster)
+        advance_head(trainer, cluster, 1)
+        add_work(trainer, cluster, "second", 0.1)
+        is_unavailable = True
+        make_unavailable("submit_update")
+        if is_outage_known:
+            make_unavailable("poll_head")
+            poll_until(lambda: "poll" in trainer._session.shared.outages)
+        update_id = trainer.submit()
+        cluster.call(cluster.commit_versions(MAX_STALENESS - 1))
+        is_unavailable = False
+        outcome = trainer.wait_for_events(OutcomeEvent, 2)[-1]
+        tensors = cluster.layout.split(read_merged_values(cluster, update_id)[1])
+    assert (outcome.state, outcome.version) == (UpdateState.MERGED, MAX_STALENESS + 2)
+    assert np.abs(tensors["first"]).max() < NOISE
 
 
 @pytest.mark.parametrize("max_base_copy_size", [0, 10**6])

@@ -38,6 +38,8 @@ class StoreStatus(NamedTuple):
     rollback_version: int = 0
     density: float = DEFAULT_DENSITY
     """Of an update that is submitted now."""
+    is_outdated: bool = False
+    """The store is unreachable, so the head may be any number of versions later."""
 
     @property
     def submit_staleness(self) -> int:
@@ -47,6 +49,8 @@ class StoreStatus(NamedTuple):
     @property
     def min_carried_version(self) -> int:
         """An update carries over from earlier updates only work that began on this version or a later one."""
+        if self.is_outdated:
+            return self.head_version + 1
         return self.head_version - min(self.submit_staleness, self.max_staleness)
 
 

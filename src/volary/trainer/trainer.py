@@ -209,6 +209,7 @@ class Trainer(BaseTrainer):
             shared.last_outcome,
             rollback_version=head.response.rollback_version,
             density=select_density(head.response.is_starving, shared.upload_seconds),
+            is_outdated="poll" in shared.outages,
         )
 
     def _wait_until(
@@ -262,7 +263,7 @@ class Trainer(BaseTrainer):
         try:
             self._parameters.restore_preserved_values()
             accumulator, file = self._accumulator, self._residual_file
-            self._discard_expired_residual(status := self._get_last_status())
+            self._discard_expired_residual(status := self._get_last_status()._replace(is_outdated=False))
             self._restore_unmerged_work(status)
             has_work = accumulator.has_work_in_residual or accumulator.has_work()
             if (has_work or self._residual_version is not None) and accumulator.extract_residual().any():
