@@ -21,6 +21,7 @@ from volary.operations.model_files import InitialModel, load_initial_model
 from volary.operations.successor import SuccessorPlan, create_successor, transfer_tensors
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Role
+from volary.trainer.constant_buffers import transfer_constants
 
 
 def create_successor_model(
@@ -71,6 +72,7 @@ def _load_warm_start(export: Path, schema: Path | None, model: Path | None, samp
     if model is None:
         return exported
     initial_model = load_initial_model(model)
-    if names := transfer_tensors(exported, initial_model):
+    application, constant_names = transfer_constants(exported.application, initial_model.application)
+    if names := transfer_tensors(exported, initial_model) + constant_names:
         typer.echo(f"New or reshaped tensors keep their values from {model}: {', '.join(map(repr, names))}")
-    return initial_model
+    return InitialModel(initial_model.tensors, application)
