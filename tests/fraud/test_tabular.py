@@ -229,3 +229,26 @@ def test_inferred_schema_omits_a_column_that_some_files_lack(tmp_path, caplog):
     first = write_parquet(tmp_path, TYPED_COLUMNS | {"branch": ["a", "b", "c"]}, "first.parquet")
     assert infer_schema([first, write_parquet(tmp_path, TYPED_COLUMNS, "second.parquet")]) == SCHEMA
     assert "['branch'] are not features" in caplog.text
+
+
+@pytest.mark.parametrize(
+    ("name", "module", "padding"), [("a.xz", lzma, bytes(100_000)), ("a.bz2", bz2, b"")], ids=["xz", "bz2"]
+)
+def test_later_stream_is_read_or_is_an_error(tmp_path, name, module, padding):
+    first, empty, last = (module.compress(text.encode()) for text in (CLEAN[:40], "", CLEAN[40:]))
+    (path := tmp_path / name).write_bytes(first + padding + empty + last + padding)
+    assert_expected(read_dataset(path, SCHEMA))
+    first, last = module.compress(CLEAN.encode()), module.compress(b"1,2,a,0\n" * 100_000)
+    path.write_bytes(first + last)
+    assert len(read_dataset(path, SCHEMA)) == 100_003
+    for damaged in (b"x" + last[1:], last[:13] + bytes([last[13] ^ 1]) + last[14:], last[:3]):
+        path.write_bytes(first + damaged)
+        with pytest.raises(InputError, match="truncated, damaged"):
+            read_dataset(path, SCHEMA)
+
+
+def test_hadoop_lz4_is_refused_as_such(tmp_path):
+    block = pa.compress(CLEAN.encode(), "lz4_raw", asbytes=True)
+    (tmp_path / "a.csv.lz4").write_bytes(struct.pack(">II", len(CLEAN.encode()), len(block)) + block)
+    with pytest.raises(InputError, match="Hadoop's variant of LZ4"):
+        read_dataset(tmp_path / "a.csv.lz4", SCHEMA)

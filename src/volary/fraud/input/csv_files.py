@@ -2,7 +2,6 @@
 
 import csv
 import io
-import lzma
 import re
 from collections.abc import Collection, Iterator
 from itertools import islice
@@ -16,13 +15,13 @@ import pyarrow.csv
 from numpy.typing import NDArray
 
 from volary.fraud.input.columns import RawBatch
+from volary.fraud.input.compression import open_decompressed
 from volary.fraud.input.csv_syntax import QUOTING_ADVICE, CsvSyntax, RowSyntaxError
 from volary.fraud.input.discovery import describe_path
 from volary.fraud.input.options import ReadOptions
 from volary.fraud.input.schema import normalize_column_name
 from volary.protocol.errors import InputError
 
-CODECS = {".gz": "gzip", ".gzip": "gzip", ".bz2": "bz2", ".zst": "zstd", ".zstd": "zstd", ".lz4": "lz4", ".xz": "xz"}
 _DELIMITERS = ",;\t|"
 _MAX_HEADER_ROW = 50
 _HEADER_CHARACTER_COUNT = 100_000
@@ -44,10 +43,7 @@ class CsvFile:
         self._find_header(expected_columns)
 
     def _open_text(self) -> TextIO:
-        codec = CODECS.get(self._path.suffix.lower())
-        if codec == "xz":  # pyarrow lacks this codec.
-            return lzma.open(self._path, "rt", encoding=self._options.encoding, newline="")
-        return io.TextIOWrapper(pa.input_stream(self._path, codec), self._options.encoding, newline="")
+        return io.TextIOWrapper(open_decompressed(self._path), self._options.encoding, newline="")
 
     def _find_header(self, expected_columns: Collection[str]) -> None:
         with self._open_text() as file:

@@ -16,7 +16,8 @@ import pyarrow as pa
 import pyarrow.parquet
 
 from volary.fraud.input.columns import RawBatch
-from volary.fraud.input.csv_files import CODECS, CsvFile
+from volary.fraud.input.compression import CODECS
+from volary.fraud.input.csv_files import CsvFile
 from volary.fraud.input.discovery import describe_path, parse_partitions
 from volary.fraud.input.options import ReadOptions
 from volary.fraud.input.schema import normalize_column_name
@@ -162,6 +163,8 @@ def _detect_parquet(path: Path) -> bool:
     formats = [name for magic, name in _UNSUPPORTED_FORMATS.items() if start.startswith(magic)]
     if (format_suffix := Path(path.stem).suffix.lower() if suffix in CODECS else suffix) in _UNSUPPORTED_SUFFIXES:
         formats.append(f"a {format_suffix} file")
+    if suffix == ".lz4" and start.startswith(b"\0"):  # A block's length in place of the frame format's magic number.
+        formats.append("Hadoop's variant of LZ4")
     if formats and suffix != ".parquet":
         raise InputError(f"{describe_path(path)}: this is {formats[0]}; save the table as CSV or Parquet")
     for magic, expected_suffix in _COMPRESSION_MAGICS.items():
