@@ -88,3 +88,36 @@ def test_row_length_is_limited(monkeypatch, text):
     with pytest.raises(csv_syntax.RowSyntaxError):
         list(csv_syntax.CsvSyntax(",", ReadOptions()).read_blocks(file))
     assert file.tell() < 300
+
+
+def format_spark_field(text):
+    return '"' + text.replace("\\", "\\\\").replace('"', '\\"') + '"' if set(text) & set(',"\r\n') else text
+
+
+def format_mysql_field(text):
+    return "".join(f"\\{character}" if character in ',"\\\r\n' else character for character in text)
+
+
+@settings(max_examples=300, deadline=None, derandomize=True, database=None)
+@given(
+    st.lists(st.tuples(FIELDS, st.just("1"), FIELDS), max_size=4),
+    st.sampled_from([("quoted", format_spark_field), ("all", format_mysql_field)]),
+    st.integers(1, 40),
+)
+def test_backslashes_are_read_in_their_scope_and_never_guessed(tmp_path_factory, rows, dialect, block_length):
+    (scope, format_field), directory = dialect, tmp_path_factory.getbasetemp()
+    text = "".join(",".join(map(format_field, row)) + "\n" for row in rows)
+    options = {"escape_character": "\\", "allow_multiline_fields": True}
+    with mock.patch.object(csv_syntax, "_BLOCK_LENGTH", block_length):
+        assert read_rows(directory, text, escape_scope=scope, **options) == rows
+        try:
+            outcome = read_rows(directory, text, **options)
+        except InputError as error:
+            outcome = str(error)
+    assert outcome == rows or "`escape_scope`" in outcome
+
+
+@pytest.mark.parametrize("row", [r"A\\B,x,x", r'"a,b",A\,x', "x,x,A\\"])
+def test_unquoted_escape_needs_its_scope(tmp_path, row):
+    with pytest.raises(InputError, match=r"row 3: .*`escape_scope`"):
+        read_rows(tmp_path, f"x,x,x\n{row}\nx,x,x\n", escape_character="\\")

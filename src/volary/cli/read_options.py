@@ -17,6 +17,9 @@ DecimalCategoriesOption = Annotated[
 ]
 QuoteOption = Annotated[str, typer.Option(help="Encloses CSV fields. Empty if no field is quoted.")]
 EscapeOption = Annotated[str, typer.Option(help="A backslash if it escapes quotes and delimiters, as in Spark.")]
+EscapeScopeOption = Annotated[
+    str | None, typer.Option(help="The fields in which a backslash escapes: 'quoted' (Spark) or 'all' (MySQL).")
+]
 MultilineOption = Annotated[
     bool, typer.Option("--allow-multiline-fields", help="Accept a quoted field whose lines look like rows.")
 ]

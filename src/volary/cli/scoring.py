@@ -19,6 +19,7 @@ from volary.cli.read_options import (
     DecimalMarkOption,
     EncodingOption,
     EscapeOption,
+    EscapeScopeOption,
     MultilineOption,
     QuoteOption,
     TimestampFormatOption,
@@ -109,6 +110,7 @@ def evaluate_files(
     decimal_categories: DecimalCategoriesOption = None,
     quote_character: QuoteOption = '"',
     escape_character: EscapeOption = "",
+    escape_scope: EscapeScopeOption = None,
     allow_multiline_fields: MultilineOption = False,
     timestamp_format: TimestampFormatOption = None,
 ) -> None:
@@ -157,6 +159,7 @@ def score_files(
     decimal_categories: DecimalCategoriesOption = None,
     quote_character: QuoteOption = '"',
     escape_character: EscapeOption = "",
+    escape_scope: EscapeScopeOption = None,
     allow_multiline_fields: MultilineOption = False,
     timestamp_format: TimestampFormatOption = None,
 ) -> None:

@@ -18,6 +18,10 @@ QUOTING_ADVICE = (
     " or set `escape_character` to a backslash if quotes are escaped with one"
 )
 
+_AMBIGUOUS_ESCAPE = (
+    "a backslash outside quotation marks is ambiguous; set `escape_scope` to quoted if it is ordinary text there,"
+    " as in Spark, or to all if it escapes the next character, as in MySQL"
+)
 _BLOCK_LENGTH = 4 << 20
 
 
@@ -30,15 +34,24 @@ class CsvSyntax:
         self._quote, self._escape = options.quote_character, options.escape_character
         self._delimiter = separator = rf"\x{ord(delimiter):02x}"
         quote, escape = self._quote or '"', re.escape(self._escape)
+        self._escape_scope = options.escape_scope or (None if self._quote and escape else "all")
+        escapable = rf"[\\{quote}{separator}\r\n]"
         escaped = rf"|{escape}." if escape else ""
         quoted = rf"{quote}(?:[^{quote}{escape}]++|{quote}{quote}{escaped})*+{quote} *+"
         excluded = rf"{separator}{escape}\r\n"
+        if self._escape_scope == "quoted":
+            excluded, escaped = rf"{separator}\r\n", ""
+        elif self._escape_scope is None:  # Only a backslash that both scopes read alike, as in \N.
+            escaped = rf"|{escape}[^{escapable[1:]}"
         field = rf"(?:{quoted}| *+(?:(?:[^ {quote}{excluded}]{escaped})(?:[^{excluded}]++{escaped})*+)?)"
-        rows = rf"(?s)(?:{field}(?:{separator}{field})*+[\r\n])*+"
-        self._rows_pattern = re.compile(rows)
+        row = rf"{field}(?:{separator}{field})*+[\r\n]"
+        self._row_pattern = re.compile(row, re.DOTALL)
         # RE2 is several times faster than `re`, but has no possessive quantifiers and reports no match length.
-        self._block_pattern = "^" + rows.replace("*+", "*").replace("++", "") + "$"
-        self._literal_escape_pattern = re.compile(rf"(\\[\\{quote}{separator}\r\n])|\\")
+        self._block_pattern = f"(?s)^(?:{row})*$".replace("*+", "*").replace("++", "")
+        self._literal_escape_pattern = re.compile(rf"(\\{escapable})|\\")
+        self._quoted_field_pattern = re.compile(rf"(?<![^{separator}\r\n])({quoted})|\\", re.DOTALL)
+        unquoted_start = rf"(?!{quote})(?:[^{separator}\r\n])*?"
+        self._unquoted_escape_pattern = re.compile(rf"(?:{field}{separator})*{unquoted_start}\\{escapable}", re.DOTALL)
 
     def read_blocks(self, file: TextIO) -> Iterator[bytes]:
         """Yield the rest of `file` as UTF-8 blocks of whole rows, or raise RowSyntaxError."""
@@ -56,25 +69,41 @@ class CsvSyntax:
                 end = self._find_end_of_rows(text)
                 rows, text = text[:end], text[end:]
                 block = rows.encode()
-            if self._escape:  # pyarrow would drop a backslash that escapes nothing, as in the null marker \N.
-                block = self._literal_escape_pattern.sub(lambda match: match[1] or r"\\", rows).encode()
+            if self._escape and b"\\" in block:
+                block = self._double_literal_backslashes(rows).encode()
             if block:
                 yield block
             if (is_last and text) or len(text) > MAX_ROW_LENGTH:
+                if self._escape_scope is None and self._unquoted_escape_pattern.match(text):
+                    raise RowSyntaxError(_AMBIGUOUS_ESCAPE)
                 if self._quote and self._quote in text:
                     raise RowSyntaxError(f"a quotation mark is unmatched or not next to a delimiter; {QUOTING_ADVICE}")
                 raise RowSyntaxError(f"the row is incomplete or longer than {MAX_ROW_LENGTH} characters")
             if is_last:
                 return
 
+    def _double_literal_backslashes(self, rows: str) -> str:
+        """pyarrow would drop a backslash that escapes nothing, as in the null marker \\N."""
+
+        def double_unless_escaping(text: str) -> str:
+            return self._literal_escape_pattern.sub(lambda match: match[1] or r"\\", text)
+
+        if self._escape_scope == "quoted":
+            return self._quoted_field_pattern.sub(lambda match: double_unless_escaping(match[1] or "\\"), rows)
+        return double_unless_escaping(rows)
+
     def _has_only_valid_rows(self, block: bytes) -> bool:
         if not block.endswith((b"\r", b"\n")) or block.endswith((b"\\\r", b"\\\n")):
             return False
-        return not self.has_quote(block) or bool(match_pattern(pa.array([block]), self._block_pattern)[0])
+        is_checked = self.has_quote(block) or (self._escape_scope is None and b"\\" in block)
+        return not is_checked or bool(match_pattern(pa.array([block]), self._block_pattern)[0])
 
     def _find_end_of_rows(self, text: str) -> int:
-        match = self._rows_pattern.match(text if self._quote else text.replace('"', "_"))
-        return match.end() if match else 0
+        """Match row by row: Python 3.11.2 does not undo the failed last iteration of a possessive repeat."""
+        text, end = text if self._quote else text.replace('"', "_"), 0
+        while match := self._row_pattern.match(text, end):
+            end = match.end()
+        return end
 
     def has_quote(self, block: bytes) -> bool:
         return bool(self._quote) and self._quote.encode() in block

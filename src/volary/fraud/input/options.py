@@ -19,6 +19,9 @@ class ReadOptions(Section, frozen=True, kw_only=True):
     quote_character: Literal['"', "'", ""] = '"'
     """Empty: no field is quoted, and a quotation mark is ordinary text."""
     escape_character: Literal["\\", ""] = ""
+    escape_scope: Literal["quoted", "all"] | None = None
+    """The fields in which `escape_character` applies. None refuses a row that the two scopes read differently, unless
+    `quote_character` is empty."""
     allow_multiline_fields: bool = False
     """Accept a quoted field whose lines all have the field count of a row. Off because two unrelated quotation marks
     would silently merge the rows between them (journal/strict-input.md). Other multiline fields are always read."""
@@ -30,5 +33,9 @@ class ReadOptions(Section, frozen=True, kw_only=True):
             io.TextIOWrapper(io.BytesIO(), self.encoding)
         except LookupError:
             raise ValueError(f"`encoding` is {self.encoding!r}, which is not a known text encoding") from None
+        if self.escape_scope and not self.escape_character:
+            raise ValueError("`escape_scope` needs `escape_character`")
+        if self.escape_scope == "quoted" and not self.quote_character:
+            raise ValueError("`escape_scope` is quoted, but `quote_character` is empty")
         if self.timestamp_format is not None:
             check_timestamp_format(self.timestamp_format)
