@@ -10,6 +10,7 @@ import pyarrow.parquet
 import pytest
 
 from volary.fraud.input.categories import convert_categories
+from volary.fraud.input.columns import CellError
 from volary.fraud.input.options import ReadOptions
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.input.tabular import read_dataset
@@ -51,7 +52,7 @@ def read_column(directory, schema, values, options=None, **writer_options):
         (NUMBER, pa.array([2**64 - 1, None], pa.uint64()), [str(2**64 - 1), ""]),
         (NUMBER, [True, False, None], ["t", "FALSE", "NA"]),
         (NUMBER, np.array([65504, np.nan], np.float16), ["65504", ""]),
-        (NUMBER, [-12.5, -1234.0], ["12.50-", "$1,234-"]),
+        (NUMBER, [-12.5, -1234.0], ["12.50-", "$1,234.00-"]),
         (NUMBER, pa.nulls(1), [""]),
         (TIMESTAMP, [datetime.datetime(year, 1, 1, 22, 30, 59) for year in (1, 1969, 9999)], [EVENING] * 3),
         (TIMESTAMP, pa.array([1709332200_000], pa.timestamp("ms", "Asia/Tokyo")), [EVENING]),
@@ -172,3 +173,20 @@ def test_stated_format_restores_the_leading_zeros_of_a_number():
 def test_format_without_a_definite_hour_is_refused(timestamp_format):
     with pytest.raises(ValueError, match="timestamp_format"):
         ReadOptions(timestamp_format=timestamp_format)
+
+
+@pytest.mark.parametrize("timestamp_format", ["%y%m%d%H%M", "%d%m%y%H%M", "%d%m%H%M%S"])
+@pytest.mark.parametrize("convert", [str, int, float, "{}.0".format])
+def test_ten_digit_date_is_never_a_unix_time(tmp_path, timestamp_format, convert):
+    for year, month, day in ((2013, 1, 13), (2018, 12, 31), (2026, 3, 15), (2032, 10, 19)):
+        text = datetime.datetime(year, month, day, 22, 59, 59).strftime(timestamp_format)
+        with pytest.raises(InputError, match="`timestamp_format`"):
+            read_column(tmp_path, TIMESTAMP, [convert(text)])
+        with pytest.raises(CellError):
+            convert_timestamp(text)
+
+
+def test_unix_time_that_resembles_a_date_is_read_if_stated_or_passed_as_a_number(tmp_path):
+    actual = read_column(tmp_path, TIMESTAMP, [1803151230], ReadOptions(timestamp_format="unix_s"))
+    assert actual == read_column(tmp_path, TIMESTAMP, ["2027-02-20 19:20"])
+    assert convert_timestamp(1803151230) == convert_timestamp(np.int64(1803151230)) == pytest.approx(19 + 20 / 60)

@@ -252,3 +252,21 @@ def test_hadoop_lz4_is_refused_as_such(tmp_path):
     (tmp_path / "a.csv.lz4").write_bytes(struct.pack(">II", len(CLEAN.encode()), len(block)) + block)
     with pytest.raises(InputError, match="Hadoop's variant of LZ4"):
         read_dataset(tmp_path / "a.csv.lz4", SCHEMA)
+
+
+@pytest.mark.parametrize("delimiter", ",;\t")
+@pytest.mark.parametrize(("text", "decimal_text"), [("12,500", "0,5"), ("12.500", "0.5")])
+@pytest.mark.parametrize("other_text", ["7", "0,5", "0.5", "1,234.5", "1.234,5"])
+def test_other_rows_never_change_the_meaning_of_a_number(tmp_path, delimiter, text, decimal_text, other_text):
+    def read_amount(first_text, **options):
+        rows = f'{HEADER}"FIRST",1,a,0\n"LAST",1,a,0\n'.replace(",", delimiter)
+        path = write_csv(tmp_path, rows.replace("FIRST", first_text).replace("LAST", text))
+        return round(float(np.sinh(read_dataset(path, SCHEMA, ReadOptions(**options)).numeric[1, 0])), 1)
+
+    assert read_amount(decimal_text) == 12.5
+    assert read_amount("7", decimal_mark="." if "," in text else ",") == 12500
+    try:
+        outcome = read_amount(other_text)
+    except InputError as error:
+        outcome = str(error)
+    assert outcome == 12.5 or "set `decimal_mark`" in str(outcome)

@@ -25,6 +25,7 @@ from volary.fraud.input.columns import (
 _BOOLEANS = BOOLEAN_WORDS | BOOLEAN_LETTERS
 _PLAIN_NUMBER_PATTERN = re.compile(r"-?[0-9]+(\.[0-9]+)?([eE][+-]?[0-9]+)?")
 _CURRENCY = " *[$€£¥] *"
+_AMBIGUOUS_MARK = "the number's decimal mark is ambiguous; set `decimal_mark`"
 _GROUP_MARKS = {".": "[,'\u2019 ]", ",": "[.'\u2019 ]"}
 _NUMBER_PATTERNS = {
     mark: rf"^[+-]?((\d+|[1-9]\d{{0,2}}({group_mark}\d{{3}})+)(\{mark}\d*)?|\{mark}\d+)(e[+-]?\d+)?$"
@@ -51,7 +52,7 @@ def find_decimal_mark(columns: Iterable[pa.Array]) -> str | None:
     return None
 
 
-def parse_numbers(values: pa.Array, decimal_mark: str | None) -> pa.Array:
+def parse_numbers(values: pa.Array, decimal_mark: str | None, is_inferred: bool) -> pa.Array:
     if decimal_mark == ".":
         try:
             return pc.if_else(pc.equal(values, ""), None, values).cast(pa.float64())
@@ -60,17 +61,25 @@ def parse_numbers(values: pa.Array, decimal_mark: str | None) -> pa.Array:
     texts = normalize_number_text(values)
     mark = decimal_mark or "."
     is_invalid = to_numpy(texts.is_valid()) & ~match_pattern(texts, _NUMBER_PATTERNS[mark])
-    reject_cells(is_invalid, f"expected a finite number with decimal mark '{mark}', or an empty value")
+    reject_cells(is_invalid, f"expected a finite number with `decimal_mark` '{mark}', or an empty value")
     if decimal_mark is None:
-        reject_cells(match_pattern(texts, "[.,]"), "the number's decimal mark is ambiguous; set `decimal_mark`")
+        reject_cells(match_pattern(texts, "[.,]"), _AMBIGUOUS_MARK)
+    elif is_inferred:
+        other_mark = "," if mark == "." else "."
+        is_ambiguous = match_pattern(texts, f"[{other_mark}]") & match_pattern(texts, _NUMBER_PATTERNS[other_mark])
+        reject_cells(is_ambiguous, _AMBIGUOUS_MARK)
     digits = pc.replace_substring_regex(texts, _GROUP_MARKS[mark], "")
     return pc.replace_substring(digits, mark, ".").cast(pa.float64())
 
 
-def convert_numbers(values: pa.Array, decimal_mark: str | None) -> NDArray[np.float64]:
-    """Return NaN for a missing value."""
+def convert_numbers(values: pa.Array, decimal_mark: str | None, is_inferred: bool = False) -> NDArray[np.float64]:
+    """Return NaN for a missing value.
+
+    If `decimal_mark` `is_inferred` from other values, the lone mark of 12,500 or 12.500 is never read as a thousands
+    separator. Other values can then make a number an error, but cannot change its meaning.
+    """
     if is_text(values.type):
-        values = parse_numbers(cast_values(values, pa.string()), decimal_mark)
+        values = parse_numbers(cast_values(values, pa.string()), decimal_mark, is_inferred)
     numbers = to_numpy(cast_values(values, pa.float64()))
     reject_cells(np.isinf(numbers), "expected a finite number or an empty value")
     return numbers

@@ -12,7 +12,7 @@ DecimalCategories: TypeAlias = Literal["text", "number"]
 class ReadOptions(Section, frozen=True, kw_only=True):
     encoding: str = "utf-8"
     decimal_mark: Literal[".", ","] | None = None
-    """None takes the mark that the numbers show, and refuses a file in which they are ambiguous."""
+    """None takes the mark that the numbers show, and refuses 12,500 or 12.500 unless its mark is that decimal mark."""
     decimal_categories: DecimalCategories | None = None
     """Category formats 1 and 2 give the text 2.10 and the number 2.10 different keys. None refuses such a spelling in a
     CSV field or a Hive directory, where it may be either."""

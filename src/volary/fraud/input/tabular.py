@@ -147,7 +147,7 @@ def _stream_file(path: Path, schema: FeatureSchema, options: ReadOptions, has_la
                 return convert_categories(values, schema, is_csv, "text" if is_typed else options.decimal_categories)
             if name in schema.timestamp_columns:
                 return convert_timestamps(values, options.timestamp_format)
-            return convert_numbers(values, decimal_mark)
+            return convert_numbers(values, decimal_mark, is_inferred=options.decimal_mark is None)
         except CellError as error:
             raise InputError(
                 f"{describe_path(path)}: column {name!r}, row {batch.row_numbers[error.index]}: {error.problem}"

@@ -24,6 +24,10 @@ _EXAMPLE = datetime.datetime(2024, 3, 1, 22, 30, tzinfo=datetime.UTC)
 _MINUTES_PER_DAY = 24 * 60
 _UNAMBIGUOUS_UNIX_SECONDS = (1_262_304_000, 2_000_000_000)
 """2010 to 2033. MMDDhhmmss is below this range, and YYYYMMDDhh and YYMMDDhhmm since 2020 are above it."""
+_CALENDAR_DIGITS_PATTERN = (
+    r"^1[3-9](?:0[1-9]|1[0-2])(?:(?:[0-2]\d|3[0-2])(?:[01]\d|2[0-3])|(?:[01]\d|2[0-3])[0-5]\d)[0-5]\d(?:\.0+)?$"
+)
+"""The numbers in that range that are also YYMMDDhhmm, DDMMYYhhmm up to 2032, or DDMMhhmmss."""
 _MONTH = r"(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\.?"
 _DATE_PATTERN = (
     r"(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,? )?(?:\d{1,4}[-/.] ?(?:\d\d?|[a-z]{3})[-/.] ?\d{1,4}"
@@ -41,6 +45,10 @@ _REWRITES = (
     (r"^(20\d\d[01]\d[0-3]\d)[t ]?(\d\d)(\d\d)(\d\d)(\D|$)", r"\1 \2:\3:\4\5"),  # ISO 8601 basic format
 )
 _INVALID_TIMESTAMP = "expected a timestamp with date and time, such as 2024-03-01 22:30; or set `timestamp_format`"
+_AMBIGUOUS_DIGITS = (
+    "the ten digits may be Unix seconds or a date and time; set `timestamp_format` to unix_s or to a format such as"
+    " %y%m%d%H%M"
+)
 
 
 def check_timestamp_format(timestamp_format: str) -> None:
@@ -123,6 +131,7 @@ def _parse_texts(values: pa.Array, timestamp_format: str | None) -> NDArray[np.f
             except ValueError:
                 raise CellError(index, f"expected a timestamp in `timestamp_format` {timestamp_format!r}") from None
         return hours
+    reject_cells(match_pattern(texts, _CALENDAR_DIGITS_PATTERN), _AMBIGUOUS_DIGITS)
     for parse_texts in (_parse_standard_texts, _parse_unix_texts, _parse_rewritten_texts):
         if is_pending.any():
             hours[is_pending] = parse_texts(texts.filter(is_pending))
@@ -154,7 +163,7 @@ def convert_timestamps(values: pa.Array, timestamp_format: str | None = None) ->
         if timestamp_format in UNIX_FORMATS:
             return np.asarray(_convert_unix_times(convert_numbers(values, "."), UNIX_FORMATS[timestamp_format]))
         if timestamp_format == SPREADSHEET_FORMAT:
-            days = convert_numbers(values, find_decimal_mark([values]))
+            days = convert_numbers(values, find_decimal_mark([values]), is_inferred=True)
             return np.asarray(_convert_unix_times(np.rint(days % 1 * 60 * _MINUTES_PER_DAY), 1))
         if values.type == pa.float64():
             values = pa.array(convert_numbers(values, "."), from_pandas=True).cast(pa.int64(), safe=False)
@@ -162,13 +171,21 @@ def convert_timestamps(values: pa.Array, timestamp_format: str | None = None) ->
 
 
 def convert_timestamp(value: object) -> float:
-    """Equal to `convert_timestamps` for one value, without the cost of its kernels for the usual types."""
+    """Equal to `convert_timestamps` for one value, without the cost of its kernels for the usual types.
+
+    A number is a Unix time even if its digits also form a date, since the caller has no `timestamp_format`.
+    """
     if value is None or value != value:
         return math.nan
     if isinstance(value, datetime.datetime | datetime.time):
         return _convert_time(value)
     hour = math.nan
-    if isinstance(value, int | float) or (isinstance(value, str) and value.isdecimal()):
+    if isinstance(value, int | float | np.integer) or (
+        isinstance(value, str)
+        and value.isdecimal()
+        and value.isascii()
+        and not re.match(_CALENDAR_DIGITS_PATTERN, value)
+    ):
         hour = float(_convert_unambiguous_unix_times(float(value)))
     elif isinstance(value, str):
         text = value.strip().lower()
