@@ -155,3 +155,14 @@ def test_calibration_recovers_the_true_probabilities():
     calibration = fit_calibration(scores, rng.random(len(scores)) < expected)
     assert np.abs(calibration.compute_probabilities(scores) - expected).mean() < 0.1 * expected.mean()
     assert 0 < calibration.probabilities[0] < calibration.probabilities[-1] < 1
+
+
+def test_scorer_raises_only_input_errors(tmp_path):
+    scorer = Scorer(write_model(tmp_path))
+    changes = {None: [""], 7: "", "time": np.datetime64("2024-03-01T22:30")}
+    assert scorer.score_record(RECORD | changes) == scorer.score_record(RECORD)
+    values = [object(), 1j, {1: 2}, np.zeros(2), np.datetime64("2024-03"), np.timedelta64(1, "m"), "\ud800"]
+    records = [RECORD | {name: value} for name in ("amount", "time", "merchant") for value in values]
+    for record in [*records, None, "amount", list(RECORD.values())]:
+        with pytest.raises(InputError, match="record 0"):
+            scorer.score_record(record)

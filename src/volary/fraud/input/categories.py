@@ -45,7 +45,8 @@ def _format_value(value: object) -> str:
             return value.rstrip(b"\0").decode()
         except UnicodeDecodeError:
             raise CellError(0, "the binary value is not UTF-8 text") from None
-    if isinstance(value, int | np.integer | np.bool_ | UUID) or type(value) is datetime.date:
+    is_integer = isinstance(value, int | np.integer | np.bool_) and not isinstance(value, np.timedelta64)
+    if is_integer or isinstance(value, UUID) or type(value) is datetime.date:
         return str(value)
     raise CellError(0, f"a value of type {type(value).__name__} cannot be a category or a label")
 

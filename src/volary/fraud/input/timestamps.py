@@ -177,6 +177,8 @@ def convert_timestamp(value: object) -> float:
     """
     if value is None or value != value:
         return math.nan
+    if isinstance(value, np.datetime64) and np.datetime_data(value.dtype)[0] in ("h", "m"):  # Not units of Arrow.
+        value = value.astype("datetime64[s]")
     if isinstance(value, datetime.datetime | datetime.time):
         return _convert_time(value)
     hour = math.nan

@@ -88,8 +88,10 @@ class Scorer:
         return numbers, np.array([row[numeric_count:] for row in rows], np.uint64).reshape(len(rows), len(self._salts))
 
     def _convert_record(self, record: Record, index: int) -> list[float]:
-        values = {normalize_column_name(name): value for name, value in record.items()}
-        if len(values) < len(record):
+        if not hasattr(record, "items"):
+            raise InputError(f"record {index}: expected a mapping of columns to values, not {type(record).__name__}")
+        items = [(normalize_column_name(name), value) for name, value in record.items() if isinstance(name, str)]
+        if len(values := dict(items)) < len(items):
             raise InputError(f"record {index}: two column names differ only in case or surrounding spaces")
         row = []
         for name, convert in self._converters.items():
@@ -99,7 +101,7 @@ class Scorer:
                 row.append(convert(values[key]))
             except CellError as error:
                 raise InputError(f"record {index}: column {name!r}: {error.problem}") from None
-            except (ValueError, TypeError, ArithmeticError):  # Their messages may quote the value.
+            except Exception:  # A value may have any type. The exception's message may quote it.
                 raise InputError(
                     f"record {index}: column {name!r}: invalid {type(values[key]).__name__} value"
                 ) from None
