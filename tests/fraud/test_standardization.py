@@ -1,4 +1,5 @@
 import numpy as np
+import pyarrow.parquet
 import pytest
 
 from volary.fraud.input.dataset import encode_columns
@@ -52,3 +53,16 @@ def test_sample_file_selects_format_4_whatever_its_order(tmp_path):
 def test_meaningless_statistics_are_refused(mean, deviation):
     with pytest.raises(ValueError, match="deviation"):
         ColumnStatistics(mean=mean, deviation=deviation)
+
+
+def test_every_value_of_a_large_sample_counts(tmp_path):
+    (schema_path := tmp_path / "schema.toml").write_text('numeric_columns = ["sparse", "almost_constant"]')
+    sparse, almost_constant = np.full(1_000_000, np.nan), np.zeros(1_000_000)
+    sparse[::25_000], almost_constant[-1] = np.arange(40), 1e6
+    columns = {"sparse": sparse, "almost_constant": almost_constant}
+    pyarrow.parquet.write_table(pyarrow.table(columns), sample_path := tmp_path / "sample.parquet")
+    statistics = decode_specification(create_initial_model(schema_path, 0, 2000, [sample_path])[1]).schema.statistics
+    for name, values in columns.items():
+        compressed = np.arcsinh(values)
+        assert statistics[name].mean == pytest.approx(np.nanmean(compressed), abs=0.005)
+        assert statistics[name].deviation == pytest.approx(np.nanstd(compressed), rel=0.05)

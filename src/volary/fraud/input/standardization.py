@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterable
+from dataclasses import dataclass
 
 import msgspec
 import numpy as np
@@ -20,21 +21,42 @@ _MIN_VALUE_COUNT = 30
 """Statistics of fewer values would be unreliable, and could disclose a record."""
 
 
-def add_statistics(schema: FeatureSchema, samples: Iterable[Dataset]) -> FeatureSchema:
-    """Add the statistics that `schema` lacks. `samples` is read only until every column has enough values."""
+@dataclass
+class _Moments:
+    count: int = 0
+    mean: float = 0.0
+    squared_deviation_sum: float = 0.0
+    minimum: float = math.inf
+    maximum: float = -math.inf
+
+    def add_values(self, column: NDArray[np.float32]) -> None:
+        """Merge the values that are not missing, by the pairwise update of Chan, Golub and LeVeque."""
+        if count := len(values := column[~np.isnan(column)].astype(np.float64)):
+            difference, share = float(values.mean()) - self.mean, count / (self.count + count)
+            self.squared_deviation_sum += count * float(values.var()) + difference**2 * self.count * share
+            self.mean += difference * share
+            self.count += count
+            self.minimum, self.maximum = min(self.minimum, values.min()), max(self.maximum, values.max())
+
+
+def add_statistics(
+    schema: FeatureSchema, samples: Iterable[Dataset], sufficient_count: float = _SUFFICIENT_VALUE_COUNT
+) -> FeatureSchema:
+    """Add the statistics that `schema` lacks. `samples` is read until every column has `sufficient_count` values."""
     statistics = dict(schema.statistics or {})
-    columns = {index: np.empty(0) for index, name in enumerate(schema.numeric_columns) if name not in statistics}
+    columns = {index: _Moments() for index, name in enumerate(schema.numeric_columns) if name not in statistics}
     remaining_samples = iter(samples)
-    while indices := [index for index, values in columns.items() if len(values) < _SUFFICIENT_VALUE_COUNT]:
+    while indices := [index for index, moments in columns.items() if moments.count < sufficient_count]:
         if (sample := next(remaining_samples, None)) is None:
             break
         for index in indices:
-            columns[index] = np.append(columns[index], sample.numeric[~np.isnan(sample.numeric[:, index]), index])
-    for index, values in columns.items():
-        if len(values) >= _MIN_VALUE_COUNT and values.min() < values.max():
-            digit_count = 1 - math.floor(math.log10(deviation := float(values.std())))
+            columns[index].add_values(sample.numeric[:, index])
+    for index, moments in columns.items():
+        if moments.count >= _MIN_VALUE_COUNT and moments.minimum < moments.maximum:
+            deviation = math.sqrt(moments.squared_deviation_sum / moments.count)
+            digit_count = 1 - math.floor(math.log10(deviation))
             statistics[schema.numeric_columns[index]] = ColumnStatistics(
-                mean=round(float(values.mean()), digit_count), deviation=round(deviation, digit_count)
+                mean=round(moments.mean, digit_count), deviation=round(deviation, digit_count)
             )
     return msgspec.structs.replace(schema, statistics=statistics or msgspec.UNSET)
 

@@ -1,15 +1,16 @@
 """The reference model on disk: a schema as TOML, and a version as safetensors with its specification."""
 
+import math
+from collections import deque
 from collections.abc import Sequence
 from pathlib import Path
+from typing import TYPE_CHECKING
 
-import numpy as np
 import safetensors
 from msgspec.structs import replace
 
 from volary.configuration import load_config
 from volary.files import write_file_atomically
-from volary.fraud.input.dataset import allocate_dataset, concatenate_datasets
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.input.schema_review import prepare_new_schema
 from volary.fraud.input.standardization import add_statistics
@@ -24,19 +25,25 @@ from volary.fraud.model.network import (
 from volary.protocol.errors import InputError
 from volary.tensor_files import APPLICATION_KEY, VERSION_KEY, encode_tensors
 
-_SAMPLE_ROW_COUNT = 100_000
+if TYPE_CHECKING:
+    from volary.fraud.input.options import ReadOptions
+
 _MAX_SEED = 2**53
 """A specification with a larger seed cannot be decoded."""
 
 
 def create_initial_model(
-    schema_path: Path, seed: int = 0, parameter_count: int = DEFAULT_PARAMETER_COUNT, sample_paths: Sequence[Path] = ()
+    schema_path: Path,
+    seed: int = 0,
+    parameter_count: int = DEFAULT_PARAMETER_COUNT,
+    sample_paths: Sequence[Path] = (),
+    options: "ReadOptions | None" = None,
 ) -> tuple[dict[str, Floats], bytes]:
     """Return the tensors of version 0 and `Genesis.application` for the TOML schema at `schema_path`."""
     if seed > _MAX_SEED:
         raise InputError(f"seed is {seed}, expected at most {_MAX_SEED}")
     schema = load_new_schema(schema_path)
-    specification = design_model(add_sample_statistics(schema, sample_paths), parameter_count, seed)
+    specification = design_model(add_sample_statistics(schema, sample_paths, options), parameter_count, seed)
     return FraudModel(specification).tensors, encode_specification(specification)
 
 
@@ -53,19 +60,18 @@ def load_new_schema(path: Path, predecessor: FeatureSchema | None = None) -> Fea
         raise InputError(f"{path}: {error}") from error
 
 
-def add_sample_statistics(schema: FeatureSchema, sample_paths: Sequence[Path]) -> FeatureSchema:
+def add_sample_statistics(
+    schema: FeatureSchema, sample_paths: Sequence[Path], options: "ReadOptions | None" = None
+) -> FeatureSchema:
     """Every record of the files counts equally, whatever their order."""
     if not sample_paths:
         return schema
     from volary.fraud.input.tabular import stream_dataset  # pyarrow starts threads, so no forking parent loads it.
 
-    rng, sample, keys = np.random.default_rng(0), allocate_dataset(schema, 0), np.empty(0)
-    for path in sample_paths:
-        for part in stream_dataset(path, schema, has_labels=False):
-            keys = np.append(keys, rng.random(len(part)))
-            rows = np.argsort(keys)[:_SAMPLE_ROW_COUNT]
-            sample, keys = concatenate_datasets([sample, part]).select_rows(rows), keys[rows]
-    return add_statistics(schema, [sample])
+    batches = (batch for path in sample_paths for batch in stream_dataset(path, schema, options, has_labels=False))
+    schema = add_statistics(schema, batches, sufficient_count=math.inf)
+    deque(batches, maxlen=0)  # Report an invalid file even if no column lacks statistics.
+    return schema
 
 
 def save_model(path: Path, model: FraudModel, version: int) -> None:
