@@ -53,6 +53,7 @@ ALLOWED_ROLES = {
     ("GET", "/dashboard/page.css"): ALL_ROLES,
     ("GET", "/v1/dashboard"): ALL_ROLES,
     ("POST", "/v1/peer/blobs"): {Role.REPLICA},
+    ("GET", "/v1/peer/committed-versions"): {Role.REPLICA},
     ("POST", f"/v1/peer/confirmations/delta/{NAME}"): {Role.REPLICA},
     ("GET", f"/v1/peer/blobs/update/{NAME}"): {Role.REPLICA},
     ("GET", f"/v1/peer/snapshots/{NAME}/0"): {Role.REPLICA},
