@@ -69,7 +69,7 @@ def take_saved_work(cluster, trainer):
 
 def prepare_rebase(cluster, trainer):
     version = cluster.call(cluster.commit_versions()).head.version
-    poll_until(lambda: trainer._model.position.version == version)
+    poll_until(lambda: trainer._session._follower.model_version == version)
     return trainer.synchronize
 
 

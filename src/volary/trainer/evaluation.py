@@ -131,6 +131,7 @@ class HoldoutReporter:
 
     async def send_reports(self, shared: SharedState) -> None:
         """A report that cannot be delivered is dropped: the next one replaces it."""
+        self._signer = Signer(self._config.credentials)  # The files may be replaced for the next start.
         while True:
             await shared.wait_until(lambda: self._reports)
             report = self._reports.popleft()
@@ -142,7 +143,7 @@ class HoldoutReporter:
             await asyncio.to_thread(self._publish_status, report)
 
     async def send_report(self, shared: SharedState, report: EvaluationReport) -> EvaluationReceipt:
-        signed = Signer(self._config.credentials).sign(report, shared.client.verifier.chain_id)
+        signed = self._signer.sign(report, shared.client.verifier.chain_id)
         return await shared.client.send_evaluation_report(signed)
 
     def check_local_fall(self, report: EvaluationReport) -> None:
