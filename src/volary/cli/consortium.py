@@ -22,6 +22,17 @@ from volary.cli.common import (
     report_system_errors,
     run_with_client,
 )
+from volary.cli.read_options import (
+    DecimalCategoriesOption,
+    DecimalMarkOption,
+    EncodingOption,
+    EscapeOption,
+    EscapeScopeOption,
+    MultilineOption,
+    QuoteOption,
+    TimestampFormatOption,
+    parse_read_options,
+)
 from volary.cli.samples import SampleOption, report_unstandardized_columns
 from volary.cli.successor import create_successor_model
 from volary.client.store_client import StoreClient
@@ -80,6 +91,7 @@ def request_membership(
 
 @commands.command("create")
 def create_consortium_directory(
+    context: typer.Context,
     directory: Annotated[Path, typer.Argument(help="A new directory for the authority, the admin and version 0.")],
     model: Annotated[Path | None, typer.Option(help="Your own initial model, as safetensors.")] = None,
     schema: Annotated[Path | None, typer.Option(help="A feature schema (TOML) for the reference model.")] = None,
@@ -94,6 +106,14 @@ def create_consortium_directory(
         str | None,
         typer.Option(help=f"Without --replica: URL of the embedded replica. Default: {EMBEDDED_URL}"),
     ] = None,
+    encoding: EncodingOption = "utf-8",
+    decimal_mark: DecimalMarkOption = None,
+    decimal_categories: DecimalCategoriesOption = None,
+    quote_character: QuoteOption = '"',
+    escape_character: EscapeOption = "",
+    escape_scope: EscapeScopeOption = None,
+    allow_multiline_fields: MultilineOption = False,
+    timestamp_format: TimestampFormatOption = None,
 ) -> None:
     """Create a consortium, and the files of its admin and replicas."""
     if replica and embedded_url:
@@ -105,7 +125,8 @@ def create_consortium_directory(
             )
         initial_model = load_initial_model(model)
     elif schema is not None and model is None:
-        initial_model = InitialModel(*create_initial_model(schema, seed, parameter_count, sample or ()))
+        options = parse_read_options(context) if sample else None
+        initial_model = InitialModel(*create_initial_model(schema, seed, parameter_count, sample or (), options))
         report_unstandardized_columns(decode_specification(initial_model.application).schema)
     else:
         raise InputError("pass exactly one of --model and --schema")

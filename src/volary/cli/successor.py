@@ -13,6 +13,17 @@ from volary.cli.common import (
     report_system_errors,
     run_with_client,
 )
+from volary.cli.read_options import (
+    DecimalCategoriesOption,
+    DecimalMarkOption,
+    EncodingOption,
+    EscapeOption,
+    EscapeScopeOption,
+    MultilineOption,
+    QuoteOption,
+    TimestampFormatOption,
+    parse_read_options,
+)
 from volary.cli.samples import SampleOption, report_unstandardized_columns
 from volary.fraud.model.files import add_sample_statistics, load_model, load_new_schema
 from volary.fraud.model.network import encode_specification
@@ -25,6 +36,7 @@ from volary.trainer.constant_buffers import transfer_constants
 
 
 def create_successor_model(
+    context: typer.Context,
     config: AdminConfigArgument,
     name: Annotated[str, typer.Argument(help="A short name, which becomes part of the new files' names.")],
     export: Annotated[Path, typer.Argument(help="The file from `volary export` to start from.")],
@@ -36,10 +48,18 @@ def create_successor_model(
     output_directory: Annotated[Path | None, typer.Option(help="For the banks' files. Default: ./NAME")] = None,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     sample: SampleOption = None,
+    encoding: EncodingOption = "utf-8",
+    decimal_mark: DecimalMarkOption = None,
+    decimal_categories: DecimalCategoriesOption = None,
+    quote_character: QuoteOption = '"',
+    escape_character: EscapeOption = "",
+    escape_scope: EscapeScopeOption = None,
+    allow_multiline_fields: MultilineOption = False,
+    timestamp_format: TimestampFormatOption = None,
 ) -> None:
     """Start a new model with the current members and certificates, from the weights of an export."""
     admin = load_admin_config(config)
-    initial_model = _load_warm_start(export, schema, model, sample or [])
+    initial_model = _load_warm_start(context, export, schema, model, sample or [])
     roster, signed = run_with_client(admin, timeout, lambda client: client.get_roster())
     plan = SuccessorPlan(name, port_offset, output_directory or Path(name))
     with report_system_errors():
@@ -52,7 +72,9 @@ def create_successor_model(
         typer.echo(f"{member_id} (replica): volary store init {file_name} && volary store run {file_name}")
 
 
-def _load_warm_start(export: Path, schema: Path | None, model: Path | None, samples: list[Path]) -> InitialModel:
+def _load_warm_start(
+    context: typer.Context, export: Path, schema: Path | None, model: Path | None, samples: list[Path]
+) -> InitialModel:
     if samples and schema is None:
         raise InputError("--sample applies only with --schema")
     if schema is not None and model is not None:
@@ -60,7 +82,8 @@ def _load_warm_start(export: Path, schema: Path | None, model: Path | None, samp
     if schema is not None:
         predecessor, _ = load_model(export)
         new_schema = load_new_schema(schema, predecessor.specification.schema)
-        successor = change_schema(predecessor, add_sample_statistics(new_schema, samples))
+        options = parse_read_options(context) if samples else None
+        successor = change_schema(predecessor, add_sample_statistics(new_schema, samples, options))
         if successor.standardizer is not None:
             report_unstandardized_columns(successor.specification.schema)
         elif samples:
