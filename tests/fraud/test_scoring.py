@@ -16,7 +16,7 @@ import pytest
 from tests.fraud.test_commands import run_command
 from volary import InputError, IntegrityError, Scorer
 from volary.configuration import Credentials, save_config
-from volary.fraud.input.holdout import update_split
+from volary.fraud.input.holdout import HoldoutSplit, save_split
 from volary.fraud.input.local_data import DataConfig
 from volary.fraud.input.schema import ColumnStatistics, FeatureSchema, Scaling
 from volary.fraud.input.tabular import read_dataset
@@ -77,7 +77,7 @@ def write_trainer_files(directory, row_count=600):
 def test_command_scorer_and_onnx_agree(tmp_path, format_version, schema_name):
     model_path = write_model(tmp_path, SCHEMAS[schema_name], format_version=format_version)
     data_path, records = write_trainer_files(tmp_path)
-    update_split(tmp_path / "state", 0.5, data_path, [])
+    save_split(tmp_path / "state", HoldoutSplit(0.5))
     run_command("calibrate", model_path, tmp_path / "trainer.toml", calibrated_path := tmp_path / "calibrated")
     output = run_command("score", calibrated_path, data_path).splitlines()
     assert output[0] == "record,score,probability"
@@ -134,16 +134,15 @@ def test_calibration_uses_exactly_the_holdout_of_the_trainer(tmp_path):
     arguments = ("calibrate", write_model(tmp_path), tmp_path / "trainer.toml", tmp_path / "calibrated")
     with pytest.raises(InputError, match="no holdout split"):
         run_command(*arguments)
-    is_held_out = update_split(tmp_path / "state", 0.5, data_path, []).is_held_out(
-        read_dataset(data_path, SCHEMAS["mixed"])
-    )
+    save_split(tmp_path / "state", split := HoldoutSplit(0.5))
+    is_held_out = split.is_held_out(read_dataset(data_path, SCHEMAS["mixed"]))
     labels = ~is_held_out | (np.arange(len(records)) % 10 == 0)
     pyarrow.parquet.write_table(pa.Table.from_pylist(records).set_column(5, "is_fraud", pa.array(labels)), data_path)
     run_command(*arguments)
     probabilities = np.array(Scorer(tmp_path / "calibrated").score_records(records))[:, 1]
     assert probabilities.mean() == pytest.approx(0.1, abs=0.03)
     assert load_model(tmp_path / "calibrated")[1] == 7
-    update_split(tmp_path / "state", 0.01, data_path, [])
+    save_split(tmp_path / "state", HoldoutSplit(0.01))
     with pytest.raises(InputError, match="needs 10 of each"):
         run_command(*arguments)
 

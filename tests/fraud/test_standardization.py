@@ -1,4 +1,3 @@
-
 import numpy as np
 import pyarrow.parquet
 import pytest

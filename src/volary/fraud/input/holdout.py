@@ -69,8 +69,8 @@ def load_split(state_directory: Path) -> HoldoutSplit | None:
         raise InputError(f"{path}: cannot read the holdout split: {error}") from error
 
 
-def update_split(state_directory: Path, fraction: float, data_path: Path, batches: Iterable[Dataset]) -> HoldoutSplit:
-    """Record and return the split for `fraction`. `batches` is read only if the split would gain training records."""
+def plan_split(state_directory: Path, fraction: float, data_path: Path, batches: Iterable[Dataset]) -> HoldoutSplit:
+    """Return the split for `fraction`. `batches` is read only if the split would gain training records."""
     previous = load_split(state_directory)
     if previous is not None and previous.fraction == fraction:
         return previous
@@ -81,13 +81,16 @@ def update_split(state_directory: Path, fraction: float, data_path: Path, batche
     elif previous is None and lock_path.exists():
         is_unchanged = data_path.is_file() and data_path.stat().st_ctime_ns <= lock_path.stat().st_mtime_ns
         split = _exclude_records(split, _omit_index_holdout(batches, fraction) if is_unchanged else batches)
+    return split
+
+
+def save_split(state_directory: Path, split: HoldoutSplit) -> None:
     try:
         create_directory(state_directory)
-        stored = _StoredSplit(fraction, split.trained_fingerprints.astype("<u8").tobytes())
+        stored = _StoredSplit(split.fraction, split.trained_fingerprints.astype("<u8").tobytes())
         write_file_atomically(state_directory / SPLIT_FILE_NAME, encode_object(stored))
     except OSError as error:
         raise InputError(f"state_directory {state_directory}: {error}") from error
-    return split
 
 
 def _omit_index_holdout(batches: Iterable[Dataset], fraction: float) -> Iterable[Dataset]:

@@ -13,7 +13,7 @@ import numpy as np
 
 from volary.fraud.input.dataset import Dataset
 from volary.fraud.input.discovery import FileRevision, describe_path, list_files
-from volary.fraud.input.holdout import DEFAULT_HOLDOUT_FRACTION, HoldoutSplit, update_split
+from volary.fraud.input.holdout import DEFAULT_HOLDOUT_FRACTION, HoldoutSplit, plan_split, save_split
 from volary.fraud.input.options import ReadOptions
 from volary.fraud.input.sampling import DEFAULT_SAMPLE_BYTE_COUNT, Sample, Sampler
 from volary.fraud.input.schema import FeatureSchema
@@ -41,16 +41,21 @@ class LocalData:
     def __init__(
         self, config: DataConfig, schema: FeatureSchema, rng: np.random.Generator, state_directory: Path | None = None
     ) -> None:
-        """`state_directory` records the holdout split, so that a later change of it holds out no training record."""
+        """`state_directory` records the holdout split, so that a later change of it holds out no training record.
+
+        It is written when the first sample has been drawn, so invalid data changes nothing.
+        """
         self.stop = threading.Event()
         self._config = config
         self._schema = schema
         self._rng = rng
         self._sampled_files: list[FileRevision] = []
+        self._state_directory = state_directory
+        self._is_split_saved = False
         self._split = HoldoutSplit(config.holdout_fraction)
         if state_directory is not None:
             batches = self._stream_batches(config.path)
-            self._split = update_split(state_directory, config.holdout_fraction, config.path, batches)
+            self._split = plan_split(state_directory, config.holdout_fraction, config.path, batches)
         self._sampler = self._create_sampler()
 
     def _create_sampler(self) -> Sampler:
@@ -99,6 +104,9 @@ class LocalData:
         if not len(sample.training):
             problem = "every record is held out" if sample.holdout else "no records"
             raise InputError(f"{describe_path(self._config.path)}: {problem}")
+        if self._state_directory is not None and not self._is_split_saved:
+            save_split(self._state_directory, self._split)
+            self._is_split_saved = True
         return sample
 
     def resample_files(self) -> None:

@@ -18,6 +18,7 @@ from volary.fraud.model.network import FraudModel, ModelSpecification, decode_sp
 from volary.fraud.training.controller import UpdateController
 from volary.fraud.training.loop import WorkSchedule, run_training
 from volary.fraud.training.optimizer import LocalOptimizer, OptimizerConfig
+from volary.fraud.training.state_lock import lock_existing_state, lock_split
 from volary.protocol.encoding import Count
 from volary.protocol.errors import InputError
 from volary.trainer import events
@@ -58,15 +59,21 @@ def stop_at_version(final_version: int | None, stop: threading.Event, event: eve
 
 def run_node(config: TrainConfig, stop: threading.Event, on_ready: Callable[[], None] = lambda: None) -> None:
     """Train until `stop` is set. It cannot interrupt the reading of the data, after which `on_ready` runs."""
+    with lock_split(config.state_directory):
+        _train_model(config, stop, on_ready)
+
+
+def _train_model(config: TrainConfig, stop: threading.Event, on_ready: Callable[[], None]) -> None:
     logger.info("connecting to the store", extra={"replica_urls": config.replica_urls})
     model = FraudModel(asyncio.run(fetch_specification(config)))
-    logger.info("reading the data", extra={"path": str(config.data.path)})
-    data = LocalData(config.data, model.specification.schema, np.random.default_rng(), config.state_directory)
-    sample = data.draw_sample()
-    optimizer = LocalOptimizer(model, sample.training, np.random.default_rng(), config.optimizer)
-    controller = UpdateController(optimizer)
     observer = functools.partial(stop_at_version, config.final_version, stop)
     trainer = Trainer(config, model.tensors, observer)
+    logger.info("reading the data", extra={"path": str(config.data.path)})
+    with lock_existing_state(config.state_directory, trainer.member_id):
+        data = LocalData(config.data, model.specification.schema, np.random.default_rng(), config.state_directory)
+        sample = data.draw_sample()
+    optimizer = LocalOptimizer(model, sample.training, np.random.default_rng(), config.optimizer)
+    controller = UpdateController(optimizer)
     optimizer.defence, trainer.stop_event = trainer.defence, stop
     on_refresh = functools.partial(set_holdout, trainer, model)
     on_refresh(sample)
