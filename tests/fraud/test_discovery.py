@@ -44,7 +44,7 @@ def test_broken_link_is_an_error(tmp_path, pattern):
 
 
 @pytest.mark.parametrize("pattern", PATTERNS)
-def test_unreadable_partition_is_an_error(tmp_path, monkeypatch, pattern):
+def test_unreadable_partition_is_an_error(tmp_path, pattern):
     """Permissions do not apply to root, so the system calls fail in their place."""
     write_files(tmp_path, "day=1/a.csv", "day=2/a.csv")
     denied = tmp_path / "day=1"
@@ -57,14 +57,15 @@ def test_unreadable_partition_is_an_error(tmp_path, monkeypatch, pattern):
                 raise PermissionError(errno.EACCES, "Permission denied", str(path))
             return function(path, **options)
 
-        monkeypatch.setattr(os, name, call)
+        patch.setattr(os, name, call)
 
-    for name in ("listdir", "scandir"):
-        deny_access(name, lambda path: path == denied)
-    for name in ("stat", "lstat"):
-        deny_access(name, lambda path: denied in path.parents)
-    with pytest.raises(InputError, match=r"day=1.*: Permission denied"):
-        list_files(tmp_path / pattern)
+    with pytest.MonkeyPatch.context() as patch:  # Undone before the fixtures remove their directories.
+        for name in ("listdir", "scandir"):
+            deny_access(name, lambda path: path == denied)
+        for name in ("stat", "lstat"):
+            deny_access(name, lambda path: denied in path.parents)
+        with pytest.raises(InputError, match=r"day=1.*: Permission denied"):
+            list_files(tmp_path / pattern)
 
 
 @pytest.mark.parametrize("pattern", ["", "**/*"])
