@@ -45,10 +45,13 @@ column `user_id`, so it now runs only on new schemas.
 ## Timestamps
 
 A ten-digit number may be Unix seconds, MMDDhhmmss (ISO 8583), YYMMDDhhmm or YYYYMMDDhh. Unix times of 2010 to 2033
-overlap only with YYMMDDhhmm of 2013 to 2019, so that range is read without a format and the rest is refused.
+overlap only with YYMMDDhhmm of 2013 to 2019, so that range is read without a format and the rest is refused. Later,
+[values that also read as a date](bugs/ten-digit-date-was-unix-time.md) were refused too.
 `strptime` reads the number 13000 as 13:00:0 under `%H%M%S`, so leading zeros are restored first.
 
-## What the reader accepts
+## What the reader of 0.6.0 accepted
+
+[The manual](../docs/data.md#input-files) has today's rules.
 
 A path names a Parquet or CSV file, a directory or a glob such as `daily/**/*.parquet`. CSV may be compressed (`.gz`,
 `.bz2`, `.xz`, `.zst`, `.lz4`). Directories are read recursively, in the order of the file names, and Hive directories

@@ -16,6 +16,9 @@ When no label is read, a CSV row that has every field is a record, as it is for 
 empty, so training and evaluation still skip such rows. pyarrow reads an empty line like a row of empty fields, so a
 block that has either is parsed a second time with a space on each empty line.
 
-**Cost.** A spreadsheet's padding rows get scores. `--with-source` keeps 8 more bytes per record.
+Scoring every such row gave scores to the padding at the end of a spreadsheet, so those rows are still skipped if the file
+has the label column. Without it they cannot be told from records.
+
+**Cost.** Other padding rows get scores. `--with-source` keeps 8 more bytes per record.
 
 **Test.** `tests/fraud/test_score_output.py`.

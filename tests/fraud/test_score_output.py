@@ -99,3 +99,12 @@ def test_full_standard_output_is_an_error_without_a_traceback(tmp_path, model_pa
         command = [sys.executable, "-m", "volary", "score", model_path, path]
         result = subprocess.run(command, stdout=output, stderr=subprocess.PIPE, text=True, check=False)
     assert (result.returncode, result.stderr) == (1, "error: cannot write standard output: No space left on device\n")
+
+
+@pytest.mark.parametrize("block_length", [1, 8, 1000])
+def test_padding_at_the_end_of_a_labelled_file_is_not_scored(tmp_path, model_path, monkeypatch, block_length):
+    monkeypatch.setattr(csv_syntax, "_BLOCK_LENGTH", block_length)
+    (path := tmp_path / "a.csv").write_text("amount,merchant,is_fraud\n1,a,0\n,,\n\n,,\n2,b,1\n,,\n\n,,\n")
+    values = [(1, "a"), (None, None), (None, None), (2, "b")]
+    records = [{"amount": amount, "merchant": merchant} for amount, merchant in values]
+    assert_scores(model_path, score_path(model_path, path), records)

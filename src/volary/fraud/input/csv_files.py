@@ -6,7 +6,7 @@ import re
 from collections.abc import Collection, Iterator
 from itertools import islice
 from pathlib import Path
-from typing import Any, TextIO
+from typing import Any, Literal, TextIO, TypeAlias
 
 import numpy as np
 import pyarrow as pa
@@ -21,6 +21,9 @@ from volary.fraud.input.discovery import describe_path
 from volary.fraud.input.options import ReadOptions
 from volary.fraud.input.schema import normalize_column_name
 from volary.protocol.errors import InputError
+
+EmptyRows: TypeAlias = Literal["skip", "skip_trailing", "keep"]
+"""Whether a row that has every field, all of them empty, is a record."""
 
 _DELIMITERS = ",;\t|"
 _MAX_HEADER_ROW = 50
@@ -79,9 +82,10 @@ class CsvFile:
                 f" is a header with the columns {list(expected_columns)}"
             )
 
-    def read_batches(self, indices: dict[str, int], keep_empty_records: bool) -> Iterator[RawBatch]:
+    def read_batches(self, indices: dict[str, int], empty_rows: EmptyRows) -> Iterator[RawBatch]:
         syntax = CsvSyntax(self.delimiter, self._options)
         first_row = self._header_row + 1
+        deferred_batches: list[RawBatch] = []
         with self._open_text() as file:
             file.read(self._header_end)
             try:
@@ -95,12 +99,17 @@ class CsvFile:
                             f"{describe_path(self._path)}: row {row_numbers[index]}: a quoted field seems to enclose"
                             f" other rows; set `allow_multiline_fields` if it is one value. Otherwise {QUOTING_ADVICE}"
                         )
-                    if not (is_record := _find_records(table)).all():
-                        if keep_empty_records:
-                            is_record = ~np.isin(row_numbers - first_row, self._find_blank_rows(block))
-                        table, row_numbers = table.filter(is_record), row_numbers[is_record]
-                    columns = {column: table[index].combine_chunks() for column, index in indices.items()}
-                    yield RawBatch(columns, row_numbers)
+                    is_record = has_value = _find_records(table)
+                    if empty_rows != "skip" and not has_value.all():
+                        is_record = ~np.isin(row_numbers - first_row, self._find_blank_rows(block))
+                    if has_value.any():
+                        yield from deferred_batches
+                        deferred_batches.clear()
+                    if empty_rows == "skip_trailing":
+                        is_deferred = is_record & (row_numbers > row_numbers[has_value].max(initial=0))
+                        deferred_batches.append(_select_rows(table, indices, row_numbers, is_deferred))
+                        is_record = is_record & ~is_deferred
+                    yield _select_rows(table, indices, row_numbers, is_record)
                     first_row += row_count
             except RowSyntaxError as error:
                 raise InputError(f"{describe_path(self._path)}: row {first_row}: {error}") from None
@@ -144,6 +153,14 @@ class CsvFile:
                 raise InputError(f"{describe_path(self._path)}: {'; '.join(problems)}") from None
             raise
         return table, skipped_indices
+
+
+def _select_rows(
+    table: pa.Table, indices: dict[str, int], row_numbers: NDArray[np.int64], is_selected: NDArray[np.bool_]
+) -> RawBatch:
+    if not is_selected.all():
+        table, row_numbers = table.filter(is_selected), row_numbers[is_selected]
+    return RawBatch({column: table[index].combine_chunks() for column, index in indices.items()}, row_numbers)
 
 
 def _count_names(row: list[str], expected_names: set[str]) -> int:

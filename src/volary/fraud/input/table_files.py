@@ -17,7 +17,7 @@ import pyarrow.parquet
 
 from volary.fraud.input.columns import RawBatch
 from volary.fraud.input.compression import CODECS
-from volary.fraud.input.csv_files import CsvFile
+from volary.fraud.input.csv_files import CsvFile, EmptyRows
 from volary.fraud.input.discovery import describe_path, parse_partitions
 from volary.fraud.input.options import ReadOptions
 from volary.fraud.input.schema import normalize_column_name
@@ -123,11 +123,8 @@ class TableFile:
             return f"the file is truncated, damaged or not compressed as its suffix {self._path.suffix} states"
         return "the file is not valid CSV"
 
-    def read_batches(self, columns: Sequence[str], keep_empty_records: bool = False) -> Iterator[RawBatch]:
-        """Yield non-empty batches of `columns` in file order. Memory use does not depend on the file's size.
-
-        With `keep_empty_records`, a CSV row that has every field is a record even if all of them are empty.
-        """
+    def read_batches(self, columns: Sequence[str], empty_rows: EmptyRows = "skip") -> Iterator[RawBatch]:
+        """Yield non-empty batches of `columns` in file order. Memory use does not depend on the file's size."""
         names = list(map(normalize_column_name, self.column_names))
         keys = {column: normalize_column_name(column) for column in columns}
         if missing := [column for column, key in keys.items() if key not in names and key not in self._partitions]:
@@ -137,7 +134,7 @@ class TableFile:
         indices = {column: names.index(key) for column, key in keys.items() if key in names}
         with self._translate_errors():
             if isinstance(self._file, CsvFile):
-                batches = self._file.read_batches(indices, keep_empty_records)
+                batches = self._file.read_batches(indices, empty_rows)
             else:
                 batches = self._file.read_batches(indices)
             for batch in batches:

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from volary.fraud.input.categories import convert_categories, convert_labels
 from volary.fraud.input.columns import CellError, RawBatch, is_text, match_pattern
+from volary.fraud.input.csv_files import EmptyRows
 from volary.fraud.input.dataset import Dataset, allocate_dataset, concatenate_datasets, encode_columns
 from volary.fraud.input.discovery import describe_path, list_files
 from volary.fraud.input.numbers import convert_numbers, find_decimal_mark
@@ -158,7 +159,11 @@ def _stream_file(path: Path, schema: FeatureSchema, options: ReadOptions, has_la
             ) from None
 
     number_columns = [name for name in schema.numeric_columns if name not in schema.timestamp_columns]
-    for batch in file.read_batches(names, keep_empty_records=not has_labels):  # A labelled record is never empty.
+    # A labelled record is never empty. Skipping only the trailing rows of such a file shifts none of its scores.
+    empty_rows: EmptyRows = (
+        "skip" if has_labels else "skip_trailing" if file.has_column(schema.label_column) else "keep"
+    )
+    for batch in file.read_batches(names, empty_rows):
         decimal_mark = decimal_mark or find_decimal_mark(batch.columns[name] for name in number_columns)
         if decimal_mark is None and file.delimiter in (",", None):
             decimal_mark = "."
