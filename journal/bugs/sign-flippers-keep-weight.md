@@ -23,6 +23,10 @@ Final AUPRC against the run without the attackers, with 6 banks of 4 trainers, o
 | `clusters` | At once | -3.3, -1.6 | 0.0, -0.1 |
 | `clusters` | After a tenth | -1.0, -1.0 | +0.1, 0.0 |
 
+**What remains.** Among 6 banks, a large trainer that starts late and submits at an honest pace can have a mean response near 0. In one
+of four such runs it kept its weight, and cost 6 points. A higher threshold for the response did not catch it.
+`tests/testbed/test_open_attacks.py` has that case, which is expected to fail.
+
 **Cost.** One more sketch per update, and 8 KB per record.
 
 **Test.** `tests/aggregation/test_response.py`.

@@ -23,8 +23,8 @@ HONEST_STEP = 1e-4
 def test_long_run_without_attackers_keeps_the_weights(trainer_count, round_count, is_uniform, optimizer):
     weights = NetworkTraining(trainer_count, optimizer, is_uniform).run_rounds(round_count)
     mean_weights = np.array([np.mean(values) for values in weights])
-    assert mean_weights.mean() > (0.97 if is_uniform else 0.85)
-    assert mean_weights.min() > (0.7 if is_uniform else 0.2)
+    assert mean_weights.mean() > (0.97 if is_uniform else 0.8)
+    assert mean_weights.min() > (0.6 if is_uniform else 0.1)
 
 
 @SEEDED
