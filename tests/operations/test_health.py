@@ -1,6 +1,8 @@
 """The overall health, and its agreement between `volary status`, the dashboard's data and the metrics."""
 
+import errno
 import json
+import sqlite3
 import time
 from types import SimpleNamespace
 
@@ -13,6 +15,7 @@ from tests.support.trainers import RecordedTrainer, poll_until
 from volary.client.transport import Request
 from volary.protocol.chain import VersionRecord
 from volary.protocol.durability import VersionCopies
+from volary.protocol.errors import UnavailableError
 from volary.protocol.evaluation import Alarm, AlarmKind, EvaluationStatus
 from volary.protocol.health import assess_health
 from volary.protocol.messages import ReplicaHealth, Status
@@ -167,3 +170,34 @@ def test_buffer_line_omits_the_update_of_a_revoked_trainer(cluster, run_volary):
     run_volary(f"consortium revoke admin.toml {cluster.trainer_ids[0]}")
     text = run_volary("status admin.toml")
     assert "1 of K = 3 updates" in text and "has 1 of the 3 updates" in text
+
+
+def test_wrong_clocks_in_seals_change_no_rate_or_age(cluster, monkeypatch):
+    start_time = time.time()
+    for offset in (86400, -86400, 86400, -86400, 86400):
+        clock = SimpleNamespace(time=lambda offset=offset: time.time() + offset, monotonic=time.monotonic)
+        monkeypatch.setattr("volary.store.commit.committer.time", clock)
+        cluster.call(cluster.commit_versions())
+    monkeypatch.setattr("volary.store.activity.RATE_WINDOW_SECONDS", 3600)
+    document = json.loads(cluster.call(cluster.call(cluster.connect(cluster.admin_id)).get_dashboard()))
+    times = [version["time"] for version in document["chain"]["versions"]]
+    assert times == pytest.approx([start_time] * 5, abs=3600)
+    max_duration = 2 * (time.time() - times[0]) + 1
+    assert 60 * 4 / max_duration <= document["status"]["rates"]["commits_per_minute"] <= 60 * 4
+
+
+@pytest.mark.parametrize(
+    ("error", "expected"),
+    [
+        (OSError(errno.EIO, "Input/output error", "/secret/path"), "OSError: Input/output error"),
+        (sqlite3.OperationalError("disk I/O error"), "OperationalError: disk I/O error"),
+    ],
+)
+def test_refusal_after_a_storage_error_names_its_cause(cluster, monkeypatch, error, expected):
+    async def fail_read():
+        raise error
+
+    monkeypatch.setattr(cluster.replicas[0].verifications, "read_reports", fail_read)
+    with pytest.raises(UnavailableError, match=expected) as raised:
+        cluster.call(cluster.call(cluster.connect(OBSERVER_ID, timeout=0)).get_verification_reports())
+    assert "secret" not in str(raised.value)

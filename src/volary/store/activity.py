@@ -9,7 +9,8 @@ from volary.protocol.health import MAX_COMMIT_GAP_SECONDS
 from volary.protocol.messages import Status
 from volary.protocol.monitoring import LastOutcome, Rates, TrainerActivity, TrainerList, TrainerState, TrainerSummary
 from volary.protocol.roster import Role, get_bank
-from volary.store.chain.index import RECENT_VERSION_COUNT, ChainIndex
+from volary.store.chain.index import RECENT_VERSION_COUNT
+from volary.store.commit.commit_times import CommitTimes
 from volary.store.contacts import Contacts
 from volary.store.ledger.membership import Membership
 from volary.store.ledger.transactions import Ledger
@@ -34,10 +35,10 @@ def compute_rates(versions: Sequence[tuple[Manifest, VersionRecord]], seconds_si
 
 
 class ActivityTracker:
-    def __init__(self, membership: Membership, ledger: Ledger, chain: ChainIndex, contacts: Contacts) -> None:
+    def __init__(self, membership: Membership, ledger: Ledger, commit_times: CommitTimes, contacts: Contacts) -> None:
         self._membership = membership
         self._ledger = ledger
-        self._chain = chain
+        self._commit_times = commit_times
         self._contacts = contacts
         self._last_outcomes: dict[str, LastOutcome] = {}
         self._first_version, self._last_version = 1, 0
@@ -89,7 +90,7 @@ class ActivityTracker:
         return ledger.reconnection_version > 0 and time.monotonic() - ledger.reconnection_time < RECONNECTION_SECONDS
 
     def _read_new_versions(self) -> None:
-        for manifest, record in self._chain.get_recent_versions(RECENT_VERSION_COUNT):
+        for manifest, record in self._commit_times.get_recent_versions(RECENT_VERSION_COUNT):
             if manifest.seal is None or (version := manifest.version) <= self._last_version:
                 continue
             if version > self._last_version + 1:

@@ -135,12 +135,11 @@ class Replica:
     def _create_monitoring(self) -> None:
         self.contacts = Contacts(self.peers)
         self.contacts.record_certificate(self.member_id, load_certificate(self.config.credentials.certificate))
-        self.activity = ActivityTracker(self.membership, self.ledger, self.chain, self.contacts)
+        self.activity = ActivityTracker(self.membership, self.ledger, self.publisher.commit_times, self.contacts)
         self.status_reporter = StatusReporter(
             member_id=self.member_id,
             membership=self.membership,
             ledger=self.ledger,
-            chain=self.chain,
             contacts=self.contacts,
             activity=self.activity,
             outcomes=self.outcomes,

@@ -15,7 +15,6 @@ from volary.protocol.messages import ReplicaHealth, Status
 from volary.protocol.monitoring import ExpiringCertificates, TrainerList
 from volary.protocol.roster import Role
 from volary.store.activity import ActivityTracker, compute_rates
-from volary.store.chain.index import RECENT_VERSION_COUNT, ChainIndex
 from volary.store.chain.outcomes import Outcomes
 from volary.store.chain.verifications import Verifications
 from volary.store.commit.committer import Committer
@@ -35,7 +34,6 @@ class StatusReporter:
     member_id: str
     membership: Membership
     ledger: Ledger
-    chain: ChainIndex
     contacts: Contacts
     activity: ActivityTracker
     outcomes: Outcomes
@@ -55,13 +53,13 @@ class StatusReporter:
     def get_status(self, scope: AttributionScope = _ALL_BANKS) -> Status:
         status = replace(self._describe_store(), expiring_certificates=self._find_expiring_certificates(scope))
         if status.is_current:
-            versions = self.chain.get_recent_versions(RECENT_VERSION_COUNT)
+            versions = self.publisher.commit_times.get_recent_versions()
             seconds_since_commit = self.pacing.get_seconds_since_commit()
             status = replace(
                 status,
                 rates=compute_rates(versions, seconds_since_commit),
                 activity=self.activity.get_activity(scope, status),
-                overdue_versions=self.verifications.find_overdue_versions(seconds_since_commit),
+                overdue_versions=self.verifications.find_overdue_versions(versions, seconds_since_commit),
             )
         return replace(status, health=assess_health(status))
 

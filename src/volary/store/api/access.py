@@ -6,6 +6,7 @@ exception is the restoration of a lost roster, whose body a listed admin has sig
 
 import errno
 import logging
+import sqlite3
 from typing import cast
 from urllib.parse import unquote
 
@@ -69,6 +70,12 @@ async def _handle_unlisted_admin(request: web.Request, handler: Handler, caller:
         raise _create_unlisted_error(caller) from error
     response.force_close()
     return response
+
+
+def _describe_failure(error: Exception) -> str:
+    """Name the cause of a storage error, but no path or other detail that only the replica's log should hold."""
+    cause = error.strerror if isinstance(error, OSError) else str(error) if isinstance(error, sqlite3.Error) else None
+    return f"{type(error).__name__}: {cause}" if cause else type(error).__name__
 
 
 def _get_header_size(request: web.Request) -> int:
@@ -138,7 +145,7 @@ class AccessControl:
         except Exception as error:
             logger.exception("request failed", extra={"method": request.method, "path": request.path})
             is_disk_full = isinstance(error, OSError) and error.errno == errno.ENOSPC
-            refusal = Refusal(Reason.DISK_FULL if is_disk_full else Reason.UNAVAILABLE, type(error).__name__)
+            refusal = Refusal(Reason.DISK_FULL if is_disk_full else Reason.UNAVAILABLE, _describe_failure(error))
         self._metrics.refusals.labels(refusal.reason).inc()
         response = create_json_response(refusal, _STATUS_BY_REASON.get(refusal.reason, 400))
         if not is_admitted:

@@ -1,9 +1,11 @@
 """Keeps each member's verification report in the ledger. A report may be false, so nothing in the store acts on one."""
 
 import logging
+from collections.abc import Sequence
 
 from volary.identity.certificates import Identity
 from volary.identity.signatures import Verifier
+from volary.protocol.chain import Manifest, VersionRecord
 from volary.protocol.encoding import decode_object
 from volary.protocol.errors import IntegrityError, Reason, RefusalError
 from volary.protocol.roster import Role, Signed
@@ -49,14 +51,14 @@ class Verifications:
     def get_unverified_versions(self) -> VersionRanges:
         return find_unverified_versions(self._ledger.view.head.version, self._decode_reports().values())
 
-    def find_overdue_versions(self, seconds_since_commit: float) -> VersionRanges:
-        """Return the recent versions that no member has recomputed in time, once an aggregator has reported."""
+    def find_overdue_versions(
+        self, versions: Sequence[tuple[Manifest, VersionRecord]], seconds_since_commit: float
+    ) -> VersionRanges:
+        """Return the recent `versions` that no member has recomputed in time, once an aggregator has reported."""
         view, reports = self._ledger.view, self._decode_reports()
         if all(view.roster.members[member_id].role is not Role.AGGREGATOR for member_id in reports):
             return ()
-        versions = self._chain.get_recent_versions(RECENT_VERSION_COUNT)
         seals = [(manifest.seal, record) for manifest, record in versions if manifest.seal]
-        # Seals carry other replicas' clocks, so ages are measured from the last merge.
         now = max((seal.time for seal, record in seals if record.merged), default=0.0) + seconds_since_commit
         last_expired_version = view.head.version - min(self._retained_version_count, RECENT_VERSION_COUNT - 1)
         due_versions = collect_ranges(

@@ -15,6 +15,7 @@ from volary.protocol.errors import UnavailableError
 from volary.protocol.messages import Head, HeadQuery
 from volary.protocol.roster import Signed
 from volary.store.chain.index import ChainIndex
+from volary.store.commit.commit_times import CommitTimes
 from volary.store.commit.pacing import Pacing
 from volary.store.ledger.transactions import Ledger
 
@@ -41,6 +42,7 @@ class Publisher:
         self._changed = Notifier()
         self._lock = asyncio.Lock()
         self._announced_state: object = None
+        self.commit_times = CommitTimes(chain)
         self._lag_start_time = math.inf
         self._publication_time = -math.inf
         """Monotonic time at which the publication was last known to be the head."""
@@ -82,12 +84,14 @@ class Publisher:
         """Tell the pacing about the last merge after `previous_version`."""
         versions = self._chain.get_recent_versions(max(1, self._ledger.view.head.version - previous_version))
         seals = [(item.seal, record) for item, record in versions if item.seal and item.version > previous_version]
+        max_age_seconds = time.monotonic() - self._publication_time
+        self.commit_times.observe_commits([seal for seal, _ in seals], max_age_seconds)
         seal_times = [seal.time for seal, record in seals if record.merged]
         if not seal_times and seals and self.publication is None:
             # No recent version has merged, so the last merge is at least as old as the first of them.
             seal_times = [seals[0][0].time]
         if seal_times:
-            self._pacing.observe_merge(seal_times[-1], time.monotonic() - self._publication_time)
+            self._pacing.observe_merge(seal_times[-1], max_age_seconds)
 
     def wake_polls(self) -> None:
         """Wake the polls if anything that they wait for has changed."""

@@ -68,7 +68,7 @@ def add_dashboard_routes(
         trainers = reporter.list_trainers(scope, status)
         async with lock:
             if scope not in summaries or summaries[scope][0] != status.head:
-                versions = reporter.chain.get_recent_versions(SUMMARY_VERSION_COUNT)
+                versions = reporter.publisher.commit_times.get_recent_versions(SUMMARY_VERSION_COUNT)
                 summaries[scope] = status.head, await asyncio.to_thread(summarize_versions, versions, scope)
             return msgspec.json.encode(create_document(status, scope.bank, summaries[scope][1], trainers))
 
