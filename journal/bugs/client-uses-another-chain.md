@@ -14,7 +14,8 @@ replica of another chain answers `unavailable`, so the client fails over. `creat
 etcd's client port included, that the newest known roster of another `genesis*/` uses.
 
 **Cost.** A header of 16 to 81 bytes per request. Release 0.6.0 refuses the new key, so a first model's trainer files omit
-it. Files from 0.6.0 lack it too, and keep to the first chain that answers. An admin that lacks a model's `genesis*/`
+it. Files from 0.6.0 lack it too. A command then takes the chain of the successor's genesis directory beside the file,
+and other clients keep to the first chain that answers. An admin that lacks a model's `genesis*/`
 cannot check its ports.
 
 **Tests.** `test_command_is_refused_by_a_replica_of_another_chain` and the two port tests in

@@ -152,6 +152,11 @@ def test_command_is_refused_by_a_replica_of_another_chain(run_volary, create_suc
         assert run_with_client(mixed_config, 5, poll_other_chain_first).response.head.chain_id == config.chain_id
     for path in ("lab/trainer-next.toml", "consortium/store-next.toml"):
         assert load_client_config(Path(path)).chain_id == configs[1].chain_id != configs[0].chain_id
+    # Release 0.6.0 wrote no chain_id.
+    save_config(Path(ADMIN_CONFIGS[1]), replace(configs[0], chain_id=None))
+    for command in ("export {} wrong.safetensors", "consortium revoke {} lab"):
+        with pytest.raises(UnavailableError, match="serves another model"):
+            run_volary(f"{command.format(ADMIN_CONFIGS[1])} --timeout 0")
 
 
 def test_second_successor_cannot_take_the_ports_of_the_first(create_successor):

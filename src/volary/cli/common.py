@@ -15,6 +15,7 @@ from rich.text import Text
 from volary.client.store_client import StoreClient
 from volary.configuration import ClientConfig
 from volary.identity.node_config import load_node_config
+from volary.operations.node_files import fill_chain_id
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Role
 
@@ -37,7 +38,7 @@ def report_system_errors() -> Iterator[None]:
 
 
 def load_admin_config(path: Path) -> ClientConfig:
-    return load_node_config(path, ClientConfig, Role.ADMIN)
+    return fill_chain_id(path, load_node_config(path, ClientConfig, Role.ADMIN))
 
 
 def run_with_client(config: ClientConfig, timeout: float, operation: Callable[[StoreClient], Awaitable[T]]) -> T:

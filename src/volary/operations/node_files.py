@@ -10,6 +10,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from urllib.parse import urlsplit
 
+from msgspec.structs import replace
+
 from volary.configuration import ClientConfig, Credentials, Section, load_config, save_config
 from volary.files import TEMPORARY_SUFFIX, create_directory, write_file_atomically
 from volary.identity.certificates import (
@@ -88,7 +90,17 @@ def load_client_config(path: Path) -> ClientConfig:
         )
     if not node.replica_urls:
         raise InputError(f"{path}: `replica_urls` is missing or empty")
-    return ClientConfig(credentials=node.credentials, replica_urls=node.replica_urls, chain_id=node.chain_id)
+    config = ClientConfig(credentials=node.credentials, replica_urls=node.replica_urls, chain_id=node.chain_id)
+    return fill_chain_id(path, config)
+
+
+def fill_chain_id(path: Path, config: ClientConfig) -> ClientConfig:
+    """Release 0.6.0 wrote no `chain_id`. STEM-NAME.toml then names the model of the `genesis-NAME` beside it."""
+    suffix = path.stem.removeprefix(config.credentials.certificate.stem)
+    genesis_directory = path.parent / (GENESIS_DIRECTORY_NAME + suffix)
+    if config.chain_id is not None or not suffix.startswith("-") or not genesis_directory.is_dir():
+        return config
+    return replace(config, chain_id=read_initial_roster(genesis_directory).chain_id)
 
 
 def read_state_directory(path: Path) -> Path | None:
