@@ -44,15 +44,16 @@ async def submit_update(cluster, trainer, sequence=1, base_version=0):
 @pytest.mark.parametrize("replica_count", [1, 3])
 async def test_pending_update_is_rejected_and_those_of_members_are_merged(tmp_path, replica_count):
     async with Cluster(tmp_path, replica_count=replica_count) as cluster:
-        first, revoked, last, _ = cluster.trainer_ids
+        first, revoked, *others = cluster.trainer_ids
         observer = await cluster.connect(AGGREGATOR_ID)
         update_ids = [await submit_update(cluster, first)]
         revoked_id = await submit_update(cluster, revoked)
         await replace_member(cluster, revoked)
         assert (await observer.get_outcome(revoked_id)).reason == "revoked"
-        update_ids += [await submit_update(cluster, revoked, 2), await submit_update(cluster, last)]
+        # Adding a trainer has raised f to 1 and K to 4.
+        update_ids += [await submit_update(cluster, revoked, 2), *[await submit_update(cluster, key) for key in others]]
         await wait_until(lambda: cluster.replicas[0].ledger.view.head.version == 2)
-        assert [(await observer.get_outcome(name)).state for name in update_ids] == [UpdateState.MERGED] * 3
+        assert [(await observer.get_outcome(name)).state for name in update_ids] == [UpdateState.MERGED] * 4
         assert (await audit_store(observer, AuditScope(recomputed_versions=None))).verdict == "passed"
 
 
