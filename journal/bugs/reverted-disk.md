@@ -24,7 +24,8 @@ within 60 s. In the second, that version loses the update. No rule at A and C sa
 2. **Halt on evidence.** Before a returning member starts, it sends the hashes of its last committed entry and its last
    committed write to a serving majority, which looks them up in its log. If the write is missing, the store halts, with
    the member's head as a seen version. The evidence comes from the checksummed log, so a damaged database cannot halt the
-   store. Trainers' witnesses halt it as before.
+   store. A member that keeps running without a quorum for 8 s notes the same entries, and serves again only after a
+   comparison. Trainers' witnesses halt the store as before.
 3. **Never two chains.** That member then rejoins, and keeps its old files in `etcd/previous/`. If the entries are no longer
    in a peer's log, the [comparison of the ledgers](etcd-database-damage.md) or a Raft snapshot replaces its keys.
 
@@ -38,7 +39,8 @@ within 60 s. In the second, that version loses the update. No rule at A and C sa
 **What remains.** If B stays down beyond the wait, or C ran all the time behind a partition, the update is lost. That is
 reported by a halt when B or the update's trainer returns. Until then a version number can be used a second time.
 
-**Cost.** After an outage of all replicas, a majority without the rest serves after about 51 s instead of 6 s. A restart
+**Cost.** After an outage of all replicas, a majority without the rest waits 48 s instead of 3 s. In one run with a small
+model, the second version after the start committed at 54 s. A step of over 8 s would miss the 60 s in this case. A restart
 reads the last log segment at the member and at one peer.
 
 **Tests.** `tests/store/test_reverted_disk.py`.

@@ -2,16 +2,18 @@
 
 import asyncio
 import shutil
+from unittest.mock import AsyncMock, Mock
 
+import psutil
 import pytest
 
-from tests.support.cluster import Cluster
+from tests.support.cluster import Cluster, wait_until
 from tests.support.etcd import EtcdCluster
 from volary.retry import retry_operation
 from volary.store.supervisor import wal
 from volary.store.supervisor.decisions import is_unvouched_start
 from volary.store.supervisor.directory import Marker, MemberDirectory
-from volary.store.supervisor.messages import DirectoryState, Report
+from volary.store.supervisor.messages import DirectoryState, GetReport, Report
 from volary.store.supervisor.wal import LogPosition
 
 
@@ -91,3 +93,29 @@ def test_entries_that_a_leader_replaced_are_not_read_as_committed():
     assert append_record(wal._SNAPSHOT, {1: 8, 2: 3}) == []
     assert append_record(wal._ENTRY, {2: 3, 3: 9}) == [(3, 9)]
     assert append_record(wal._SNAPSHOT, {1: 50, 2: 3}) == []
+
+
+async def test_member_that_ran_in_isolation_reports_the_lost_write_before_it_serves(tmp_path):
+    settings = {"stall_timeout": 2, "max_cold_start_seconds": 0, "max_unanswered_polls": 1000, "rejoin_delay": 0}
+    async with EtcdCluster(tmp_path, **settings) as cluster:
+        reverted, isolated, outdated = await cluster.start()
+        await outdated.kill()
+        backup = reverted.copy_directory()
+        await isolated.put("lost")
+        await isolated.read_keys()
+        await isolated.read_keys()
+        isolated.dropped_operations = (GetReport,)
+        await reverted.kill()
+        await wait_until(lambda: not isolated.supervisor.is_voter, 20)
+        process = psutil.Process(isolated.supervisor.pid)
+        process.suspend()
+        revert_directory(reverted.directory, backup)
+        loss_reporter = Mock(report_lost_write=AsyncMock(), get_indexed_version=lambda: 0)
+        for replica in (reverted, outdated):
+            replica.start()
+            replica.supervisor.set_loss_reporter(loss_reporter)
+        await reverted.put("later")
+        isolated.dropped_operations = ()
+        process.resume()
+        assert await isolated.read_keys() == {"later"}
+        loss_reporter.report_lost_write.assert_awaited()

@@ -17,7 +17,7 @@ from volary.retry import retry_operation
 from volary.store.metadata.gateway import EtcdGateway
 from volary.store.supervisor.decisions import get_majority
 from volary.store.supervisor.directory import MemberDirectory
-from volary.store.supervisor.messages import CompareLog, DirectoryState, EntryDigest, Report
+from volary.store.supervisor.messages import CompareLog, EntryDigest, Report
 from volary.store.supervisor.peers import SupervisorPeers
 from volary.store.supervisor.protobuf import parse_message
 from volary.store.supervisor.wal import LogEntry, WriteAheadLog, get_first_index, list_segments
@@ -51,8 +51,9 @@ class LogCheck:
         self._own_entries: CommittedEntries | None = None
 
     def read_own_entries(self) -> None:
-        """Call before etcd starts. Entries from an earlier start are kept until a majority has confirmed them."""
-        if self._directory.state is DirectoryState.TRUSTED and self._own_entries is None:
+        """Call with a trusted log that has no quorum. Earlier entries are kept until a majority has confirmed them."""
+        if self._own_entries is None:
+            self._directory.refresh_summary()
             # etcd itself exits on a damaged segment that it needs, and that leads to a rejoin.
             with contextlib.suppress(IntegrityError, OSError):
                 self._own_entries = _read_committed_entries(self._directory)
@@ -87,7 +88,6 @@ class LogCheck:
 
 
 def _read_committed_entries(directory: MemberDirectory) -> CommittedEntries | None:
-    """`directory` is trusted, and etcd is not running."""
     # etcd writes the commit index to its log only with the next entry, and to its database within 100 ms.
     commit_index = max(directory.summary.commit_index, directory.read_applied_index())
     last_entry = last_write = None

@@ -14,6 +14,7 @@ from volary.store.supervisor.cluster_api import EtcdStatus
 from volary.store.supervisor.decisions import ExitCause, get_majority, should_defragment
 from volary.store.supervisor.directory import MemberDirectory
 from volary.store.supervisor.ledger_check import LedgerCheck
+from volary.store.supervisor.log_check import LogCheck
 from volary.store.supervisor.messages import (
     EtcdMember,
     PromoteLearner,
@@ -41,6 +42,7 @@ class RunningMember:
         peers: SupervisorPeers,
         settings: SupervisorSettings,
         create_report: Callable[[], Report],
+        log_check: LogCheck,
     ) -> None:
         self.is_voter = False
         """A barrier has been committed through this process, which etcd refuses on a learner."""
@@ -54,7 +56,8 @@ class RunningMember:
         self._directory = directory
         self._peers = peers
         self._settings = settings
-        self._start_time = time.monotonic()
+        self._log_check = log_check
+        self._start_time = self._quorum_time = time.monotonic()
         self._next_comparison_time = 0.0
         self._leader_id = 0
         self._unanswered_count = self._stalled_check_count = 0
@@ -79,6 +82,7 @@ class RunningMember:
             _repeat_duty(self._poll_status, self._settings.poll_seconds),
             _repeat_duty(self._become_voter, self._settings.poll_seconds),
             _repeat_duty(self._compare_ledgers, self._settings.poll_seconds / 4),
+            _repeat_duty(self._expire_confirmation, self._settings.poll_seconds),
             _repeat_duty(self._write_checkpoint, self._settings.checkpoint_seconds),
             _repeat_duty(self._check_own_membership, self._settings.maintenance_seconds),
             _repeat_duty(self._remove_unlisted_members, self._settings.maintenance_seconds),
@@ -117,7 +121,8 @@ class RunningMember:
         logger.info("etcd is a voting member", extra={"etcd_id": f"{status.header.member_id:x}"})
 
     async def _compare_ledgers(self) -> ExitCause | None:
-        if not self.is_serving or time.monotonic() < self._next_comparison_time:
+        start_time = time.monotonic()
+        if not self.is_serving or start_time < self._next_comparison_time:
             return None
         try:
             await self.ledger_check.compare_ledgers()
@@ -128,12 +133,23 @@ class RunningMember:
             settings = self._settings
             delay = settings.checkpoint_seconds if self.ledger_check.is_confirmed else settings.poll_seconds
             self._next_comparison_time = time.monotonic() + delay
+        if self.ledger_check.is_confirmed:
+            self._quorum_time = max(self._quorum_time, start_time)
+            self._log_check.discard_own_entries()
         if (digest := self.ledger_check.confirmed_digest) not in (None, self._directory.marker.ledger_digest):
             await asyncio.to_thread(self._directory.write_checkpoint, ledger_digest=digest)
         return None
 
+    async def _expire_confirmation(self) -> None:
+        """While this member was isolated or paused, the others may have elected a leader without its entries."""
+        if self.ledger_check.is_confirmed and time.monotonic() - self._quorum_time > self._settings.stall_timeout:
+            self.ledger_check.is_confirmed, self._next_comparison_time = False, 0.0
+            await asyncio.to_thread(self._log_check.read_own_entries)
+
     async def _probe_quorum(self) -> None:
         await self._gateway.commit_barrier()
+        await self._expire_confirmation()
+        self._quorum_time = time.monotonic()
         self._stalled_check_count = 0
 
     async def _check_progress(self, restart_count: int) -> ExitCause | None:

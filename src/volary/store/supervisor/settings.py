@@ -31,7 +31,7 @@ class SupervisorSettings:
     max_unanswered_polls: int = 15
     """etcd is restarted after this many consecutive status requests fail."""
     stall_timeout: float = 8.0
-    """etcd is restarted if no barrier commits for this long while a majority runs."""
+    """etcd is restarted if no barrier commits for this long while a majority runs. Its ledger is then unconfirmed."""
     compaction_seconds: int = 10
     min_defragment_bytes: int = 64 * 2**20
     quota_bytes: int = 2 * 2**30

@@ -213,7 +213,8 @@ class EtcdSupervisor:
         """Wait until etcd may start, prepare the directory, and return the additional options for this start."""
         await asyncio.to_thread(self._directory.inspect)
         self._is_inspected = True
-        await asyncio.to_thread(self._log_check.read_own_entries)
+        if self._directory.state is DirectoryState.TRUSTED:
+            await asyncio.to_thread(self._log_check.read_own_entries)
         rejoin = Rejoin(self._peers, self._settings)
         start_time = time.monotonic()
         unvouched_deadline = start_time + self._settings.unvouched_start_seconds
@@ -294,7 +295,9 @@ class EtcdSupervisor:
         return build_cluster_options(cluster, self._chain_id)
 
     async def _run_processes(self, start_options: dict[str, object]) -> ExitCause:
-        member = RunningMember(self._gateway, self._directory, self._peers, self._settings, self._create_report)
+        member = RunningMember(
+            self._gateway, self._directory, self._peers, self._settings, self._create_report, self._log_check
+        )
         with create_socket_directory() as socket_directory:
             async with (
                 run_peer_proxy(self._config, self._credentials, socket_directory) as proxy,
@@ -313,7 +316,6 @@ class EtcdSupervisor:
                 self._removal_time = time.monotonic()
         if member.ledger_check.confirmed_digest is not None:
             self._unfinished_rejoin_count = 0
-            self._log_check.discard_own_entries()
         self._stall_count += cause is ExitCause.STALLED and not member.has_voted
         proxy_error = proxy.process.error_message and f"its peer proxy failed with {proxy.process.error_message}"
         self._exit_reason = f"etcd stopped: {process.error_message or proxy_error or _STOP_REASONS[cause]}"
