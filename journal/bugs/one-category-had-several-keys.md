@@ -13,12 +13,12 @@ their upper-case forms.
 such as `12E3` stays text. An `e+` form whose digits do not reach the units is still refused, because spreadsheets round
 it.
 
-Formats 1 and 2 keep every key, since a model may have been trained on either spelling. For them, a CSV field or Hive
-value whose key as text differs from its key as a number is an error, which `decimal_categories` resolves. A string in
-Parquet or `Scorer` has a type and stays text. `NA` stays a category, because it is Namibia's code.
+Formats 1 and 2 keep every key, since a model may have been trained on either spelling. For them, a CSV field, Hive
+value or string for `Scorer` whose key as text differs from its key as a number is an error, which `decimal_categories`
+resolves. A string in Parquet has a type and stays text. `NA` stays a category, because it is Namibia's code.
 
-**Cost.** A trainer of 0.6.0 cannot open a model of format 3. A bank whose CSV files hold such spellings for an older
-model must set the option. In format 3 the codes `2.1` and `2.10` are one category.
+**Cost.** A trainer of 0.6.0 cannot open a model of format 3. A bank that passes such spellings to an older model must
+set the option. In format 3 the codes `2.1` and `2.10` are one category.
 
 **Test.** `tests/fraud/test_category_routes.py`. Its property test sends generated spellings through Parquet, CSV, Hive
 directories, `Scorer` and the documented function.

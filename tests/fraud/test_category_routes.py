@@ -181,3 +181,16 @@ def test_arrow_exception_of_a_conversion_is_an_input_error(tmp_path):
         pytest.raises(InputError, match=r"column 'code': the type int64 is not supported$"),
     ):
         read_hashes(write_parquet(tmp_path, [1]), create_schema())
+
+
+def test_scorer_of_an_earlier_format_needs_the_meaning_of_a_decimal(tmp_path):
+    save_model(path := tmp_path / "model", FraudModel(design_model(create_schema(2), 10_000)), 0)
+
+    def compute_key(value, **options):
+        return Scorer(path, **options).encode_records([{"code": value}])["categories"].view(np.uint64).item()
+
+    assert compute_key("2.10", decimal_categories="text") == compute_text_key("2.10")
+    assert compute_key("2.10", decimal_categories="number") == compute_key(Decimal("2.10")) == compute_key("2.1")
+    for options in ({}, {"decimal_categories": "decimal"}):
+        with pytest.raises(InputError, match="decimal_categories"):
+            compute_key("2.10", **options)

@@ -51,8 +51,22 @@ def _format_value(value: object) -> str:
     raise CellError(0, f"a value of type {type(value).__name__} cannot be a category or a label")
 
 
-def compute_category_key(value: object, schema: FeatureSchema) -> int:
+def compute_category_key(
+    value: object, schema: FeatureSchema, decimal_categories: DecimalCategories | None = "text"
+) -> int:
     """Return the 64-bit key of `value`, or raise CellError. An integer is its own key."""
+    key = _compute_key(value, schema)
+    if decimal_categories == "text" or schema.category_format == 3 or not isinstance(value, str):
+        return key
+    number_text = find_number_text(value)
+    if number_text is None or (number_key := _compute_key(number_text, schema)) == key:
+        return key
+    if decimal_categories is None:
+        raise CellError(0, _AMBIGUOUS_DECIMAL)
+    return number_key
+
+
+def _compute_key(value: object, schema: FeatureSchema) -> int:
     text = normalize_category(_format_value(value), schema)
     if not text:
         return int(MISSING_CATEGORY_KEY)
@@ -104,15 +118,7 @@ def convert_categories(
     def compute_key(value: Any) -> int:
         if is_csv and value and _AMBIGUOUS_GROUPS_PATTERN.fullmatch(value):
             raise CellError(0, "the category may have a thousands separator; save codes without one, or use Parquet")
-        key = compute_category_key(value, schema)
-        if decimal_categories == "text" or schema.category_format == 3:
-            return key
-        number_text = find_number_text(value or "")
-        if number_text is None or (number_key := compute_category_key(number_text, schema)) == key:
-            return key
-        if decimal_categories is None:
-            raise CellError(0, _AMBIGUOUS_DECIMAL)
-        return number_key
+        return compute_category_key(value, schema, decimal_categories)
 
     return _map_distinct_values(values, compute_key, np.uint64)
 

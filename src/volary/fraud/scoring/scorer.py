@@ -4,7 +4,7 @@ import os
 from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 from pathlib import Path
-from typing import Any, NamedTuple, TypeAlias
+from typing import Any, NamedTuple, TypeAlias, get_args
 
 import msgspec
 import numpy as np
@@ -14,6 +14,7 @@ from volary.fraud.input.categories import compute_category_key
 from volary.fraud.input.columns import CellError
 from volary.fraud.input.dataset import Dataset, allocate_dataset
 from volary.fraud.input.numbers import convert_number
+from volary.fraud.input.options import DecimalCategories
 from volary.fraud.input.schema import compress_numbers, compute_column_salts, hash_salted_keys, normalize_column_name
 from volary.fraud.input.timestamps import convert_timestamp
 from volary.fraud.model.files import load_model_with_metadata
@@ -36,7 +37,12 @@ class Prediction(NamedTuple):
 class Scorer:
     """Scores records with a model file of the reference model. Threads may share one instance."""
 
-    def __init__(self, model_path: str | os.PathLike[str]) -> None:
+    def __init__(
+        self, model_path: str | os.PathLike[str], *, decimal_categories: DecimalCategories | None = None
+    ) -> None:
+        """`decimal_categories` is the read option for text such as "2.10" in category formats 1 and 2."""
+        if decimal_categories not in (None, *get_args(DecimalCategories)):
+            raise InputError(f"decimal_categories is {decimal_categories!r}, expected 'text' or 'number'")
         self._path = Path(model_path)
         self.model, self.metadata = load_model_with_metadata(self._path)
         self.schema = schema = self.model.specification.schema
@@ -48,7 +54,7 @@ class Scorer:
                 raise InputError(f"{self._path}: metadata `{CALIBRATION_KEY}`: {error}") from error
         self._offsets, self._units = schema.list_scalings()
         self._salts = compute_column_salts(schema.categorical_columns)
-        convert_category = partial(compute_category_key, schema=schema)
+        convert_category = partial(compute_category_key, schema=schema, decimal_categories=decimal_categories)
         self._converters: dict[str, Callable[[Any], float]] = {
             **dict.fromkeys(schema.numeric_columns, convert_number),
             **dict.fromkeys(schema.timestamp_columns, convert_timestamp),
