@@ -1,5 +1,6 @@
 """Whom etcd's connections reach, which TLS versions its ports accept, and who may change its directory."""
 
+import asyncio
 import os
 import re
 import socket
@@ -54,6 +55,17 @@ async def test_server_without_the_listed_certificate_is_no_part_of_a_quorum(tmp_
             await first.put("unsaved", timeout=2)
         first.roster = second.roster = cluster.roster
         assert "saved" in await second.read_keys()
+
+
+@pytest.mark.xfail(strict=True, reason="Go uses no proxy for a loopback address, so etcd checks only the issuer there")
+async def test_revoked_certificate_at_a_loopback_address_is_no_part_of_a_quorum(tmp_path):
+    async with EtcdCluster(tmp_path, 2) as cluster:
+        first, second = await cluster.start()
+        revoked_member = replace(cluster.roster[second.member_id], fingerprints=("0" * 64,))
+        first.roster = cluster.roster | {second.member_id: revoked_member}
+        await asyncio.sleep(20 * cluster.settings.poll_seconds)
+        with pytest.raises(UnavailableError):
+            await first.put("unsaved")
 
 
 async def test_wiped_member_rejoins_through_the_proxy(tmp_path):
