@@ -30,8 +30,8 @@ class LogWriter:
         self._crc = self._segment_count = 0
         self.start_segment()
 
-    def start_segment(self):
-        self.path = self._directory / f"{self._segment_count:016x}-{0:016x}.wal"
+    def start_segment(self, first_index=0):
+        self.path = self._directory / f"{self._segment_count:016x}-{first_index:016x}.wal"
         self._segment_count += 1
         self.append_record(wal._CRC, {})
         self.append_record(wal._METADATA, {1: ETCD_ID})

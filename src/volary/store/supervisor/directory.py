@@ -8,6 +8,7 @@ Replaced files are not deleted. They stay in `retired/` until their successor vo
 next replacement.
 """
 
+import contextlib
 import os
 import secrets
 import shutil
@@ -104,12 +105,15 @@ class MemberDirectory:
 
     def refresh_summary(self) -> None:
         """Follow the WAL of a running member."""
+        # A record that is being written, a segment that is being purged, or no log yet.
+        with contextlib.suppress(IntegrityError, OSError):
+            self.read_last_index()
+
+    def read_last_index(self) -> int:
+        """Like `refresh_summary`, but a failure is raised."""
         with self._lock:
-            try:
-                self.summary = self._log.read_summary()
-            except (IntegrityError, OSError):
-                # A record that is being written, a segment that is being purged, or no log yet.
-                return
+            self.summary = self._log.read_summary()
+            return self.summary.position.last_index
 
     def write_checkpoint(self, **changes: object) -> None:
         """Replace the token and record the WAL's progress and `changes`.

@@ -8,7 +8,6 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Mapping
-from pathlib import Path
 from typing import NamedTuple, Protocol
 
 from volary.protocol.encoding import compute_hash, encode_object
@@ -20,11 +19,14 @@ from volary.store.supervisor.directory import MemberDirectory
 from volary.store.supervisor.messages import CompareLog, EntryDigest, Report
 from volary.store.supervisor.peers import SupervisorPeers
 from volary.store.supervisor.protobuf import parse_message
-from volary.store.supervisor.wal import LogEntry, WriteAheadLog, get_first_index, list_segments
+from volary.store.supervisor.wal import LogEntry
+from volary.store.supervisor.wal_search import WalSearch
 
 logger = logging.getLogger(__name__)
 
 _TRANSACTION_FIELD, _SUCCESS_FIELD = 6, 2
+_BARRIER_DATA = b"\x32\x07\x1a\x05\x1a\x03\x0a\x01\x00"
+"""The transaction of `commit_barrier`, as protobuf. An idle store fills whole segments with it."""
 _READ_TIMEOUT = 2.0
 """A read of a running member's log can meet a record that is being written."""
 
@@ -49,6 +51,7 @@ class LogCheck:
         self._directory = directory
         self._peers = peers
         self._own_entries: CommittedEntries | None = None
+        self._searches: dict[CommittedEntries, asyncio.Task[EntryDigest | None]] = {}
 
     def read_own_entries(self) -> None:
         """Call with a trusted log that has no quorum. Earlier entries are kept until a majority has confirmed them."""
@@ -79,52 +82,58 @@ class LogCheck:
 
     async def compare_peer_log(self, request: CompareLog) -> bool:
         """Return whether the running cluster lacks the peer's entries. A lost write is reported first."""
-        wal_path = self._directory.wal_path
-        if request.last_write is not None and await _is_entry_lost(self._gateway, wal_path, request.last_write):
-            if self.loss_reporter is not None:
-                await self.loss_reporter.report_lost_write(request.head_version)
-            return True
-        return await _is_entry_lost(self._gateway, wal_path, request.last_entry)
+        # After the second barrier, the first is in the file. Every committed entry precedes it.
+        for _ in range(2):
+            await self._gateway.commit_barrier()
+        entries = CommittedEntries(request.last_entry, request.last_write)
+        # A retry after the peer's timeout waits for the running search.
+        if (search := self._searches.get(entries)) is None:
+            search = self._searches[entries] = asyncio.create_task(self._search_log(entries))
+            search.add_done_callback(lambda _: self._searches.pop(entries))
+        if (lost_entry := await asyncio.shield(search)) is None:
+            return False
+        if lost_entry == request.last_write and self.loss_reporter is not None:
+            await self.loss_reporter.report_lost_write(request.head_version)
+        return True
+
+    async def _search_log(self, entries: CommittedEntries) -> EntryDigest | None:
+        try:
+            return await retry_operation(
+                lambda: asyncio.to_thread(_find_lost_entry, self._directory, entries),
+                _READ_TIMEOUT,
+                is_retryable=lambda error: isinstance(error, IntegrityError | OSError),
+            )
+        except (IntegrityError, OSError):
+            return None
 
 
 def _read_committed_entries(directory: MemberDirectory) -> CommittedEntries | None:
     # etcd writes the commit index to its log only with the next entry, and to its database within 100 ms.
     commit_index = max(directory.summary.commit_index, directory.read_applied_index())
-    last_entry = last_write = None
-    for segment in reversed(list_segments(directory.wal_path)):
-        entries = WriteAheadLog(directory.wal_path).read_entries(segment)
-        committed = [entry for entry in reversed(entries) if entry.log_index <= commit_index and entry.is_request]
-        last_entry = next(map(_compute_digest, committed), None)
-        if last_write := next(map(_compute_digest, filter(_is_write, committed)), None):
-            break
-    return None if last_entry is None else CommittedEntries(last_entry, last_write)
+
+    def is_committed(entry: LogEntry) -> bool:
+        return entry.is_request and entry.log_index <= commit_index
+
+    search = WalSearch(directory.wal_path)
+    if (last_entry := search.find_last_entry(is_committed)) is None:
+        return None
+    last_write = search.find_last_entry(lambda entry: is_committed(entry) and _is_write(entry), _BARRIER_DATA)
+    return CommittedEntries(_compute_digest(last_entry), last_write and _compute_digest(last_write))
 
 
-async def _is_entry_lost(gateway: EtcdGateway, wal_path: Path, digest: EntryDigest) -> bool:
-    """Return whether the running member's log proves that its cluster lacks the committed entry of `digest`."""
-    # After the second barrier, the first is in the file. Every committed entry precedes it.
-    for _ in range(2):
-        await gateway.commit_barrier()
-    try:
-        return await retry_operation(
-            lambda: asyncio.to_thread(_compare_entry, wal_path, digest),
-            _READ_TIMEOUT,
-            is_retryable=lambda error: isinstance(error, IntegrityError | OSError),
-        )
-    except (IntegrityError, OSError):
-        return False
+def _find_lost_entry(directory: MemberDirectory, entries: CommittedEntries) -> EntryDigest | None:
+    """Return the first of `last_write` and `last_entry` that the running member's log proves its cluster to lack.
 
-
-def _compare_entry(wal_path: Path, digest: EntryDigest) -> bool:
-    """A member that is behind all segments gets a snapshot, which replaces its keys."""
-    segments = [segment for segment in list_segments(wal_path) if get_first_index(segment) <= digest.log_index]
-    if not segments:
-        return False
-    entries = WriteAheadLog(wal_path).read_entries(segments[-1])
-    if not entries or digest.log_index < entries[0].log_index:
-        return False
-    offset = digest.log_index - entries[0].log_index
-    return offset >= len(entries) or _compute_digest(entries[offset]) != digest
+    An entry before all segments proves nothing. Its holder gets a snapshot, which replaces its keys.
+    """
+    last_index = directory.read_last_index()
+    search = WalSearch(directory.wal_path)
+    for digest in filter(None, (entries.last_write, entries.last_entry)):
+        if digest.log_index > last_index:
+            return digest
+        if (entry := search.read_entry(digest.log_index)) is not None and _compute_digest(entry) != digest:
+            return digest
+    return None
 
 
 def _compute_digest(entry: LogEntry) -> EntryDigest:

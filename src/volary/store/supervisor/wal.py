@@ -45,6 +45,11 @@ class LogEntry(NamedTuple):
     data: bytes
 
 
+def parse_entry(data: bytes) -> LogEntry:
+    integers, strings = parse_message(data)
+    return LogEntry(integers.get(3, 0), integers.get(2, 0), integers.get(1, 0) == 0, strings.get(4, b""))
+
+
 def get_first_index(segment: Path) -> int:
     """A segment's name is its sequence number and the index of the entry that was next at its creation."""
     return int(segment.stem.partition("-")[2], 16)
@@ -60,6 +65,7 @@ class WriteAheadLog:
     def __init__(self, directory: Path) -> None:
         self._directory = directory
         self._entries: list[LogEntry] | None = None
+        self._stop_index: int | None = None
         self._rewind(None)
 
     def read_summary(self) -> WalSummary:
@@ -79,14 +85,18 @@ class WriteAheadLog:
                 break
         return self._summarize()
 
-    def read_entries(self, first_segment: Path) -> list[LogEntry]:
-        """Return the consecutive entries up to the end of the log that `first_segment` and the later ones hold."""
+    def read_entries(self, first_segment: Path, offset: int, crc: int, commit_index: int) -> list[LogEntry]:
+        """Return the consecutive entries from `offset` on. `crc` is the value up to `offset`.
+
+        Stop at the end of the log, or at the record that commits `commit_index`: no later one replaces that entry.
+        """
         entries = self._entries = []
         try:
             self._rewind(first_segment)
+            self._offset, self._crc, self._stop_index = offset, crc, commit_index
             self._read_segments([segment for segment in list_segments(self._directory) if segment >= first_segment])
         finally:
-            self._entries = None
+            self._entries = self._stop_index = None
         return entries
 
     def commit_all_entries(self) -> None:
@@ -134,6 +144,8 @@ class WriteAheadLog:
 
     def _read_segments(self, segments: list[Path]) -> None:
         for segment in segments:
+            if self._is_stop_index_committed():
+                return
             if segment != self._segment:
                 self._segment, self._offset = segment, 0
             with segment.open("rb") as file:
@@ -160,7 +172,14 @@ class WriteAheadLog:
                     return True
                 raise IntegrityError(f"{self._segment}: {error} at offset {self._offset}") from error
             self._offset += _LENGTH_SIZE + frame_size
+            if self._is_stop_index_committed():
+                break
         return False
+
+    def _is_stop_index_committed(self) -> bool:
+        if self._stop_index is None:
+            return False
+        return parse_message(self._last_records.get(_HARD_STATE, b""))[0].get(3, 0) >= self._stop_index
 
     def _accept_record(self, record: bytes) -> None:
         integers, strings = parse_message(record)
@@ -189,12 +208,12 @@ class WriteAheadLog:
 
 def _update_entries(entries: list[LogEntry], record_type: int, data: bytes) -> None:
     """An entry replaces those from its index on. A snapshot from the leader replaces a log that does not contain it."""
-    integers, strings = parse_message(data)
+    integers = parse_message(data)[0]
     log_index, term = integers.get(3 if record_type == _ENTRY else 1, 0), integers.get(2, 0)
     offset = log_index - entries[0].log_index if entries else -1
     if record_type == _ENTRY:
         del entries[offset if 0 <= offset <= len(entries) else 0 :]
-        entries.append(LogEntry(log_index, term, integers.get(1, 0) == 0, strings.get(4, b"")))
+        entries.append(parse_entry(data))
     elif offset >= len(entries) or (offset >= 0 and entries[offset].term != term):
         entries.clear()
 
