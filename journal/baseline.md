@@ -52,3 +52,25 @@ its number of trainers. Misses:
 - Acknowledgement p99 was 2.7 s. The median is 1.3 s in the first second after a commit, when 1,000 trainers on one machine
   fetch and apply the version at once, and 0.03 s from the fourth second on. The link rate makes no difference.
 - Sign-flipping attackers kept a mean weight of 0.51.
+
+## Release 0.6.0 against 0.5.0
+
+Reference model with 1M parameters, 60 trainers, shaped links, 10% sign flippers and crashes. Each release ran three times in turn
+on 16 cores; 0.6.0 was at 9750892.
+
+```sh
+python benchmarks/time_to_target.py    # clusters
+python benchmarks/write_data_directory.py benchmarks/time_to_target.toml DATA --generator payments --seed 800
+volary testbed run benchmarks/time_to_target.toml --seed 800 --data-directory DATA --output-directory DIR
+```
+
+| | 0.5.0 | 0.6.0 |
+|---|---|---|
+| `payments`: seconds to 80% | Over 120 | 17.5, 17.2, 17.8 |
+| `payments`: AUPRC at 120 s | 0.366 to 0.376 | 0.575 to 0.576 |
+| `clusters`: seconds to 80% | 11.6, 14.0, 13.5 | 7.9, 8.8, 9.3 |
+| `clusters`: seconds to 90% | 18.3, 16.3, 18.1 | **24.2, 18.9, 20.2** |
+| `clusters`: honest trainers' mean weight | 0.99 or more | **0.82**, 0.98, 0.92 |
+
+On `clusters`, versions fell up to **5.7 points** below an earlier one. Release 0.6.0 uses about 30% more CPU here, and twice the memory
+per trainer.

@@ -5,7 +5,7 @@
 **Symptom.** Whole banks, or the largest trainers, that flip their labels from a tenth of the run cost up to 18 points of AUPRC. Under
 rule version 6, whose more eager alignment score [suspended honest trainers](honest-trainers-suspended.md), the same two runs lost 11.
 Most of the loss is on the attackers' own banks' records. `broad_backdoor`, `fraud_denial` and `hidden_flip` pass for the same reason,
-and cost up to 8 points. Hiding one pattern that few trainers hold costs its recall.
+and cost up to 12 points. Hiding one pattern that few trainers hold costs its recall.
 
 **Cause.** These attackers descend a loss, so their response is an honest one. After the first rounds honest updates no longer agree,
 so opposition is no evidence. On features that only their banks have, nobody pushes back, and the update looks like that of an honest

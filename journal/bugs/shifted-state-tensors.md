@@ -11,6 +11,9 @@ frequent attackers have a quarter of the values but a tenth of the votes.
 the weighted mean, limited to the honest range. With `mlp` and 36 trainers, the loss fell from 12.1 and 2.7 points (`issuers` and
 `payments`, seed 1) to 1.1 and 0.6.
 
+**What remains.** On the new seed 201, the loss was 1.4 on `payments` and 4.3 on `issuers`, where three shorter runs lost 1.7 to 4.5.
+The attackers keep their share of the votes, and all push one way. That spread is too wide for a test that is expected to fail.
+
 **Cost.** Runs without attackers changed by 0.3 points of AUPRC in either direction.
 
 **Test.** `test_frequent_attackers_shift_state_by_less_than_their_share_of_the_buffer` in `tests/aggregation/test_model_state.py`.

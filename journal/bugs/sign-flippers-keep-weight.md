@@ -25,7 +25,9 @@ Final AUPRC against the run without the attackers, with 6 banks of 4 trainers, o
 
 **What remains.** Among 6 banks, a large trainer that starts late and submits at an honest pace can have a mean response near 0. In one
 of four such runs it kept its weight, and cost 6 points. A higher threshold for the response did not catch it.
-`tests/testbed/test_open_attacks.py` has that case, which is expected to fail.
+`tests/testbed/test_open_attacks.py` has that case, which is expected to fail. Late flippers also cost 4.6 points with `mlp` on
+`issuers` seed 201, and nothing in three other `mlp` runs (two before the last changes). Their mean scores there, -0.11 to 0.04, overlap the honest ones, so no
+threshold separates them.
 
 **Cost.** One more sketch per update, and 8 KB per record.
 
