@@ -17,6 +17,7 @@ from volary.operations.change_log import ChangeLog
 from volary.operations.recovery import Recovery
 from volary.protocol.blobs import BlobKind
 from volary.protocol.errors import RefusalError, UnavailableError
+from volary.protocol.messages import RollbackRequest
 from volary.store.supervisor.administration import trust_member
 
 RETENTION = create_retention(100, 100)
@@ -68,7 +69,7 @@ async def assert_head_has_parameters(cluster, version):
 
 @pytest.mark.parametrize(
     ("replica_count", "part", "has_index"),
-    [(1, "manifest", False), (1, "record", False), (1, "record", True), (3, "manifest", False)],
+    [(1, "manifest", False), (1, "record", False), (3, "record", True), (3, "manifest", False)],
 )
 async def test_head_moves_back_to_the_last_complete_version(tmp_path, replica_count, part, has_index):
     async with ModelCluster(tmp_path, RETENTION, replica_count) as cluster:
@@ -80,7 +81,9 @@ async def test_head_moves_back_to_the_last_complete_version(tmp_path, replica_co
         await cluster.wait_for_retention()
         index_paths = [] if has_index else [cluster.configs[0].data_directory / "index.sqlite"]
         paths = [list_blob_paths(cluster, version)[part] for version in (4, 6)]
-        await lose_files(cluster, paths + index_paths)
+        # A replica that never received version 4 has no later snapshot.
+        snapshot_paths = list(cluster.configs[0].data_directory.glob("snapshots/5.*"))
+        await lose_files(cluster, paths + index_paths + snapshot_paths)
         view = cluster.replicas[0].ledger.view
         # Without the index, only the manifest of version 4 shows that version 3 was committed.
         last_version = 2 if part == "manifest" else 3
@@ -93,6 +96,42 @@ async def test_head_moves_back_to_the_last_complete_version(tmp_path, replica_co
                 await download_version(admin, version)
         assert np.array_equal((await download_version(admin, 2))[-1], cluster.models[2])
         assert not [item for item in (await audit_store(admin, AuditScope(()))).findings if item.is_failure]
+
+
+@pytest.mark.parametrize("has_index", [True, False])
+async def test_damaged_record_discards_no_later_version(tmp_path, caplog, has_index):
+    async with ModelCluster(tmp_path, create_retention(100, 2)) as cluster:
+        await cluster.advance_head(5)
+        await cluster.admin.pin_version(4)
+        await cluster.wait_for_retention()
+        path = list_blob_paths(cluster, 2)["record"]
+        record = path.read_bytes()
+        await cluster.stop_replica(0)
+        path.write_bytes(record[:-1])
+        if has_index:
+            await cluster.start_replicas(0)
+            with pytest.raises(UnavailableError, match="no replica holds"):
+                await (await cluster.connect(cluster.admin_id, timeout=0)).request_rollback(RollbackRequest(2, 5))
+        else:
+            (cluster.configs[0].data_directory / "index.sqlite").unlink()
+            await cluster.start_replicas(0, wait=False)
+            await wait_until(
+                lambda: any("version 4 has a snapshot" in vars(item).get("error", "") for item in caplog.records)
+            )
+        await cluster.stop_replica(0)
+        path.write_bytes(record)
+        await cluster.start_replicas(0)
+        await cluster.check_versions(range(6))
+        assert cluster.replicas[0].ledger.view.pins == (4,)
+        assert await assert_head_has_parameters(cluster, 5) == 5
+
+
+async def test_head_moves_back_no_further_than_an_intact_index_needs(tmp_path):
+    async with ModelCluster(tmp_path, RETENTION) as cluster:
+        await cluster.advance_head(5)
+        await lose_files(cluster, [list_blob_paths(cluster, version)["record"] for version in (2, 5)])
+        assert "Lost: version 5." in await recover_store(cluster)
+        assert await assert_head_has_parameters(cluster, 4) == 6
 
 
 async def test_head_stays_while_a_stopped_replica_may_hold_its_blobs(tmp_path):

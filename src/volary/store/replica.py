@@ -93,7 +93,9 @@ class Replica:
         self.ledger = Ledger(self._metadata, self._load_roster)
         genesis_hash = compute_hash(self.genesis_data)
         self.chain = ChainIndex(root / "index.sqlite", genesis_hash, self.ledger, self.blobs, self.peers)
-        self.rewinder = HeadRewinder(self.ledger, self.chain, self.blobs, self.peers, self.membership)
+        self.rewinder = HeadRewinder(
+            self.ledger, self.chain, self.blobs, self.peers, self.membership, root / "snapshots"
+        )
 
     def _create_services(self, layout: Layout) -> None:
         config, ledger, chain, blobs = self.config, self.ledger, self.chain, self.blobs

@@ -18,7 +18,7 @@ from volary.protocol.durability import VersionRange
 from volary.protocol.encoding import decode_object
 from volary.protocol.errors import InputError, UnavailableError
 from volary.protocol.messages import Outcome, UpdateState
-from volary.store.blobs.replication import ReplicatedBlobs
+from volary.store.blobs.replication import BlobDestroyedError, ReplicatedBlobs
 from volary.store.chain.history import Page, load_page
 from volary.store.chain.index_database import IndexDatabase
 from volary.store.ledger.transactions import Ledger
@@ -131,7 +131,7 @@ class ChainIndex:
         await self.catch_up()
         name = head.hash
         for version in range(head.version, first_version - 1, -1):
-            manifest, record = await self._load_version(await self._blobs.read_blob(BlobKind.CHAIN, name))
+            manifest, record = await self.load_version(await self._blobs.read_blob(BlobKind.CHAIN, name))
             update_ids = [update.update_id for updates in (record.merged, record.rejected) for update in updates]
             is_outcome_lost = update_id in update_ids and self.get_outcome(update_id) is None
             if is_outcome_lost or self.get_hash(version) != name:
@@ -155,7 +155,8 @@ class ChainIndex:
         await self._index_new_versions(head.version, head.hash)
         recent_version = self._recent[-1][0].version if self._recent else -1
         manifests = database.get_manifests(max(recent_version, head.version - RECENT_VERSION_COUNT) + 1, head.version)
-        self._recent.extend(await map_concurrently(self._load_version, manifests))
+        versions = await map_concurrently(functools.partial(self._load_recent_version, head.version), manifests)
+        self._recent.extend(filter(None, versions))
         self._is_rebuilding, self._hash = False, head.hash
         return requests
 
@@ -190,7 +191,16 @@ class ChainIndex:
             raise InputError(f"genesis_directory holds {self._genesis_hash}, the chain has {manifest.genesis_hash}")
         return manifest
 
-    async def _load_version(self, data: bytes) -> tuple[Manifest, VersionRecord]:
+    async def _load_recent_version(self, head_version: int, data: bytes) -> tuple[Manifest, VersionRecord] | None:
+        """Return None if the record is on no disk, unless it is the head's, which the next step needs."""
+        try:
+            return await self.load_version(data)
+        except BlobDestroyedError:
+            if self._decode_manifest(data).version == head_version:
+                raise
+            return None
+
+    async def load_version(self, data: bytes) -> tuple[Manifest, VersionRecord]:
         manifest = self._decode_manifest(data)
         record = await self._blobs.read_blob(BlobKind.CHAIN, manifest.record_hash)
         return manifest, decode_object(record, VersionRecord)

@@ -9,8 +9,7 @@ from dataclasses import dataclass
 
 from volary.aggregation.step import RULE_VERSION
 from volary.codec.snapshot import describe_snapshot
-from volary.protocol.chain import Manifest, Rollback
-from volary.protocol.encoding import decode_object
+from volary.protocol.chain import Rollback
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
 from volary.protocol.messages import ReplicaHealth, RollbackRequest
 from volary.store.chain.index import ChainIndex
@@ -63,6 +62,7 @@ class Rollbacks:
 
     async def _describe_rollback(self, version: int, admin_id: str) -> Rollback:
         await self.chain.catch_up()
-        [manifest] = self.chain.get_manifests(version, version)
+        # The step needs the record, so a seal without it would block every later commit.
+        manifest, _ = await self.chain.load_version(*self.chain.get_manifests(version, version))
         snapshot = await asyncio.to_thread(describe_snapshot, version, await self.archive.build_model(version))
-        return Rollback(version, decode_object(manifest, Manifest).record_hash, snapshot.model_hash, admin_id)
+        return Rollback(version, manifest.record_hash, snapshot.model_hash, admin_id)

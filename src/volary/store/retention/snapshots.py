@@ -37,6 +37,12 @@ def is_description_intact(path: Path) -> bool:
     return path.suffix == f".{compute_hash(read_file_if_readable(path) or b'')}"
 
 
+def list_snapshot_manifests(directory: Path) -> list[tuple[int, str]]:
+    """Return the version and manifest hash of each snapshot after version 0. It needs no chain index."""
+    names = [path.name.split(".") for path in directory.glob("[1-9]*.*.*") if is_description_intact(path)]
+    return [(int(name[0]), name[1]) for name in names]
+
+
 class Snapshots:
     """A snapshot's file is named `<version>.<manifest hash>.<hash of the file>`, so damage and forks are detected."""
 
