@@ -1,6 +1,8 @@
 """A ledger that is ahead of the blobs on every disk, as after a lost majority or a backup of running replicas."""
 
 import asyncio
+import dataclasses
+import itertools
 import shutil
 
 import numpy as np
@@ -15,9 +17,11 @@ from volary.operations.administration import change_roster
 from volary.operations.audit import AuditScope, audit_store
 from volary.operations.change_log import ChangeLog
 from volary.operations.recovery import Recovery
+from volary.operations.rollback import roll_back
 from volary.protocol.blobs import BlobKind
 from volary.protocol.errors import RefusalError, UnavailableError
-from volary.protocol.messages import RollbackRequest
+from volary.protocol.messages import Head, RollbackRequest, Witness
+from volary.store.retention.plan import RetentionPlan
 from volary.store.supervisor.administration import trust_member
 
 RETENTION = create_retention(100, 100)
@@ -50,6 +54,14 @@ async def lose_files(cluster, paths):
     if len(cluster.configs) > 1:
         await asyncio.to_thread(trust_member, cluster.configs[0], force_new_cluster=True)
     await cluster.start_replicas(*range(len(cluster.configs)))
+
+
+async def halt_store(cluster, lost_version):
+    await asyncio.gather(*map(cluster.stop_replica, range(len(cluster.configs))))
+    await cluster.start_replicas(*range(len(cluster.configs)))
+    replica = cluster.replicas[0]
+    with pytest.raises(RefusalError, match="lost confirmed data"):
+        await replica.witnesses.check_witness(Witness(replica.signer.sign(Head(0, lost_version, "0" * 64))))
 
 
 async def recover_store(cluster):
@@ -132,6 +144,28 @@ async def test_head_moves_back_no_further_than_an_intact_index_needs(tmp_path):
         await lose_files(cluster, [list_blob_paths(cluster, version)["record"] for version in (2, 5)])
         assert "Lost: version 5." in await recover_store(cluster)
         assert await assert_head_has_parameters(cluster, 4) == 6
+
+
+async def test_lost_numbers_do_not_expire_the_surviving_versions(tmp_path):
+    async with ModelCluster(tmp_path, create_retention(4, 2)) as cluster:
+        await cluster.advance_head(5)
+        await halt_store(cluster, 15)
+        await recover_store(cluster)
+        assert await assert_head_has_parameters(cluster, 5) == 16
+        await cluster.replicas[0].archive.apply_retention()
+        admin = await cluster.connect(cluster.admin_id)
+        await admin.pin_version(2)
+        assert await roll_back(admin, 3) == 18
+        await assert_head_has_parameters(cluster, 3)
+
+
+def test_last_retaining_head_agrees_with_the_plan():
+    for lost_versions in itertools.combinations([(1, 1), (3, 8), (10, 10), (12, 19)], 2):
+        for version, delta_versions, interval in itertools.product(range(22), (1, 2, 5), (1, 3)):
+            plan = RetentionPlan(create_retention(delta_versions, interval), 0, (), lost_versions=lost_versions)
+            head = plan.get_last_retaining_head(version)
+            last, following = (dataclasses.replace(plan, head_version=item) for item in (head, head + 1))
+            assert last.oldest_version <= version < following.oldest_version
 
 
 async def test_head_stays_while_a_stopped_replica_may_hold_its_blobs(tmp_path):

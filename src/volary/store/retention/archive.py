@@ -50,6 +50,7 @@ class Archive:
             view.control.rollbacks,
             tuple(self._snapshots.by_version),
             self._expiry.min_version,
+            view.get_lost_versions(),
         )
 
     async def update_plan(self) -> RetentionPlan:

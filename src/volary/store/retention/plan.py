@@ -2,13 +2,14 @@
 
 Snapshots are created at multiples of the interval and at rollbacks, and others remain from earlier settings. A
 version is retained with the snapshot at or below it and the deltas in between. The version that a recent rollback
-restores counts as pinned.
+restores counts as pinned. The numbers that a recovery has skipped do not count towards `delta_versions`.
 """
 
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from volary.protocol.durability import VersionRange
+from volary.protocol.version_ranges import VersionRanges, subtract_ranges
 from volary.store.config import RetentionConfig
 
 
@@ -23,6 +24,7 @@ class RetentionPlan:
     """The versions at which this replica has a snapshot."""
     min_version: int = 0
     """As in `ExpiryBoundary`."""
+    lost_versions: VersionRanges = ()
 
     def _round_down(self, version: int) -> int:
         return version - version % self.config.snapshot_interval
@@ -37,7 +39,12 @@ class RetentionPlan:
 
     @property
     def configured_oldest_version(self) -> int:
-        return self._round_down(max(0, self.head_version - self.config.delta_versions))
+        remaining_count = self.config.delta_versions
+        for first, last in reversed(subtract_ranges([(0, self.head_version)], self.lost_versions)):
+            if last - remaining_count >= first:
+                return self._round_down(last - remaining_count)
+            remaining_count -= last + 1 - first
+        return 0
 
     @property
     def oldest_version(self) -> int:
@@ -52,7 +59,12 @@ class RetentionPlan:
 
     def get_last_retaining_head(self, version: int) -> int:
         """Return the highest head at which `version` is retained without a pin."""
-        return self._round_down(version) + self.config.snapshot_interval + self.config.delta_versions - 1
+        next_snapshot_version = self._round_down(version) + self.config.snapshot_interval
+        head_version = next_snapshot_version + self.config.delta_versions - 1
+        for first, last in subtract_ranges(self.lost_versions, [(0, next_snapshot_version - 1)]):
+            if first <= head_version + 1:
+                head_version += last + 1 - first
+        return head_version
 
     def get_last_pinning_head(self, version: int) -> int | None:
         """Return the highest head at which the retained `version` can be pinned. None: another pin retains it."""
