@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import functools
 import itertools
 import shutil
 
@@ -64,9 +65,13 @@ async def halt_store(cluster, lost_version):
         await replica.witnesses.check_witness(Witness(replica.signer.sign(Head(0, lost_version, "0" * 64))))
 
 
-async def recover_store(cluster):
+async def list_unrecoverable_versions(client):
+    return (await client.get_status()).unrecoverable_versions
+
+
+async def recover_store(cluster, **options):
     lines = []
-    admin = await cluster.connect(cluster.admin_id)
+    admin = await cluster.connect(cluster.admin_id, **options)
     await Recovery(admin, cluster.consortium.credentials[cluster.admin_id], lines.append).recover_store()
     return "\n".join(lines)
 
@@ -116,14 +121,14 @@ async def test_damaged_record_discards_no_later_version(tmp_path, caplog, has_in
         await cluster.advance_head(5)
         await cluster.admin.pin_version(4)
         await cluster.wait_for_retention()
-        path = list_blob_paths(cluster, 2)["record"]
+        path = list_blob_paths(cluster, 3)["record"]
         record = path.read_bytes()
         await cluster.stop_replica(0)
         path.write_bytes(record[:-1])
         if has_index:
             await cluster.start_replicas(0)
             with pytest.raises(UnavailableError, match="no replica holds"):
-                await (await cluster.connect(cluster.admin_id, timeout=0)).request_rollback(RollbackRequest(2, 5))
+                await (await cluster.connect(cluster.admin_id, timeout=0)).request_rollback(RollbackRequest(3, 5))
         else:
             (cluster.configs[0].data_directory / "index.sqlite").unlink()
             await cluster.start_replicas(0, wait=False)
@@ -185,6 +190,24 @@ async def test_head_stays_while_a_stopped_replica_may_hold_its_blobs(tmp_path):
         await cluster.start_replicas(2)
         await cluster.wait_for_retention()
         assert await assert_head_has_parameters(cluster, 2) == 2
+
+
+async def test_recovery_fails_while_a_stopped_replica_may_hold_a_lost_delta(tmp_path):
+    async with ModelCluster(tmp_path, create_retention(4, 100), 3) as cluster:
+        await cluster.advance_head(3)
+        await cluster.wait_for_retention()
+        path = list_blob_paths(cluster, 2)["delta"].relative_to(cluster.configs[0].data_directory)
+        await asyncio.gather(*map(cluster.stop_replica, range(3)))
+        for config in cluster.configs:
+            (config.data_directory / path).unlink()
+        await cluster.start_replicas(0, 1)
+        with pytest.raises(UnavailableError, match=f"start or revoke {cluster.replica_ids[2]}"):
+            await recover_store(cluster, timeout=2)
+        await cluster.start_replicas(2)
+        for index in range(3):
+            client = await cluster.connect(cluster.admin_id, index)
+            await wait_until(functools.partial(list_unrecoverable_versions, client))
+        assert "Version 4 has the parameters of version 1." in await recover_store(cluster)
 
 
 async def test_recovery_rolls_back_if_a_delta_is_on_no_disk(tmp_path):

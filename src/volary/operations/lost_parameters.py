@@ -1,9 +1,11 @@
 """The last step of `store recover`: a rollback, if the head's parameters need a blob that is on no disk."""
 
+import contextlib
+
 from volary.client.download import download_version
-from volary.client.store_client import StoreClient
+from volary.client.store_client import StoreClient, VerifiedHead
 from volary.operations.rollback import commit_rollback
-from volary.protocol.errors import InputError, Reason, RefusalError
+from volary.protocol.errors import InputError, Reason, RefusalError, UnavailableError
 from volary.protocol.messages import RollbackRequest
 from volary.protocol.version_ranges import format_ranges, subtract_ranges
 
@@ -11,10 +13,20 @@ from volary.protocol.version_ranges import format_ranges, subtract_ranges
 async def restore_lost_parameters(client: StoreClient) -> str | None:
     """Return what was lost and restored, or None if the head can be downloaded."""
     status = await client.get_status()
-    if not status.unrecoverable_versions:
+    absent_ids = [health.member_id for health in status.replicas if health.inventory is None]
+    if not status.unrecoverable_versions and not absent_ids:
         return None
-    # The lost numbers are being skipped, which can move this version out of the retained range.
-    versions = [status.unrecoverable_versions[-1][0] - 1, *sorted(status.pinned_versions, reverse=True)]
+    head = await _wait_for_head(client)
+    if not status.unrecoverable_versions:
+        with contextlib.suppress(UnavailableError):
+            if await _can_download_head(client):
+                return None
+        raise UnavailableError(
+            f"the head cannot be downloaded; start or revoke {', '.join(absent_ids)}, and run this command again"
+        )
+    earlier_ranges = subtract_ranges([(0, status.unrecoverable_versions[-1][0] - 1)], head.response.lost_versions)
+    # A pin keeps further commits from moving the version out of the retained range.
+    versions = [*(last for _, last in earlier_ranges[-1:]), *sorted(status.pinned_versions, reverse=True)]
     for version in versions:
         if subtract_ranges([(version, version)], status.unrecoverable_versions) and await _try_pin(client, version):
             break
@@ -31,6 +43,17 @@ async def restore_lost_parameters(client: StoreClient) -> str | None:
     if version not in status.pinned_versions:
         await client.unpin_version(version)
     return message
+
+
+async def _wait_for_head(client: StoreClient) -> VerifiedHead:
+    """Skipping the lost numbers can take longer than the client's timeout, so wait for as long as it advances."""
+    while True:
+        previous_head = (await client.get_status()).head
+        try:
+            return await client.poll_head()
+        except UnavailableError:
+            if (await client.get_status()).head == previous_head:
+                raise
 
 
 async def _try_pin(client: StoreClient, version: int) -> bool:

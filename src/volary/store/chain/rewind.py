@@ -157,7 +157,7 @@ class HeadRewinder:
             return
 
     async def _check_snapshots(self, version: int, snapshots: set[tuple[int, str]]) -> None:
-        """Raise UnavailableError if a rewind to `version` would delete a complete version's snapshot, or all of them."""
+        """Raise UnavailableError if a rewind to `version` deletes a complete version's snapshot, or all of them."""
         later_snapshots = sorted(item for item in snapshots if item[0] > version)
         deletes_all = len(later_snapshots) == len(snapshots) > 1
         for snapshot_version, name in later_snapshots:
