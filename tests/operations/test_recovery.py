@@ -266,6 +266,18 @@ def test_lost_roster_is_restored_without_a_halt_and_blocks_other_changes(store, 
     run_volary("consortium set admin.toml --max-staleness 100")
 
 
+def test_revocation_is_restored_with_the_earlier_rosters_of_another_admin(store, run_volary):
+    admin = store.connect(store.cluster.admin_id)
+    for _ in range(2):
+        store.call(change_roster(admin, Signer(store.admin_credentials), lambda roster: roster))
+    run_volary("consortium revoke admin.toml bank3")
+    witness, roster = store.commit_versions(), store.view.roster
+    store.restore_backup()
+    store.halt_store(witness)
+    assert "Restored the lost roster 3." in run_volary("store recover admin.toml")
+    assert store.view.roster == roster
+
+
 def test_revocation_that_conflicts_with_a_newer_roster_is_reported(store, run_volary):
     run_volary("consortium revoke admin.toml bank3")
     store.restore_backup()

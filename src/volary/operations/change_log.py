@@ -79,14 +79,17 @@ class ChangeLog:
             self.delete_entry("head", version)
 
     async def find_lost_rosters(self, client: StoreClient) -> list[Signed]:
-        """Return the saved rosters that the store lacks, oldest first. If none is lost, save other admins' rosters."""
+        """Return the saved rosters that the store lacks, oldest first. If none is lost, save other admins' rosters.
+
+        They are saved back to roster 0, since a backup may be older than this admin's first command.
+        """
         # The files are listed first: a roster that another command saves meanwhile is not lost.
         numbers = self.list_numbers("roster")
         roster, signed = await client.get_roster()
-        unsaved_rosters, first_number = [], min(numbers, default=roster.number)
+        unsaved_rosters = []
         while roster.number not in numbers or self.read_roster(roster.number).body != signed.body:
             unsaved_rosters.append(signed)
-            if roster.parent is None or roster.number <= first_number:
+            if roster.parent is None:
                 common_number = roster.number - 1
                 break
             data = await client.get_blob(BlobKind.CHAIN, roster.parent)
