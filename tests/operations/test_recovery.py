@@ -5,6 +5,7 @@ from datetime import timedelta
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from tests.support.cluster import OBSERVER_ID
 from volary.client.download import LocalModel, download_version, fetch_genesis, follow_route, plan_route
@@ -43,6 +44,7 @@ class RestorableStore:
         self.call(self.cluster.start_replicas(0))
 
     def create_backup(self):
+        shutil.rmtree(self._backup_directory, ignore_errors=True)
         self.restart_replica(lambda: shutil.copytree(self._data_directory, self._backup_directory))
 
     def restore_backup(self):
@@ -276,6 +278,27 @@ def test_revocation_is_restored_with_the_earlier_rosters_of_another_admin(store,
     store.halt_store(witness)
     assert "Restored the lost roster 3." in run_volary("store recover admin.toml")
     assert store.view.roster == roster
+
+
+def test_pending_updates_of_readded_trainers_do_not_delay_a_lost_revocation(store, run_volary):
+    cluster, members = store.cluster, store.view.roster.members
+    update_ids = []
+    for trainer in cluster.trainer_ids[:2]:
+        client = store.connect(trainer)
+        update_ids.append(store.call(client.submit_update(*cluster.create_update(trainer, 2, 1))).update_id)
+    store.create_backup()
+    for trainer in cluster.trainer_ids[:2]:
+        run_volary(f"consortium revoke admin.toml {trainer}")
+        store.change_roster(lambda roster: replace(roster, members=members))
+    run_volary("consortium revoke admin.toml bank3")
+    witness, roster = store.commit_versions(), store.view.roster
+    store.restore_backup()
+    store.halt_store(witness)
+    assert "Restored the lost roster 5.\nThe store accepts writes." in run_volary("store recover admin.toml")
+    assert store.view.roster == roster
+    store.commit_versions()
+    assert {cluster.replicas[0].chain.get_outcome(name).state for name in update_ids} == {"rejected"}
+    run_volary("audit admin.toml")
 
 
 def test_revocation_that_conflicts_with_a_newer_roster_is_reported(store, run_volary):

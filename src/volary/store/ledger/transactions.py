@@ -187,6 +187,16 @@ class Ledger:
             *map(_create_deferral_put, entries[:MAX_BATCH_SIZE]),
         )
 
+    async def discard_pending_updates(self, *, seed: bytes, rule_version: int, unix_time: float) -> bool:
+        """Make a halted store's next version reject every pending update, by a new seal or by extending the current."""
+        view = self.view
+        if not view.control.is_halted:
+            return False
+        seal = view.seal if view.is_sealed else self._create_seal(seed, 0, rule_version, unix_time)
+        seal = msgspec.structs.replace(seal, cut=CUT_AT_OWN_REVISION, is_discarded=True)
+        comparisons = view.require_unchanged(HEAD_KEY, SEAL_KEY, CONTROL_KEY)
+        return await self._write(comparisons, (SEAL_KEY, encode_versioned(seal)))
+
     async def seal_rollback(self, rollback: Rollback, seed: bytes, rule_version: int, unix_time: float) -> bool:
         """Seal every pending update for rejection, in place of any current seal. The view retains the restored version.
 
