@@ -76,6 +76,21 @@ async def test_lower_retention_frees_deltas_without_a_commit(tmp_path, capacitie
         await wait_until(lambda: directory.list_names(BlobKind.DELTA) == expected_names, 20)
 
 
+async def test_raised_interval_frees_snapshots_although_no_new_one_fits(tmp_path, capacities):
+    async with create_cluster(tmp_path, create_retention(100, 2), 1) as cluster:
+        await cluster.advance_head(13)
+        await cluster.wait_for_retention()
+        directory = cluster.replicas[0].blobs.directory
+        snapshot_bytes = 4 * cluster.layout.size
+        # Deleting the snapshots 2, 4 and 12, whose planned bases exist, is not enough.
+        min_free_bytes = 8 * snapshot_bytes
+        cluster.configs[0] = replace(cluster.configs[0], min_free_disk_bytes=min_free_bytes)
+        capacities[directory.root] = measure_usage(directory.root) + min_free_bytes - 7 * snapshot_bytes // 2
+        await cluster.restart_replica(0, create_retention(100, 5))
+        await cluster.wait_for_snapshots(0, [0, 5, 10])
+        await cluster.check_versions(range(14))
+
+
 async def test_returning_replica_without_space_for_a_second_snapshot_catches_up(tmp_path, capacities):
     async with create_cluster(tmp_path, create_retention(1, 8), 3) as cluster:
         await cluster.advance_head(10)

@@ -61,8 +61,10 @@ class ArchiveCollector:
         await self._delete_deltas(
             expired_deltas, plan.head_version, self._select_obsolete(expired_deltas, plan, shortage)
         )
+        # A full replica creates no periodic snapshot, so it cannot wait for the planned ones.
+        base_versions = planned_versions if shortage is None else {0, *(planned_versions & snapshots.by_version.keys())}
         for version in sorted(inner_versions, reverse=True):
-            if await self._is_redundant(version, planned_versions, plan):
+            if await self._is_redundant(version, base_versions, plan):
                 await snapshots.delete_snapshots([version])
         # Until then, a chunk that no snapshot names may belong to a copy in progress or to a damaged description.
         if snapshots.by_version.keys() >= planned_versions:
