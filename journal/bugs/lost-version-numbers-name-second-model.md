@@ -14,8 +14,14 @@ A witness does not tell where the histories diverged, and a restored store may c
 The range therefore starts after the head with which the replica last started or regained its quorum. The ranges have their
 own key, because a replica of 0.6.0 would drop a new field of the control key.
 
-**Cost.** One new ledger key. A version that the restored store recomputed identically is withdrawn too. If the replica
-restarts between a reused number and the halt, the range starts too late. Recoveries by 0.6.0 have no recorded range.
+A restart between a reused number and the halt erases that head. A signed head therefore also carries the latest seal
+time of the last 64 versions, and the range extends back over every version that was sealed later. Taking the latest time
+keeps an ancestor from a fast clock out of the range. Clients of any release return the signed bytes unchanged.
 
-**Tests.** `test_lost_numbers_name_no_model`, `test_download_passes_through_lost_numbers_without_being_at_one` and
+**Cost.** One new ledger key. A version that the restored store recomputed identically is withdrawn too. A signed head is
+23 bytes longer. After such a restart, the range still starts too late if 0.6.0 signed the witness, or if the restored
+store's clock is behind the lost seals. Recoveries by 0.6.0 have no recorded range.
+
+**Tests.** `test_lost_numbers_name_no_model`, `test_number_reused_before_a_restart_and_the_halt_names_no_model`,
+`test_download_passes_through_lost_numbers_without_being_at_one` and
 `test_pinned_version_that_no_other_client_has_seen_is_lost_too` in `tests/operations/test_recovery.py`.

@@ -1,7 +1,9 @@
 """A store that was restored from an older backup: the halt, `store recover`, and what both report."""
 
 import shutil
+import time
 from datetime import timedelta
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -111,15 +113,29 @@ def test_lost_numbers_name_no_model(store, run_volary, monkeypatch, reused_count
     store.commit_versions()
 
 
-@pytest.mark.xfail(strict=True, reason="a restart before the halt erases the version at which the histories diverged")
-def test_number_reused_before_a_restart_and_the_halt_names_no_model(store, run_volary):
-    witness = store.commit_versions(2)
+@pytest.mark.parametrize("reused_count", [1, 4])
+def test_number_reused_before_a_restart_and_the_halt_names_no_model(store, run_volary, monkeypatch, reused_count):
+    monkeypatch.setattr("volary.store.chain.outcomes._MANIFESTS_PER_BATCH", 1)
+    witness = store.commit_versions(3)
     store.restore_backup()
-    store.commit_versions()
+    store.commit_versions(reused_count)
     store.restart_replica()
     store.halt_store(witness)
-    run_volary("store recover admin.toml")
+    assert "Lost: versions 2 to 4." in run_volary("store recover admin.toml")
     store.assert_names_no_model(2)
+    run_volary("export admin.toml model --version 1")
+
+
+def test_surviving_version_from_a_fast_clock_is_not_lost(store, run_volary, monkeypatch):
+    with monkeypatch.context() as patch:
+        clock = SimpleNamespace(time=lambda: time.time() + 3600, monotonic=time.monotonic)
+        patch.setattr("volary.store.commit.committer.time", clock)
+        store.commit_versions()
+    store.create_backup()
+    witness = store.commit_versions()
+    store.restore_backup()
+    store.halt_store(witness)
+    assert "Lost: version 3." in run_volary("store recover admin.toml")
 
 
 def test_recovery_of_a_running_store_is_refused_but_a_retry_is_not(store, run_volary):

@@ -65,6 +65,13 @@ class Head(msgspec.Struct, frozen=True, tag=True):
     hash: str
 
 
+class DatedHead(Head, frozen=True, tag="Head"):
+    """The form in which a replica signs a `Head`. Clients decode it as `Head`, and present its bytes unchanged."""
+
+    max_seal_time: float | None = None
+    """The latest `Seal.time` of this version and its recent ancestors. Releases up to 0.6.0 omit it."""
+
+
 class UpdateState(StrEnum):
     UNKNOWN = "unknown"
     PENDING = "pending"

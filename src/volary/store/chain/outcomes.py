@@ -6,13 +6,17 @@ from msgspec.structs import replace
 
 from volary.identity.certificates import Identity, is_renewal_of, read_fingerprint
 from volary.identity.signatures import Verifier
+from volary.protocol.chain import Manifest
+from volary.protocol.encoding import decode_object
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
-from volary.protocol.messages import Acknowledgement, Head, Loss, Outcome, UpdateState, Witness
+from volary.protocol.messages import Acknowledgement, DatedHead, Head, Loss, Outcome, UpdateState, Witness
 from volary.protocol.roster import Role, Signed
 from volary.protocol.version_ranges import format_ranges
 from volary.store.chain.index import ChainIndex
 from volary.store.ledger.transactions import Ledger
 from volary.store.ledger.view import InboxEntry, LedgerView
+
+_MANIFESTS_PER_BATCH = 512
 
 logger = logging.getLogger(__name__)
 
@@ -67,7 +71,7 @@ class WitnessChecker:
         """With `own_certificate`, this replica's, a signature under a lost renewal of it counts too."""
         try:
             if (signed := witness.head) is not None:
-                head, signer = self._verifier.verify(signed, Head, Role.REPLICA)
+                head, signer = self._verifier.verify(signed, DatedHead, Role.REPLICA)
                 if not self._is_known_head(head) and self._is_trusted_signer(signer, signed, own_certificate):
                     await self._check_head(head, witness.roster_number)
             if (signed := witness.acknowledgement) is not None:
@@ -101,17 +105,35 @@ class WitnessChecker:
             return True
         return self._outcomes.get_cached_outcome(acknowledgement.update_id).state is not UpdateState.UNKNOWN
 
-    async def _check_head(self, head: Head, roster_number: int) -> None:
+    async def _check_head(self, head: DatedHead, roster_number: int) -> None:
         await self._ledger.refresh()
         await self._chain.catch_up()
         if self._is_known_head(head):
             return
         await self._chain.verify_entries(head.version)
-        lost_version = None if self._chain.get_hash(head.version) == head.hash else head.version
+        lost_version = None if self._chain.get_hash(head.version) == head.hash else self._find_first_lost_version(head)
         if await self._record_loss(head.epoch, head.version, lost_version, roster_number):
             logger.critical(
                 "a client holds proof of a lost version", extra={"version": head.version, "hash": head.hash}
             )
+
+    def _find_first_lost_version(self, head: DatedHead) -> int:
+        """A version that was sealed after the lost `head` is not its ancestor, and so has reused a number.
+
+        An earlier seal gives the same version again, unless its payloads were lost too.
+        """
+        first_version = min(head.version, self._ledger.view.head.version + 1)
+        while head.max_seal_time is not None:
+            manifests = self._chain.get_manifests(max(0, first_version - _MANIFESTS_PER_BATCH), first_version - 1)
+            for data in reversed(manifests):
+                if (seal := decode_object(data, Manifest).seal) is None:
+                    return first_version
+                if seal.time <= head.max_seal_time:
+                    return seal.version if seal.unavailable_ids else first_version
+                first_version = seal.version
+            if not manifests:
+                break
+        return first_version
 
     async def _check_acknowledgement(self, acknowledgement: Acknowledgement, roster_number: int) -> None:
         update_id, epoch, base_version = acknowledgement.update_id, acknowledgement.epoch, acknowledgement.base_version
@@ -141,6 +163,7 @@ class WitnessChecker:
     async def _record_loss(self, epoch: int, seen_version: int, lost_version: int | None, roster_number: int) -> bool:
         """Reserve the numbers up to `seen_version`, and halt unless an admin has already ended `epoch`.
 
+        The numbers from `lost_version` to `seen_version` are lost.
         Return whether the ledger changed. The caller has verified the index: damage at one replica must not halt.
         """
         while True:
@@ -150,7 +173,7 @@ class WitnessChecker:
                 control = replace(control, epoch=epoch, is_halted=True)
             loss = replace(loss, roster_number=max(loss.roster_number, roster_number))
             if lost_version is not None:
-                loss = _extend_loss(loss, lost_version, lost_version)
+                loss = _extend_loss(loss, lost_version, seen_version)
             if control == view.control and loss in view.losses:
                 return False
             if await self._ledger.replace_control(control, loss):
@@ -159,7 +182,7 @@ class WitnessChecker:
     def _get_loss(self, epoch: int) -> Loss:
         """Return the loss that ended `epoch`, or a new one without versions.
 
-        A witness does not tell where the histories diverged. Versions that were committed between the loss and the
+        A witness may not tell where the histories diverged. Versions that were committed between the loss and the
         halt reuse numbers too, so a new loss starts after the head with which this replica regained its quorum.
         """
         view = self._ledger.view

@@ -12,9 +12,9 @@ from dataclasses import dataclass
 from volary.concurrency import RETRYABLE_ERRORS, Notifier
 from volary.identity.signatures import Signer
 from volary.protocol.errors import UnavailableError
-from volary.protocol.messages import Head, HeadQuery
+from volary.protocol.messages import DatedHead, Head, HeadQuery
 from volary.protocol.roster import Signed
-from volary.store.chain.index import ChainIndex
+from volary.store.chain.index import RECENT_VERSION_COUNT, ChainIndex
 from volary.store.commit.commit_times import CommitTimes
 from volary.store.commit.pacing import Pacing
 from volary.store.ledger.transactions import Ledger
@@ -76,9 +76,15 @@ class Publisher:
             await self._chain.catch_up()
             [manifest] = self._chain.get_manifests(head.version, head.version)
             self._observe_merges(self.publication.head.version if self.publication else 0)
-            self.publication = Publication(head, self._signer.sign(head), manifest)
+            self.publication = Publication(head, self._sign_head(head), manifest)
             self._lag_start_time = math.inf
         self._publication_time = view_time
+
+    def _sign_head(self, head: Head) -> Signed:
+        """The seals come from different clocks, so the head's own time need not be the latest."""
+        versions = self._chain.get_recent_versions(RECENT_VERSION_COUNT)
+        max_seal_time = max((manifest.seal.time for manifest, _ in versions if manifest.seal), default=None)
+        return self._signer.sign(DatedHead(head.epoch, head.version, head.hash, max_seal_time))
 
     def _observe_merges(self, previous_version: int) -> None:
         """Tell the pacing about the last merge after `previous_version`."""
