@@ -197,6 +197,7 @@ async def test_one_corrupt_blob_ends_readiness_until_all_are_checked(tmp_path, m
     async with Cluster(tmp_path, replica_count=3, retention=RETENTION) as cluster:
         await cluster.commit_versions(6)
         replica = cluster.replicas[0]
+        await wait_until(lambda: replica.ledger.view.head.version == 6)
         await replica.archive.repair_deltas()
         await wait_for_state(replica, "ready")
         paths = [replica.blobs.directory.root / BlobKind.DELTA / name for name in replica.chain.list_delta_hashes(1, 6)]
