@@ -156,7 +156,7 @@ def test_staleness_counts_from_the_rebased_version_between_base_and_parent():
     rule = mock.Mock(wraps=RULES["mean"])
     run_step(dataclasses.replace(inputs, rebased_versions={"1": 1, "2": 4, "3": 2**53}), rule=rule)
     (rule_input,) = rule.aggregate_updates.call_args.args
-    assert (rule_input.staleness.tolist(), rule_input.base_staleness.tolist()) == ([3, 3, 1, 0], [3] * 4)
+    assert rule_input.staleness.tolist() == [3, 3, 1, 0]
 
 
 @pytest.mark.parametrize("payloads", [{}, {3: b"malformed"}])

@@ -117,7 +117,8 @@ def test_slow_banks_send_fewer_and_staler_updates():
     for step in steps:
         for entry in step.entries:
             bank = settings.get_trainer_ids().index(entry.trainer) // settings.trainers_per_bank
-            staleness[bank in settings.get_slow_banks()].append(step.parent.version - entry.base_version)
+            age = step.parent.version - step.rebased_versions[entry.update_id]
+            staleness[bank in settings.get_slow_banks()].append(age)
     assert 0 < len(staleness[True]) < 0.2 * len(staleness[False])
     assert np.mean(staleness[True]) > 2 * np.mean(staleness[False])
 

@@ -28,3 +28,11 @@ def test_overlapping_parameters_are_named_and_interleaved_ones_accepted(tmp_path
     assert not path.exists()
     save_initial_model(torch.nn.ParameterList([matrix[:, :4], matrix[:, 4:], matrix[:0], matrix.sum()]), path)
     assert path.exists()
+
+
+def test_tensors_without_gradients_get_their_own_memory(tmp_path):
+    vectors = torch.arange(8.0).reshape(4, 2)
+    module = torch.nn.ModuleList(torch.nn.Embedding.from_pretrained(vectors) for _ in range(3))
+    save_initial_model(module, tmp_path / "model.safetensors")
+    assert len({layer.weight.data_ptr() for layer in module}) == 3
+    assert all(torch.equal(layer.weight, vectors) for layer in module)

@@ -12,7 +12,7 @@ from volary.protocol.errors import UnavailableError
 from volary.protocol.messages import UpdateState
 from volary.protocol.roster import Parameters
 from volary.trainer import accumulator
-from volary.trainer.events import OutcomeEvent
+from volary.trainer.events import OutcomeEvent, RefusalEvent
 from volary.trainer.parameters import ArrayParameters
 
 MAX_STALENESS = 4
@@ -84,16 +84,29 @@ def test_work_that_was_moved_to_the_residual_expires_with_it(cluster):
         add_work(trainer, cluster, "second", 0.1)
         trainer.flush()
         add_work(trainer, cluster, "second", 0.1)
-        advance_head(trainer, cluster, MAX_STALENESS)
+        advance_head(trainer, cluster, MAX_STALENESS + 1)
         assert trainer.submit() is None
         add_work(trainer, cluster, "second", 0.1)
         assert submit_and_count(trainer, cluster)["first"] == 0
 
 
-OPEN_DELAY = pytest.mark.xfail(strict=True, reason="the store does not know the age of the residual in an update")
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_recent_work_outlasts_the_older_residual_that_it_would_join(cluster, is_restarted):
+    with RecordedTrainer(cluster, 1) as trainer:
+        add_work(trainer, cluster, "first", 1)
+        submit_and_count(trainer, cluster)
+        add_work(trainer, cluster, "second", 0.1)
+        if is_restarted:
+            trainer.__exit__(None)
+            trainer.__enter__()
+        else:
+            trainer.flush()
+        advance_head(trainer, cluster, MAX_STALENESS)
+        counts = submit_and_count(trainer, cluster)
+    assert counts["first"] == 0 and counts["second"] > 1000
 
 
-@pytest.mark.parametrize("is_outage_known", [True, pytest.param(False, marks=OPEN_DELAY)])
+@pytest.mark.parametrize("is_outage_known", [True, False])
 def test_residual_expires_while_its_update_is_delayed(tmp_path, monkeypatch, is_outage_known):
     def make_unavailable(name):
         async def call_store(client, *arguments, **options):
@@ -121,6 +134,10 @@ def test_residual_expires_while_its_update_is_delayed(tmp_path, monkeypatch, is_
         update_id = trainer.submit()
         cluster.call(cluster.commit_versions(MAX_STALENESS - 1))
         is_unavailable = False
+        if not is_outage_known:
+            [refusal] = trainer.wait_for_events(RefusalEvent)
+            assert (refusal.update_id, refusal.reason) == (update_id, "too_stale")
+            return
         outcome = trainer.wait_for_events(OutcomeEvent, 2)[-1]
         tensors = cluster.layout.split(read_merged_values(cluster, update_id)[1])
     assert (outcome.state, outcome.version) == (UpdateState.MERGED, MAX_STALENESS + 2)

@@ -96,7 +96,7 @@ class TrimmedMeanRule:
 
 
 def _discount_staleness(inputs: RuleInput) -> Table:
-    return 1 / np.sqrt(1 + inputs.base_staleness)
+    return 1 / np.sqrt(1 + inputs.staleness)
 
 
 def _encode_sum(inputs: RuleInput, weights: Table, factor: float) -> bytes:

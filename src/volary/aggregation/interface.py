@@ -24,8 +24,6 @@ class RuleInput:
     trainers: Sequence[str]
     staleness: Table
     """Versions since the work was last moved onto a version, by its trainer's own account."""
-    base_staleness: Table
-    """Versions since the work began."""
     seal: Seal
     roster_trainers: Sequence[str]
     state: bytes

@@ -130,7 +130,6 @@ def _apply_rule(inputs: StepInput, rule: Rule, entries: Sequence[BufferEntry], b
         payloads=[inputs.payloads[entry.update_id] for entry in entries],
         trainers=[entry.trainer for entry in entries],
         staleness=inputs.parent.version - np.clip(rebased_versions, base_versions, inputs.parent.version),
-        base_staleness=inputs.parent.version - base_versions,
         seal=inputs.seal,
         roster_trainers=list(inputs.roster.select_members(Role.TRAINER)),
         state=inputs.parent_record.rule_state,

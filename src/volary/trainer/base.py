@@ -46,13 +46,6 @@ class StoreStatus(NamedTuple):
         """The staleness at which work must be submitted, so that it arrives within S."""
         return max(1, self.max_staleness - max(2, self.max_staleness // 4))
 
-    @property
-    def min_carried_version(self) -> int:
-        """An update carries over from earlier updates only work that began on this version or a later one."""
-        if self.is_outdated:
-            return self.head_version + 1
-        return self.head_version - min(self.submit_staleness, self.max_staleness)
-
 
 class ModelCopy(Protocol):
     """The newest downloaded version, as in `LocalModel`."""
@@ -207,13 +200,13 @@ class BaseTrainer(ABC):
         self._version = None
         self._base_version = base_version or 0
         self._residual_version = residual_version
-        self._payload_version: int | None = None
-        """The version on which the oldest work in the last update began. None: an earlier process submitted it."""
+        self._submit_head_version: int | None = None
+        """The head at this process's last submit."""
         self._has_deferred_work = False
 
     @property
     def _work_version(self) -> int:
-        """The base of the next update. Work that was moved to the residual is as old as the residual's oldest part."""
+        """The version on which the unsubmitted work began. Work in the residual has the residual's age."""
         if self._accumulator.has_work_in_residual and self._residual_version is not None:
             return min(self._base_version, self._residual_version)
         return self._base_version
@@ -253,7 +246,7 @@ class BaseTrainer(ABC):
                     if self._accumulator.has_work_in_residual and not self._accumulator.has_work():
                         self._discard_stale_work(self._get_status())
                     if is_exact:
-                        self._discard_expired_residual(self._get_status())
+                        self._discard_expired_residual(self._get_status(), will_receive_work=True)
                     lookahead = get_lookahead()
                     if is_exact or not self._accumulator.rebase_work(model.values, model.recent_deltas, lookahead):
                         self._accumulator.load_model(model.values, lookahead)
@@ -266,13 +259,30 @@ class BaseTrainer(ABC):
         self._residual_version = None
         self.discard_count += 1
 
-    def _discard_expired_residual(self, status: StoreStatus) -> None:
+    def _get_min_carried_version(self, status: StoreStatus) -> int:
+        """Return the oldest version whose work an update may carry over from earlier updates.
+
+        That version becomes the update's base, so it leaves S/2 versions for the upload, or twice the last one's count.
+        """
+        if status.is_outdated:
+            return status.head_version + 1
+        end_version = (status.last_outcome and status.last_outcome.version) or status.head_version
+        delay = 0 if self._submit_head_version is None else end_version - 1 - self._submit_head_version
+        max_age = min(status.submit_staleness, status.max_staleness - max(status.max_staleness // 2, 2 * delay))
+        return status.head_version - max(0, max_age)
+
+    def _discard_expired_residual(self, status: StoreStatus, will_receive_work: bool = False) -> None:
         """Drop what earlier updates omitted once its oldest part is nearly too stale. Call it with the model's lock.
 
-        If the residual cannot be separated from newer work, it becomes part of that work and sets its base.
+        If the residual cannot be separated from newer work, it becomes part of that work and sets its base. So with
+        `will_receive_work` it is also dropped if it would age the work by more than S/8 versions.
         """
         accumulator, version = self._accumulator, self._residual_version
-        if version is None or version >= status.min_carried_version or accumulator.has_work_in_residual:
+        if version is None or accumulator.has_work_in_residual:
+            return
+        is_much_older = version < self._base_version - status.max_staleness // 8
+        is_harmful = will_receive_work and is_much_older and accumulator.has_work()
+        if version >= self._get_min_carried_version(status) and not is_harmful:
             return
         if accumulator.discard_residual(self._model.values, self._model.recent_deltas):
             self._residual_version = None
@@ -301,9 +311,9 @@ class BaseTrainer(ABC):
 
     def _submit_work(self, status: StoreStatus, rebased_version: int) -> str:
         """Call it with the model's lock. After an exception the work is either in the outbox or in the residual."""
-        model, limits = self._model, (self._work_version, status.head_version, status.max_staleness)
-        self._extend_residual(self._base_version)
-        self._payload_version = self._residual_version
+        oldest_version = self._extend_residual(self._base_version)
+        model, limits = self._model, (oldest_version, status.head_version, status.max_staleness)
+        self._submit_head_version = status.head_version
         version = model.position.version if model.position else -1
         is_loadable = version >= rebased_version
         with self._accumulator.collect_work(model.values if is_loadable else None, RESIDUAL_DECAY) as values:
@@ -319,18 +329,16 @@ class BaseTrainer(ABC):
             self._record_version(version)
         return update_id
 
-    def _extend_residual(self, version: int) -> None:
-        """Note that the residual receives work that began on `version`."""
+    def _extend_residual(self, version: int) -> int:
+        """Note that the residual receives work that began on `version`. Return the version of its oldest part."""
         self._residual_version = version if self._residual_version is None else min(self._residual_version, version)
+        return self._residual_version
 
     def _restore_unmerged_work(self, status: StoreStatus) -> None:
         """Restored work keeps its base. Older work is dropped, since it would make the next update too stale."""
         while self._unmerged_payloads:
             base_version, payload = self._unmerged_payloads.popleft()
-            version = self._payload_version
-            if version is None:
-                version = max(status.rollback_version, base_version - status.submit_staleness)
-            if min(version, base_version) >= status.min_carried_version:
-                self._extend_residual(version)
+            if base_version >= self._get_min_carried_version(status):
+                self._extend_residual(base_version)
                 self._accumulator.restore_payload(payload)
                 self._base_version = min(self._base_version, base_version)

@@ -42,13 +42,14 @@ class ParameterAdapter(ABC):
 
     @contextlib.contextmanager
     def preserve_values(self) -> Iterator[None]:
-        """Undo the block's writes, bit for bit."""
-        self.restore_preserved_values()
-        try:
-            self._preserved_values = {name: self._copy_tensor(name) for name in self.tensor_shapes}
-            yield
-        finally:
+        """Undo the block's writes, bit for bit. Signal handlers wait, since a call of the SDK would end the block."""
+        with defer_signals():
             self.restore_preserved_values()
+            try:
+                self._preserved_values = {name: self._copy_tensor(name) for name in self.tensor_shapes}
+                yield
+            finally:
+                self.restore_preserved_values()
 
     def restore_preserved_values(self) -> None:
         """End `preserve_values`. If an exception interrupts this, the next call repeats it."""
@@ -72,11 +73,15 @@ class ParameterAdapter(ABC):
         extents = sorted((*byte_bounds(view), name) for name, view in views.items() if view.size)
         for index, (_, end, name) in enumerate(extents):
             for _, _, other in itertools.takewhile(lambda extent: extent[0] < end, extents[index + 1 :]):  # noqa: B023
-                if np.shares_memory(views[name], views[other]):
+                if np.shares_memory(views[name], views[other]) and not self._separate_tensors(name, other):
                     raise InputError(
-                        f"tensors {name!r} and {other!r} share memory: keep one, and derive the other from it in the "
-                        "model's code"
+                        f"tensors {name!r} and {other!r} share memory: copy one if training changes neither, else keep "
+                        "one and derive the other from it in the model's code"
                     )
+
+    def _separate_tensors(self, name: str, other: str) -> bool:
+        """Give `other` its own memory if training changes neither tensor. Return whether that was done."""
+        return False
 
     def _get_views(self) -> Mapping[str, NDArray[Any]]:
         """Return arrays with the addresses of the tensors. Their values are not read."""

@@ -98,6 +98,12 @@ class ModuleParameters(ParameterAdapter):
         if local_names := [name for name in self._list_unshared_buffers() if name not in self._constant_bytes]:
             logger.warning("buffers %s keep their local values: the consortium's version 0 lacks them", local_names)
 
+    def _separate_tensors(self, name: str, other: str) -> bool:
+        if self._tensors[name].requires_grad or (tensor := self._tensors[other]).requires_grad:
+            return False
+        tensor.data = tensor.data.clone()
+        return True
+
     def _get_views(self) -> Mapping[str, NDArray[Any]]:
         return {name: describe_memory(tensor) for name, tensor in self._tensors.items() if tensor.data_ptr()}
 

@@ -10,7 +10,7 @@ from types import FrameType
 MAX_DEFERRAL_SECONDS = 10.0
 """A signal that is repeated after this long is handled at once, so that a block that hangs can be interrupted."""
 
-_SIGNAL_NUMBERS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGALRM)
+_SIGNAL_NUMBERS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGALRM, signal.SIGUSR1, signal.SIGUSR2)
 
 
 @contextlib.contextmanager

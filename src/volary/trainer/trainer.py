@@ -263,7 +263,8 @@ class Trainer(BaseTrainer):
         try:
             self._parameters.restore_preserved_values()
             accumulator, file = self._accumulator, self._residual_file
-            self._discard_expired_residual(status := self._get_last_status()._replace(is_outdated=False))
+            status = self._get_last_status()._replace(is_outdated=False)
+            self._discard_expired_residual(status, will_receive_work=True)
             self._restore_unmerged_work(status)
             has_work = accumulator.has_work_in_residual or accumulator.has_work()
             if (has_work or self._residual_version is not None) and accumulator.extract_residual().any():

@@ -1,0 +1,25 @@
+"""A signal handler may call the SDK, even if the signal arrives while the parameters hold a scored version."""
+
+import signal
+
+import numpy as np
+import pytest
+
+from volary.trainer.parameters import ArrayParameters
+
+
+@pytest.mark.parametrize("number", [signal.SIGHUP, signal.SIGUSR1])
+def test_handler_that_preserves_the_values_itself_leaves_the_work_intact(number):
+    def handle_signal(*_):
+        with parameters.preserve_values():
+            seen_values.append(weight[0])
+
+    weight, seen_values = np.ones(1, np.float32), []
+    parameters, previous_handler = ArrayParameters({"weight": weight}), signal.signal(number, handle_signal)
+    try:
+        with parameters.preserve_values():
+            signal.raise_signal(number)
+            weight[...] = 5
+    finally:
+        signal.signal(number, previous_handler)
+    assert (seen_values, weight[0]) == ([1], 1)
