@@ -19,17 +19,19 @@ from numpy.typing import NDArray
 
 from volary.client.download import NO_LOOKAHEAD, ScaledDelta
 from volary.codec.layout import FloatArray, Layout
+from volary.codec.selection import STATE_ENTRY_SHARE
 from volary.codec.sparse import (
     DEFAULT_DENSITY,
     apply_delta,
     count_entries,
     decode_sparse,
     encode_with_feedback,
+    get_max_entry_count,
     transfer_entries,
 )
 from volary.protocol.errors import InputError
 from volary.trainer.parameters import ParameterAdapter
-from volary.trainer.state_tensors import StateTensors
+from volary.trainer.state_tensors import StateTensors, limit_state_entries
 
 RESIDUAL_DECAY = 0.9
 MAX_BASE_COPY_SIZE = 8_000_000
@@ -59,7 +61,11 @@ _SparseChange: TypeAlias = tuple[NDArray[np.uint32], FloatArray]
 
 
 def encode_draft(draft: UpdateDraft) -> tuple[bytes, int]:
-    return encode_with_feedback(draft.layout, draft.values, density=draft.density), draft.base_version
+    layout, entry_limit = draft.layout, get_max_entry_count(draft.layout, draft.density)
+    if entry_limit < layout.size:
+        state_limit = entry_limit if layout.is_state.all() else int(STATE_ENTRY_SHARE * entry_limit)
+        limit_state_entries(layout, draft.values, state_limit, draft.head_version)
+    return encode_with_feedback(layout, draft.values, density=draft.density), draft.base_version
 
 
 class WorkAccumulator:

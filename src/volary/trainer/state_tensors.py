@@ -7,6 +7,27 @@ import numpy as np
 from volary.codec.layout import FloatArray, Layout
 from volary.trainer.parameters import ParameterAdapter
 
+_VERSIONS_PER_TURN = 4
+"""The rule moves an entry only if more than f updates of a buffer carry it, and they may be from different versions."""
+
+
+def limit_state_entries(layout: Layout, values: FloatArray, limit: int, version: int) -> None:
+    """Zero the state entries of the flat `values` that exceed `limit`.
+
+    Half of `limit` goes to the largest, and the rest in turn by `version`. State has no residual and mixed units, so
+    the noise of large entries would otherwise displace a small one for ever.
+    """
+    tensors = [values[layout.slices[index]] for index in np.flatnonzero(layout.is_state)]
+    if sum(map(np.count_nonzero, tensors)) <= limit:
+        return
+    changed = np.flatnonzero(state := np.concatenate(tensors))
+    largest_count = limit // 2
+    others = np.sort(changed[np.argpartition(-np.abs(state[changed]), largest_count)[largest_count:]])
+    start = version * max(1, largest_count // _VERSIONS_PER_TURN) % len(state)
+    state[np.roll(others, -np.searchsorted(others, start))[limit - largest_count :]] = 0
+    for tensor, limited in zip(tensors, np.split(state, np.cumsum(list(map(len, tensors)))[:-1]), strict=True):
+        tensor[...] = limited
+
 
 class StateTensors:
     """Call `load_values` first. Each `model` maps names to the tensors of a version."""
