@@ -12,9 +12,13 @@ from msgspec.structs import replace
 
 from tests.support.cluster import wait_until
 from tests.support.etcd import EtcdCluster
+from volary.files import write_file_atomically
+from volary.identity.certificates import Identity, issue_certificate
+from volary.identity.pem import encode_pem, load_authority, load_certificate
 from volary.identity.roster import parse_url
 from volary.identity.tls import create_client_context
 from volary.protocol.errors import InputError, UnavailableError
+from volary.protocol.roster import Role
 from volary.store.supervisor import initialize_member
 from volary.store.supervisor.administration import distrust_member, inspect_member, trust_member
 
@@ -75,6 +79,25 @@ async def test_wiped_member_rejoins_through_the_proxy(tmp_path):
         await second.kill()
         second.wipe()
         second.start()
+        assert await second.read_keys() == {"saved"}
+
+
+async def test_etcd_connects_to_its_peers_after_a_renewed_certificate_is_installed(tmp_path):
+    async with TunnelledCluster(tmp_path, 2, stall_timeout=600) as cluster:
+        first, second = await cluster.start()
+        authority = load_authority(cluster.consortium.directory)
+        for replica in cluster:
+            path = replica.config.credentials.certificate
+            identity = Identity(*replica.member_id.split("/"), Role.REPLICA)
+            public_key = load_certificate(path).public_key()
+            certificate = issue_certificate(authority, identity, public_key, [cluster.peer_host], 30)
+            write_file_atomically(path, encode_pem(certificate))
+        # This closes the open connections.
+        unlisted_member = replace(cluster.roster[second.member_id], fingerprints=("0" * 64,))
+        first.roster = cluster.roster | {second.member_id: unlisted_member}
+        await wait_until(lambda: not any(replica.supervisor._create_report().is_serving for replica in cluster))
+        first.roster = cluster.roster
+        await first.put("saved")
         assert await second.read_keys() == {"saved"}
 
 

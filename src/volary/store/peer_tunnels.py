@@ -43,7 +43,7 @@ class PeerTunnels:
         """`directory` is private, and holds the authority for the handshakes with etcd."""
         self._directory = directory
         self._authority_path = Path(authority_certificate).absolute()
-        self._own_fingerprint = compute_fingerprint(load_certificate(Path(certificate)))
+        self._certificate_path = Path(certificate).absolute()
         self._client_context = ssl.create_default_context(cafile=authority_certificate)
         self._client_context.minimum_version = ssl.TLSVersion.TLSv1_3
         self._client_context.load_cert_chain(certificate, private_key)
@@ -82,8 +82,8 @@ class PeerTunnels:
                 context = self._get_server_context(address[0])
                 writer.write(b"HTTP/1.1 200 OK\r\n\r\n")
                 await writer.start_tls(context)
-            # Any local process can reach the listener.
-            if read_peer_fingerprint(writer) == self._own_fingerprint:
+            # Any local process can reach the listener. etcd reads the file at each handshake, also after a renewal.
+            if read_peer_fingerprint(writer) == compute_fingerprint(load_certificate(self._certificate_path)):
                 await join_streams((reader, writer), (peer_reader, peer_writer))
 
     async def _connect_to_peer(self, address: Address) -> Stream:
