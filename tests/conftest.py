@@ -23,7 +23,7 @@ def pytest_collection_modifyitems(items):
 
 @pytest.fixture(autouse=True)
 def shorten_cold_start(monkeypatch):
-    """Replicas in this process do not wait 45 s for a replica that a test has stopped. Replica processes do."""
+    """Replicas in this process do not wait 10 s more for a replica that a test has stopped. Replica processes do."""
     monkeypatch.setattr(
         supervisor, "SupervisorSettings", functools.partial(SupervisorSettings, unvouched_start_seconds=0)
     )

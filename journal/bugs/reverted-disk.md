@@ -18,7 +18,7 @@ within 60 s. In the second, that version loses the update. No rule at A and C sa
 
 ## Fix
 
-1. **Wait as long as the 60 s allow.** A member that could complete a majority waits 45 s more for the replicas that do
+1. **Wait as long as [the 60 s allow](cold-start-misses-commit-bound.md).** A member that could complete a majority waits 10 s more for the replicas that do
    not answer. It does not wait if one process has run since it was in a quorum and has every entry that the others know
    to be committed. So a restart beside a running replica is as fast as before.
 2. **Halt on evidence.** Before a returning member starts, it sends the hashes of its last committed entry and its last
@@ -39,8 +39,7 @@ within 60 s. In the second, that version loses the update. No rule at A and C sa
 **What remains.** If B stays down beyond the wait, or C ran all the time behind a partition, the update is lost. That is
 reported by a halt when B or the update's trainer returns. Until then a version number can be used a second time.
 
-**Cost.** After an outage of all replicas, a majority without the rest waits 48 s instead of 3 s. In one run with a small
-model, the second version after the start committed at 54 s. A step of over 8 s would miss the 60 s in this case. A restart
-reads the last log segment at the member and at one peer.
+**Cost.** After an outage of all replicas, a majority without the rest waits about 15 s instead of 3 s. A restart
+[searches the log](restart-with-long-wal.md) at the member and at one peer.
 
-**Tests.** `tests/store/test_reverted_disk.py`.
+**Tests.** `tests/store/test_reverted_disk.py`. The loss that remains is its expected failure.

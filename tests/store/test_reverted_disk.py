@@ -1,6 +1,7 @@
 """A disk that returns to an earlier state, unnoticed, while the only other holder of a write is down."""
 
 import asyncio
+import dataclasses
 import shutil
 from unittest.mock import AsyncMock, Mock
 
@@ -14,6 +15,7 @@ from volary.store.supervisor import wal
 from volary.store.supervisor.decisions import is_unvouched_start
 from volary.store.supervisor.directory import Marker, MemberDirectory
 from volary.store.supervisor.messages import DirectoryState, GetReport, Report
+from volary.store.supervisor.settings import SupervisorSettings
 from volary.store.supervisor.wal import LogPosition
 
 
@@ -39,6 +41,46 @@ async def test_cold_start_waits_for_the_replica_that_may_hold_a_newer_log(tmp_pa
         intact.start()
         for replica in cluster:
             assert await replica.read_keys() == {"saved"}
+
+
+async def test_replica_that_starts_late_does_not_wait_again(tmp_path):
+    async with EtcdCluster(tmp_path, 5, unvouched_start_seconds=600) as cluster:
+        first, second, third, late, _ = await cluster.start()
+        await asyncio.gather(*(replica.kill() for replica in cluster))
+        settings = cluster.settings
+        # These finish the first wait at once, and never start etcd.
+        cluster.settings = dataclasses.replace(
+            settings, unvouched_start_seconds=0, cold_start_seconds=600, max_cold_start_seconds=600
+        )
+        for replica in (first, second, third):
+            replica.start()
+        await wait_until(lambda: first.supervisor._has_waited)
+        cluster.settings = settings
+        late.start()
+        await wait_until(lambda: late.supervisor.pid is not None)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="two replicas cannot tell this from a plain restart, after which they must serve"
+)
+async def test_write_survives_a_reverted_disk_while_its_other_holder_stays_down(tmp_path):
+    async with EtcdCluster(tmp_path) as cluster:
+        reverted, intact, outdated = await cluster.start()
+        await outdated.kill()
+        backup = reverted.copy_directory()
+        await intact.put("saved")
+        await asyncio.gather(reverted.kill(), intact.kill())
+        revert_directory(reverted.directory, backup)
+        reverted.start()
+        outdated.start()
+        assert await reverted.read_keys() == {"saved"}
+
+
+def test_waits_of_a_cold_start_leave_time_for_uploads_and_a_step():
+    settings = SupervisorSettings()
+    wait_seconds = settings.unvouched_start_seconds + settings.cold_start_seconds + 2 * settings.report_timeout
+    election_seconds, upload_seconds, step_seconds = 3, 25, 10
+    assert wait_seconds + election_seconds + upload_seconds + step_seconds < 60
 
 
 def test_only_a_process_that_kept_running_and_missed_nothing_vouches_for_a_start():

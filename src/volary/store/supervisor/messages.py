@@ -42,6 +42,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     """Current unless `is_serving`."""
     has_voted: bool = False
     """This process has run its directory in a quorum, so no revert of the disk lies between then and now."""
+    has_waited: bool = False
+    """Since the last quorum, this process or a peer has waited `unvouched_start_seconds` for a silent replica."""
 
 
 class EntryDigest(msgspec.Struct, frozen=True):

@@ -13,8 +13,12 @@ class SupervisorSettings:
     report_timeout: float = 2.0
     cold_start_seconds: float = 3.0
     """A cold start waits this long for the replicas that do not answer."""
-    unvouched_start_seconds: float = 45.0
-    """It first waits this long if a reverted disk could hide their writes. A commit is due 60 s after the start."""
+    unvouched_start_seconds: float = 10.0
+    """It first waits this long, the inspection of its files included, if a reverted disk could hide their writes.
+
+    A commit is due within 60 s. Both waits take up to 18 s, since a silent replica delays each poll by
+    `report_timeout`. The election takes 3 s, a slow bank's uploads 25 s, and a large step several seconds.
+    """
     max_cold_start_seconds: float = 15.0
     """A trusted member then starts regardless, since the replica with the newest log may be unable to run etcd."""
     first_start_seconds: float = 2.5

@@ -102,7 +102,7 @@ class EtcdSupervisor:
         self._is_inspected = False
         self._failure_count = self._stall_count = self._unfinished_rejoin_count = 0
         self._removal_time = -math.inf
-        self._has_voted = False
+        self._has_voted = self._has_waited = False
         self._log_check = LogCheck(self._gateway, self._directory, self._peers)
         self._logged_reasons: set[str] = set()
         self._announced_ids = announced_ids
@@ -207,24 +207,29 @@ class EtcdSupervisor:
             fingerprint=self._fingerprint,
             commit_index=self._directory.summary.commit_index,
             has_voted=self._has_voted or (self._member is not None and self._member.has_voted),
+            has_waited=self._has_waited and not (self._member is not None and self._member.has_voted),
         )
 
     async def _pass_gate(self) -> dict[str, object]:
         """Wait until etcd may start, prepare the directory, and return the additional options for this start."""
+        unvouched_deadline = time.monotonic() + self._settings.unvouched_start_seconds
         await asyncio.to_thread(self._directory.inspect)
         self._is_inspected = True
         if self._directory.state is DirectoryState.TRUSTED:
             await asyncio.to_thread(self._log_check.read_own_entries)
         rejoin = Rejoin(self._peers, self._settings)
         start_time = time.monotonic()
-        unvouched_deadline = start_time + self._settings.unvouched_start_seconds
         while True:
             waited_seconds = time.monotonic() - start_time
             reports = await self._peers.collect_reports() | {self._peers.member_id: self._create_report()}
+            has_quorum = any(report.is_serving for report in reports.values())
+            self._has_waited = not has_quorum and any(report.has_waited for report in reports.values())
             try:
-                if time.monotonic() < unvouched_deadline and (reason := self._describe_unvouched_start(reports)):
-                    start_time = time.monotonic()
-                    raise UnavailableError(reason)
+                if reason := self._describe_unvouched_start(reports):
+                    if time.monotonic() < unvouched_deadline:
+                        start_time = time.monotonic()
+                        raise UnavailableError(reason)
+                    self._has_waited = True
                 await self._log_check.compare_own_log(reports, waited_seconds < self._settings.cold_start_seconds)
                 reports[self._peers.member_id] = self._create_report()
                 return await self._prepare_start(reports, waited_seconds, rejoin)
@@ -311,7 +316,7 @@ class EtcdSupervisor:
                 self._logged_reasons.clear()
                 cause = await member.supervise(process, proxy.process, self._stall_count)
         if member.has_voted:
-            self._stall_count, self._has_voted = 0, True
+            self._stall_count, self._has_voted, self._has_waited = 0, True, False
             if cause is ExitCause.REPLACE:
                 self._removal_time = time.monotonic()
         if member.ledger_check.confirmed_digest is not None:
