@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from volary.trainer.parameters import ArrayParameters
+from volary.trainer.signals import defer_signals
 
 
 @pytest.mark.parametrize("number", [signal.SIGHUP, signal.SIGUSR1])
@@ -23,3 +24,17 @@ def test_handler_that_preserves_the_values_itself_leaves_the_work_intact(number)
     finally:
         signal.signal(number, previous_handler)
     assert (seen_values, weight[0]) == ([1], 1)
+
+
+def test_postponed_handler_runs_although_an_earlier_one_raises():
+    numbers = []
+    handlers = {signal.SIGINT: signal.default_int_handler, signal.SIGHUP: lambda number, _: numbers.append(number)}
+    previous_handlers = {number: signal.signal(number, handler) for number, handler in handlers.items()}
+    try:
+        with pytest.raises(KeyboardInterrupt), defer_signals():
+            for number in handlers:
+                signal.raise_signal(number)
+    finally:
+        for number, handler in previous_handlers.items():
+            signal.signal(number, handler)
+    assert numbers == [signal.SIGHUP]

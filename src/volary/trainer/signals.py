@@ -36,5 +36,6 @@ def defer_signals() -> Iterator[None]:
         is_deferring = False
         for signal_number, original_handler in handlers.items():
             signal.signal(signal_number, original_handler)
-        for signal_number in arrival_times:
-            handlers[signal_number](signal_number, None)
+        with contextlib.ExitStack() as stack:  # A handler that raises does not cancel the later ones.
+            for signal_number in reversed(arrival_times):
+                stack.callback(handlers[signal_number], signal_number, None)
