@@ -9,6 +9,8 @@ import pyarrow as pa
 import pyarrow.parquet
 import pytest
 
+from tests.fraud.test_scoring import write_model
+from volary import Scorer
 from volary.fraud.input.categories import convert_categories
 from volary.fraud.input.columns import CellError
 from volary.fraud.input.options import ReadOptions
@@ -190,3 +192,34 @@ def test_unix_time_that_resembles_a_date_is_read_if_stated_or_passed_as_a_number
     actual = read_column(tmp_path, TIMESTAMP, [1803151230], ReadOptions(timestamp_format="unix_s"))
     assert actual == read_column(tmp_path, TIMESTAMP, ["2027-02-20 19:20"])
     assert convert_timestamp(1803151230) == convert_timestamp(np.int64(1803151230)) == pytest.approx(19 + 20 / 60)
+
+
+@pytest.mark.parametrize(
+    "value", [1803151230, "1803151230.0", 1803151230_000, "2027-02-20T19:20:30", "2/20/27 7:20 PM"]
+)
+def test_format_that_the_error_names_reads_every_other_column(tmp_path, value):
+    with pytest.raises(InputError, match="set `timestamp_format` to unix,"):
+        read_column(tmp_path, TIMESTAMP, [1803151230])
+    actual = read_column(tmp_path, TIMESTAMP, [value], ReadOptions(timestamp_format="unix"))
+    assert actual == read_column(tmp_path, TIMESTAMP, ["2027-02-20 19:20"])
+
+
+@pytest.mark.parametrize(
+    ("value", "timestamp_format"),
+    [("45352.9375", "unix"), (2403012230, "unix"), (1803151230_000, "unix_s"), (1803151230_000_000, "unix_ms")],
+)
+def test_number_outside_the_range_of_the_stated_format_is_refused(tmp_path, value, timestamp_format):
+    with pytest.raises(InputError, match=r"row 1: .*`timestamp_format`"):
+        read_column(tmp_path, TIMESTAMP, [value], ReadOptions(timestamp_format=timestamp_format))
+
+
+def test_scorer_reads_unix_seconds_that_resemble_a_date(tmp_path):
+    path = write_model(tmp_path, FeatureSchema(numeric_columns=("time",), timestamp_columns=("time",)))
+    expected = Scorer(path).score_record({"time": "2027-02-20 19:20"})
+    assert Scorer(path).score_record({"time": Decimal(1803151230)}) == expected
+    for value in ("1803151230", " 1803151230.5", 1803151230_000, "2027-02-20 19:20"):
+        assert Scorer(path, timestamp_format="unix").score_record({"time": value}) == expected
+    for value in ("1803151920", 1803151920):
+        assert Scorer(path, timestamp_format="%y%m%d%H%M").score_record({"time": value}) == expected
+    with pytest.raises(InputError, match="timestamp_format"):
+        Scorer(path, timestamp_format="%Y")

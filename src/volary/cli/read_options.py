@@ -24,7 +24,8 @@ MultilineOption = Annotated[
     bool, typer.Option("--allow-multiline-fields", help="Accept a quoted field whose lines look like rows.")
 ]
 TimestampFormatOption = Annotated[
-    str | None, typer.Option(help="For ambiguous timestamps: a strptime format, unix_{s,ms,us,ns} or spreadsheet.")
+    str | None,
+    typer.Option(help="For ambiguous timestamps: a strptime format, unix, unix_{s,ms,us,ns} or spreadsheet."),
 ]
 
 

@@ -5,6 +5,7 @@ import datetime
 import math
 import re
 from collections.abc import Callable
+from decimal import Decimal
 from typing import Any
 
 import numpy as np
@@ -17,6 +18,8 @@ from volary.fraud.input.numbers import convert_numbers, find_decimal_mark
 
 SPREADSHEET_FORMAT = "spreadsheet"
 """A number of days, whose fraction is the time of day."""
+UNIX_DETECTION_FORMAT = "unix"
+"""As without a format, but ten digits that also form a date are Unix seconds."""
 UNIX_FORMATS = {"unix_s": 1, "unix_ms": 10**3, "unix_us": 10**6, "unix_ns": 10**9}
 """Units per second."""
 
@@ -24,6 +27,8 @@ _EXAMPLE = datetime.datetime(2024, 3, 1, 22, 30, tzinfo=datetime.UTC)
 _MINUTES_PER_DAY = 24 * 60
 _UNAMBIGUOUS_UNIX_SECONDS = (1_262_304_000, 2_000_000_000)
 """2010 to 2033. MMDDhhmmss is below this range, and YYYYMMDDhh and YYMMDDhhmm since 2020 are above it."""
+_MAX_UNIX_SECONDS = 253_402_387_200
+"""A day after the end of 9999, which databases write for "never" in any time zone."""
 _CALENDAR_DIGITS_PATTERN = (
     r"^1[3-9](?:0[1-9]|1[0-2])(?:(?:[0-2]\d|3[0-2])(?:[01]\d|2[0-3])|(?:[01]\d|2[0-3])[0-5]\d)[0-5]\d(?:\.0+)?$"
 )
@@ -46,14 +51,17 @@ _REWRITES = (
 )
 _INVALID_TIMESTAMP = "expected a timestamp with date and time, such as 2024-03-01 22:30; or set `timestamp_format`"
 _AMBIGUOUS_DIGITS = (
-    "the ten digits may be Unix seconds or a date and time; set `timestamp_format` to unix_s or to a format such as"
+    "the ten digits may be Unix seconds or a date and time; set `timestamp_format` to unix, or to a format such as"
     " %y%m%d%H%M"
+)
+_WRONG_UNIT = (
+    "the time is after the year 9999 in the unit of `timestamp_format`; set it to unix, which detects the unit"
 )
 
 
 def check_timestamp_format(timestamp_format: str) -> None:
     """Raise ValueError unless the format determines the hour and the minute."""
-    names = [*UNIX_FORMATS, SPREADSHEET_FORMAT]
+    names = [UNIX_DETECTION_FORMAT, *UNIX_FORMATS, SPREADSHEET_FORMAT]
     with contextlib.suppress(ValueError, re.error):
         if timestamp_format in names or (
             "%Z" not in timestamp_format  # strptime accepts the names of the local time zone and ignores its offset.
@@ -124,14 +132,15 @@ def _parse_rewritten_texts(texts: pa.Array) -> NDArray[np.float64]:
 def _parse_texts(values: pa.Array, timestamp_format: str | None) -> NDArray[np.float64]:
     texts = normalize_text(values)
     hours, is_pending = np.full(len(texts), np.nan), to_numpy(texts.is_valid())
-    if timestamp_format is not None:
+    if timestamp_format is not None and timestamp_format != UNIX_DETECTION_FORMAT:
         for index, text in zip(np.flatnonzero(is_pending).tolist(), texts.drop_null().to_pylist(), strict=True):
             try:
                 hours[index] = _parse_with_format(text, timestamp_format)
             except ValueError:
                 raise CellError(index, f"expected a timestamp in `timestamp_format` {timestamp_format!r}") from None
         return hours
-    reject_cells(match_pattern(texts, _CALENDAR_DIGITS_PATTERN), _AMBIGUOUS_DIGITS)
+    if timestamp_format is None:
+        reject_cells(match_pattern(texts, _CALENDAR_DIGITS_PATTERN), _AMBIGUOUS_DIGITS)
     for parse_texts in (_parse_standard_texts, _parse_unix_texts, _parse_rewritten_texts):
         if is_pending.any():
             hours[is_pending] = parse_texts(texts.filter(is_pending))
@@ -152,7 +161,7 @@ def _cast_iso_texts(texts: pa.Array) -> pa.Array:
 
 def convert_timestamps(values: pa.Array, timestamp_format: str | None = None) -> NDArray[np.float64]:
     """Return NaN for a missing value. `timestamp_format` applies to columns of text and of numbers."""
-    if timestamp_format is None and is_text(values.type):
+    if timestamp_format in (None, UNIX_DETECTION_FORMAT) and is_text(values.type):
         values = _cast_iso_texts(values.cast(pa.string()))
     if pa.types.is_timestamp(values.type) or pa.types.is_time(values.type):
         values = values.cast(pa.timestamp(values.type.unit)) if pa.types.is_timestamp(values.type) else values
@@ -161,7 +170,9 @@ def convert_timestamps(values: pa.Array, timestamp_format: str | None = None) ->
         raise CellError(0, f"the column's type {values.type} cannot hold a timestamp")
     with np.errstate(invalid="ignore"):
         if timestamp_format in UNIX_FORMATS:
-            return np.asarray(_convert_unix_times(convert_numbers(values, "."), UNIX_FORMATS[timestamp_format]))
+            numbers, units_per_second = convert_numbers(values, "."), UNIX_FORMATS[timestamp_format]
+            reject_cells(numbers / units_per_second > _MAX_UNIX_SECONDS, _WRONG_UNIT)
+            return np.asarray(_convert_unix_times(numbers, units_per_second))
         if timestamp_format == SPREADSHEET_FORMAT:
             days = convert_numbers(values, find_decimal_mark([values]), is_inferred=True)
             return np.asarray(_convert_unix_times(np.rint(days % 1 * 60 * _MINUTES_PER_DAY), 1))
@@ -170,10 +181,10 @@ def convert_timestamps(values: pa.Array, timestamp_format: str | None = None) ->
         return _parse_texts(values, timestamp_format)
 
 
-def convert_timestamp(value: object) -> float:
+def convert_timestamp(value: object, timestamp_format: str | None = None) -> float:
     """Equal to `convert_timestamps` for one value, without the cost of its kernels for the usual types.
 
-    A number is a Unix time even if its digits also form a date, since the caller has no `timestamp_format`.
+    Without `timestamp_format`, a number is a Unix time even if its digits also form a date.
     """
     if value is None or value != value:
         return math.nan
@@ -181,12 +192,14 @@ def convert_timestamp(value: object) -> float:
         value = value.astype("datetime64[s]")
     if isinstance(value, datetime.datetime | datetime.time):
         return _convert_time(value)
+    if timestamp_format not in (None, UNIX_DETECTION_FORMAT):
+        return float(convert_timestamps(pa.array([value]), timestamp_format)[0])
     hour = math.nan
-    if isinstance(value, int | float | np.integer) or (
+    if isinstance(value, int | float | Decimal | np.integer) or (
         isinstance(value, str)
         and value.isdecimal()
         and value.isascii()
-        and not re.match(_CALENDAR_DIGITS_PATTERN, value)
+        and (timestamp_format or not re.match(_CALENDAR_DIGITS_PATTERN, value))
     ):
         hour = float(_convert_unambiguous_unix_times(float(value)))
     elif isinstance(value, str):
@@ -196,4 +209,4 @@ def convert_timestamp(value: object) -> float:
         if match := re.match(_TIMESTAMP_PATTERN, text, re.ASCII):
             parts = match.groupdict("")
             hour = float(_combine_fields(lambda name: int(parts[name] or 0), lambda name, part: parts[name] == part))
-    return float(convert_timestamps(pa.array([value]))[0]) if math.isnan(hour) else hour
+    return float(convert_timestamps(pa.array([value]), timestamp_format)[0]) if math.isnan(hour) else hour

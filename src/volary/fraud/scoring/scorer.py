@@ -16,7 +16,7 @@ from volary.fraud.input.dataset import Dataset, allocate_dataset
 from volary.fraud.input.numbers import convert_number
 from volary.fraud.input.options import DecimalCategories
 from volary.fraud.input.schema import compress_numbers, compute_column_salts, hash_salted_keys, normalize_column_name
-from volary.fraud.input.timestamps import convert_timestamp
+from volary.fraud.input.timestamps import check_timestamp_format, convert_timestamp
 from volary.fraud.model.files import load_model_with_metadata
 from volary.fraud.model.network import Floats
 from volary.fraud.scoring.calibration import CALIBRATION_KEY, Calibration
@@ -38,11 +38,20 @@ class Scorer:
     """Scores records with a model file of the reference model. Threads may share one instance."""
 
     def __init__(
-        self, model_path: str | os.PathLike[str], *, decimal_categories: DecimalCategories | None = None
+        self,
+        model_path: str | os.PathLike[str],
+        *,
+        decimal_categories: DecimalCategories | None = None,
+        timestamp_format: str | None = None,
     ) -> None:
-        """`decimal_categories` is the read option for text such as "2.10" in category formats 1 and 2."""
+        """`decimal_categories` and `timestamp_format` are the read options of the same names."""
         if decimal_categories not in (None, *get_args(DecimalCategories)):
             raise InputError(f"decimal_categories is {decimal_categories!r}, expected 'text' or 'number'")
+        if timestamp_format is not None:
+            try:
+                check_timestamp_format(timestamp_format)
+            except (TypeError, ValueError) as error:
+                raise InputError(str(error)) from None
         self._path = Path(model_path)
         self.model, self.metadata = load_model_with_metadata(self._path)
         self.schema = schema = self.model.specification.schema
@@ -57,7 +66,7 @@ class Scorer:
         convert_category = partial(compute_category_key, schema=schema, decimal_categories=decimal_categories)
         self._converters: dict[str, Callable[[Any], float]] = {
             **dict.fromkeys(schema.numeric_columns, convert_number),
-            **dict.fromkeys(schema.timestamp_columns, convert_timestamp),
+            **dict.fromkeys(schema.timestamp_columns, partial(convert_timestamp, timestamp_format=timestamp_format)),
             **dict.fromkeys(schema.categorical_columns, convert_category),
         }
 
