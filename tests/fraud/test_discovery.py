@@ -2,11 +2,13 @@
 
 import errno
 import os
+import uuid
 from pathlib import Path
 
 import pyarrow.dataset
 import pytest
 
+from volary.fraud.input import discovery
 from volary.fraud.input.discovery import list_files
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.input.tabular import read_dataset
@@ -105,3 +107,48 @@ def test_error_locates_the_file_without_its_hive_values(tmp_path, content):
     inode = (tmp_path / name).stat().st_ino
     assert str(caught.value).startswith(f"{tmp_path}/day=2/card=*/merchant=*/a.csv (inode {inode}): ")
     assert "Clinic" not in str(caught.value)
+
+
+@pytest.mark.parametrize("suffix", ["~", ".~1~", ".part", ".partial", ".TMP", ".tmp~", "._COPYING_"])
+def test_temporary_copy_of_a_partition_is_never_read(tmp_path, suffix):
+    write_files(tmp_path / "daily", "day=2/a.csv", f"day=2{suffix}/a.csv", f"day=3{suffix}/a.csv")
+    assert list_names(tmp_path / "daily") == ["day=2/a.csv"]
+    write_files(tmp_path / "copied", "merchant=a/a.csv", f"merchant=a{suffix}/a.csv")
+    write_files(tmp_path / "staged", "booked=2024-03-01/a.csv", f"booked=2024-03-02{suffix}/a.csv")
+    for name in ("copied", "staged"):
+        with pytest.raises(InputError, match="temporary copy"):
+            list_files(tmp_path / name)
+
+
+@pytest.mark.parametrize("pattern", ["**/*.csv", "*/*.csv", "*/a.csv"])
+def test_unmatched_file_may_disappear_during_the_listing(tmp_path, monkeypatch, pattern):
+    write_files(tmp_path, "day=1/a.csv", "a.json", "z.json")
+    match_children = discovery._match_children
+
+    def delete_after_listing(directory, remaining_pattern):
+        children = list(match_children(directory, remaining_pattern))
+        for path in tmp_path.glob("*.json"):
+            path.unlink()
+        return children
+
+    monkeypatch.setattr(discovery, "_match_children", delete_after_listing)
+    assert list_names(tmp_path, pattern) == ["day=1/a.csv"]
+
+
+@pytest.mark.parametrize("pattern", ["**.csv", "day**/a.csv"])
+def test_recursive_wildcard_within_a_name_is_refused(tmp_path, pattern):
+    write_files(tmp_path, "a.csv", "day=1/a.csv", "day=1/hour=1/a.csv")
+    with pytest.raises(InputError, match="whole path component"):
+        list_files(tmp_path / pattern)
+
+
+@pytest.mark.parametrize(
+    "name",
+    ["v12.gz.metadata.json", "v1.metadata.json.gz", f"00001-{uuid.UUID(int=1)}.metadata.json", "snap-7-1-a.avro"],
+)
+def test_only_the_metadata_of_iceberg_marks_a_table(tmp_path, name):
+    write_files(tmp_path, "data/a.csv", "metadata/survey.metadata.json", "metadata/v2_model.metadata.json")
+    assert list_names(tmp_path, "data/a.csv") == ["data/a.csv"]
+    write_files(tmp_path, f"metadata/{name}")
+    with pytest.raises(InputError, match="Iceberg"):
+        list_files(tmp_path / "data/a.csv")

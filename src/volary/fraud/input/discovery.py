@@ -17,9 +17,13 @@ Pattern: TypeAlias = tuple[str, ...]
 
 _HIDDEN_NAME_PATTERN = re.compile(r"\..*|_[^=]*", re.DOTALL)
 """Hidden files, and the markers and staging directories of Spark and Hadoop."""
-_TEMPORARY_SUFFIXES = (".crc", ".tmp", ".part", ".partial", ".filepart", "._copying_", "_$folder$", "~")
+_TEMPORARY_SUFFIX_PATTERN = re.compile(
+    r"(\.(crc|tmp|part|partial|filepart|_copying_|~\d+~)|_\$folder\$|~)+\Z", re.IGNORECASE
+)
 _WILDCARD_PATTERN = re.compile(r"[*?[]")
-_TRANSACTION_LOGS = {"_delta_log": "Delta Lake", ".hoodie": "Hudi", "metadata/*.metadata.json*": "Iceberg"}
+_TRANSACTION_LOGS = {"_delta_log": "Delta Lake", ".hoodie": "Hudi"}
+_ICEBERG_METADATA_PATTERN = re.compile(r"(v\d+|(\d+-)?[\da-f-]{36})(\.gz)?\.metadata\.json(\.gz)?|snap-\d+-.*\.avro")
+"""The names of a table's metadata files and manifest lists in its directory `metadata`."""
 _NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
 _CALENDAR_PARTITION_PATTERN = re.compile(r"(year|month|day|date|dt|ds)=[\d-]{1,10}", re.IGNORECASE)
 
@@ -39,7 +43,10 @@ def list_files(path: Path) -> list[FileRevision]:
         root = next(directory for directory in (path, *path.parents) if directory.exists())
         if not _WILDCARD_PATTERN.search(str(path.relative_to(root))):
             root = path
-        paths = sorted(_find_files(root, path.relative_to(root).parts), key=os.fsencode)
+        pattern = path.relative_to(root).parts
+        if any("**" in name and name != "**" for name in pattern):
+            raise InputError(f"{describe_path(path)}: ** must be a whole path component, as in daily/**/*.parquet")
+        paths = sorted(_find_files(root, pattern), key=os.fsencode)
         files = list(map(_read_revision, paths))
         _reject_table_files(paths)
     except OSError as error:
@@ -108,23 +115,28 @@ def _match_children(directory: Path, pattern: Pattern) -> Iterator[tuple[Path, P
             yield directory / pattern[0], pattern[1:]
         return
     is_recursive = pattern[:1] in ((), ("**",))
-    for child in sorted(directory.iterdir()):
-        if (is_recursive or fnmatchcase(child.name, pattern[0])) and not _is_ignored(child):
-            yield child, pattern if is_recursive else pattern[1:]
+    child_pattern = pattern if is_recursive else pattern[1:]
+    with os.scandir(directory) as entries:
+        # Only a directory or a link can hold the remaining components. Other files may disappear without an error.
+        names = [entry.name for entry in entries if not child_pattern or entry.is_symlink() or entry.is_dir()]
+    for name in sorted(names):
+        if (is_recursive or fnmatchcase(name, pattern[0])) and not _is_ignored(directory / name):
+            yield directory / name, child_pattern
 
 
 def _is_ignored(path: Path) -> bool:
     """A Hive value may end like a temporary name, as in `merchant=auto.part`."""
     if _HIDDEN_NAME_PATTERN.fullmatch(path.name):
         return True
-    if not path.name.lower().endswith(_TEMPORARY_SUFFIXES):
+    if not (suffix := _TEMPORARY_SUFFIX_PATTERN.search(path.name)):
         return False
-    if "=" not in path.name or not path.is_dir():
+    stem = path.name[: suffix.start()]
+    if "=" not in stem or _CALENDAR_PARTITION_PATTERN.fullmatch(stem) or not path.is_dir():
         return True
-    if path.suffix.lower() == ".tmp" and path.with_suffix("").exists():
+    if re.fullmatch(r"[^=]*=[\d-]+", stem) or path.with_name(stem).exists():
         raise InputError(
-            f"{describe_path(path)}: this may be a partition or a temporary copy of the one without {path.suffix};"
-            " start a temporary directory's name with a period, or write the period of a value as %2E"
+            f"{describe_path(path)}: this may be a partition or a temporary copy of the one without {suffix[0]};"
+            " start a temporary directory's name with a period, or write a value's period as %2E and its ~ as %7E"
         )
     return False
 
@@ -133,9 +145,14 @@ def _reject_table_files(paths: list[Path]) -> None:
     """A table's log may lie in any directory above a file, on its own path or on that of a link to it."""
     parents = {Path(resolve(path)).parent for path in paths for resolve in (os.path.abspath, os.path.realpath)}
     for directory in sorted({directory for parent in parents for directory in (parent, *parent.parents)}):
-        for pattern, table_format in _TRANSACTION_LOGS.items():
-            if any(directory.glob(pattern)):
-                raise InputError(
-                    f"{describe_path(directory)}: the files of this {table_format} table include deleted and superseded"
-                    " records; export it as plain Parquet to another directory"
-                )
+        if table_format := _detect_table_format(directory):
+            raise InputError(
+                f"{describe_path(directory)}: the files of this {table_format} table include deleted and superseded"
+                " records; export it as plain Parquet to another directory"
+            )
+
+
+def _detect_table_format(directory: Path) -> str | None:
+    if any(_ICEBERG_METADATA_PATTERN.fullmatch(path.name) for path in directory.glob("metadata/*")):
+        return "Iceberg"
+    return next((table_format for name, table_format in _TRANSACTION_LOGS.items() if any(directory.glob(name))), None)
