@@ -15,13 +15,13 @@ def write_csv(tmp_path, merchant):
     return path
 
 
-@pytest.mark.parametrize("merchant", ["2.066", "13,000", "1.234.567", "2'066"])
+@pytest.mark.parametrize("merchant", ["2.066", "13,000", "1.234.567", "2'066", "-2,125", "+2,125", "\t2,125"])
 def test_csv_code_with_a_thousands_separator_names_its_cell(tmp_path, merchant):
     with pytest.raises(InputError, match=r"'merchant', row 3: .*thousands separator"):
         read_dataset(write_csv(tmp_path, merchant), SCHEMA)
 
 
-@pytest.mark.parametrize("merchant", ["742.0", "192.168.100.200", "v1.234"])
+@pytest.mark.parametrize("merchant", ["742.0", "192.168.100.200", "v1.234", "-2.125"])
 def test_other_csv_categories_with_marks_are_read(tmp_path, merchant):
     assert len(read_dataset(write_csv(tmp_path, merchant), SCHEMA)) == 2
 

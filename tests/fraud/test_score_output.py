@@ -17,6 +17,7 @@ from volary import InputError, Scorer
 from volary.cli import scoring
 from volary.fraud.input import csv_syntax
 from volary.fraud.input.schema import FeatureSchema
+from volary.fraud.input.tabular import stream_dataset
 
 SCHEMA = FeatureSchema(numeric_columns=("amount",), categorical_columns=("merchant",))
 
@@ -108,3 +109,46 @@ def test_padding_at_the_end_of_a_labelled_file_is_not_scored(tmp_path, model_pat
     values = [(1, "a"), (None, None), (None, None), (2, "b")]
     records = [{"amount": amount, "merchant": merchant} for amount, merchant in values]
     assert_scores(model_path, score_path(model_path, path), records)
+
+
+@pytest.mark.parametrize("content", ["amount", "amount\n", "amount\r\n", "amount\n1\n2\n3\n4\n"])
+def test_end_of_a_file_of_one_column_is_no_record(tmp_path, monkeypatch, content):
+    monkeypatch.setattr(csv_syntax, "_BLOCK_LENGTH", 8)
+    (path := tmp_path / "a.csv").write_text(content)
+    batches = stream_dataset(path, FeatureSchema(numeric_columns=("amount",)), has_labels=False)
+    assert sum(map(len, batches)) == len(content.split()) - 1
+
+
+@pytest.mark.parametrize("row", ["t1,,,12.5,", "t1,Acme,,,", ",Acme,,,", ',Acme,,"12,500",', "t1,,3/1/24 9:30,,"])
+def test_sparse_record_above_the_header_is_refused(tmp_path, row):
+    with pytest.raises(InputError, match="row 1 seems to be a record"):
+        count_records_with_first_row(tmp_path, row)
+
+
+@pytest.mark.parametrize("row", ["Report 2024,,,,", ",,Report 2024,,", "Account:,1234,,,", ",Acme,,in euros,"])
+def test_padded_title_is_no_labelled_record(tmp_path, row):
+    assert count_records_with_first_row(tmp_path, row, has_labels=True) == 1
+
+
+@pytest.mark.parametrize("row", ["Report 2024,,,,", ",,Report 2024,,", ",Acme,,in euros,"])
+def test_padded_title_without_valid_features_is_no_record(tmp_path, row):
+    assert count_records_with_first_row(tmp_path, row) == 1
+
+
+def test_sparse_labelled_record_above_the_header_is_refused(tmp_path):
+    with pytest.raises(InputError, match="row 1 seems to be a record"):
+        count_records_with_first_row(tmp_path, "t1,,,,1", has_labels=True)
+
+
+@pytest.mark.xfail(strict=True, reason="an identifier without any feature value has the form of a padded title")
+def test_record_without_features_above_the_header_is_refused(tmp_path):
+    with pytest.raises(InputError, match="row 1 seems to be a record"):
+        count_records_with_first_row(tmp_path, "t1,,,,")
+
+
+def count_records_with_first_row(directory, row, has_labels=False):
+    schema = FeatureSchema(
+        numeric_columns=("time", "amount"), timestamp_columns=("time",), categorical_columns=("merchant",)
+    )
+    (path := directory / "a.csv").write_text(f"{row}\nid,merchant,time,amount,is_fraud\nt2,b,2024-03-01 22:30,2,0\n")
+    return sum(map(len, stream_dataset(path, schema, has_labels=has_labels)))

@@ -18,8 +18,9 @@ from volary.fraud.input.options import DecimalCategories
 from volary.fraud.input.schema import MISSING_CATEGORY_KEY, FeatureSchema, compute_text_key
 
 _LABELS = {**dict.fromkeys(("1", "t", "y", "yes"), True), **dict.fromkeys(("0", "f", "n", "no"), False)}
-_AMBIGUOUS_GROUPS_PATTERN = re.compile(r" *[1-9]\d{0,2}([.,'\u2019]\d{3}){1,2} *", re.ASCII)
-"""In a CSV file, "2.066" may be code 2066 as a spreadsheet formats it. Three groups are left to IP addresses."""
+_AMBIGUOUS_GROUPS_PATTERN = re.compile(r"[1-9]\d{0,2}([.,'\u2019]\d{3}){1,2}|[-+\u2212][1-9]\d{0,2},\d{3}", re.ASCII)
+"""In a CSV file, "2.066" may be code 2066 as a spreadsheet formats it, and "-2,066" may be -2.066 or -2066. Three
+groups are left to IP addresses."""
 _MAX_KEY_DIGIT_COUNT = 20
 _INEXACT_FLOAT = "the category is a float too large to hold every digit; save it as text or as an integer"
 _AMBIGUOUS_DECIMAL = (
@@ -116,7 +117,7 @@ def convert_categories(
         return np.where(to_numpy(values.is_null()), MISSING_CATEGORY_KEY, keys)
 
     def compute_key(value: Any) -> int:
-        if is_csv and value and _AMBIGUOUS_GROUPS_PATTERN.fullmatch(value):
+        if is_csv and value and _AMBIGUOUS_GROUPS_PATTERN.fullmatch(value.strip()):
             raise CellError(0, "the category may have a thousands separator; save codes without one, or use Parquet")
         return compute_category_key(value, schema, decimal_categories)
 

@@ -6,7 +6,7 @@ import re
 from collections.abc import Collection, Iterator
 from itertools import islice
 from pathlib import Path
-from typing import Any, Literal, TextIO, TypeAlias
+from typing import Any, Literal, NoReturn, TextIO, TypeAlias
 
 import numpy as np
 import pyarrow as pa
@@ -38,6 +38,8 @@ class CsvFile:
     def __init__(self, path: Path, expected_columns: Collection[str], options: ReadOptions) -> None:
         self.delimiter = ""
         self.column_names: list[str] = []
+        self.padded_titles: dict[int, list[str]] = {}
+        """By row number, the rows above the header that have its field count."""
         self._path = path
         self._options = options
         self._header_row = 0
@@ -71,16 +73,21 @@ class CsvFile:
                 break
         for number, row in enumerate(title_rows, 1):
             if _resembles_record(row, len(self.column_names)) or _count_names(row, expected_names) > best_count / 2:
-                raise InputError(
-                    f"{describe_path(self._path)}: row {number} seems to be a record or another header, but the header"
-                    f" is row {self._header_row}; move the header to the top, or delete the row if it is a title"
-                )
+                self.reject_title(number)
+            if len(row) == len(self.column_names):
+                self.padded_titles[number] = row
         if not best_count:
             raise InputError(
                 f"{describe_path(self._path)}: none of the first {_MAX_HEADER_ROW} rows,"
                 f" read with `encoding` {self._options.encoding} and `quote_character` {quote},"
                 f" is a header with the columns {list(expected_columns)}"
             )
+
+    def reject_title(self, row_number: int) -> NoReturn:
+        raise InputError(
+            f"{describe_path(self._path)}: row {row_number} seems to be a record or another header, but the header"
+            f" is row {self._header_row}; move the header to the top, or delete the row if it is a title"
+        )
 
     def read_batches(self, indices: dict[str, int], empty_rows: EmptyRows) -> Iterator[RawBatch]:
         syntax = CsvSyntax(self.delimiter, self._options)

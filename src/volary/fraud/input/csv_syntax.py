@@ -60,7 +60,7 @@ class CsvSyntax:
             addition = file.read(_BLOCK_LENGTH) + file.readline(MAX_ROW_LENGTH)
             is_last = len(addition) < _BLOCK_LENGTH
             text += addition
-            if is_last and not text.endswith("\n"):
+            if is_last and text and not text.endswith("\n"):
                 text += "\n"
             block = text.encode()
             if self._has_only_valid_rows(block):

@@ -7,7 +7,7 @@ import csv
 import lzma
 import os
 import stat
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -100,6 +100,13 @@ class TableFile:
     def has_column(self, column: str) -> bool:
         """Return whether the file itself holds `column`, which otherwise comes from a Hive directory."""
         return normalize_column_name(column) in map(normalize_column_name, self.column_names)
+
+    def check_titles(self, is_record: Callable[[dict[str, str]], bool]) -> None:
+        """Raise InputError if `is_record` accepts the fields, by normalized column name, of a row above the header."""
+        if isinstance(self._file, CsvFile):
+            for number, row in self._file.padded_titles.items():
+                if is_record(dict(zip(map(normalize_column_name, self.column_names), row, strict=True))):
+                    self._file.reject_title(number)
 
     @contextmanager
     def _translate_errors(self) -> Iterator[None]:

@@ -21,7 +21,7 @@ from volary.fraud.input.options import ReadOptions
 from volary.fraud.input.schema import DEFAULT_LABEL_COLUMN, FeatureSchema, normalize_column_name
 from volary.fraud.input.schema_review import is_identifier, prepare_new_schema
 from volary.fraud.input.table_files import TableFile
-from volary.fraud.input.timestamps import convert_timestamps
+from volary.fraud.input.timestamps import UNIX_DETECTION_FORMAT, convert_timestamps
 from volary.protocol.errors import InputError
 
 logger = logging.getLogger(__name__)
@@ -131,9 +131,29 @@ def stream_sourced_batches(
         yield from _stream_file(file.path, schema, options, has_labels)
 
 
+def _is_valid_record(fields: dict[str, str], schema: FeatureSchema, options: ReadOptions, has_labels: bool) -> bool:
+    """Return whether a CSV row has a value in a column that is read, and no invalid number, timestamp or label."""
+    has_value = False
+    for name in [*schema.feature_columns, schema.label_column] if has_labels else schema.feature_columns:
+        if (text := fields.get(normalize_column_name(name))) is None:
+            continue
+        has_value, values = has_value or bool(text.strip()), pa.array([text])
+        try:
+            if name == schema.label_column:
+                convert_labels(values)
+            elif name in schema.timestamp_columns:
+                convert_timestamps(values, options.timestamp_format or UNIX_DETECTION_FORMAT)
+            elif name in schema.numeric_columns:
+                convert_numbers(values, find_decimal_mark([values]) or ".")
+        except CellError:
+            return False
+    return has_value
+
+
 def _stream_file(path: Path, schema: FeatureSchema, options: ReadOptions, has_labels: bool) -> Iterator[SourcedBatch]:
     names = [*schema.feature_columns, schema.label_column] if has_labels else schema.feature_columns
     file = TableFile(path, names, options)
+    file.check_titles(lambda fields: _is_valid_record(fields, schema, options, has_labels))
     decimal_mark: str | None = options.decimal_mark
     stored_columns = set(filter(file.has_column, names))
 
