@@ -9,8 +9,8 @@ the holdout were records that the first had trained on.
 exclude.
 
 **Fix.** `volary train` holds `holdout_split.lock` for its whole run. While it reads the data it also opens an existing
-state directory, which excludes an older release and another member's directory. The split is written only after the
-first sample was drawn.
+state directory, which excludes an older release and the directory of another member or chain. The split is written
+only after the first sample was drawn.
 
 Taking the trainer's own `lock` first was rejected: that file without a split marks a trainer of 0.5.0, so a first start
 with invalid data would have emptied the holdout.

@@ -1,5 +1,6 @@
 """A `volary train` that is refused leaves the holdout split as it was."""
 
+import contextlib
 import threading
 from unittest import mock
 
@@ -12,6 +13,7 @@ from volary.fraud.input.holdout import load_split
 from volary.fraud.input.local_data import LocalData
 from volary.fraud.model.network import FraudModel
 from volary.fraud.training.node import run_node
+from volary.trainer.state import StateDirectory, TrainerRecord
 
 
 def start_and_stop(config):
@@ -46,3 +48,11 @@ def test_second_start_is_refused_while_the_first_reads_its_data(cluster):  # noq
         start_and_stop(config)
     split = load_split(config.state_directory)
     assert (split.fraction, len(split.trained_fingerprints)) == (0.1, 0)
+
+
+def test_start_in_the_directory_of_another_chain_keeps_the_split(cluster):  # noqa: F811
+    start_and_stop(config := create_config(cluster, 0))
+    with contextlib.closing(StateDirectory(config.state_directory, cluster.trainer_ids[0])) as directory:
+        directory.save_record(TrainerRecord(directory.record.member_id, genesis_hash="0" * 64))
+    assert_refused(config, "another")
+    assert load_split(config.state_directory).fraction == 0.1

@@ -151,8 +151,7 @@ class Session:
     async def _read_first_head(self) -> None:
         shared = self.shared
         head = await shared.call_store("poll", shared.client.poll_head)
-        if shared.directory.record.genesis_hash not in (None, head.manifest.genesis_hash):
-            raise InputError(f"state_directory {shared.directory.path} belongs to another consortium")
+        shared.directory.check_genesis(head.manifest.genesis_hash)
         await shared.save_record(genesis_hash=head.manifest.genesis_hash)
         shared.head, shared.last_sequence = head, head.response.last_sequence
         if head.response.last_sequence > shared.directory.get_last_sequence(shared.outbox):

@@ -153,6 +153,10 @@ class StateDirectory:
     def close(self) -> None:
         self._resources.close()
 
+    def check_genesis(self, genesis_hash: str) -> None:
+        if self.record.genesis_hash not in (None, genesis_hash):
+            raise InputError(f"state_directory {self.path} belongs to another consortium")
+
     def save_record(self, record: TrainerRecord) -> None:
         if record != self.record:
             write_file_atomically(self.path / "record", encode_object(record))

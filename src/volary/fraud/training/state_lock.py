@@ -29,8 +29,11 @@ def lock_split(state_directory: Path) -> Iterator[None]:
         yield
 
 
-def lock_existing_state(state_directory: Path, member_id: str) -> contextlib.AbstractContextManager[object]:
-    """Raise InputError if the directory belongs to another member, or a trainer without `lock_split` has it open."""
-    if (state_directory / "lock").exists():
-        return contextlib.closing(StateDirectory(state_directory, member_id))
-    return contextlib.nullcontext()
+@contextlib.contextmanager
+def lock_existing_state(state_directory: Path, member_id: str, genesis_hash: str) -> Iterator[None]:
+    """Raise InputError if the directory is another member's or chain's, or a trainer without `lock_split` has it."""
+    with contextlib.ExitStack() as stack:
+        if (state_directory / "lock").exists():
+            directory = stack.enter_context(contextlib.closing(StateDirectory(state_directory, member_id)))
+            directory.check_genesis(genesis_hash)
+        yield
