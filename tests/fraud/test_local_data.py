@@ -17,6 +17,7 @@ from volary.fraud.input.local_data import DataConfig, LocalData, ResamplingOptim
 from volary.fraud.input.sampling import draw_sample
 from volary.fraud.input.schema import FeatureSchema, hash_categories
 from volary.fraud.model.network import FraudModel, design_model
+from volary.fraud.model.warm_start import change_schema
 from volary.fraud.training.optimizer import LocalOptimizer
 
 SCHEMA = FeatureSchema(numeric_columns=("amount",), categorical_columns=("merchant",))
@@ -178,3 +179,26 @@ def test_running_optimizer_follows_added_replaced_invalid_and_removed_files(tmp_
         write_records(second_path, range(1, 50))
         expect_records(range(1, 50))
     assert "no fraud record" in caplog.text
+
+
+@pytest.mark.parametrize("settings", [("text", "number"), ("number", "text"), ("text", "number", "text")])
+def test_change_of_decimal_categories_holds_out_no_trained_record(tmp_path, settings):
+    indices = range(3000)
+    path = write_records(tmp_path / "a.csv", indices, merchant=[f"2.{index % 100:02}" for index in indices])
+    trained = set()
+    for setting in settings:
+        for _ in range(2):
+            training, holdout = split_records(path, tmp_path / "state", decimal_categories=setting)
+            assert len(holdout) > 200
+            assert not holdout & trained
+            trained |= training
+
+
+@pytest.mark.xfail(strict=True, reason="a successor's trainer knows neither its predecessor's schema nor its split")
+def test_successor_with_an_added_column_holds_out_no_trained_record(tmp_path):
+    path = write_records(tmp_path / "a.parquet", range(3000), channel=["web"] * 3000)
+    training, _ = split_records(path, tmp_path / "state")
+    schema = FeatureSchema(numeric_columns=("amount",), categorical_columns=("merchant", "channel"))
+    schema = change_schema(FraudModel(design_model(SCHEMA, 40_000)), schema).specification.schema
+    sample = LocalData(DataConfig(path=path), schema, np.random.default_rng(0), tmp_path / "state-v2").draw_sample()
+    assert not get_indices(sample.holdout) & training

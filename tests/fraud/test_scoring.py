@@ -165,3 +165,10 @@ def test_scorer_raises_only_input_errors(tmp_path):
     for record in [*records, None, "amount", list(RECORD.values())]:
         with pytest.raises(InputError, match="record 0"):
             scorer.score_record(record)
+
+
+def test_calibration_refuses_a_split_with_other_category_keys(tmp_path):
+    write_trainer_files(tmp_path)
+    save_split(tmp_path / "state", HoldoutSplit(0.5, decimal_categories="number"))
+    with pytest.raises(InputError, match="decimal_categories"):
+        run_command("calibrate", write_model(tmp_path), tmp_path / "trainer.toml", tmp_path / "calibrated")

@@ -5,8 +5,9 @@ features, so it survives any change of files, row order or labels. See journal/h
 """
 
 import logging
-from collections.abc import Iterable
-from dataclasses import dataclass, field
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field, replace
+from itertools import zip_longest
 from pathlib import Path
 
 import msgspec
@@ -15,7 +16,8 @@ from numpy.typing import NDArray
 
 from volary.files import create_directory, write_file_atomically
 from volary.fraud.input.dataset import Dataset
-from volary.fraud.input.schema import hash_categories, mix_bits
+from volary.fraud.input.options import DecimalCategories, ReadOptions
+from volary.fraud.input.schema import FeatureSchema, hash_categories, mix_bits
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import InputError, IntegrityError
 
@@ -42,6 +44,8 @@ class HoldoutSplit:
     fraction: float = DEFAULT_HOLDOUT_FRACTION
     trained_fingerprints: NDArray[np.uint64] = field(default_factory=lambda: np.empty(0, np.uint64))
     """Sorted. Records within `fraction` that an earlier split gave to training."""
+    decimal_categories: DecimalCategories = "text"
+    """The read option that determines the category keys in the fingerprints."""
 
     def is_held_out(self, dataset: Dataset) -> NDArray[np.bool_]:
         fingerprints = compute_fingerprints(dataset)
@@ -55,6 +59,13 @@ class HoldoutSplit:
 class _StoredSplit(msgspec.Struct, frozen=True):
     fraction: float
     trained_fingerprints: bytes
+    decimal_categories: DecimalCategories = "text"
+    """Absent up to release 0.6.0, which read such categories as text."""
+
+
+def resolve_decimal_categories(schema: FeatureSchema, options: ReadOptions) -> DecimalCategories:
+    """Return "text" unless the option changes keys: None refuses every category that "number" would read otherwise."""
+    return "text" if schema.category_format == 3 else options.decimal_categories or "text"
 
 
 def load_split(state_directory: Path) -> HoldoutSplit | None:
@@ -62,35 +73,56 @@ def load_split(state_directory: Path) -> HoldoutSplit | None:
     path = state_directory / SPLIT_FILE_NAME
     try:
         stored = decode_object(path.read_bytes(), _StoredSplit)
-        return HoldoutSplit(stored.fraction, np.frombuffer(stored.trained_fingerprints, "<u8"))
+        return HoldoutSplit(
+            stored.fraction, np.frombuffer(stored.trained_fingerprints, "<u8"), stored.decimal_categories
+        )
     except FileNotFoundError:
         return None
     except (OSError, IntegrityError, ValueError) as error:
         raise InputError(f"{path}: cannot read the holdout split: {error}") from error
 
 
-def plan_split(state_directory: Path, fraction: float, data_path: Path, batches: Iterable[Dataset]) -> HoldoutSplit:
-    """Return the split for `fraction`. `batches` is read only if the split would gain training records."""
-    previous = load_split(state_directory)
-    if previous is not None and previous.fraction == fraction:
-        return previous
-    split = HoldoutSplit(fraction, previous.trained_fingerprints) if previous else HoldoutSplit(fraction)
+def plan_split(
+    state_directory: Path,
+    split: HoldoutSplit,
+    data_path: Path,
+    stream_batches: Callable[[DecimalCategories], Iterable[Dataset]],
+) -> HoldoutSplit:
+    """Return `split` without the records that were trained on. The data is read only if `split` may hold some."""
+    if (previous := load_split(state_directory)) is not None:
+        split = replace(split, trained_fingerprints=previous.trained_fingerprints)
+    batches = stream_batches(split.decimal_categories)
     lock_path = state_directory / "lock"  # Created at the trainer's first start and never written.
-    if previous is not None and fraction > previous.fraction:
+    if previous is not None and previous.decimal_categories != split.decimal_categories:
+        old_batches = stream_batches(previous.decimal_categories)
+        split = _exclude_records(split, _omit_previous_holdout(batches, old_batches, previous))
+    elif previous is not None and split.fraction > previous.fraction:
         split = _exclude_records(split, (batch.select_rows(~previous.is_held_out(batch)) for batch in batches))
     elif previous is None and lock_path.exists():
         is_unchanged = data_path.is_file() and data_path.stat().st_ctime_ns <= lock_path.stat().st_mtime_ns
-        split = _exclude_records(split, _omit_index_holdout(batches, fraction) if is_unchanged else batches)
+        split = _exclude_records(split, _omit_index_holdout(batches, split.fraction) if is_unchanged else batches)
     return split
 
 
 def save_split(state_directory: Path, split: HoldoutSplit) -> None:
     try:
         create_directory(state_directory)
-        stored = _StoredSplit(split.fraction, split.trained_fingerprints.astype("<u8").tobytes())
+        stored = _StoredSplit(
+            split.fraction, split.trained_fingerprints.astype("<u8").tobytes(), split.decimal_categories
+        )
         write_file_atomically(state_directory / SPLIT_FILE_NAME, encode_object(stored))
     except OSError as error:
         raise InputError(f"state_directory {state_directory}: {error}") from error
+
+
+def _omit_previous_holdout(
+    batches: Iterable[Dataset], old_batches: Iterable[Dataset], previous: HoldoutSplit
+) -> Iterable[Dataset]:
+    """Yield the training records of `previous`. `old_batches` holds the same records with the keys of that split."""
+    for batch, old_batch in zip_longest(batches, old_batches):
+        if batch is None or old_batch is None or not np.array_equal(batch.numeric, old_batch.numeric, equal_nan=True):
+            raise InputError("the files of `data.path` changed while they were read; start the trainer again")
+        yield batch.select_rows(~previous.is_held_out(old_batch))
 
 
 def _omit_index_holdout(batches: Iterable[Dataset], fraction: float) -> Iterable[Dataset]:
@@ -107,4 +139,4 @@ def _exclude_records(split: HoldoutSplit, trained_batches: Iterable[Dataset]) ->
         "records that were already trained on stay out of the holdout; it reaches `holdout_fraction` with new records",
         extra={"excluded_record_count": sum(map(len, parts))},
     )
-    return HoldoutSplit(split.fraction, np.unique(np.concatenate([split.trained_fingerprints, *parts])))
+    return replace(split, trained_fingerprints=np.unique(np.concatenate([split.trained_fingerprints, *parts])))

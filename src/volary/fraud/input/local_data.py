@@ -13,8 +13,14 @@ import numpy as np
 
 from volary.fraud.input.dataset import Dataset
 from volary.fraud.input.discovery import FileRevision, describe_path, list_files
-from volary.fraud.input.holdout import DEFAULT_HOLDOUT_FRACTION, HoldoutSplit, plan_split, save_split
-from volary.fraud.input.options import ReadOptions
+from volary.fraud.input.holdout import (
+    DEFAULT_HOLDOUT_FRACTION,
+    HoldoutSplit,
+    plan_split,
+    resolve_decimal_categories,
+    save_split,
+)
+from volary.fraud.input.options import DecimalCategories, ReadOptions
 from volary.fraud.input.sampling import DEFAULT_SAMPLE_BYTE_COUNT, Sample, Sampler
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.input.tabular import stream_dataset
@@ -52,10 +58,17 @@ class LocalData:
         self._sampled_files: list[FileRevision] = []
         self._state_directory = state_directory
         self._is_split_saved = False
-        self._split = HoldoutSplit(config.holdout_fraction)
+        self._split = HoldoutSplit(
+            config.holdout_fraction, decimal_categories=resolve_decimal_categories(schema, config)
+        )
+
+        def stream_batches(decimal_categories: DecimalCategories) -> Iterator[Dataset]:
+            return stream_dataset(
+                config.path, schema, msgspec.structs.replace(config, decimal_categories=decimal_categories)
+            )
+
         if state_directory is not None:
-            batches = self._stream_batches(config.path)
-            self._split = plan_split(state_directory, config.holdout_fraction, config.path, batches)
+            self._split = plan_split(state_directory, self._split, config.path, stream_batches)
         self._sampler = self._create_sampler()
 
     def _create_sampler(self) -> Sampler:
