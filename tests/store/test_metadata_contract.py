@@ -171,3 +171,21 @@ async def test_sqlite_refuses_a_foreign_file_and_a_newer_schema(tmp_path):
     for name in ("text", "newer"):
         with pytest.raises(InputError, match=name):
             SqliteMetadataStore(tmp_path / name)
+
+
+@pytest.mark.parametrize("old_bytes", [b"pinned-key", b"pinned-value"])
+@pytest.mark.parametrize("has_checksums", [False, True])
+async def test_sqlite_refuses_a_damaged_entry(tmp_path, old_bytes, has_checksums):
+    path = tmp_path / "metadata.sqlite"
+    store = SqliteMetadataStore(path)
+    await store.transact([Transaction([], [("pinned-key", b"pinned-value")])])
+    if not has_checksums:
+        # That leaves the file as release 0.6.0 wrote it.
+        store._connection.executescript("DROP TABLE checksums; VACUUM")
+        await store.close()
+        store = SqliteMetadataStore(path)
+    assert [entry.value for entry in (await store.read([""])).entries] == [b"pinned-value"]
+    await store.close()
+    path.write_bytes(path.read_bytes().replace(old_bytes, old_bytes.capitalize(), 1))
+    with pytest.raises(InputError, match="damaged"):
+        SqliteMetadataStore(path)

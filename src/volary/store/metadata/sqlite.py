@@ -2,6 +2,7 @@
 
 import asyncio
 import sqlite3
+import zlib
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -11,6 +12,7 @@ from volary.files import create_directory, sync_directory
 from volary.protocol.errors import InputError, UnavailableError
 from volary.store.metadata.batches import check_batch, compute_key_ranges
 from volary.store.metadata.interface import Entry, ReadResult, RevisionEquals, Transaction, ValueCompare
+from volary.store.sqlite_errors import SQLITE_ERRORS
 
 SCHEMA_VERSION = 1
 
@@ -23,6 +25,11 @@ CREATE INDEX IF NOT EXISTS entries_by_revision ON entries (revision);
 PRAGMA user_version = {SCHEMA_VERSION};
 COMMIT;
 """
+_CREATE_CHECKSUMS = """
+CREATE TABLE IF NOT EXISTS checksums (key BLOB PRIMARY KEY, revision INTEGER NOT NULL, checksum INTEGER NOT NULL)
+WITHOUT ROWID
+"""
+"""Releases up to 0.6.0 ignore this table, so a checksum counts only at its own revision."""
 _SELECT_BY_KEY = "SELECT key, value, revision FROM entries WHERE key >= ? AND key < ? AND revision > ?"
 _SELECT_BY_REVISION = _SELECT_BY_KEY.replace("entries", "entries INDEXED BY entries_by_revision")
 
@@ -73,6 +80,7 @@ class SqliteMetadataStore:
         revision = self._get_revision() + bool(puts)
         rows = [(key.encode(), value, revision) for key, value in puts]
         self._connection.executemany("INSERT OR REPLACE INTO entries VALUES (?, ?, ?)", rows)
+        _write_checksums(self._connection, rows)
         return [revision if success else None for success in successes]
 
     def _evaluate_comparison(self, comparison: RevisionEquals | ValueCompare) -> bool:
@@ -94,6 +102,22 @@ class SqliteMetadataStore:
         return ReadResult(self._get_revision(), entries)
 
 
+def _write_checksums(connection: sqlite3.Connection, rows: Sequence[tuple[bytes, bytes, int]]) -> None:
+    checksums = [(key, revision, zlib.crc32(value)) for key, value, revision in rows]
+    connection.executemany("INSERT OR REPLACE INTO checksums VALUES (?, ?, ?)", checksums)
+
+
+def _verify_entries(connection: sqlite3.Connection) -> None:
+    """Raise DatabaseError on damage, and add the missing checksums. The indexes cover the keys and revisions."""
+    query = "SELECT key, value, revision, checksum FROM entries LEFT JOIN checksums USING (key, revision)"
+    rows = connection.execute(query).fetchall()
+    if connection.execute("PRAGMA integrity_check").fetchall() != [("ok",)] or not all(
+        isinstance(value, bytes) and checksum in (None, zlib.crc32(value)) for _, value, _, checksum in rows
+    ):
+        raise sqlite3.DatabaseError("the file is damaged; restore data_directory from a backup")
+    _write_checksums(connection, [row[:3] for row in rows if row[3] is None])
+
+
 def _open_database(path: Path) -> sqlite3.Connection:
     connection = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
     try:
@@ -104,7 +128,11 @@ def _open_database(path: Path) -> sqlite3.Connection:
         connection.execute("PRAGMA synchronous = FULL")
         if version == 0:
             connection.executescript(_SCHEMA)
-    except sqlite3.DatabaseError as error:
+        with connection:
+            connection.execute("BEGIN")
+            connection.execute(_CREATE_CHECKSUMS)
+            _verify_entries(connection)
+    except SQLITE_ERRORS as error:
         connection.close()
         raise InputError(f"{path}: {error}") from error
     sync_directory(path.parent)
