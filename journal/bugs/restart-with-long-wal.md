@@ -9,7 +9,8 @@ timeout, and each retry started another parse. The restarted replica also parsed
 
 **Fix.** A lookup locates the records by their length fields, bisects them, and parses only from the entry to the record that
 commits it. Retries share a running search. An entry now counts as past the log's end only by the position that the replica has
-followed, so a zeroed record in a serving replica's log cannot halt the store.
+followed, so a zeroed record in a serving replica's log cannot halt the store. The comparison waits for a read of the
+own log that is still running after an isolation; it had skipped that evidence.
 
 **Cost.** In a 70 MB segment of barriers, on a loaded machine: 0.5 s of CPU at the peer, and 2 s at the restarted replica if its
 last write is at the segment's start. Its CRC check of the segment takes 7 s, and existed before.

@@ -104,6 +104,20 @@ async def test_retry_waits_for_the_running_search(tmp_path, monkeypatch):
     find_lost_entry.assert_called_once()
 
 
+async def test_comparison_waits_for_a_running_read_of_the_own_entries(tmp_path, monkeypatch):
+    release, entries = threading.Event(), log_check.CommittedEntries(EntryDigest(1, ""), None)
+    read_entries = Mock(side_effect=lambda _: release.wait(60) and entries)
+    monkeypatch.setattr(log_check, "_read_committed_entries", read_entries)
+    peers = Mock(get_peer_urls=lambda: {"peer": ""}, compare_log=AsyncMock(return_value=False))
+    check = LogCheck(AsyncMock(), MemberDirectory(tmp_path), peers)
+    read = asyncio.create_task(asyncio.to_thread(check.read_own_entries))
+    await wait_until(lambda: read_entries.called, 20)
+    asyncio.get_running_loop().call_soon(release.set)
+    await check.compare_own_log({"peer": Mock(is_serving=True)}, may_wait=False)
+    await read
+    peers.compare_log.assert_awaited_once()
+
+
 async def test_barriers_of_etcd_are_skipped_and_its_writes_are_not(tmp_path):
     async with EtcdCluster(tmp_path, 1) as cluster:
         (replica,) = await cluster.start()

@@ -7,6 +7,7 @@ member keeps its entries and applies the new ones on top. Terms do not reveal it
 import asyncio
 import contextlib
 import logging
+import threading
 from collections.abc import Mapping
 from typing import NamedTuple, Protocol
 
@@ -51,15 +52,22 @@ class LogCheck:
         self._directory = directory
         self._peers = peers
         self._own_entries: CommittedEntries | None = None
+        self._read_lock = threading.Lock()
         self._searches: dict[CommittedEntries, asyncio.Task[EntryDigest | None]] = {}
 
     def read_own_entries(self) -> None:
         """Call with a trusted log that has no quorum. Earlier entries are kept until a majority has confirmed them."""
-        if self._own_entries is None:
-            self._directory.refresh_summary()
-            # etcd itself exits on a damaged segment that it needs, and that leads to a rejoin.
-            with contextlib.suppress(IntegrityError, OSError):
-                self._own_entries = _read_committed_entries(self._directory)
+        with self._read_lock:
+            if self._own_entries is None:
+                self._directory.refresh_summary()
+                # etcd itself exits on a damaged segment that it needs, and that leads to a rejoin.
+                with contextlib.suppress(IntegrityError, OSError):
+                    self._own_entries = _read_committed_entries(self._directory)
+
+    def _wait_for_own_entries(self) -> CommittedEntries | None:
+        """A read that began after an isolation can outlast the etcd process."""
+        with self._read_lock:
+            return self._own_entries
 
     def discard_own_entries(self) -> None:
         self._own_entries = None
@@ -67,7 +75,7 @@ class LogCheck:
     async def compare_own_log(self, reports: Mapping[str, Report], may_wait: bool) -> None:
         """Distrust a log whose committed entries a serving majority lacks, after that majority has seen the proof."""
         serving_count = sum(report.is_serving for report in reports.values())
-        if (entries := self._own_entries) is None:
+        if (entries := await asyncio.to_thread(self._wait_for_own_entries)) is None:
             return
         if serving_count < get_majority(len(self._peers.get_peer_urls())):
             if serving_count and may_wait:
