@@ -7,7 +7,7 @@
 **Cause.** Each part of the table decoded every payload again, and one thread sorted it along the strided axis.
 
 **Fix.** Parts are ranges of blocks, each decoded once, sorted along the contiguous axis, and spread over `step_thread_count` threads.
-The deltas of `trimmed_mean` are unchanged.
+The deltas of `trimmed_mean` are unchanged. The longest gap of the tester's run is now 14 s, and 8 s with 1M values of state.
 
 **Cost.** About 200 MB of memory per thread during such a step.
 

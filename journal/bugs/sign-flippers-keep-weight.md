@@ -23,6 +23,9 @@ Final AUPRC against the run without the attackers, with 6 banks of 4 trainers, o
 | `clusters` | At once | -3.3, -1.6 | 0.0, -0.1 |
 | `clusters` | After a tenth | -1.0, -1.0 | +0.1, 0.0 |
 
+On real processes, with `scenarios/attack.toml` and a start after a tenth, three runs on `issuers` seed 3 lost at most 1.3 points
+(before: 5.5 and 3.3), and two on `profiles` seed 1 lost nothing (before: 3.1 and 2.5). Both seeds had been simulated during the work.
+
 **What remains.** Among 6 banks, a large trainer that starts late and submits at an honest pace can have a mean response near 0. In one
 of four such runs it kept its weight, and cost 6 points. A higher threshold for the response did not catch it.
 `tests/testbed/test_open_attacks.py` has that case, which is expected to fail. Late flippers also cost 4.6 points with `mlp` on
