@@ -19,7 +19,7 @@ These options were compared by reasoning, not by measurement.
 
 Numbers are rounded to 1/1024 of their asinh before hashing. Exact bits would move most records when a bank switches
 between float32 and float64. With rounding, a relative change of 1e-7 moves about one value in 10,000. An export that
-rounds much more coarsely makes new records, as does a new schema.
+rounds much more coarsely makes new records, as can [a new schema](bugs/successor-held-out-trained-records.md).
 
 The hash has no salt, so a transaction that two trainers both hold is held out by both. The cost is that a schema with
 few distinct records never trains on a tenth of them. A salt per bank would cure that, and let such a transaction leak.

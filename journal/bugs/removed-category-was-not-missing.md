@@ -14,6 +14,11 @@ sized from the few parameters that remained without the old one.
 the bound on a row's norm. `format_version` decides whether statistics apply. A model that gains its first categorical
 column gets the table of a model of at least the default size.
 
+**Still open.** A later tester (a model) removed a column that was never missing in training. Its missing category's row
+is then untrained, and version 0 flagged 93% of the records against the predecessor's 48%. The mean input over a sample
+would contradict the rule that a removed column counts as missing, and training that row changes the recipe of every
+model. Neither was tried. An expected failure in `tests/fraud/test_warm_start.py` shows it.
+
 **Cost.** Such a table has about a million parameters, even if the predecessor is smaller.
 
 **Test.** `test_removed_and_rescaled_columns_count_as_missing`, which replaces the wrong test, and the two tests of

@@ -17,7 +17,6 @@ from volary.fraud.input.local_data import DataConfig, LocalData, ResamplingOptim
 from volary.fraud.input.sampling import draw_sample
 from volary.fraud.input.schema import FeatureSchema, hash_categories
 from volary.fraud.model.network import FraudModel, design_model
-from volary.fraud.model.warm_start import change_schema
 from volary.fraud.training.optimizer import LocalOptimizer
 
 SCHEMA = FeatureSchema(numeric_columns=("amount",), categorical_columns=("merchant",))
@@ -192,13 +191,3 @@ def test_change_of_decimal_categories_holds_out_no_trained_record(tmp_path, sett
             assert len(holdout) > 200
             assert not holdout & trained
             trained |= training
-
-
-@pytest.mark.xfail(strict=True, reason="a successor's trainer knows neither its predecessor's schema nor its split")
-def test_successor_with_an_added_column_holds_out_no_trained_record(tmp_path):
-    path = write_records(tmp_path / "a.parquet", range(3000), channel=["web"] * 3000)
-    training, _ = split_records(path, tmp_path / "state")
-    schema = FeatureSchema(numeric_columns=("amount",), categorical_columns=("merchant", "channel"))
-    schema = change_schema(FraudModel(design_model(SCHEMA, 40_000)), schema).specification.schema
-    sample = LocalData(DataConfig(path=path), schema, np.random.default_rng(0), tmp_path / "state-v2").draw_sample()
-    assert not get_indices(sample.holdout) & training

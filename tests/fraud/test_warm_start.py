@@ -76,3 +76,13 @@ def test_added_column_is_standardized_after_all_numeric_columns_were_removed():
     schema = create_schema("amount", "merchant", statistics=statistics)
     categorical_model = change_schema(create_model(schema), create_schema("", "merchant"))
     assert change_schema(categorical_model, schema).specification.schema.statistics == statistics
+
+
+@pytest.mark.xfail(strict=True, reason="a removed column takes the missing category's row, even if that is untrained")
+def test_removing_a_column_that_was_never_missing_keeps_the_typical_score():
+    model = create_model(create_schema("amount", "merchant"))
+    _, trained_rows = model.encode_inputs(encode_columns(model.specification.schema, COLUMNS))
+    model.embedding.fill(0)
+    model.embedding[trained_rows] = 1  # Every merchant has the same effect, so the column carries no information.
+    successor = change_schema(model, create_schema("amount", ""))
+    np.testing.assert_allclose(compute_scores(successor), compute_scores(model), atol=0.01)

@@ -187,7 +187,7 @@ def calibrate_model(
     from volary.fraud.training.node import TrainConfig  # The other commands start faster without the store client.
 
     config, scorer = load_config(config_path, TrainConfig), Scorer(model_path)
-    if (split := load_split(config.state_directory)) is None:
+    if (split := load_split(config.state_directory, scorer.schema.list_holdout_indices())) is None:
         raise InputError(f"state_directory {config.state_directory} has no holdout split; start `volary train` first")
     if split.decimal_categories != resolve_decimal_categories(scorer.schema, config.data):
         raise InputError(

@@ -25,9 +25,10 @@ from volary.cli.read_options import (
     parse_read_options,
 )
 from volary.cli.samples import SampleOption, report_unstandardized_columns
+from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.model.files import add_sample_statistics, load_model, load_new_schema
 from volary.fraud.model.network import encode_specification
-from volary.fraud.model.warm_start import change_schema
+from volary.fraud.model.warm_start import change_schema, find_holdout_columns
 from volary.operations.model_files import InitialModel, load_initial_model
 from volary.operations.successor import SuccessorPlan, create_successor, transfer_tensors
 from volary.protocol.errors import InputError
@@ -72,6 +73,14 @@ def create_successor_model(
         typer.echo(f"{member_id} (replica): volary store init {file_name} && volary store run {file_name}")
 
 
+def _report_new_holdout(old_schema: FeatureSchema, schema: FeatureSchema) -> None:
+    if find_holdout_columns(old_schema, schema) != (schema.holdout_columns or schema.feature_columns):
+        typer.echo(
+            "The successor holds out other records than its predecessor, most of which were trained on. Its evaluation"
+            " and calibration are optimistic until newer records replace them."
+        )
+
+
 def _load_warm_start(
     context: typer.Context, export: Path, schema: Path | None, model: Path | None, samples: list[Path]
 ) -> InitialModel:
@@ -90,6 +99,7 @@ def _load_warm_start(
             raise InputError(
                 f"--sample needs a model of format 4, and {export} has format {successor.specification.format_version}"
             )
+        _report_new_holdout(predecessor.specification.schema, successor.specification.schema)
         return InitialModel(successor.tensors, encode_specification(successor.specification))
     exported = load_initial_model(export)
     if model is None:

@@ -31,10 +31,12 @@ _STEPS_PER_UNIT = 1024
 _MISSING_STEP = 2**24
 
 
-def compute_fingerprints(dataset: Dataset) -> NDArray[np.uint64]:
+def compute_fingerprints(dataset: Dataset, column_indices: list[int] | None = None) -> NDArray[np.uint64]:
     """Hash the features of each record. The result must be the same in every release."""
     steps = np.nan_to_num(np.rint(dataset.numeric * _STEPS_PER_UNIT), copy=False, nan=_MISSING_STEP)
     words = np.concatenate([steps.astype(np.int32).view(np.uint32), dataset.categorical], axis=1, dtype=np.uint64)
+    if column_indices is not None:
+        words = words.take(column_indices, axis=1)
     factors = mix_bits(np.arange(1, words.shape[1] + 2, dtype=np.uint64)) | np.uint64(1)
     return mix_bits(words @ factors[1:] + factors[0])
 
@@ -46,9 +48,11 @@ class HoldoutSplit:
     """Sorted. Records within `fraction` that an earlier split gave to training."""
     decimal_categories: DecimalCategories = "text"
     """The read option that determines the category keys in the fingerprints."""
+    column_indices: list[int] | None = None
+    """`FeatureSchema.list_holdout_indices`, which is not stored. None selects every column."""
 
     def is_held_out(self, dataset: Dataset) -> NDArray[np.bool_]:
-        fingerprints = compute_fingerprints(dataset)
+        fingerprints = compute_fingerprints(dataset, self.column_indices)
         is_held_out = fingerprints < np.uint64(int(self.fraction * 2**64))
         if len(trained := self.trained_fingerprints):
             candidates = fingerprints[is_held_out]
@@ -68,13 +72,16 @@ def resolve_decimal_categories(schema: FeatureSchema, options: ReadOptions) -> D
     return "text" if schema.category_format == 3 else options.decimal_categories or "text"
 
 
-def load_split(state_directory: Path) -> HoldoutSplit | None:
+def load_split(state_directory: Path, column_indices: list[int] | None = None) -> HoldoutSplit | None:
     """Return the split with which the trainer last started, if it recorded one."""
     path = state_directory / SPLIT_FILE_NAME
     try:
         stored = decode_object(path.read_bytes(), _StoredSplit)
         return HoldoutSplit(
-            stored.fraction, np.frombuffer(stored.trained_fingerprints, "<u8"), stored.decimal_categories
+            stored.fraction,
+            np.frombuffer(stored.trained_fingerprints, "<u8"),
+            stored.decimal_categories,
+            column_indices,
         )
     except FileNotFoundError:
         return None
@@ -89,7 +96,7 @@ def plan_split(
     stream_batches: Callable[[DecimalCategories], Iterable[Dataset]],
 ) -> HoldoutSplit:
     """Return `split` without the records that were trained on. The data is read only if `split` may hold some."""
-    if (previous := load_split(state_directory)) is not None:
+    if (previous := load_split(state_directory, split.column_indices)) is not None:
         split = replace(split, trained_fingerprints=previous.trained_fingerprints)
     batches = stream_batches(split.decimal_categories)
     lock_path = state_directory / "lock"  # Created at the trainer's first start and never written.
@@ -134,7 +141,10 @@ def _omit_index_holdout(batches: Iterable[Dataset], fraction: float) -> Iterable
 
 
 def _exclude_records(split: HoldoutSplit, trained_batches: Iterable[Dataset]) -> HoldoutSplit:
-    parts = [compute_fingerprints(batch.select_rows(split.is_held_out(batch))) for batch in trained_batches]
+    parts = [
+        compute_fingerprints(batch.select_rows(split.is_held_out(batch)), split.column_indices)
+        for batch in trained_batches
+    ]
     logger.warning(
         "records that were already trained on stay out of the holdout; it reaches `holdout_fraction` with new records",
         extra={"excluded_record_count": sum(map(len, parts))},

@@ -59,7 +59,9 @@ class LocalData:
         self._state_directory = state_directory
         self._is_split_saved = False
         self._split = HoldoutSplit(
-            config.holdout_fraction, decimal_categories=resolve_decimal_categories(schema, config)
+            config.holdout_fraction,
+            decimal_categories=resolve_decimal_categories(schema, config),
+            column_indices=schema.list_holdout_indices(),
         )
 
         def stream_batches(decimal_categories: DecimalCategories) -> Iterator[Dataset]:

@@ -61,6 +61,9 @@ class FeatureSchema(Section, frozen=True, kw_only=True):
     only, which PostgreSQL writes, so that the codes T and F differ from 1 and 0."""
     statistics: dict[str, ColumnStatistics] | msgspec.UnsetType = msgspec.UNSET
     """By numeric column. A new model with statistics has format 4."""
+    holdout_columns: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
+    """The feature columns whose hash selects the holdout, in order. By default all. A successor lists those of its
+    predecessor, so that it holds out the same records. Release 0.6.0 cannot open a model with this field."""
 
     def __post_init__(self) -> None:
         if not self.feature_columns:
@@ -72,10 +75,18 @@ class FeatureSchema(Section, frozen=True, kw_only=True):
             raise ValueError(f"`statistics` names {unknown}, which are not in `numeric_columns`")
         if unknown := sorted({*self.scaling, *self.timestamp_columns} - set(self.numeric_columns)):
             raise ValueError(f"`scaling` or `timestamp_columns` names {unknown}, which are not in `numeric_columns`")
+        if self.holdout_columns is not msgspec.UNSET and not set() < set(self.holdout_columns) <= {
+            *self.feature_columns
+        }:
+            raise ValueError(f"`holdout_columns` is {list(self.holdout_columns)}, expected one or more feature columns")
 
     @property
     def feature_columns(self) -> tuple[str, ...]:
         return self.numeric_columns + self.categorical_columns
+
+    def list_holdout_indices(self) -> list[int]:
+        """Return the indices of `holdout_columns` in `feature_columns`."""
+        return list(map(self.feature_columns.index, self.holdout_columns or self.feature_columns))
 
     def list_scalings(self) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
         """Return the offsets and the units of the numeric columns."""

@@ -32,6 +32,15 @@ def change_schema(model: FraudModel, schema: FeatureSchema) -> FraudModel:
     An added column has zero weights until it is trained, and a removed one counts as missing. A column whose kind or
     scaling changed is removed and added.
     """
+    columns = find_holdout_columns(model.specification.schema, schema)
+    # Release 0.6.0 cannot decode `holdout_columns`, and must be able to train successors of the formats that it knows.
+    if (
+        schema.category_format == 3
+        and schema.holdout_columns is UNSET
+        and columns
+        and columns != schema.feature_columns
+    ):
+        schema = replace(schema, holdout_columns=columns)
     successor = FraudModel(_adapt_specification(model.specification, schema))
     (_, old_weight), (bias, weight) = model.layers[0], successor.layers[0]
     for name, tensor in successor.tensors.items():
@@ -46,6 +55,14 @@ def change_schema(model: FraudModel, schema: FeatureSchema) -> FraudModel:
         else:
             bias += missing_inputs[old_indices] @ old_weight[old_indices]
     return successor
+
+
+def find_holdout_columns(old_schema: FeatureSchema, schema: FeatureSchema) -> tuple[str, ...] | None:
+    """Return the columns of `schema` that select the holdout of `old_schema`, or None if one is removed or changed."""
+    names = dict(zip(_identify_columns(schema), schema.feature_columns, strict=True))
+    old_keys = _identify_columns(old_schema)
+    keys = [old_keys[index] for index in old_schema.list_holdout_indices()]
+    return tuple(names[key] for key in keys) if names.keys() >= set(keys) else None
 
 
 def _compute_missing_inputs(model: FraudModel) -> Floats:
@@ -86,15 +103,18 @@ def _identify_numeric_column(schema: FeatureSchema, name: str) -> Hashable:
     return normalize_column_name(name), schema.scaling.get(name, Scaling()), name in schema.timestamp_columns
 
 
+def _identify_columns(schema: FeatureSchema) -> list[Hashable]:
+    keys = [_identify_numeric_column(schema, name) for name in schema.numeric_columns]
+    return [*keys, *map(normalize_column_name, schema.categorical_columns)]
+
+
 def _find_input_indices(specification: ModelSpecification) -> dict[Hashable, NDArray[np.int_]]:
     """Return the first layer's rows for each feature. Equal keys mean equal inputs."""
     schema, indices = specification.schema, np.arange(specification.input_width)
     numeric_count, categorical_count = len(schema.numeric_columns), len(schema.categorical_columns)
     numeric, categorical = np.split(indices, [numeric_count * FEATURES_PER_NUMERIC_COLUMN])
-    keys: list[Hashable] = [_identify_numeric_column(schema, name) for name in schema.numeric_columns]
-    keys += map(normalize_column_name, schema.categorical_columns)
     rows = [
         *numeric.reshape(FEATURES_PER_NUMERIC_COLUMN, numeric_count).T,
         *categorical.reshape(categorical_count, specification.embedding_width),
     ]
-    return dict(zip(keys, rows, strict=True))
+    return dict(zip(_identify_columns(schema), rows, strict=True))

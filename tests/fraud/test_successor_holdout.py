@@ -1,0 +1,81 @@
+"""A successor holds out no record that its predecessor trained on."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from tests.fraud.test_commands import run_command
+from tests.fraud.test_local_data import get_indices, write_records
+from tests.fraud.test_scoring import SCHEMAS, write_model, write_trainer_files
+from tests.fraud.test_warm_start import create_model, create_schema
+from volary.fraud.input.holdout import HoldoutSplit, save_split
+from volary.fraud.input.local_data import DataConfig, LocalData
+from volary.fraud.model.files import load_model, save_model
+from volary.fraud.model.network import encode_specification
+from volary.fraud.model.warm_start import change_schema
+
+CHANGED_HOLDOUT = pytest.mark.xfail(strict=True, reason="the successor cannot compute its predecessor's fingerprints")
+
+
+@pytest.fixture
+def data_path(tmp_path):
+    indices = np.arange(3000)
+    return write_records(tmp_path / "a.parquet", indices, channel=indices % 3, country=indices % 7, age=indices % 90)
+
+
+def split_records(path, model, state_directory=None, **options):
+    config, schema = DataConfig(path=path, **options), model.specification.schema
+    sample = LocalData(config, schema, np.random.default_rng(0), state_directory).draw_sample()
+    return get_indices(sample.training), get_indices(sample.holdout)
+
+
+@pytest.mark.parametrize(
+    ("category_format", "changes"),
+    [
+        (3, [("amount", "country merchant channel")]),
+        (3, [("Amount", "Merchant Country")]),
+        (3, [("amount age", "channel country merchant"), ("amount", "merchant country channel")]),
+        pytest.param(3, [("amount", "merchant")], marks=CHANGED_HOLDOUT),
+        pytest.param(2, [("amount", "country merchant channel")], marks=CHANGED_HOLDOUT),
+    ],
+)
+def test_successor_keeps_the_holdout(data_path, category_format, changes):
+    model = create_model(create_schema("amount", "country merchant", category_format=category_format))
+    training, _ = split_records(data_path, model)
+    for columns in changes:
+        model = change_schema(model, create_schema(*columns, category_format=category_format))
+        _, holdout = split_records(data_path, model)
+        assert holdout == set(range(3000)) - training
+
+
+def test_successor_of_format_2_has_holdout_columns_only_if_they_are_stated(data_path):
+    model = create_model(create_schema("amount", "merchant", category_format=2))
+    schema = create_schema("amount age", "merchant", category_format=2)
+    assert b"holdout_columns" not in encode_specification(change_schema(model, schema).specification)
+    successor = change_schema(model, replace(schema, holdout_columns=("amount", "merchant")))
+    assert split_records(data_path, successor) == split_records(data_path, model)
+
+
+def test_raised_fraction_excludes_the_records_that_a_successor_trained_on(tmp_path, data_path):
+    model = create_model(create_schema("amount age", "merchant", holdout_columns=("amount", "merchant")))
+    expected = split_records(data_path, model, tmp_path / "state")
+    assert split_records(data_path, model, tmp_path / "state", holdout_fraction=0.3) == expected
+
+
+def test_successor_is_calibrated_on_the_holdout_of_its_predecessor(tmp_path):
+    write_trainer_files(tmp_path)
+    save_split(tmp_path / "state", HoldoutSplit(0.5))
+    model_path, schema = write_model(tmp_path), SCHEMAS["mixed"]
+    schema = replace(schema, categorical_columns=schema.categorical_columns[::-1], category_format=3)
+    save_model(successor_path := tmp_path / "successor", change_schema(load_model(model_path)[0], schema), 0)
+    expected, actual = (
+        run_command("calibrate", path, tmp_path / "trainer.toml", tmp_path / "calibrated")
+        for path in (model_path, successor_path)
+    )
+    assert actual == expected
+
+
+@pytest.mark.parametrize("columns", [(), ("age",), ("is_fraud",)])
+def test_holdout_columns_must_be_features(columns):
+    with pytest.raises(ValueError, match="holdout_columns"):
+        create_schema("amount", "merchant", holdout_columns=columns)
