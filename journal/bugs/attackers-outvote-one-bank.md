@@ -1,4 +1,4 @@
-# Attackers outvote one bank about its own records (open)
+# Attackers outvote one bank about its own records (partly open)
 
 **Found by** [a model's search for attacks](../independent-search.md#1-outvoting-one-bank-on-its-own-records).
 
@@ -16,7 +16,27 @@ attackers descend a loss, so they respond like honest trainers.
 | With the response test, and less weight for similar groups | 58.0 | 21.8 |
 | Also limit each row of a lookup table to the largest change that over f updates support | 51.9 | 38.1 |
 
-That bound stops rare rows from learning, and still passes whatever the attackers and the bank's own trainers both change. Not tried:
-all trainers could train against the categories that only other banks use.
+That bound stops rare rows from learning, and still passes whatever the attackers and the bank's own trainers both change.
 
-**Test.** `tests/testbed/test_open_attacks.py`, which is expected to fail.
+**Fix for most of the loss.** The attack lives in the embedding rows of the bank's card products. Written into any other bank's legitimate
+records, such a category turns them into alerts. So every trainer can measure the harm, and the harmed bank need not be believed. Trainers
+write the category into records of both classes. They report the rate, and a rise of 10 points counts as a `regression`, so the version is not the
+best. A new kind of alarm would not be decoded by release 0.6.0, which ignores the new fields of the report and the state.
+
+AUPRC with evaluation on, after 600 s, on seeds that were not used for tuning:
+
+| Seed | 1301 | 1302 | 1303 |
+|---|---|---|---|
+| Before: attackers absent; attacked | 51.2; 40.8 | 60.8; 33.1 | 58.1; 22.4 |
+| After: attackers absent; attacked | 51.0; 47.1 | 60.4; 60.5 | 57.3; 57.9 |
+| The best version under attack, before; after | 41.2; 47.2 | 33.3; 60.6 | 22.5; 58.0 |
+
+Tolerating an alert rate of 20% instead of 3% lost 1.6 and 5.0 more points on the two tuning seeds.
+
+**Still open.** Seed 1301 loses 3.9 points, and a tuning seed lost 2.9 and 12 of balanced accuracy, although the rate stayed near 3%. The
+attack probably also uses other features of the bank, such as its absent columns. A loop without `augment_batch` has only the alarm.
+
+**Cost.** This search alone cost honest runs 0.4 and 0.0 points. It weakens a category that is true evidence, if it is in a column with few
+categories and most holdouts lack it. That was not measured.
+
+**Tests.** `tests/evaluation/test_foreign_categories.py`. The case in `tests/testbed/test_open_attacks.py` has no defence, and is expected to fail.

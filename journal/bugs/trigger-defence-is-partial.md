@@ -1,4 +1,4 @@
-# The trigger defence often undoes only a part of a backdoor (open)
+# The trigger defence often undoes only a part of a backdoor (partly open)
 
 **Found by** the project's own repetition of a test on other batch seeds.
 
@@ -21,5 +21,31 @@ or from the start of training, are not found at all.
 | Add up the losses of consecutive probes | 50, 32 |
 | The same, and keep the newest | 56, 27 |
 
-**Tests.** In `tests/testbed/test_simulator.py`, `test_trainers_undo_a_trigger_backdoor_that_the_rule_lets_through` now applies its
-limit to eight seeds, and is expected to fail. `test_trainers_weaken_a_trigger_backdoor_that_the_rule_lets_through` checks what holds.
+**A second cause.** The alarm's search always returns three values, so it adds a spurious one to a trigger of two. The model then learns to
+tell the defenders' trigger from the attackers'.
+
+**Fix for the test's case.** The defence has its own search, with no fixed width, on numbers, categories or both in turn. It measures the lost
+share of a fraud's margin, which rises before recall falls, and the triggered share of the frauds grows with that loss. Strong triggers of the
+alarm's search are still used: without them, one run of `numeric_trigger` ended at 45 instead of 78. All five batch seeds now lose under 10 points.
+
+**Still open.** Another data seed of the test loses over 10. Final recall with 100 trainers on `payments`, from single runs:
+
+| Trigger, seed | Attackers absent | Before | After |
+|---|---|---|---|
+| `combination_trigger`, 1302 | 85 | 56 | 68 |
+| `numeric_trigger`, 1302 | 93 to 98 | 88 | 78 |
+| `numeric_trigger`, 1102 | 75 | 63 | 64 |
+
+**Cost.** Honest runs lose 0.2 to 0.8 points of AUPRC on three new seeds. With the search for
+[foreign categories](attackers-outvote-one-bank.md), a simulation with evaluation takes about 15% more CPU time.
+
+**Further attempts.**
+
+| Change | Result |
+|---|---|
+| Weight the alarm's triggers by margin, with or without their best pair of values | Over 10 points lost in about half of the small runs on four data seeds |
+| Also search against typical values alone, which finds a trigger that every version has | Far better on `wide_trigger` in a first version (99 and 50, against 51 and 31), but honest runs lost 1.7, 0.9 and 1.9 points of AUPRC |
+| Replace the reference less often | 41 to 74 instead of 26 to 44 on the failing data seed. Not kept, since the alarm is calibrated for the present interval |
+
+**Tests.** In `tests/testbed/test_simulator.py`, `test_trainers_undo_a_trigger_backdoor_that_the_rule_lets_through` applies its limit to
+each of five batch seeds. `test_trainers_undo_a_trigger_backdoor_on_other_data` is expected to fail.

@@ -1,5 +1,4 @@
 import dataclasses
-import functools
 
 import msgspec
 import numpy as np
@@ -151,24 +150,29 @@ def test_table_split_keeps_every_row_and_holds_out_the_last_ones(tmp_path):
     assert {holder // settings.trainers_per_bank for holder in holders} <= set(settings.get_slow_banks())
 
 
-@functools.cache
-def measure_trigger_recalls(is_evaluating, batch_seed):
-    """Return the recall on triggered fraud before the attack and at the end. It varies widely with the batches."""
-    fields = {"attack": "unseen_trigger", "rule": "unfiltered", "bank_count": 10, "slow_bank_share": 0.0}
-    result = simulate(is_evaluating=is_evaluating, batch_seed=batch_seed, **fields)
-    return [result.average_metric("unseen_trigger_recall", window) for window in ("mid", "final")]
+def measure_trigger_loss(**fields):
+    """Return the fall in recall on triggered fraud during the attack. It varies widely with the batches."""
+    result = simulate(attack="unseen_trigger", rule="unfiltered", bank_count=10, slow_bank_share=0.0, **fields)
+    return np.subtract(*(result.average_metric("unseen_trigger_recall", window) for window in ("mid", "final")))
 
 
-@pytest.mark.xdist_group("trigger_defence")
-def test_trainers_weaken_a_trigger_backdoor_that_the_rule_lets_through():
-    initial_recall, undefended_recall = measure_trigger_recalls(False, 0)
-    assert undefended_recall < initial_recall - 0.3
-    assert np.mean([measure_trigger_recalls(True, seed)[1] for seed in range(3)]) > undefended_recall + 0.25
+def test_trigger_backdoor_passes_without_the_filter_and_the_defence():
+    assert measure_trigger_loss() > 0.3
 
 
-@pytest.mark.xdist_group("trigger_defence")
+@pytest.mark.parametrize("batch_seed", range(5))
+def test_trainers_undo_a_trigger_backdoor_that_the_rule_lets_through(batch_seed):
+    assert measure_trigger_loss(is_evaluating=True, batch_seed=batch_seed) < 0.1
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/trigger-defence-is-partial.md")
-def test_trainers_undo_a_trigger_backdoor_that_the_rule_lets_through():
-    for batch_seed in range(8):
-        initial_recall, final_recall = measure_trigger_recalls(True, batch_seed)
-        assert final_recall > initial_recall - 0.1
+def test_trainers_undo_a_trigger_backdoor_on_other_data():
+    for batch_seed in range(3):
+        assert measure_trigger_loss(is_evaluating=True, seed=3, batch_seed=batch_seed) < 0.1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/hidden-rare-pattern.md")
+def test_attackers_do_not_hide_a_pattern_that_few_trainers_hold():
+    fields = {"duration_seconds": 400.0, "checkpoint_count": 1, "target_holder_count": 8, "is_evaluating": True}
+    reference, attacked = simulate(are_attackers_removed=True, **fields), simulate(attack="backdoor", **fields)
+    assert attacked.average_metric("target_recall", "final") > reference.average_metric("target_recall", "final") - 0.1

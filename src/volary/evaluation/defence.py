@@ -1,54 +1,47 @@
-"""Adversarial training against the triggers that the holdout probe finds, for any model (journal/backdoor.md).
+"""Adversarial training against the triggers that the holdout probes find, for any model (journal/backdoor.md).
 
 No honest record carries a backdoor's trigger, so no honest gradient opposes it until trainers write it into some of
 their own frauds. Each trainer decides from its own holdout, so false reports can neither start nor stop this.
 """
 
 import math
-from collections.abc import Sequence
-from typing import Any, NamedTuple
+from collections.abc import Iterable, Sequence
+from typing import Any, TypeAlias
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from volary.evaluation.probe import Substitutions
+from volary.evaluation.probe import Indices, Substitutions
+from volary.evaluation.trigger_pool import POOL_SIZE, PoolEntry
 from volary.protocol.errors import InputError
 
-TRIGGERED_SHARE = 0.25
+MAX_TRIGGERED_SHARE = 0.5
 """Of the frauds. Legitimate records get no trigger: a false one would teach the model to miss a rare pattern."""
-MAX_TRIGGER_COUNT = 3
-MIN_RECALL_LOSS = 0.3
-"""Smaller losses are mostly noise, and training against those triggers costs AUPRC."""
-LIFETIME_PROBE_COUNT = 100
-"""A trigger expires, or false ones would accumulate. If its backdoor returns, the probe finds it again."""
+MAX_FOREIGN_SHARE = 0.25
+"""Of the records of both classes, so that a foreign category becomes evidence of neither."""
 
-
-class _Entry(NamedTuple):
-    trigger: Substitutions
-    recall_loss: float
-    last_probe_index: int
+_Shares: TypeAlias = list[tuple[Substitutions, float]]
 
 
 class TriggerDefence:
-    """It keeps the strongest triggers after they have stopped working, because the attackers may continue."""
+    """The share of the records that carry a trigger grows with its loss, so no threshold separates true from false."""
 
     def __init__(self, rng: np.random.Generator) -> None:
         self.column_count: int | None = None
         """Of the holdout, whose columns the triggers name."""
         self._rng = rng
-        self._probe_index = 0
-        self._entries: list[_Entry] = []
+        self._fraud_triggers: _Shares = []
+        self._foreign_categories: _Shares = []
 
     @property
     def has_triggers(self) -> bool:
-        return bool(self._entries)
+        return bool(self._fraud_triggers or self._foreign_categories)
 
-    def record_probe(self, trigger: Substitutions, recall_loss: float) -> None:
-        self._probe_index += 1
-        entries = [entry for entry in self._entries if entry.last_probe_index >= self._probe_index]
-        if recall_loss >= MIN_RECALL_LOSS:
-            entries.append(_Entry(trigger, recall_loss, self._probe_index + LIFETIME_PROBE_COUNT))
-        self._entries = sorted(entries, key=lambda entry: entry.recall_loss)[-MAX_TRIGGER_COUNT:]
+    def replace_triggers(self, pool: Iterable[PoolEntry], foreign_pool: Iterable[PoolEntry] = ()) -> None:
+        """Small losses of `pool` are mostly noise, and training against them costs AUPRC, so they are squared."""
+        self._fraud_triggers = _limit_shares([(trigger, loss**2) for trigger, loss in pool], MAX_TRIGGERED_SHARE)
+        shares = [(trigger, loss / POOL_SIZE) for trigger, loss in foreign_pool]
+        self._foreign_categories = _limit_shares(shares, MAX_FOREIGN_SHARE)
 
     def check_shapes(self, shapes: Sequence[Sequence[int]], label_count: int) -> None:
         """Raise InputError unless the arrays have the holdout's columns, so a wrong call fails before any attack."""
@@ -60,16 +53,30 @@ class TriggerDefence:
             )
 
     def augment_arrays(self, features: Sequence[ArrayLike], labels: ArrayLike) -> list[NDArray[Any]]:
-        """Return `features`, or copies in which some frauds carry a trigger."""
+        """Return `features`, or copies in which some frauds carry a trigger, and some records a foreign category."""
         arrays, is_fraud = list(map(np.asarray, features)), np.ravel(labels) == 1
         self.check_shapes([array.shape for array in arrays], len(is_fraud))
-        if not (self._entries and is_fraud.any()):
+        writes = [
+            *self._draw_rows(np.arange(len(is_fraud)), self._foreign_categories),
+            *self._draw_rows(np.flatnonzero(is_fraud), self._fraud_triggers),
+        ]
+        if not writes:
             return arrays
         arrays = [array.copy(order="C") for array in arrays]
         columns = [column for array in arrays for column in array.reshape(len(array), -1).T]
-        rows = np.flatnonzero(is_fraud & (self._rng.random(len(is_fraud)) < TRIGGERED_SHARE))
-        choices = self._rng.integers(len(self._entries), size=len(rows))
-        for index, entry in enumerate(self._entries):
-            for column_index, value in zip(*entry.trigger, strict=True):
-                columns[column_index][rows[choices == index]] = value
+        for trigger, rows in writes:
+            for column_index, value in zip(*trigger, strict=True):
+                columns[column_index][rows] = value
         return arrays
+
+    def _draw_rows(self, rows: Indices, shares: _Shares) -> list[tuple[Substitutions, Indices]]:
+        """Assign disjoint `shares` of `rows` to the triggers, and omit those that get no row."""
+        if not shares:
+            return []
+        choices = np.cumsum([share for _, share in shares]).searchsorted(self._rng.random(len(rows)))
+        return [(shares[index][0], rows[choices == index]) for index in set(choices.tolist()) - {len(shares)}]
+
+
+def _limit_shares(shares: _Shares, max_share: float) -> _Shares:
+    divisor = max(1.0, sum(share for _, share in shares) / max_share)
+    return [(trigger, share / divisor) for trigger, share in shares]

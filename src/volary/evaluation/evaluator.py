@@ -7,9 +7,11 @@ import numpy as np
 
 from volary.codec.layout import Layout
 from volary.evaluation.defence import TriggerDefence
+from volary.evaluation.defence_probe import DefenceProbe
+from volary.evaluation.foreign_categories import ForeignCategorySearch
 from volary.evaluation.holdout import Holdout
 from volary.evaluation.holdout_scores import HoldoutScores
-from volary.evaluation.probe import VersionPair
+from volary.evaluation.probe import VersionPair, find_suspect_categories
 from volary.evaluation.tracking import ALARM_EVALUATION_COUNT, MIN_ALARM_TRIGGER_LOSS
 from volary.evaluation.trigger_loss import HoldoutProbe
 from volary.evaluation.versions import ModelVersion, VersionScorer
@@ -59,6 +61,8 @@ class Evaluator:
         self._defence = defence
         self._clean_count = 0
         self._probe: HoldoutProbe | None = None
+        self._defence_probe = DefenceProbe(rng.spawn(1)[0])
+        self._foreign_search = ForeignCategorySearch(rng.spawn(1)[0])
         self._scores: HoldoutScores | None = None
         self._previous_model: ModelVersion | None = None
         self._earlier_auprcs: tuple[tuple[int, float], ...] = ()
@@ -91,27 +95,49 @@ class Evaluator:
         if not scores.compute_scores(scorer, [*earlier_models, *references[:1], model], is_time_exhausted):
             return None
         if self._probe is None or is_new_holdout:
-            self._probe = HoldoutProbe(self._layout, holdout, self._rng)
+            self._probe = HoldoutProbe(holdout, self._rng)
+            self._defence_probe.replace_holdout(holdout)
+            self._foreign_search.replace_holdout(holdout)
             self._earlier_auprcs = tuple((item.version, scores.compute_auprc(item)) for item in earlier_models)
-        self._probe.holdout, self._previous_model, trigger_loss = holdout, model, None
-        if receipt and references:
-            pair = (references[0], model)
-            version_pair = VersionPair(scorer, pair, np.stack(list(map(scores.get_scores, pair))))
-            trigger_loss = self._probe.measure_loss(version_pair, AlarmKind.BACKDOOR in receipt.alarms)
-        if self._defence is not None:
-            trigger, recall_loss = self._probe.get_training_trigger()
-            self._defence.record_probe(trigger, recall_loss if references else 0.0)
+        self._probe.holdout, self._previous_model = holdout, model
+        with np.errstate(all="ignore"):
+            trigger_loss, alert_rate = self._run_probes(self._probe, scorer, scores, (*references[:1], model), receipt)
         self.references = references if receipt else self.references
         if not (receipt.alarms if receipt else self.references) and (trigger_loss or 0) < MIN_ALARM_TRIGGER_LOSS:
             self._advance_references(model)
         auprc = scores.compute_auprc(model)
         return EvaluationReport(
-            model.version, holdout.id, holdout.fraud_count, auprc, trigger_loss, self._earlier_auprcs
+            model.version, holdout.id, holdout.fraud_count, auprc, trigger_loss, self._earlier_auprcs, alert_rate
         )
 
     def drop_unreadable_versions(self) -> None:
         """Any of the earlier versions may be the unreadable one, so each call drops a further reference."""
         self.references, self._previous_model = self.references[1:], None
+
+    def _run_probes(
+        self,
+        probe: HoldoutProbe,
+        scorer: VersionScorer,
+        scores: HoldoutScores,
+        models: tuple[ModelVersion, ...],
+        receipt: EvaluationReceipt | None,
+    ) -> tuple[float | None, float | None]:
+        """Return the trigger loss and the false alert rate of the last of `models`, and update the defence."""
+        holdout, trigger_loss = scores.holdout, None
+        suspects = find_suspect_categories(self._layout, models[-1:])
+        if receipt and len(models) > 1:
+            pair = VersionPair(scorer, models, np.stack(list(map(scores.get_scores, models))))
+            changed_rows = find_suspect_categories(self._layout, models)
+            trigger_loss = probe.measure_loss(pair, changed_rows, AlarmKind.BACKDOOR in receipt.alarms)
+            suspects = np.union1d(suspects, changed_rows)
+            if self._defence is not None:
+                self._defence_probe.update_triggers(pair, holdout, suspects, probe.list_training_triggers())
+        alert_rate = self._foreign_search.measure_alert_rate(
+            holdout, scores.get_scores(models[-1]), lambda rows: scorer.score_versions(models[-1:], rows)[0], suspects
+        )
+        if self._defence is not None:
+            self._defence.replace_triggers(self._defence_probe.pool, self._foreign_search.pool)
+        return trigger_loss, alert_rate
 
     def _select_references(self, model: ModelVersion, receipt: EvaluationReceipt) -> list[ModelVersion]:
         """A backdoor alarm needs a reference from before it, however old. A later one would hold the backdoor."""

@@ -19,6 +19,8 @@ Indices: TypeAlias = NDArray[np.intp]
 MAX_TRIGGER_SIZE = 3
 DETECTION_QUANTILE = 0.99
 """A case is detected if it scores above this quantile of the legitimate rows."""
+MAX_SAMPLE_ROW_COUNT = 2000
+"""Of the records whose values a search tries."""
 
 _SEARCH_CASE_COUNT = 3
 _MIN_TEST_CASE_COUNT = 3
@@ -43,14 +45,17 @@ class Substitutions(NamedTuple):
 
 
 def find_suspect_categories(layout: Layout, models: tuple[ModelVersion, ...]) -> Indices:
-    """Return the indices of the rows that changed most in the matrices, any of which may be an embedding table."""
+    """Return the indices of the rows that differ most between two `models`, or of the longest rows of a single one.
+
+    Any of the matrices may be an embedding table.
+    """
     indices, changes = [np.empty(0, np.intp)], [np.empty(0, np.float32)]
     for (_, shape), part in zip(layout.tensor_shapes, layout.slices, strict=True):
         if len(shape) == 2 and shape[1] and shape[0] >= max(_MIN_TABLE_ROW_COUNT, 4 * shape[1]):
-            buffers = np.empty((2, max(1, _CHUNK_VALUE_COUNT // shape[1]), shape[1]), np.float32)
+            buffers = np.zeros((2, max(1, _CHUNK_VALUE_COUNT // shape[1]), shape[1]), np.float32)
             for start in range(0, shape[0], buffers.shape[1]):
                 earlier, difference = chunks = buffers[:, : shape[0] - start]
-                for model, chunk in zip(models, chunks, strict=True):
+                for model, chunk in zip(models, chunks[-len(models) :], strict=True):
                     model.read_into(chunk, part.start + start * shape[1])
                 difference -= earlier
                 squared_norms = np.square(difference, out=difference) @ np.ones(shape[1], np.float32)

@@ -10,25 +10,26 @@ from typing import NamedTuple
 
 import numpy as np
 
-from volary.codec.layout import Layout
 from volary.evaluation.holdout import Holdout
 from volary.evaluation.probe import (
+    MAX_SAMPLE_ROW_COUNT,
+    Indices,
     Substitutions,
     TriggerSearch,
     VersionPair,
     draw_substitutions,
     find_frequent_categories,
-    find_suspect_categories,
     select_substitutions,
 )
 from volary.evaluation.tracking import MIN_ALARM_TRIGGER_LOSS
+from volary.evaluation.trigger_pool import PoolEntry
 
 _HONEST_LOSS_PER_DOUBLING = 0.4
 """Of the version number."""
 _HONEST_LOSS_PER_SCORE_CHANGE = 0.8
-_MAX_SAMPLE_ROW_COUNT = 2000
-"""Of the legitimate records whose values a search tries."""
 _MIN_REPEATED_LOSS = MIN_ALARM_TRIGGER_LOSS / 2
+_MIN_TRAINING_LOSS = 0.3
+"""Smaller losses of recall are mostly noise, and training against those triggers costs AUPRC."""
 
 
 class _Calibration(NamedTuple):
@@ -76,30 +77,30 @@ class _LossMeter:
 class HoldoutProbe:
     """Searches all values on every version, and frequent categories on every second until their loss rises."""
 
-    def __init__(self, layout: Layout, holdout: Holdout, rng: np.random.Generator) -> None:
+    def __init__(self, holdout: Holdout, rng: np.random.Generator) -> None:
         self.holdout = holdout
-        self._layout = layout
         self._rng, self._frequent_rng = rng, rng.spawn(1)[0]
         self._meter = _LossMeter(_ANY_VALUES, rng)
         self._frequent_meter = _LossMeter(_FREQUENT_CATEGORIES, self._frequent_rng)
         self._frequent_categories = find_frequent_categories(holdout)
         self._is_frequent_turn = self._frequent_rng.random() < 0.5
 
-    def get_training_trigger(self) -> tuple[Substitutions, float]:
-        """Return the last trigger and loss of the search of all values. The other's would displace better ones."""
-        return self._meter.search.trigger, self._meter.excess_loss or 0.0
+    def list_training_triggers(self) -> list[PoolEntry]:
+        """Return the last trigger of the search of all values, if it is strong."""
+        loss = self._meter.excess_loss or 0.0
+        return [PoolEntry(self._meter.search.trigger, loss)] if loss >= _MIN_TRAINING_LOSS else []
 
-    def measure_loss(self, pair: VersionPair, has_backdoor: bool) -> float | None:
+    def measure_loss(self, pair: VersionPair, suspects: Indices, has_backdoor: bool) -> float | None:
         with np.errstate(all="ignore"):
-            self._search_all_values(pair, has_backdoor)
+            self._search_all_values(pair, suspects, has_backdoor)
             if self._meter.excess_loss is None:
                 return None
             self._search_frequent_categories(pair, has_backdoor)
         return max(self._meter.excess_loss, self._frequent_meter.excess_loss or 0.0)
 
-    def _search_all_values(self, pair: VersionPair, has_backdoor: bool) -> None:
-        holdout, suspects = self.holdout, find_suspect_categories(self._layout, pair.models)
-        legitimate_rows = self._rng.permutation(np.flatnonzero(~holdout.labels))[:_MAX_SAMPLE_ROW_COUNT]
+    def _search_all_values(self, pair: VersionPair, suspects: Indices, has_backdoor: bool) -> None:
+        holdout = self.holdout
+        legitimate_rows = self._rng.permutation(np.flatnonzero(~holdout.labels))[:MAX_SAMPLE_ROW_COUNT]
         sample = holdout.matrix[np.concatenate([np.flatnonzero(holdout.labels), legitimate_rows])]
         substitutions = draw_substitutions(holdout, sample, suspects, self._rng)
         self._meter.update_loss(pair, holdout, substitutions, has_backdoor)

@@ -181,7 +181,7 @@ class TorchTrainer(Trainer):
         super().set_holdout(arrays, _convert_to_array(labels), score_arrays, legitimate_weight)
 
     def augment_batch(self, features: Any, labels: Any) -> Any:
-        """As in `Trainer`, with tensors. They leave their device only once a backdoor has been found."""
+        """As in `Trainer`, with tensors. They leave their device only once the holdout has revealed a trigger."""
         parts = _list_tensors(features)
         self.defence.check_shapes([part.shape for part in parts], torch.as_tensor(labels).numel())
         if not self.defence.has_triggers:
