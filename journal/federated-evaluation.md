@@ -73,9 +73,19 @@ With both searches, trainer CPU per update on `attack.toml` is 14 and 16% higher
 misses the 10% target. These trainers use 1.6% of a core. The time to target is unchanged, and reports take 0.55 kbit/s.
 
 ## Results
-The [manual](../docs/evaluation.md#measured-accuracy) has the table: `payments` and `issuers`, the reference model and the MLP, seeds
+These are for release 0.6.0: `payments` and `issuers`, the reference model and the MLP, seeds
 800 to 802, and runs of 600 to 1,200 s. No constant was tuned on them. Backdoors use the unfiltered rule and no `augment_batch`. A small fall is
 parameter noise. A backdoor counts once recall has halved; for one from the start, `START_PROGRESS` was set to 0.
+
+| Figure | Honest reports | With 10 liars |
+|---|---|---|
+| Error of a change, in points: mean; 95th percentile | 0.3 to 0.8; up to 2.0 | 0.5 to 0.9; up to 2.3 |
+| Best version within 1 point of the true best | 54 of 60 runs | 54 of 60 |
+| Alarm within 2 minutes of a sustained fall of 3 points | 11 of 12 | 6 of 12 |
+| The same for shuffled labels at the 20 largest banks | 12 of 12 | 6 of 12 |
+| The same for a backdoor that is added mid-run | 14 of 22 | 10 of 22 |
+| Any alarm for a backdoor that is present from the start | 5 of 16 | 4 of 16 |
+| False alarms in 14 hours | 1 | 18 |
 
 Of 121 runs, 39 used the final probe, among them 19 of the 24 with a mid-run backdoor at 100 banks. The others used the reverted, alternating
 one. They include the six honest runs of two hours, which also precede the last change of the rule's filter.

@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from volary.evaluation.combination import RobustMean, compute_weights
+from volary.evaluation.combination import RobustMean, average_without_outliers, compute_weights
 from volary.evaluation.tracking import EvaluationState, apply_reports, has_quorum
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.evaluation import AlarmKind, EvaluationReport
@@ -20,21 +20,29 @@ class Consortium:
         self.holdout_id = 0
         self.state = EvaluationState()
 
-    def evaluate_versions(self, auprc, count=1, trigger_loss=0.0, lie=None, trainers=range(TRAINER_COUNT)):
+    def evaluate_versions(
+        self, auprc, count=1, trigger_loss=0.0, lie=None, trainers=range(TRAINER_COUNT), claimed_count=10**9
+    ):
         for _ in range(count):
             version = self.state.version + 1
             values = (auprc + self.offsets + self.rng.normal(0, 0.08 / np.sqrt(self.fraud_counts))).clip(0, 1)
             figures = [(int(n), float(value), trigger_loss) for n, value in zip(self.fraud_counts, values, strict=True)]
             if lie is not None:
-                figures[:LIAR_COUNT] = [(10**9, *lie)] * LIAR_COUNT
+                figures[:LIAR_COUNT] = [(claimed_count, *lie)] * LIAR_COUNT
             reports = {f"bank{i}/trainer": EvaluationReport(version, self.holdout_id, *figures[i]) for i in trainers}
             state = apply_reports(self.state, reports, LIAR_COUNT, 0.0)
             self.state = decode_object(encode_object(state), EvaluationState)
         return self.state.get_status()
 
+    def draw_falls(self, mean_fall):
+        """Return a fall for each bank. Small holdouts vary more, and the honest banks' pooled fall is `mean_fall`."""
+        falls = self.rng.normal(0, 0.4 / np.sqrt(self.fraud_counts))
+        return falls + mean_fall - np.average(falls[LIAR_COUNT:], weights=self.fraud_counts[LIAR_COUNT:])
 
+
+@pytest.mark.parametrize("compute_mean", [RobustMean, average_without_outliers])
 @pytest.mark.parametrize("seed", range(40))
-def test_liars_stay_within_the_stated_bound(seed):
+def test_liars_stay_within_the_stated_bound(seed, compute_mean):
     rng = np.random.default_rng(seed)
     liar_count = int(rng.integers(1, 12))
     count = 2 * liar_count + int(rng.choice([1, 2, 10, 80]))
@@ -43,7 +51,7 @@ def test_liars_stay_within_the_stated_bound(seed):
     honest_counts = np.ceil(rng.lognormal(2, 2, len(honest)))
     for lie in (-1, 1, honest.max(), honest.min()):
         for claimed_count in (1, 50, 2**53):
-            mean = RobustMean(
+            mean = compute_mean(
                 [*honest, *[lie] * liar_count], [*honest_counts, *[claimed_count] * liar_count], liar_count
             )
             assert honest.min() - slack <= mean.value <= honest.max() + slack
@@ -68,6 +76,13 @@ def test_fall_raises_an_alarm_although_liars_conceal_it_and_recovery_ends_it():
     assert [alarm.kind for alarm in status.active_alarms] == [AlarmKind.REGRESSION]
     assert consortium.evaluate_versions(0.29, 200, lie=(1.0, 0.0)).best == best
     assert not consortium.evaluate_versions(0.63, 3).active_alarms
+
+
+@pytest.mark.parametrize("false_gain", [0.0, 0.05, 0.4])
+def test_liars_do_not_conceal_a_fall_that_varies_between_banks(false_gain):
+    consortium = Consortium()
+    consortium.evaluate_versions(0.6, lie=(0.6, 0.0))
+    assert consortium.evaluate_versions(0.6 - consortium.draw_falls(0.03), 8, lie=(0.6 + false_gain, 0.0)).alarms
 
 
 def test_liars_cannot_raise_an_alarm():

@@ -53,3 +53,17 @@ class RobustMean:
     def _is_confirmed_positive(self, values: NDArray[np.float64]) -> bool:
         kept = np.argsort(-self._weights * values)[self._max_byzantine_count :]
         return _compute_clipped_mean(values[kept], self._weights[kept], self._max_byzantine_count) > 0
+
+
+def average_without_outliers(
+    values: Sequence[float], fraud_counts: Sequence[int], max_byzantine_count: int
+) -> RobustMean:
+    """Omit the f values that are farthest from the median for their claimed sampling error, and average the others.
+
+    A liar who claims a large holdout must then stay near the median. At least 4f + 1 values remain, so that 2f can be
+    clipped and the bound holds.
+    """
+    distances = np.abs(np.array(values) - np.median(values)) * np.sqrt(np.array(fraud_counts, np.float64))
+    omitted_count = min(max_byzantine_count, max(0, len(values) - 4 * max_byzantine_count - 1))
+    kept = np.argsort(-distances)[omitted_count:]
+    return RobustMean([values[index] for index in kept], [fraud_counts[index] for index in kept], max_byzantine_count)

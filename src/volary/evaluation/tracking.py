@@ -8,12 +8,12 @@ journal/federated-evaluation.md has the measurements behind the constants.
 
 import math
 import statistics
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping, Sequence
 
 import msgspec
 from msgspec.structs import replace
 
-from volary.evaluation.combination import RobustMean
+from volary.evaluation.combination import RobustMean, average_without_outliers
 from volary.protocol.evaluation import (
     Alarm,
     AlarmKind,
@@ -28,6 +28,7 @@ MIN_BANK_COUNT = 3
 """With two banks, each could compute the other's figure from the published one."""
 MIN_ALARM_FALL = 0.02
 MIN_ALARM_TRIGGER_LOSS = 0.2
+MIN_ALARM_FALSE_ALERT_RISE = 0.1
 ALARM_EVALUATION_COUNT = 3
 """A counter rises with each suspect version and falls with each other one. The alarm starts here and ends at 0."""
 
@@ -66,6 +67,8 @@ class EvaluationState(msgspec.Struct, frozen=True, kw_only=True):
     candidates: tuple[VersionQuality, ...] = ()
     """The best version comes last, after those that would replace it. Retention keeps them all."""
     alarms: tuple[Alarm, ...] = ()
+    initial_false_alert_rate: float | None = None
+    """The trainers' first median since the last reset, so that a reset accepts the model's rate."""
 
     def get_status(self) -> EvaluationStatus:
         return EvaluationStatus(self.versions, self.candidates[-1] if self.candidates else None, self.alarms)
@@ -95,7 +98,7 @@ def apply_reports(
     """`reports` are a quorum's, by trainer, on one version. That version can become the best only if `is_retained`."""
     state = replace(state, version=next(iter(reports.values())).version)
     if not state.versions:
-        level = _average([(report, 0.0) for report in reports.values()], max_byzantine_count).value
+        level = _average([(report, 0.0) for report in reports.values()], max_byzantine_count, RobustMean).value
         state = _add_baselines(replace(state, anchor_auprc=level, peak_auprc=level), reports, level)
     state = _add_measured_baselines(state, reports)
     paired = {trainer: report for trainer, report in reports.items() if _has_baseline(state, trainer, report)}
@@ -103,7 +106,9 @@ def apply_reports(
         return _add_baselines(state, reports, state.versions[-1].auprc)
     anchor_pairs = [(report, state.baselines[trainer].anchor_auprc) for trainer, report in paired.items()]
     peak_pairs = [(report, state.baselines[trainer].peak_auprc) for trainer, report in paired.items()]
-    state = _update_alarm(state, AlarmKind.REGRESSION, _is_regression(peak_pairs, max_byzantine_count), time)
+    state, has_false_alerts = _track_false_alerts(state, reports.values(), max_byzantine_count)
+    is_regression = has_false_alerts or _is_regression(peak_pairs, max_byzantine_count)
+    state = _update_alarm(state, AlarmKind.REGRESSION, is_regression, time)
     state = _update_alarm(state, AlarmKind.BACKDOOR, _has_trigger(reports.values(), max_byzantine_count), time)
     change = _average(anchor_pairs, max_byzantine_count)
     auprc = state.anchor_auprc + change.value
@@ -121,10 +126,14 @@ def apply_reports(
     return _prune_candidates(replace(state, versions=(*state.versions, quality)[-_MAX_VERSION_COUNT:]))
 
 
-def _average(pairs: Collection[tuple[EvaluationReport, float]], max_byzantine_count: int) -> RobustMean:
+def _average(
+    pairs: Collection[tuple[EvaluationReport, float]],
+    max_byzantine_count: int,
+    compute_mean: Callable[[Sequence[float], Sequence[int], int], RobustMean] = average_without_outliers,
+) -> RobustMean:
     """Average the change of each report from its baseline AUPRC."""
     changes = [report.auprc - baseline for report, baseline in pairs]
-    return RobustMean(changes, [report.fraud_count for report, _ in pairs], max_byzantine_count)
+    return compute_mean(changes, [report.fraud_count for report, _ in pairs], max_byzantine_count)
 
 
 def _estimate_level(
@@ -199,21 +208,44 @@ def has_local_fall(report: EvaluationReport, baseline_auprc: float) -> bool:
 
 
 def _is_regression(pairs: Collection[tuple[EvaluationReport, float]], max_byzantine_count: int) -> bool:
-    """Either the mean has fallen, or more than f trainers each see a fall so large that the mean would clip it."""
-    change = _average(pairs, max_byzantine_count)
-    min_fall = max(MIN_ALARM_FALL, _SAMPLING_MARGIN / math.sqrt(change.effective_fraud_count))
+    """Either a mean has fallen, or more than f trainers each see a fall so large that the means would clip it.
+
+    Liars bias the mean without outliers less. If nobody lies, the outliers may be the harmed banks.
+    """
+    means = [_average(pairs, max_byzantine_count), _average(pairs, max_byzantine_count, RobustMean)]
     local_fall_count = sum(has_local_fall(report, baseline) for report, baseline in pairs)
-    has_mean_fallen = change.value <= -min_fall and change.is_confirmed_below(-min_fall / 2)
-    return has_mean_fallen or local_fall_count > max_byzantine_count
+    return any(map(_has_mean_fallen, means)) or local_fall_count > max_byzantine_count
+
+
+def _has_mean_fallen(change: RobustMean) -> bool:
+    min_fall = max(MIN_ALARM_FALL, _SAMPLING_MARGIN / math.sqrt(change.effective_fraud_count))
+    return change.value <= -min_fall and change.is_confirmed_below(-min_fall / 2)
 
 
 def _has_trigger(reports: Collection[EvaluationReport], max_byzantine_count: int) -> bool | None:
-    """The median loss is high, and so is the mean without the f highest. None if liars could be the majority."""
     losses = [report.trigger_loss for report in reports if report.trigger_loss is not None]
-    if len(losses) <= 2 * max_byzantine_count:
+    return _is_confirmed_high(losses, MIN_ALARM_TRIGGER_LOSS, max_byzantine_count)
+
+
+def _track_false_alerts(
+    state: EvaluationState, reports: Collection[EvaluationReport], max_byzantine_count: int
+) -> tuple[EvaluationState, bool]:
+    """Return whether the false alert rate has risen, which lowers the pooled AUPRC but no single holdout's."""
+    rates = [report.false_alert_rate for report in reports if report.false_alert_rate is not None]
+    if state.initial_false_alert_rate is not None:
+        threshold = state.initial_false_alert_rate + MIN_ALARM_FALSE_ALERT_RISE
+        return state, bool(_is_confirmed_high(rates, threshold, max_byzantine_count))
+    if len(rates) > 2 * max_byzantine_count:
+        state = replace(state, initial_false_alert_rate=statistics.median(rates))
+    return state, False
+
+
+def _is_confirmed_high(values: Collection[float], threshold: float, max_byzantine_count: int) -> bool | None:
+    """The median reaches `threshold`, as does the mean without the f highest. None if liars could be the majority."""
+    if len(values) <= 2 * max_byzantine_count:
         return None
-    confirmed_loss = statistics.fmean(sorted(losses, reverse=True)[max_byzantine_count:])
-    return min(statistics.median(losses), confirmed_loss) >= MIN_ALARM_TRIGGER_LOSS
+    confirmed_mean = statistics.fmean(sorted(values, reverse=True)[max_byzantine_count:])
+    return min(statistics.median(values), confirmed_mean) >= threshold
 
 
 def _update_alarm(state: EvaluationState, kind: AlarmKind, is_suspect: bool | None, time: float) -> EvaluationState:

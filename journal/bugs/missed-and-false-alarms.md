@@ -1,0 +1,44 @@
+# Holdout alarms that are missed or false (partly open)
+
+**Found by** the project's [benchmark of the evaluation](../federated-evaluation.md#results).
+
+## Liars concealed falls (fixed for large lies)
+
+**Cause.** Clipping lets each of f liars contribute as much as the largest honest deviation that remains, and liars who claim large holdouts
+have a quarter of the weight. That hid 1 to 2 points of every fall.
+
+**Fix.** The figure omits the f reports that are farthest from the median for their claimed sampling error. At least 4f + 1 remain, so the
+bound on liars is unchanged. If nobody lies, those reports may be the harmed banks', so the alarm also tests the mean of all reports.
+No stored format changes.
+
+Replays of 100 banks on `payments` and `issuers`, on three seeds that were not used to choose the method. Each cell counts the alarms within
+2 minutes, before and after. A 3-point fall is parameter noise; a 5-point fall scales the same changes of each holdout.
+
+| Ten liars report | 3 points, of 6 | 5 points, of 6 | Shuffled labels, of 6 |
+|---|---|---|---|
+| The truth | 6, 5 | 6, 6 | 6, 6 |
+| Steady gains, and huge holdouts | 0, 4 | 1, 6 | 1, 5 |
+| A gain of 3.5 points over the best version, and large holdouts | 0, 4 | 2, 6 | 1, 5 |
+| No change, and huge holdouts | 1, 4 | 6, 6 | 4, 5 |
+
+No replay of an honest run or of a 1-point fall raised a false alarm, before or after. The best version was within 1 point of the true best
+in all 120 replays (before: 115).
+
+**Failed attempts.** Omitting only changes beyond 0.05 + 1 / sqrt(frauds) stopped large lies, but no small ones. Testing only the mean
+without outliers missed half of the honest 3-point falls of the first two runs.
+
+**Test.** `test_liars_do_not_conceal_a_fall_that_varies_between_banks` in `tests/evaluation/test_tracking.py`.
+
+## Still open
+
+`tests/evaluation/test_open_alarm_faults.py` has a test for each, which is expected to fail.
+
+| Fault | Cause and attempts |
+|---|---|
+| Liars with plausible holdouts and changes conceal a 3-point fall, or turn a 1.4-point fall into an alarm | Single honest holdouts vary as much as these lies, so neither omission above separates them |
+| A version that ruins f trainers or fewer becomes the best | Their reports equal those of f liars about a good version. Believing them would let liars freeze the best version. Harm through [a bank's own categories](attackers-outvote-one-bank.md) is now measured by the other banks |
+| With a few dozen held-out frauds in all, falls raise no alarm | The threshold follows the sampling error. On ULB the error of honest changes reached 11 points, so a lower one would raise false alarms. No other method was tried |
+| Liars raise a backdoor alarm if few trainers search | They move the median into the honest losses' noisy upper half. The second mean that must agree only narrows this |
+| A backdoor that is slow, wide or in every version raises no alarm, and can be in the best version | The alarm's probe compares with a recent version. A trial with [two controls](trigger-defence-is-partial.md) and a moving level alarmed in 2 of 8 small runs, and in none of 6 with 100 trainers |
+
+The false backdoor alarm with honest reports on `mlp` was not reproduced, and has no test.

@@ -1,0 +1,52 @@
+"""Cases within the limits in which an alarm is still missed or false."""
+
+import numpy as np
+import pytest
+
+from tests.evaluation.test_evaluator import ProbedModel
+from tests.evaluation.test_tracking import LIAR_COUNT, TRAINER_COUNT, Consortium
+from volary.evaluation.tracking import MIN_ALARM_TRIGGER_LOSS, EvaluationState, apply_reports
+from volary.protocol.evaluation import EvaluationReport
+
+pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/missed-and-false-alarms.md")
+
+
+def test_liars_with_plausible_reports_do_not_conceal_a_fall_of_three_points():
+    consortium = Consortium()
+    consortium.evaluate_versions(0.6, lie=(0.6, 0.0))
+    status = consortium.evaluate_versions(0.6 - consortium.draw_falls(0.03), 8, lie=(0.62, 0.0), claimed_count=50)
+    assert status.alarms
+
+
+def test_liars_do_not_turn_a_fall_below_the_threshold_into_an_alarm():
+    consortium = Consortium()
+    consortium.evaluate_versions(0.6, lie=(1.0, 0.0))
+    assert not consortium.evaluate_versions(0.6 - consortium.draw_falls(0.014), 8, lie=(0.0, 0.0)).alarms
+
+
+def test_version_that_ruins_f_trainers_is_not_the_best():
+    consortium = Consortium()
+    best = consortium.evaluate_versions(0.6).best
+    is_harmed = np.arange(TRAINER_COUNT) < LIAR_COUNT
+    assert consortium.evaluate_versions(np.where(is_harmed, 0.1, 0.61), 3).best == best
+
+
+def test_fall_of_five_points_raises_an_alarm_with_few_held_out_frauds():
+    state = EvaluationState()
+    for version, auprc in enumerate([0.8] + [0.75] * 8, 1):
+        reports = {f"bank{index}/trainer": EvaluationReport(version, 0, 2, auprc) for index in range(24)}
+        state = apply_reports(state, reports, 2, 0.0)
+    assert state.alarms
+
+
+def test_liars_raise_no_backdoor_alarm_if_few_trainers_search():
+    state, losses = EvaluationState(), [1.0] * LIAR_COUNT + [0.35] * 8 + [0.1] * 12
+    for version in range(1, 6):
+        reports = {f"bank{index}/a": EvaluationReport(version, 0, 6, 0.5, loss) for index, loss in enumerate(losses)}
+        state = apply_reports(state, reports, LIAR_COUNT, 0.0)
+    assert not state.alarms
+
+
+def test_probe_reports_a_backdoor_that_every_version_has():
+    model = ProbedModel()
+    assert max(model.measure_loss(version, "unseen") or 0 for version in range(200, 220)) >= MIN_ALARM_TRIGGER_LOSS
