@@ -8,6 +8,7 @@ from tests.fraud.test_commands import run_command
 from tests.fraud.test_local_data import get_indices, write_records
 from tests.fraud.test_scoring import SCHEMAS, write_model, write_trainer_files
 from tests.fraud.test_warm_start import create_model, create_schema
+from volary.cli.successor import _load_warm_start
 from volary.fraud.input.holdout import HoldoutSplit, save_split
 from volary.fraud.input.local_data import DataConfig, LocalData
 from volary.fraud.model.files import load_model, save_model
@@ -79,3 +80,15 @@ def test_successor_is_calibrated_on_the_holdout_of_its_predecessor(tmp_path):
 def test_holdout_columns_must_be_features(columns):
     with pytest.raises(ValueError, match="holdout_columns"):
         create_schema("amount", "merchant", holdout_columns=columns)
+
+
+@pytest.mark.parametrize(
+    ("columns", "category_format", "is_reported"),
+    [("a b c", 3, False), ("a b", 2, False), ("a b c", 2, True), ("a", 3, True)],
+)
+def test_new_holdout_is_reported(tmp_path, capsys, columns, category_format, is_reported):
+    model = create_model(create_schema("", "a b", category_format=category_format))
+    save_model(export_path := tmp_path / "model", model, 0)
+    (schema_path := tmp_path / "schema.toml").write_text(f"categorical_columns = {columns.split()}")
+    _load_warm_start(None, export_path, schema_path, None, [])
+    assert ("holds out other records" in capsys.readouterr().out) == is_reported
