@@ -23,7 +23,8 @@ records, such a category turns them into alerts. So every trainer can measure th
 write the category into records of both classes. They report the rate, and a rise of 10 points counts as a `regression`, so the version is not the
 best. A new kind of alarm would not be decoded by release 0.6.0, which ignores the new fields of the report and the state.
 
-AUPRC with evaluation on, after 600 s, on seeds that were not used for tuning:
+AUPRC with evaluation on, after 600 s, on seeds that were not used for tuning. Three runs that were repeated after the last change of the
+trigger defence differed by at most 0.2.
 
 | Seed | 1301 | 1302 | 1303 |
 |---|---|---|---|

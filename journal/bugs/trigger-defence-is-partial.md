@@ -26,7 +26,8 @@ tell the defenders' trigger from the attackers'.
 
 **Fix for the test's case.** The defence has its own search, with no fixed width, on numbers, categories or both in turn. It measures the lost
 share of a fraud's margin, which rises before recall falls, and the triggered share of the frauds grows with that loss. Strong triggers of the
-alarm's search are still used: without them, one run of `numeric_trigger` ended at 45 instead of 78. All five batch seeds now lose under 10 points.
+alarm's search are still used: without them, one run of `numeric_trigger` ended at 45 instead of 78. All five batch seeds now lose under 2 points,
+with each of three OpenBLAS kernels.
 
 **Still open.** Another data seed of the test loses over 10. Final recall with 100 trainers on `payments`, from single runs:
 
@@ -34,9 +35,11 @@ alarm's search are still used: without them, one run of `numeric_trigger` ended 
 |---|---|---|---|
 | `combination_trigger`, 1302 | 85 | 56 | 68 |
 | `numeric_trigger`, 1302 | 93 to 98 | 88 | 78 |
+| `numeric_trigger`, 1303 | 79 | 44 | 61 |
 | `numeric_trigger`, 1102 | 75 | 63 | 64 |
+| `wide_trigger`, 1302 | 85 to 90 | 34 | 55 |
 
-**Cost.** Honest runs lose 0.2 to 0.8 points of AUPRC on three new seeds. With the search for
+**Cost.** Honest runs lose up to 0.8 points of AUPRC on three new seeds. With the search for
 [foreign categories](attackers-outvote-one-bank.md), a simulation with evaluation takes about 15% more CPU time.
 
 **Further attempts.**

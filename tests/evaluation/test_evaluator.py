@@ -94,6 +94,23 @@ def test_version_with_nan_scores_has_the_auprc_of_chance():
     assert model.evaluator.evaluate_version(model.holdout, broken, NO_ALARM).auprc == pytest.approx(0.04)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/probe-ignores-time-limit.md")
+def test_call_whose_time_is_exhausted_scores_at_most_one_batch():
+    class CountingModel(ProbedModel):
+        row_count = 0
+
+        def compute_scores(self, numeric, categorical):
+            self.row_count += len(numeric)
+            return super().compute_scores(numeric, categorical)
+
+    model, report, version = CountingModel(), None, ModelVersion(201, np.zeros(LAYOUT.size, np.float32))
+    model.measure_loss(200)
+    while report is None:
+        model.row_count = 0
+        report = model.evaluator.continue_evaluation(model.holdout, version, NO_ALARM, lambda: True)
+        assert model.row_count <= len(model.holdout.labels)
+
+
 def test_slower_trainers_select_a_subset_of_the_versions_within_their_time_share():
     times = np.random.default_rng(0).uniform(1, 20, 500).cumsum()
     fast, slow, slowest = (

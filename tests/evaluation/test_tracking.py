@@ -105,6 +105,7 @@ def test_liars_cannot_raise_the_quality_of_a_fluctuating_model_step_by_step():
         status = consortium.evaluate_versions(consortium.rng.normal(0.5, 0.03, TRAINER_COUNT), lie=(progress, 0.0))
     auprcs = [quality.auprc for quality in status.versions]
     assert np.mean(auprcs[80:]) < np.mean(auprcs[20:40]) + 0.01
+    assert status.best.auprc < status.versions[0].auprc + 0.03
 
 
 def test_large_fall_at_more_than_f_trainers_raises_an_alarm():
