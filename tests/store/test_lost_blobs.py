@@ -69,9 +69,9 @@ async def list_unrecoverable_versions(client):
     return (await client.get_status()).unrecoverable_versions
 
 
-async def recover_store(cluster, **options):
+async def recover_store(cluster):
     lines = []
-    admin = await cluster.connect(cluster.admin_id, **options)
+    admin = await cluster.connect(cluster.admin_id)
     await Recovery(admin, cluster.consortium.credentials[cluster.admin_id], lines.append).recover_store()
     return "\n".join(lines)
 
@@ -201,8 +201,8 @@ async def test_recovery_fails_while_a_stopped_replica_may_hold_a_lost_delta(tmp_
         for config in cluster.configs:
             (config.data_directory / path).unlink()
         await cluster.start_replicas(0, 1)
-        with pytest.raises(UnavailableError, match=f"start or revoke {cluster.replica_ids[2]}"):
-            await recover_store(cluster, timeout=2)
+        with pytest.raises(UnavailableError, match=f"start or revoke .*{cluster.replica_ids[2]}"):
+            await recover_store(cluster)
         await cluster.start_replicas(2)
         for index in range(3):
             client = await cluster.connect(cluster.admin_id, index)

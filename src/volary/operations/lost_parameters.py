@@ -13,17 +13,18 @@ from volary.protocol.version_ranges import format_ranges, subtract_ranges
 async def restore_lost_parameters(client: StoreClient) -> str | None:
     """Return what was lost and restored, or None if the head can be downloaded."""
     status = await client.get_status()
-    absent_ids = [health.member_id for health in status.replicas if health.inventory is None]
-    if not status.unrecoverable_versions and not absent_ids:
+    if not status.unrecoverable_versions and all(health.inventory for health in status.replicas):
         return None
     head = await _wait_for_head(client)
     if not status.unrecoverable_versions:
         with contextlib.suppress(UnavailableError):
             if await _can_download_head(client):
                 return None
-        raise UnavailableError(
-            f"the head cannot be downloaded; start or revoke {', '.join(absent_ids)}, and run this command again"
-        )
+        # A replica that had only just started may have reported by now.
+        if not (status := await client.get_status()).unrecoverable_versions:
+            absent_ids = ", ".join(health.member_id for health in status.replicas if health.state == "unreachable")
+            advice = f"start or revoke {absent_ids}" if absent_ids else "wait until every replica serves"
+            raise UnavailableError(f"the head cannot be downloaded; {advice}, and run this command again")
     earlier_ranges = subtract_ranges([(0, status.unrecoverable_versions[-1][0] - 1)], head.response.lost_versions)
     # A pin keeps further commits from moving the version out of the retained range.
     versions = [*(last for _, last in earlier_ranges[-1:]), *sorted(status.pinned_versions, reverse=True)]
