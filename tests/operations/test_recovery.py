@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from tests.support.cluster import OBSERVER_ID
 from volary.client.download import LocalModel, download_version, fetch_genesis, follow_route, plan_route
+from volary.evaluation.tracking import EvaluationState
 from volary.identity import certificates
 from volary.identity.pem import encode_pem, load_authority, load_certificate, load_private_key
 from volary.identity.roster import renew_member, revoke_old_certificates
@@ -18,6 +19,7 @@ from volary.identity.signatures import Signer, sign_object
 from volary.operations.administration import change_roster
 from volary.operations.change_log import ChangeLog
 from volary.protocol.errors import InputError, Reason, RefusalError, UnavailableError
+from volary.protocol.evaluation import VersionQuality
 from volary.protocol.messages import Head, Witness
 
 
@@ -136,6 +138,39 @@ def test_surviving_version_from_a_fast_clock_is_not_lost(store, run_volary, monk
     store.restore_backup()
     store.halt_store(witness)
     assert "Lost: version 3." in run_volary("store recover admin.toml")
+
+
+@pytest.mark.xfail(strict=True, reason="seal times do not reveal a reused number if the clock has gone back")
+def test_number_reused_under_a_slow_clock_before_a_restart_names_no_model(store, run_volary, monkeypatch):
+    witness = store.commit_versions(2)
+    store.restore_backup()
+    clock = SimpleNamespace(time=lambda: time.time() - 3600, monotonic=time.monotonic)
+    monkeypatch.setattr("volary.store.commit.committer.time", clock)
+    store.commit_versions()
+    store.restart_replica()
+    store.halt_store(witness)
+    run_volary("store recover admin.toml")
+    store.assert_names_no_model(2)
+
+
+@pytest.mark.xfail(strict=True, reason="the ledger does not record an unpin, so it looks like a lost pin")
+def test_recovery_does_not_restore_a_pin_that_another_admin_removed(store, run_volary):
+    run_volary("pin admin.toml 1")
+    store.call(store.connect(store.cluster.admin_id).unpin_version(1))
+    with pytest.raises(RefusalError, match="not halted"):
+        run_volary("store recover admin.toml")
+
+
+def test_lost_number_is_not_the_best_version(store, run_volary):
+    witness = store.commit_versions(2)
+    store.restore_backup()
+    store.commit_versions()
+    figures = tuple(VersionQuality(version, time.time(), 0.5, 3) for version in (1, 2))
+    state = EvaluationState(version=2, versions=figures, candidates=figures)
+    assert store.call(store.cluster.replicas[0].ledger.replace_evaluation(state))
+    store.halt_store(witness)
+    run_volary("store recover admin.toml")
+    assert "Pinned version 1, the best so far." in run_volary("reset-evaluation admin.toml")
 
 
 def test_recovery_of_a_running_store_is_refused_but_a_retry_is_not(store, run_volary):

@@ -9,6 +9,7 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from volary.evaluation.tracking import EvaluationState
+from volary.protocol.version_ranges import VersionRanges
 
 
 def apply_rollbacks(state: EvaluationState, rollbacks: Mapping[int, int]) -> EvaluationState:
@@ -16,6 +17,13 @@ def apply_rollbacks(state: EvaluationState, rollbacks: Mapping[int, int]) -> Eva
     for rollback_version, restored_version in sorted(rollbacks.items()):
         state = _end_cured_alarms(state, rollback_version, restored_version)
         state = _remove_versions(state, range(restored_version + 1, rollback_version))
+    return state
+
+
+def remove_lost_versions(state: EvaluationState, lost_versions: VersionRanges) -> EvaluationState:
+    """A number that a recovery has withdrawn names no model, so it is treated like an undone version."""
+    for first, last in lost_versions:
+        state = _remove_versions(state, range(first, last + 1))
     return state
 
 

@@ -8,7 +8,7 @@ from typing import TypeVar
 
 import msgspec
 
-from volary.evaluation.rollbacks import apply_rollbacks
+from volary.evaluation.rollbacks import apply_rollbacks, remove_lost_versions
 from volary.evaluation.tracking import EvaluationState
 from volary.protocol.admission import get_rejection_reason
 from volary.protocol.chain import Seal
@@ -160,6 +160,7 @@ class LedgerView:
                     self.verification_reports.pop(member_id, None)
         if any(entry.key in (CONTROL_KEY, EVALUATION_KEY) for entry in changes.entries):
             self.evaluation = apply_rollbacks(self.evaluation, self.control.rollbacks)
+            self.evaluation = remove_lost_versions(self.evaluation, self.get_lost_versions())
         if self.head.cut != previous_cut:
             self.pending = {key: entry for key, entry in self.pending.items() if entry.revision > self.head.cut}
         self.revision = changes.revision
