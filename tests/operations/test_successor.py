@@ -200,6 +200,20 @@ def test_both_chains_accept_the_shared_certificates_after_each_command(run_volar
     run_volary("consortium show lab/other.toml")
 
 
+@pytest.mark.parametrize("trimmed_index", [0, 1])
+def test_renewal_fits_both_chains_if_only_one_revoked_the_old_certificate(run_volary, create_successor, trimmed_index):
+    create_successor()
+    run_volary("consortium request lab/late")
+    for action in ("add", "renew", "revoke", "renew"):
+        if action == "revoke":
+            run_volary(f"consortium revoke {ADMIN_CONFIGS[trimmed_index]} lab/late --old-certificates")
+            continue
+        for admin_config in ADMIN_CONFIGS:
+            run_volary(f"consortium {action} {admin_config} --bank lab lab/late.csr")
+    for config in ("lab/late.toml", "lab/late-next.toml"):
+        assert "lab/late" in run_volary(f"consortium show {config} --json")
+
+
 def test_creation_is_repeatable_after_an_interruption_at_each_write(cluster, run_volary):
     run_volary("export admin.toml old.safetensors")
     for step_index in itertools.count():

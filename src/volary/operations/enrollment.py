@@ -185,6 +185,11 @@ class Enrollment:
             if fingerprint not in member.fingerprints:
                 self._check_not_revoked(applicant, fingerprint, chain_id)
                 return self._match_expiry(certificate, issued)
+        for roster in read_sibling_rosters(self._admin, chain_id).values():
+            # That chain can list no further fingerprint, and shares the certificate file.
+            sibling = roster.members.get(applicant.member_id)
+            if sibling is not None and len(sibling.fingerprints) > 1 and sibling.fingerprints[-1] in saved:
+                return self._match_expiry(saved[sibling.fingerprints[-1]], issued)
         return issued
 
     def _check_not_revoked(self, applicant: Applicant, fingerprint: str, chain_id: str) -> None:
