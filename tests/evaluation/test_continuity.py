@@ -71,7 +71,7 @@ class Consortium:
                 f"bank{i}/trainer": bank.score_version(self.version, values) for i, bank in enumerate(self.banks)
             }
             for bank in self.banks:
-                bank.reporter._receipt = self.state.create_receipt(self.rollbacks.items())
+                bank.reporter._receipt = self.state.create_receipt(self.rollbacks)
             self.state = apply_rollbacks(apply_reports(self.state, reports, 1, 0.0), self.rollbacks)
         return self.state.get_status()
 
@@ -131,6 +131,24 @@ def test_reports_decide_after_a_rollback_to_a_version_after_the_best(consortium,
     kinds = list_alarms(consortium.evaluate_versions(harmed, 6))
     assert list_alarms(consortium.roll_back(clean_version + (0 if is_cured else 2))) == kinds != []
     assert list_alarms(consortium.evaluate_versions(GOOD if is_cured else harmed, 8)) == ([] if is_cured else kinds)
+
+
+def test_backdoor_that_returns_right_after_a_rollback_raises_an_alarm(consortium):
+    consortium.evaluate_versions(BACKDOORED, 4)
+    assert not list_alarms(consortium.roll_back(consortium.best.version))
+    for bank in consortium.banks:
+        bank.reporter.copy_version(consortium.version, np.array(GOOD, np.float32), is_due=False, is_rollback=True)
+    status = consortium.evaluate_versions(BACKDOORED, 8)
+    assert (list_alarms(status), status.best) == ([AlarmKind.BACKDOOR], consortium.best)
+
+
+def test_alarm_ends_after_a_rollback_to_a_clean_version_that_precedes_every_reference(consortium):
+    for _ in range(3):
+        consortium.version += 100
+        consortium.evaluate_versions(GOOD, 4)
+    consortium.evaluate_versions(BACKDOORED, 4)
+    assert list_alarms(consortium.roll_back(consortium.best.version + 1)) == [AlarmKind.BACKDOOR]
+    assert not list_alarms(consortium.evaluate_versions(GOOD, 5))
 
 
 @pytest.mark.parametrize("has_earlier_best", [False, True])

@@ -55,6 +55,8 @@ class Evaluator:
     ) -> None:
         self.references: list[ModelVersion] = []
         """The version with which the trigger probe compares, and the one that will replace it."""
+        self.restored_model: ModelVersion | None = None
+        """The version of the last rollback. It is the next reference: a later one may hold the backdoor again."""
         self._layout = layout
         self._load_version = load_version
         self._rng = rng
@@ -112,7 +114,7 @@ class Evaluator:
 
     def drop_unreadable_versions(self) -> None:
         """Any of the earlier versions may be the unreadable one, so each call drops a further reference."""
-        self.references, self._previous_model = self.references[1:], None
+        self.references, self._previous_model, self.restored_model = self.references[1:], None, None
 
     def _run_probes(
         self,
@@ -146,7 +148,12 @@ class Evaluator:
         else:
             oldest_version = 0 if AlarmKind.BACKDOOR in receipt.alarms else model.version / _MAX_REFERENCE_RATIO
             min_version, max_version = max(receipt.reset_version, oldest_version), model.version - 1
-        return [item for item in self.references if min_version <= item.version <= max_version]
+        models, restored = self.references, self.restored_model
+        if restored is not None and all(item.version < restored.version for item in models):
+            models = [*models, restored]
+        else:
+            self.restored_model = None
+        return [item for item in models if min_version <= item.version <= max_version]
 
     def _list_earlier_models(self, model: ModelVersion) -> list[ModelVersion]:
         models = {item.version: item for item in (self._previous_model, *self.references[-2:]) if item is not None}

@@ -73,13 +73,12 @@ class EvaluationState(msgspec.Struct, frozen=True, kw_only=True):
     def get_status(self) -> EvaluationStatus:
         return EvaluationStatus(self.versions, self.candidates[-1] if self.candidates else None, self.alarms)
 
-    def create_receipt(self, rollback_pairs: Collection[tuple[int, int]] = ()) -> EvaluationReceipt:
-        """Each of `rollback_pairs` is a rollback's own version and the version that it restores."""
+    def create_receipt(self, rollback_versions: Collection[int] = ()) -> EvaluationReceipt:
         status, max_reference_version = self.get_status(), None
         start_versions = {alarm.kind: alarm.version for alarm in status.active_alarms}
         if (start := start_versions.get(AlarmKind.BACKDOOR)) is not None:
-            max_reference_version = min([start - 1, *(restored for own, restored in rollback_pairs if own > start)])
-        reset_version = max([self.reset_version, *(own for own, _ in rollback_pairs)])
+            max_reference_version = start - 1
+        reset_version = max([self.reset_version, *rollback_versions])
         best_version = status.best.version if status.best else None
         return EvaluationReceipt(best_version, tuple(start_versions), reset_version, max_reference_version)
 

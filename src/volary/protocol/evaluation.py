@@ -38,7 +38,7 @@ class EvaluationReceipt(msgspec.Struct, frozen=True):
     reset_version: int
     """Of the last reset or rollback. The trigger probe compares no version with an earlier one."""
     max_reference_version: int | None = None
-    """During a backdoor alarm: the last version that precedes the alarm and that no rollback has undone since."""
+    """During a backdoor alarm: the last version that precedes it. An undone one serves as a reference too."""
 
 
 class VersionQuality(msgspec.Struct, frozen=True):

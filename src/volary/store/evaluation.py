@@ -47,7 +47,7 @@ class Evaluations:
         state = self._ledger.view.evaluation
         unused = [item for item in self._reports.get(trainer, ()) if item.version > state.version]
         self._reports[trainer] = deque([*unused, report], MAX_REPORTS_PER_TRAINER)
-        return state.create_receipt(self._ledger.view.control.rollbacks.items())
+        return state.create_receipt(self._ledger.view.control.rollbacks)
 
     def encode_reports(self) -> bytes:
         return encode_object([(trainer, report) for trainer, reports in self._reports.items() for report in reports])

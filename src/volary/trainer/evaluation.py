@@ -68,6 +68,7 @@ class HoldoutReporter:
         self._durations: deque[float] = deque(maxlen=2)
         self._finish_time = -float("inf")
         self._due_models: deque[ModelVersion] = deque(maxlen=1)
+        self._restored_models: deque[ModelVersion] = deque(maxlen=1)
         self._reports: deque[EvaluationReport] = deque(maxlen=4)
 
     def select_version(self, manifests: Sequence[Manifest]) -> int | None:
@@ -85,14 +86,17 @@ class HoldoutReporter:
             self._seal_times.append(seal.time)
         return selected
 
-    def copy_version(self, version: int, values: FloatArray) -> None:
+    def copy_version(self, version: int, values: FloatArray, is_due: bool = True, is_rollback: bool = False) -> None:
         if self.holdout is None:
             return
         try:
             file = ModelFile.create_temporary(self._config.state_directory, values)
         except OSError as error:
             logger.warning("cannot copy version %d, so it is not scored on the holdout: %s", version, error)
-        else:
+            return
+        if is_rollback:
+            self._restored_models.append(ModelVersion(version, file))
+        if is_due:
             self._due_models.append(ModelVersion(version, file))
 
     def score_due_version(self, layout: Layout) -> bool:
@@ -105,6 +109,9 @@ class HoldoutReporter:
             return False
         start_time, files = time.monotonic(), ReferenceFiles(self._config.state_directory, layout)
         evaluator = self._evaluator = self._evaluator or self._create_evaluator(layout, files)
+        if self._restored_models:
+            evaluator.restored_model = self._restored_models.pop()
+        saved_versions = {reference.version for reference in evaluator.references}
         try:
             with self._parameters.preserve_values():
                 report = evaluator.continue_evaluation(
@@ -119,7 +126,7 @@ class HoldoutReporter:
             self._scoring_seconds += time.monotonic() - start_time
             return False
         self._reports.append(report)
-        if evaluator.references and evaluator.references[-1] is model:
+        if any(reference.version not in saved_versions for reference in evaluator.references):
             try:
                 files.save_references(evaluator.references)
                 evaluator.references = files.open_references()

@@ -209,7 +209,12 @@ class ModelFollower:
         if rollback := await find_undoing_rollback(self._shared.client, head, self._model.position.version):
             await self._save_max_version(head.head.version)
             await asyncio.to_thread(self._history.restore_version, *rollback)
-            self._record_change()
+            if (version := self._record_change()) is not None:
+                await self._copy_for_evaluation(head, version, is_due=False)
+
+    async def _copy_for_evaluation(self, head: VerifiedHead, version: int, is_due: bool) -> None:
+        if (is_rollback := version == head.response.rollback_version > 0) or is_due:
+            await asyncio.to_thread(self._reporter.copy_version, version, self._model.values, is_due, is_rollback)
 
     async def _delete_expired_history(self) -> None:
         if self._history is not None and self._history.needs_deletion:
@@ -254,8 +259,7 @@ class ModelFollower:
                     report_progress(transferred_size, total_size)
                     if (version := self._record_change()) is not None:
                         await self._save_max_version(min(version + 1, head.head.version))
-                        if version == due_version:
-                            await asyncio.to_thread(self._reporter.copy_version, version, self._model.values)
+                        await self._copy_for_evaluation(head, version, version == due_version)
                     if time.monotonic() - self._checkpoint_time >= self._checkpoint_interval:
                         await asyncio.to_thread(self.save_checkpoint)
         self._snapshot_version = None
