@@ -206,4 +206,8 @@ async def test_one_corrupt_blob_ends_readiness_until_all_are_checked(tmp_path, m
         assert replica.blobs.directory.read_blob(BlobKind.DELTA, paths[0].name) is None
         assert replica.get_health().state == "repairing"
         await wait_for_state(replica, "ready")
-        assert [compute_hash(path.read_bytes()) for path in paths] == [path.name for path in paths]
+        # Version 4 has a snapshot, so readiness needs the check of its delta, but not the repair.
+        required_paths = [path for path in paths if path != paths[3] or path.exists()]
+        assert [compute_hash(path.read_bytes()) for path in required_paths] == [path.name for path in required_paths]
+        await wait_until(paths[3].exists)
+        assert compute_hash(paths[3].read_bytes()) == paths[3].name

@@ -54,6 +54,8 @@ async def test_full_replica_keeps_half_of_its_reserve_and_recovers_with_a_lower_
     async with create_cluster(tmp_path, create_retention(100, 1), 3) as cluster:
         await cluster.advance_head(6)
         await cluster.wait_for_retention()
+        # Every version has a snapshot, so a delta may still be in transit.
+        await cluster.replicas[0].archive.repair_deltas()
         directory = cluster.replicas[0].blobs.directory
         capacities[directory.root] = measure_usage(directory.root) + MIN_FREE_BYTES // 2
         await wait_until(lambda: cluster.replicas[1].peers.get_health(cluster.replica_ids[0]).state == "disk_full")

@@ -35,8 +35,11 @@ async def test_revoked_replica_can_be_stopped_as_soon_as_the_request_returns(tmp
         if is_one_down:
             await stop_and_fail_over(cluster, 3)
         await edit_roster(cluster, lambda roster: revoke_members(roster, [cluster.replica_ids[0]]))
-        members = await list_members(cluster.replicas[1].supervisor._gateway)
-        assert {member.peer_url for member in members} == {spec.peer_url for spec in cluster.replica_specs[1:]}
+        # Only the replica that answered is certain to have applied the removal.
+        gateways = [replica.supervisor._gateway for index, replica in cluster.replicas.items() if index != 0]
+        member_lists = await asyncio.gather(*map(list_members, gateways))
+        expected_urls = {spec.peer_url for spec in cluster.replica_specs[1:]}
+        assert expected_urls in [{member.peer_url for member in members} for members in member_lists]
         await cluster.stop_replica(0)
         await cluster.commit_versions()
 

@@ -35,6 +35,7 @@ async def test_cold_start_waits_for_the_replica_that_may_hold_a_newer_log(tmp_pa
         revert_directory(reverted.directory, backup)
         reverted.start()
         outdated.start()
+        await wait_until(lambda: "whose log may be newer" in (outdated.supervisor.wait_reason or ""))
         await asyncio.sleep(2 * cluster.settings.cold_start_seconds)
         assert "whose log may be newer" in outdated.supervisor.wait_reason
         assert reverted.supervisor.pid is outdated.supervisor.pid is None
@@ -149,6 +150,7 @@ async def test_member_that_ran_in_isolation_reports_the_lost_write_before_it_ser
         isolated.dropped_operations = (GetReport,)
         await reverted.kill()
         await wait_until(lambda: not isolated.supervisor.is_voter, 20)
+        assert isolated.supervisor.pid is not None, "psutil.Process(None) would suspend the test process"
         process = psutil.Process(isolated.supervisor.pid)
         process.suspend()
         revert_directory(reverted.directory, backup)
