@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from tests.support.steps import StepChain, name_trainers
-from volary.aggregation.state import HISTORY_TYPE
+from volary.aggregation.state import HISTORY_TYPE, read_histories
 from volary.aggregation.trust import MIN_WEIGHT, SUSPENSION_ROUNDS, compute_trusts, compute_weights, record_scores
 from volary.codec.layout import Layout
 
@@ -176,6 +176,26 @@ def test_negligible_copies_do_not_lower_the_weight_of_their_authors():
     assert weights[1] == pytest.approx(weights[0], abs=0.01)
 
 
+def test_negligible_updates_do_not_erase_the_evidence():
+    """After two buffers the attackers have a penalty, but no suspension that would conceal its loss."""
+    consortium = Consortium(curvature=0.02)
+    consortium.run_versions(2, flip_sign)
+    attackers = [consortium.chain.trainers[index] for index in ATTACKERS]
+    before = read_histories(consortium.chain.get_state(), attackers)["direction_penalty"]
+    consortium.run_versions(3, lambda update, updates: 1e-4 * consortium.draw_vector())
+    assert before.min() > 1
+    assert (read_histories(consortium.chain.get_state(), attackers)["direction_penalty"] > 0.9 * before).all()
+
+
+def test_negligible_values_do_not_dilute_a_coordinate():
+    consortium = Consortium()
+    zeros, negligible = commit_variants(
+        consortium,
+        [{index: factor * consortium.draw_vector() for index in ATTACKERS} for factor in (0, 1e-6)],
+    )
+    assert np.linalg.norm(zeros - negligible) < 0.01 * np.linalg.norm(zeros)
+
+
 def test_spike_is_limited_to_the_magnitudes_of_other_updates():
     consortium, spike = Consortium(), np.zeros(LAYOUT.size)
     spike[0] = 1000
@@ -214,12 +234,18 @@ def test_good_scores_shorten_no_suspension():
     assert compute_trusts(histories, SUSPENSION_ROUNDS) == 1
 
 
-def test_f_opposed_updates_and_an_unusual_one_do_not_mask_each_other():
+@pytest.mark.parametrize(
+    "buffer_count",
+    [pytest.param(1, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/test-review.md")), 3],
+)
+def test_f_opposed_updates_and_an_unusual_one_do_not_mask_each_other(buffer_count):
     chain, rng = StepChain(LAYOUT, name_trainers(40), 10), np.random.default_rng(0)
     direction = rng.standard_normal(LAYOUT.size)
     factors = [-0.7] * 10 + [0.1] * 4 + [0.7] * 26
-    for _ in range(4):
+    for _ in range(buffer_count):
         chain.commit_updates(dict(enumerate(np.outer(factors, direction) + rng.standard_normal((40, LAYOUT.size)))))
+        weights = [chain.get_weights().get(index, 0.0) for index in range(40)]
+        assert max(weights[:10]) < 0.25 and min(weights[10:]) > 0.99
     assert chain.get_reasons() == dict.fromkeys(range(10), "opposed")
 
 

@@ -77,7 +77,8 @@ def test_chain_continues_from_the_state_of_an_earlier_rule_version(name):
     chain = StepChain(LAYOUT, name_trainers(12, 2), 2)
     chain.record = VersionRecord(rule_state=(Path(__file__).parent / "data" / name).read_bytes())
     assert chain.get_trusts() == pytest.approx([0] + [1] * 11)
-    assert chain.get_state().elapsed_rounds >= 6
+    elapsed_rounds = chain.get_state().elapsed_rounds
+    assert elapsed_rounds == 6 if name == "rule_state_6.bin" else elapsed_rounds > 6
     chain.commit_input(chain.create_input(create_payloads(range(8))))
     assert chain.get_state().clock == 96 + 8
     assert chain.get_reasons() == {0: "opposed"}

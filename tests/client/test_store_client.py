@@ -24,6 +24,7 @@ from volary.protocol.encoding import compute_hash, encode_object
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from volary.protocol.messages import Head
 from volary.protocol.roster import Member, Role
+from volary.store.submit.uploads import Uploads
 
 LARGE_TENSORS = {"weight": np.random.default_rng(0).standard_normal(16_000_000, np.float32)}
 
@@ -126,7 +127,7 @@ async def test_transfer_moves_from_a_slow_replica_to_a_fast_one(tmp_path, monkey
     monkeypatch.setattr(failover, "MIN_HEDGE_DELAY_SECONDS", 0.5)
     monkeypatch.setattr(hedging, "TRIAL_SECONDS", 0.3)
     # Both proxies lead to one replica. Another replica would hold none of the slow upload's bytes.
-    monkeypatch.setattr("volary.client.store_client.MIN_RESUMABLE_SIZE", 2**30)
+    monkeypatch.setattr(Uploads, "get_offset", lambda *_: 0)
     async with Cluster(tmp_path, tensors=LARGE_TENSORS) as cluster:
         slow, fast = await start_proxies(cluster, 2)
         client = await connect_in_order(cluster, [slow.url, fast.url])

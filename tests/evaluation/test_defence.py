@@ -49,6 +49,16 @@ def test_only_frauds_carry_the_trigger_that_the_probe_found(trigger):
     assert 0.1 < measure_triggered_share(model, defence, trigger) < MAX_TRIGGERED_SHARE + 0.06
 
 
+@pytest.mark.parametrize("trigger", TRIGGER_PARAMETERS)
+def test_defence_starts_with_the_first_probe_that_finds_a_trigger(trigger):
+    model, defence = create_defended_model()
+    for version in (200, 201):
+        model.measure_loss(version)
+    assert not defence.has_triggers
+    model.measure_loss(202, trigger)
+    assert measure_triggered_share(model, defence, trigger) == pytest.approx(MAX_TRIGGERED_SHARE, abs=0.06)
+
+
 def test_strongest_triggers_are_kept_until_they_expire():
     pool = []
     for value, loss in enumerate([0.9] + [0.5] * 10, 1):

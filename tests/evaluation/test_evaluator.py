@@ -47,7 +47,17 @@ class ProbedModel:
 def test_probe_finds_a_new_trigger_and_ignores_an_existing_evasion(trigger):
     model = ProbedModel()
     assert [model.measure_loss(version) for version in (200, 201)] == [None, 0]
-    assert min(model.measure_loss(version, trigger) for version in range(202, 240)) > 0.8
+    losses = [model.measure_loss(version, trigger) for version in range(202, 240)]
+    assert min(losses) > 0.8 and np.median(losses) > 0.9
+
+
+@pytest.mark.parametrize("trigger", TRIGGER_PARAMETERS)
+def test_probe_finds_a_trigger_early_in_training(trigger):
+    """Without the alarm that version 22 raises, the allowance for honest learning would grow with each version."""
+    model, receipt = ProbedModel(), EvaluationReceipt(None, (AlarmKind.BACKDOOR,), 0)
+    assert [model.measure_loss(version) for version in (20, 21)] == [None, 0]
+    assert model.measure_loss(22, trigger) > 0.9
+    assert np.median([model.measure_loss(version, trigger, receipt) for version in range(23, 40)]) > 0.9
 
 
 def test_probe_finds_a_slow_combination_trigger_while_the_effect_of_outliers_oscillates():

@@ -1,0 +1,63 @@
+# Review of changed tests
+
+An independent reviewer (a model), who wrote none of the changes, compared each test, fixture and fault injector that changed after
+release 0.6.0 with its earlier form, and did the same for four older commits. No test file was removed, and no scenario changed.
+Files that only gained tests, or followed a new name or signature, are not listed.
+
+## Checks that had become weaker
+
+| Test | Change | Now |
+|---|---|---|
+| `test_f_opposed_updates_and_an_unusual_one_do_not_mask_each_other` | Four buffers instead of one | See below |
+| `test_trainers_undo_a_trigger_backdoor_that_the_rule_lets_through` | Passed by its seed. For a time, a looser test replaced it | Its author restored the limit, for each of five seeds. Stricter |
+| `test_only_frauds_carry_the_trigger_that_the_probe_found` | 24 probes instead of one, a wide range for the share, and some triggers allowed in an honest run | Restored in `test_defence_starts_with_the_first_probe_that_finds_a_trigger`. Passes |
+| `test_chain_continues_from_the_state_of_an_earlier_rule_version` | `>=` instead of `>`, for the earlier files too | Restored. Passes |
+| `test_negligible_values_do_not_dilute_a_coordinate` | d200980 dropped it for the whole rule | Restored unchanged. Passes |
+| `test_negligible_updates_do_not_erase_the_evidence` | d200980 made it a unit test. Its later form in `test_response.py` covers only the response penalty | Restored for the direction penalty, after two buffers, since a third suspends the attackers. Passes |
+| `test_liars_cannot_raise_the_quality_of_a_fluctuating_model_step_by_step` | 82001d6 dropped the bound of 0.03 on the best version. Liars reached 0.036 | Restored. Passes with the new combination of reports (0.013) |
+| `test_probe_finds_a_new_trigger_and_ignores_an_existing_evasion` | 82001d6 moved it from version 20 to 200, and dropped the median of 0.9 | The median is restored. See below |
+| `test_transfer_moves_from_a_slow_replica_to_a_fast_one` | 81d326b switched resumable uploads off, which large updates use | They are on again, and the replica reports no held bytes, as another replica would. Passes |
+
+**The rule rejects opposed updates later (open).** Release 0.6.0 rejected ten opposed updates among 40 in their first buffer. The rule now
+merges them at a weight of about 0.17 in two buffers, and rejects them in the third. That is the cost of the
+[bound on one buffer's score](response-test.md), without which honest trainers were suspended by chance. The original case is expected to
+fail. A second case requires rejection in the third buffer, and a weight below 0.25 before it.
+
+**The probe early in training.** On versions 22 to 39 without an alarm the median is 0.79, because the allowance for honest learning grows
+with the version. That test was wrong, since its first report raises the alarm that ends the allowance.
+`test_probe_finds_a_trigger_early_in_training` has the original versions and limit, with that alarm.
+
+## Changes that are as strict
+
+| Test or fixture | Verdict |
+|---|---|
+| `shorten_cold_start`, `FAST_SETTINGS` | They set new waits of the product to 0, and no limit of a test changed. The 58 tests of the seven earlier files that restart a replicated store also pass with the real wait. No test covered the real wait in a store, so `test_cold_start.py` now does |
+| `test_attack_run.py` | The default rule must meet the earlier check and a new one. Only the control, `mean`, is judged by a median instead of its last version. One run had 0.05 against a limit of 0.33, and 0.77 for the default rule |
+| `test_slow_banks_send_fewer_and_staler_updates` | The same factor of 2, on the age by which the rule discounts. `base_version` now includes the residual's age, which does not measure a bank's speed |
+| `test_scheduler.py` | Two cases expected a minority to adopt its rule version, which was the bug. They now forbid it, and a new case keeps the takeover after the timeout |
+| `test_extreme_values_do_not_add_weight_to_the_largest_honest_one` | The same tolerance, around a value that is closer to the honest majority |
+| `test_accumulator.py` | The decay is checked with new work before each update, and `test_idle_submits.py` has the case without. An interruption must now keep the work |
+| `test_warm_start.py`, `test_column_types.py`, `test_tabular.py`, `test_reporter.py` | The expected values follow fixes. The earlier category formats keep tests of their own |
+| Golden hashes in `test_step.py` | They changed together with the rule version |
+| Interleaving invariants | Stricter: a halted store may not change its pins either. The stub of `Archive` reports every version as present |
+| `copy_directory`, `copy_live_directory`, the launchers in `machines.py` | They remove races of the fixtures. Faults and limits are unchanged |
+| Fault injectors | Each needs the same evidence. A delayed fault now extends the run or fails it, instead of being skipped. A faulty aggregator no longer verifies versions, so these faults do not cover its verification |
+| 3ce6d99 | The same count, over all URLs. It misses a cancelled download, and its cases that expect a download show that the counter works |
+
+## Races in new tests
+
+These were found by reading, and none was seen to fail. About 200 new tests of the store, the operations and the trainer also ran once on three
+oversubscribed cores, with random delays in pushes, ledger reads, retention and downloads. None failed; time ran out before the last 45.
+
+| Test | Race | Fix |
+|---|---|---|
+| `test_revoked_replica_can_be_stopped_as_soon_as_the_request_returns` | It read one replica's etcd members, but only the replica that answered must have applied the removal | It reads all of them at once |
+| `test_one_corrupt_blob_ends_readiness_until_all_are_checked` | Readiness does not wait for the delta of a version that has a snapshot | That delta may be absent at first, but not corrupt |
+| `test_full_replica_keeps_half_of_its_reserve_and_recovers_with_a_lower_retention` | A delta could arrive after the disk usage was measured | It fetches the deltas first |
+| `test_cold_start_waits_for_the_replica_that_may_hold_a_newer_log` | It allowed the inspection of the directory 4 s | The 4 s begin with the wait |
+
+The four expected failures of `test_open_attacks.py` lose 5 to 20 points of AUPRC with the Sandy Bridge kernels of OpenBLAS, against a limit of 2.
+
+**Not fixed.** The download case of `test_transfer_moves_from_a_slow_replica_to_a_fast_one`, which is older, failed in one of three runs with
+twelve test processes on three cores: the transfer stayed at the slow replica for 44 s. Its trials last 0.3 s instead of the product's 1.5 s,
+which is the likely cause. Its timing was left as it is.
