@@ -44,6 +44,11 @@ with the version. That test was wrong, since its first report raises the alarm t
 | Fault injectors | Each needs the same evidence. A delayed fault now extends the run or fails it, instead of being skipped. A faulty aggregator no longer verifies versions, so these faults do not cover its verification |
 | 3ce6d99 | The same count, over all URLs. It misses a cancelled download, and its cases that expect a download show that the counter works |
 
+Two tests of `test_lost_blobs.py` are newer than 0.6.0, but were changed afterwards. `test_head_moves_back_to_the_last_complete_version` has the
+same assertions on a narrower workload: it now deletes the later snapshot too, since the store refuses to move its head back past one.
+`test_damaged_record_discards_no_later_version` checks that refusal, and the case that was removed for the embedded store has its own test.
+`test_recovery_fails_while_a_stopped_replica_may_hold_a_lost_delta` lets the message name other replicas beside the stopped one.
+
 ## Races in new tests
 
 These were found by reading, and none was seen to fail. About 200 new tests of the store, the operations and the trainer also ran once on three
