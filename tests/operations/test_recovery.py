@@ -21,6 +21,7 @@ from volary.operations.change_log import ChangeLog
 from volary.protocol.errors import InputError, Reason, RefusalError, UnavailableError
 from volary.protocol.evaluation import VersionQuality
 from volary.protocol.messages import Head, Witness
+from volary.store.chain.index import RECENT_VERSION_COUNT
 
 
 class RestorableStore:
@@ -128,16 +129,18 @@ def test_number_reused_before_a_restart_and_the_halt_names_no_model(store, run_v
     run_volary("export admin.toml model --version 1")
 
 
-def test_surviving_version_from_a_fast_clock_is_not_lost(store, run_volary, monkeypatch):
+@pytest.mark.parametrize("lost_count", [1, RECENT_VERSION_COUNT + 1])
+def test_surviving_version_from_a_fast_clock_is_not_lost(store, run_volary, monkeypatch, lost_count):
     with monkeypatch.context() as patch:
         clock = SimpleNamespace(time=lambda: time.time() + 3600, monotonic=time.monotonic)
         patch.setattr("volary.store.commit.committer.time", clock)
         store.commit_versions()
     store.create_backup()
-    witness = store.commit_versions()
+    witness = store.commit_versions(lost_count)
     store.restore_backup()
     store.halt_store(witness)
-    assert "Lost: version 3." in run_volary("store recover admin.toml")
+    lost_versions = "version 3" if lost_count == 1 else f"versions 3 to {2 + lost_count}"
+    assert f"Lost: {lost_versions}." in run_volary("store recover admin.toml")
 
 
 @pytest.mark.xfail(strict=True, reason="seal times do not reveal a reused number if the clock has gone back")

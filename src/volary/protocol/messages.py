@@ -69,7 +69,7 @@ class DatedHead(Head, frozen=True, tag="Head"):
     """The form in which a replica signs a `Head`. Clients decode it as `Head`, and present its bytes unchanged."""
 
     max_seal_time: float | None = None
-    """The latest `Seal.time` of this version and its recent ancestors. Releases up to 0.6.0 omit it."""
+    """The latest `Seal.time` of this version and all its ancestors. None if it is not known yet, or from 0.6.0."""
 
 
 class UpdateState(StrEnum):
