@@ -385,3 +385,13 @@ def test_client_reveals_a_roster_that_the_admin_lacks_and_follows_later_ones(sto
     run_volary("consortium set admin.toml --max-staleness 50")
     follow_roster()
     assert (client.roster.parameters.max_staleness, client.replica_list.roster_number) == (50, 1)
+
+
+def test_destroyed_old_roster_does_not_block_a_revocation(store, run_volary):
+    run_volary("consortium set admin.toml -S 50")
+    old_hash = store.view.roster_hash
+    run_volary("consortium set admin.toml -S 60")
+    shutil.rmtree(ChangeLog.open_chain(store.admin_credentials, "").directory)
+    (store.cluster.configs[0].data_directory / "blobs/chain" / old_hash).unlink()
+    run_volary(f"consortium revoke admin.toml {OBSERVER_ID}")
+    assert OBSERVER_ID not in store.view.roster.members

@@ -13,7 +13,7 @@ from volary.files import create_directory, write_file_atomically
 from volary.identity.pem import load_certificate
 from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
-from volary.protocol.errors import InputError, IntegrityError
+from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError
 from volary.protocol.roster import Roster, Signed, decode_roster
 
 T = TypeVar("T")
@@ -92,7 +92,14 @@ class ChangeLog:
             if roster.parent is None:
                 common_number = roster.number - 1
                 break
-            data = await client.get_blob(BlobKind.CHAIN, roster.parent)
+            try:
+                data = await client.get_blob(BlobKind.CHAIN, roster.parent)
+            except RefusalError as error:
+                # A destroyed old roster must not block a revocation, unless it hides where the histories diverged.
+                if error.reason is not Reason.NOT_FOUND or any(number >= roster.number for number in numbers):
+                    raise
+                common_number = roster.number - 1
+                break
             roster, signed = decode_roster(data), decode_object(data, Signed)
         else:
             common_number = roster.number
