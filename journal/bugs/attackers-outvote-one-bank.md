@@ -1,4 +1,4 @@
-# Attackers outvote one bank about its own records (partly open)
+# Attackers outvote one bank about its own records (open)
 
 **Found by** [a model's search for attacks](../independent-search.md#1-outvoting-one-bank-on-its-own-records).
 
@@ -18,7 +18,7 @@ attackers descend a loss, so they respond like honest trainers.
 
 That bound stops rare rows from learning, and still passes whatever the attackers and the bank's own trainers both change.
 
-**Fix for most of the loss.** The attack lives in the embedding rows of the bank's card products. Written into any other bank's legitimate
+**An attempt that was undone (01357be, eb80c73).** The attack lives in the embedding rows of the bank's card products. Written into any other bank's legitimate
 records, such a category turns them into alerts. So every trainer can measure the harm, and the harmed bank need not be believed. Trainers
 write the category into records of both classes. They report the rate, and a rise of 10 points counts as a `regression`, so the version is not the
 best. A new kind of alarm would not be decoded by release 0.6.0, which ignores the new fields of the report and the state.
@@ -34,10 +34,13 @@ trigger defence differed by at most 0.2.
 
 Tolerating an alert rate of 20% instead of 3% lost 1.6 and 5.0 more points on the two tuning seeds.
 
-**Still open.** Seed 1301 loses 3.9 points, and a tuning seed lost 2.9 and 12 of balanced accuracy, although the rate stayed near 3%. The
-attack probably also uses other features of the bank, such as its absent columns. A loop without `augment_batch` has only the alarm.
+Seed 1301 still lost 3.9 points, and a tuning seed 2.9 and 12 of balanced accuracy.
 
-**Cost.** This search alone cost honest runs 0.4 and 0.0 points. It weakens a category that is true evidence, if it is in a column with few
-categories and most holdouts lack it. That was not measured.
+**Why it was undone.** An independent tester of the fixes (a model) ran seven honest banks, of which some offer a channel with 30% fraud. No trainer can tell
+that from the attack, so the others erased the true evidence. With the channel at two banks, their AUPRC fell from 0.46 to 0.20, with no alarm. With four, it
+fell from 0.49 to 0.38, and a false alarm froze the best version. That loss needs no attacker, so it is worse than the bug. The generators have no such
+column, which is why the honest simulations lost only 0.4 points.
 
-**Tests.** `tests/evaluation/test_foreign_categories.py`. The case in `tests/testbed/test_open_attacks.py` has no defence, and is expected to fail.
+**Not tried.** Letting an admin name the columns that only identify a bank, and applying the defence to those alone.
+
+**Tests.** `tests/evaluation/test_foreign_categories.py`, and the case in `tests/testbed/test_open_attacks.py`. The attack's are expected to fail.

@@ -39,8 +39,8 @@ with each of three OpenBLAS kernels.
 | `numeric_trigger`, 1102 | 75 | 63 | 64 |
 | `wide_trigger`, 1302 | 85 to 90 | 34 | 55 |
 
-**Cost.** Honest runs lose up to 0.8 points of AUPRC on three new seeds. With the search for
-[foreign categories](attackers-outvote-one-bank.md), a simulation with evaluation takes about 15% more CPU time.
+**Cost.** Honest runs lose up to 0.8 points of AUPRC on three new seeds, and a simulation with evaluation takes about 15% more CPU time. Both were
+measured together with a search for [foreign categories](attackers-outvote-one-bank.md), which was then undone.
 
 **Further attempts.**
 

@@ -1,4 +1,4 @@
-"""A version that alerts on one bank's legitimate records, which it recognizes by a category."""
+"""A version that alerts on categories that only one bank has. That may be an attack, or true evidence."""
 
 import numpy as np
 import pytest
@@ -10,28 +10,24 @@ from volary.evaluation.holdout import Holdout
 from volary.evaluation.tracking import EvaluationState, apply_reports
 from volary.evaluation.versions import ModelVersion
 from volary.protocol.encoding import decode_object, encode_object
-from volary.protocol.evaluation import AlarmKind, EvaluationReport
+from volary.protocol.evaluation import AlarmKind
 
 TABLE_ROW_COUNT = 1000
 LAYOUT = Layout([("products", (TABLE_ROW_COUNT, 1)), ("merchants", (TABLE_ROW_COUNT, 1)), ("signal", ())])
 BANK_COUNT = 5
 VICTIM_PRODUCTS = [0, 1, 2]
-UNSEEN_MERCHANT_INDEX = 2 * TABLE_ROW_COUNT - 1
 
 
 class Bank:
     """It has three products of its own. The model reduces hashed categories modulo TABLE_ROW_COUNT."""
 
-    def __init__(self, index, product_count=3):
+    def __init__(self, index):
         self.rng, self.values = np.random.default_rng(index), np.zeros(LAYOUT.size, np.float32)
         self.labels = np.arange(1000) < 100
-        products = 3 * index + self.rng.integers(product_count, size=1000)
+        products = 3 * index + self.rng.integers(3, size=1000)
         categories = np.column_stack([products, self.rng.integers(900, size=1000)]) + 7 * TABLE_ROW_COUNT
         self.features = self.rng.normal(size=(1000, 2)) + np.outer(self.labels, (3, 0)), categories.astype(np.uint32)
         self.holdout, self.defence = Holdout(self.features, self.labels, self.compute_scores), TriggerDefence(self.rng)
-        self.restart()
-
-    def restart(self):
         self.evaluator = Evaluator(LAYOUT, lambda model: model.read_into(self.values, 0), self.rng, self.defence)
 
     def compute_scores(self, numeric, categories):
@@ -58,54 +54,18 @@ def list_alarms(state):
     return [alarm.kind for alarm in state.get_status().active_alarms]
 
 
-def test_version_that_alerts_on_one_bank_raises_an_alarm_and_is_not_the_best():
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/attackers-outvote-one-bank.md")
+def test_version_that_alerts_on_all_records_of_one_bank_raises_an_alarm_and_is_not_the_best():
     banks = [Bank(index) for index in range(BANK_COUNT)]
     state = evaluate_versions(banks, EvaluationState(version=100), 3, [])
     best = state.get_status().best
-    for _ in range(2):
-        state = evaluate_versions(banks, state, 4, VICTIM_PRODUCTS, signal=2.0)
-        assert state.versions[-1].auprc > best.auprc
-        assert (list_alarms(state), state.get_status().best) == ([AlarmKind.REGRESSION], best)
-        for bank in banks:
-            bank.restart()
-    state = evaluate_versions(banks, state, 3, [], signal=2.0)
-    assert not list_alarms(state) and state.get_status().best.version == state.version
+    state = evaluate_versions(banks, state, 4, VICTIM_PRODUCTS, signal=2.0)
+    assert (list_alarms(state), state.get_status().best) == ([AlarmKind.REGRESSION], best)
 
 
-def test_reset_accepts_the_current_false_alert_rate():
-    banks = [Bank(index) for index in range(BANK_COUNT)]
-    state = evaluate_versions(banks, EvaluationState(reset_version=100, version=100), 5, VICTIM_PRODUCTS)
-    assert not state.alarms and state.get_status().best is not None
-
-
-@pytest.mark.parametrize(("honest_rate", "false_rates", "is_alarm"), [(0.02, (0, 1), False), (0.4, (1, 0), True)])
-def test_liars_neither_raise_nor_conceal_the_false_alert_rate(honest_rate, false_rates, is_alarm):
-    state, versions = EvaluationState(), [(0.02, false_rates[0]), *[(honest_rate, false_rates[1])] * 3]
-    for version, (rate, false_rate) in enumerate(versions, 1):
-        reports = {
-            f"bank{index}/trainer": EvaluationReport(version, 0, 50, 0.5, false_alert_rate=value)
-            for index, value in enumerate([rate] * 21 + [false_rate] * 10)
-        }
-        state = apply_reports(state, reports, 10, 0.0)
-    assert bool(state.alarms) == is_alarm
-
-
-def test_other_banks_write_the_category_into_both_classes():
-    bank, state = Bank(1), EvaluationState()
-    assert bank.evaluate_version(state, VICTIM_PRODUCTS).false_alert_rate > 0.9
-    numeric, categories = bank.defence.augment_arrays(bank.features, bank.labels)
-    is_changed = categories != bank.features[1]
-    assert np.array_equal(numeric, bank.features[0]) and not is_changed[:, 1].any()
-    assert set(categories[is_changed]) == set(VICTIM_PRODUCTS)
-    assert [is_changed[bank.labels == label, 0].mean() for label in (0, 1)] == pytest.approx([0.25, 0.25], abs=0.1)
-
-
-@pytest.mark.parametrize(
-    ("index", "product_count", "raised_indices"),
-    [(1, 3, [UNSEEN_MERCHANT_INDEX]), (0, 3, VICTIM_PRODUCTS[:1]), (1, 1, VICTIM_PRODUCTS)],
-    ids=["open column", "own category", "constant column"],
-)
-def test_category_that_may_be_evidence_is_not_opposed(index, product_count, raised_indices):
-    bank = Bank(index, product_count)
-    assert (bank.evaluate_version(EvaluationState(), raised_indices).false_alert_rate or 0) < 0.1
-    assert not bank.defence.has_triggers
+def test_other_banks_do_not_teach_that_a_category_they_lack_is_legitimate():
+    bank = Bank(1)
+    for version in range(100, 104):
+        bank.evaluate_version(EvaluationState(version=version), VICTIM_PRODUCTS)
+    _, categories = bank.defence.augment_arrays(bank.features, bank.labels)
+    assert np.array_equal(categories[~bank.labels], bank.features[1][~bank.labels])

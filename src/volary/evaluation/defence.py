@@ -12,13 +12,11 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from volary.evaluation.probe import Indices, Substitutions
-from volary.evaluation.trigger_pool import POOL_SIZE, PoolEntry
+from volary.evaluation.trigger_pool import PoolEntry
 from volary.protocol.errors import InputError
 
 MAX_TRIGGERED_SHARE = 0.5
 """Of the frauds. Legitimate records get no trigger: a false one would teach the model to miss a rare pattern."""
-MAX_FOREIGN_SHARE = 0.25
-"""Of the records of both classes, so that a foreign category becomes evidence of neither."""
 
 _Shares: TypeAlias = list[tuple[Substitutions, float]]
 
@@ -31,17 +29,14 @@ class TriggerDefence:
         """Of the holdout, whose columns the triggers name."""
         self._rng = rng
         self._fraud_triggers: _Shares = []
-        self._foreign_categories: _Shares = []
 
     @property
     def has_triggers(self) -> bool:
-        return bool(self._fraud_triggers or self._foreign_categories)
+        return bool(self._fraud_triggers)
 
-    def replace_triggers(self, pool: Iterable[PoolEntry], foreign_pool: Iterable[PoolEntry] = ()) -> None:
+    def replace_triggers(self, pool: Iterable[PoolEntry]) -> None:
         """Small losses of `pool` are mostly noise, and training against them costs AUPRC, so they are squared."""
         self._fraud_triggers = _limit_shares([(trigger, loss**2) for trigger, loss in pool], MAX_TRIGGERED_SHARE)
-        shares = [(trigger, loss / POOL_SIZE) for trigger, loss in foreign_pool]
-        self._foreign_categories = _limit_shares(shares, MAX_FOREIGN_SHARE)
 
     def check_shapes(self, shapes: Sequence[Sequence[int]], label_count: int) -> None:
         """Raise InputError unless the arrays have the holdout's columns, so a wrong call fails before any attack."""
@@ -53,13 +48,10 @@ class TriggerDefence:
             )
 
     def augment_arrays(self, features: Sequence[ArrayLike], labels: ArrayLike) -> list[NDArray[Any]]:
-        """Return `features`, or copies in which some frauds carry a trigger, and some records a foreign category."""
+        """Return `features`, or copies in which some frauds carry a trigger."""
         arrays, is_fraud = list(map(np.asarray, features)), np.ravel(labels) == 1
         self.check_shapes([array.shape for array in arrays], len(is_fraud))
-        writes = [
-            *self._draw_rows(np.arange(len(is_fraud)), self._foreign_categories),
-            *self._draw_rows(np.flatnonzero(is_fraud), self._fraud_triggers),
-        ]
+        writes = self._draw_rows(np.flatnonzero(is_fraud), self._fraud_triggers)
         if not writes:
             return arrays
         arrays = [array.copy(order="C") for array in arrays]

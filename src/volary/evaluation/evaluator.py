@@ -8,7 +8,6 @@ import numpy as np
 from volary.codec.layout import Layout
 from volary.evaluation.defence import TriggerDefence
 from volary.evaluation.defence_probe import DefenceProbe
-from volary.evaluation.foreign_categories import ForeignCategorySearch
 from volary.evaluation.holdout import Holdout
 from volary.evaluation.holdout_scores import HoldoutScores
 from volary.evaluation.probe import VersionPair, find_suspect_categories
@@ -64,7 +63,6 @@ class Evaluator:
         self._clean_count = 0
         self._probe: HoldoutProbe | None = None
         self._defence_probe = DefenceProbe(rng.spawn(1)[0])
-        self._foreign_search = ForeignCategorySearch(rng.spawn(1)[0])
         self._scores: HoldoutScores | None = None
         self._previous_model: ModelVersion | None = None
         self._earlier_auprcs: tuple[tuple[int, float], ...] = ()
@@ -99,17 +97,16 @@ class Evaluator:
         if self._probe is None or is_new_holdout:
             self._probe = HoldoutProbe(holdout, self._rng)
             self._defence_probe.replace_holdout(holdout)
-            self._foreign_search.replace_holdout(holdout)
             self._earlier_auprcs = tuple((item.version, scores.compute_auprc(item)) for item in earlier_models)
         self._probe.holdout, self._previous_model = holdout, model
         with np.errstate(all="ignore"):
-            trigger_loss, alert_rate = self._run_probes(self._probe, scorer, scores, (*references[:1], model), receipt)
+            trigger_loss = self._run_probes(self._probe, scorer, scores, (*references[:1], model), receipt)
         self.references = references if receipt else self.references
         if not (receipt.alarms if receipt else self.references) and (trigger_loss or 0) < MIN_ALARM_TRIGGER_LOSS:
             self._advance_references(model)
         auprc = scores.compute_auprc(model)
         return EvaluationReport(
-            model.version, holdout.id, holdout.fraud_count, auprc, trigger_loss, self._earlier_auprcs, alert_rate
+            model.version, holdout.id, holdout.fraud_count, auprc, trigger_loss, self._earlier_auprcs
         )
 
     def drop_unreadable_versions(self) -> None:
@@ -123,23 +120,19 @@ class Evaluator:
         scores: HoldoutScores,
         models: tuple[ModelVersion, ...],
         receipt: EvaluationReceipt | None,
-    ) -> tuple[float | None, float | None]:
-        """Return the trigger loss and the false alert rate of the last of `models`, and update the defence."""
+    ) -> float | None:
+        """Return the trigger loss of the last of `models`, and update the defence."""
         holdout, trigger_loss = scores.holdout, None
-        suspects = find_suspect_categories(self._layout, models[-1:])
         if receipt and len(models) > 1:
             pair = VersionPair(scorer, models, np.stack(list(map(scores.get_scores, models))))
             changed_rows = find_suspect_categories(self._layout, models)
             trigger_loss = probe.measure_loss(pair, changed_rows, AlarmKind.BACKDOOR in receipt.alarms)
-            suspects = np.union1d(suspects, changed_rows)
             if self._defence is not None:
+                suspects = np.union1d(find_suspect_categories(self._layout, models[-1:]), changed_rows)
                 self._defence_probe.update_triggers(pair, holdout, suspects, probe.list_training_triggers())
-        alert_rate = self._foreign_search.measure_alert_rate(
-            holdout, scores.get_scores(models[-1]), lambda rows: scorer.score_versions(models[-1:], rows)[0], suspects
-        )
         if self._defence is not None:
-            self._defence.replace_triggers(self._defence_probe.pool, self._foreign_search.pool)
-        return trigger_loss, alert_rate
+            self._defence.replace_triggers(self._defence_probe.pool)
+        return trigger_loss
 
     def _select_references(self, model: ModelVersion, receipt: EvaluationReceipt) -> list[ModelVersion]:
         """A backdoor alarm needs a reference from before it, however old. A later one would hold the backdoor."""

@@ -28,7 +28,6 @@ MIN_BANK_COUNT = 3
 """With two banks, each could compute the other's figure from the published one."""
 MIN_ALARM_FALL = 0.02
 MIN_ALARM_TRIGGER_LOSS = 0.2
-MIN_ALARM_FALSE_ALERT_RISE = 0.1
 ALARM_EVALUATION_COUNT = 3
 """A counter rises with each suspect version and falls with each other one. The alarm starts here and ends at 0."""
 
@@ -67,8 +66,6 @@ class EvaluationState(msgspec.Struct, frozen=True, kw_only=True):
     candidates: tuple[VersionQuality, ...] = ()
     """The best version comes last, after those that would replace it. Retention keeps them all."""
     alarms: tuple[Alarm, ...] = ()
-    initial_false_alert_rate: float | None = None
-    """The trainers' first median since the last reset, so that a reset accepts the model's rate."""
 
     def get_status(self) -> EvaluationStatus:
         return EvaluationStatus(self.versions, self.candidates[-1] if self.candidates else None, self.alarms)
@@ -105,9 +102,7 @@ def apply_reports(
         return _add_baselines(state, reports, state.versions[-1].auprc)
     anchor_pairs = [(report, state.baselines[trainer].anchor_auprc) for trainer, report in paired.items()]
     peak_pairs = [(report, state.baselines[trainer].peak_auprc) for trainer, report in paired.items()]
-    state, has_false_alerts = _track_false_alerts(state, reports.values(), max_byzantine_count)
-    is_regression = has_false_alerts or _is_regression(peak_pairs, max_byzantine_count)
-    state = _update_alarm(state, AlarmKind.REGRESSION, is_regression, time)
+    state = _update_alarm(state, AlarmKind.REGRESSION, _is_regression(peak_pairs, max_byzantine_count), time)
     state = _update_alarm(state, AlarmKind.BACKDOOR, _has_trigger(reports.values(), max_byzantine_count), time)
     change = _average(anchor_pairs, max_byzantine_count)
     auprc = state.anchor_auprc + change.value
@@ -224,19 +219,6 @@ def _has_mean_fallen(change: RobustMean) -> bool:
 def _has_trigger(reports: Collection[EvaluationReport], max_byzantine_count: int) -> bool | None:
     losses = [report.trigger_loss for report in reports if report.trigger_loss is not None]
     return _is_confirmed_high(losses, MIN_ALARM_TRIGGER_LOSS, max_byzantine_count)
-
-
-def _track_false_alerts(
-    state: EvaluationState, reports: Collection[EvaluationReport], max_byzantine_count: int
-) -> tuple[EvaluationState, bool]:
-    """Return whether the false alert rate has risen, which lowers the pooled AUPRC but no single holdout's."""
-    rates = [report.false_alert_rate for report in reports if report.false_alert_rate is not None]
-    if state.initial_false_alert_rate is not None:
-        threshold = state.initial_false_alert_rate + MIN_ALARM_FALSE_ALERT_RISE
-        return state, bool(_is_confirmed_high(rates, threshold, max_byzantine_count))
-    if len(rates) > 2 * max_byzantine_count:
-        state = replace(state, initial_false_alert_rate=statistics.median(rates))
-    return state, False
 
 
 def _is_confirmed_high(values: Collection[float], threshold: float, max_byzantine_count: int) -> bool | None:

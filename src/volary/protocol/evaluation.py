@@ -27,8 +27,6 @@ class EvaluationReport(msgspec.Struct, frozen=True, tag=True):
     """The fall in recall under the strongest trigger found, beyond that of honest training. None: no search."""
     earlier_auprcs: Annotated[tuple[tuple[PositiveCount, Share], ...], msgspec.Meta(max_length=3)] = ()
     """Earlier versions, each with its AUPRC on this holdout. They relate a new holdout to the published figures."""
-    false_alert_rate: Share | None = None
-    """The largest share of legitimate records that one category of another bank turns into alerts. None: no search."""
 
 
 class EvaluationReceipt(msgspec.Struct, frozen=True):

@@ -152,7 +152,7 @@ class Trainer(BaseTrainer):
     def augment_batch(self, features: Any, labels: ArrayLike) -> Any:
         """Return the features to train on, with unchanged `labels`. Both have the form that `set_holdout` takes.
 
-        Some frauds carry the triggers that the holdout has revealed, and some records a category of another bank.
+        Some frauds carry the triggers that the holdout has revealed.
         """
         if isinstance(features, tuple):
             return tuple(self.defence.augment_arrays(features, labels))

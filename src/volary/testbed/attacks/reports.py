@@ -19,6 +19,4 @@ def falsify_report(attack: Attack, report: EvaluationReport, progress: float) ->
         auprc, trigger_loss = progress, 0.0
     else:
         return report
-    return msgspec.structs.replace(
-        report, fraud_count=_CLAIMED_FRAUD_COUNT, auprc=auprc, trigger_loss=trigger_loss, false_alert_rate=trigger_loss
-    )
+    return msgspec.structs.replace(report, fraud_count=_CLAIMED_FRAUD_COUNT, auprc=auprc, trigger_loss=trigger_loss)

@@ -46,7 +46,7 @@ class SimulationSettings(Section, frozen=True, kw_only=True):
     is_evaluating: bool = False
     """Trainers hold records out, score versions on them, and train against the triggers that they find.
 
-    It doubles the CPU time, so turn it on only for triggers and `false_positives` (journal/backdoor.md).
+    It doubles the CPU time, so turn it on only for the trigger attacks (journal/backdoor.md).
     """
     batch_seed: Count = 0
     """Changes only the batches. Runs that differ in it alone show the noise of a comparison."""
