@@ -18,3 +18,4 @@ honest, so it must either merge their updates or break promise 5. The comparison
 **Cost.** 8 bytes per tensor in each record. Such a buffer moves the model by n / (2f + 1) of a usual step.
 
 **Tests.** `tests/aggregation/test_honest_majority.py`: `test_rejected_honest_updates_do_not_remove_the_bounds` and the next two.
+`test_f_attackers_do_not_steer_the_model` in `tests/aggregation/test_open_rule_faults.py` shows what remains, and is expected to fail.

@@ -23,4 +23,4 @@ A roster file whose write had failed was never written again. That write is now 
 
 **Cost.** A first start takes 2.5 s longer. Replicas of release 0.6.0 announce no URL.
 
-**Tests.** `tests/store/test_later_replicas.py`.
+**Tests.** `tests/store/test_later_replicas.py`. `tests/store/test_second_store.py` shows what remains, and is expected to fail.

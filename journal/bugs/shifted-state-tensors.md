@@ -12,7 +12,9 @@ the weighted mean, limited to the honest range. With `mlp` and 36 trainers, the 
 `payments`, seed 1) to 1.1 and 0.6.
 
 **What remains.** On the new seed 201, the loss was 1.4 on `payments` and 4.3 on `issuers`, where three shorter runs lost 1.7 to 4.5.
-The attackers keep their share of the votes, and all push one way. That spread is too wide for a test that is expected to fail.
+The attackers keep their share of the votes, and all push one way. That spread is too wide for a test of the loss, so
+`tests/aggregation/test_open_rule_faults.py` tests the step: 4 attackers among 16 trainers shift the statistics by 0.43 of the honest
+standard deviation. It is expected to fail.
 
 **Cost.** Runs without attackers changed by 0.3 points of AUPRC in either direction.
 

@@ -1,0 +1,55 @@
+"""Open faults of the default rule, at the level of the step. Each test passes without its trigger."""
+
+import numpy as np
+import pytest
+
+from tests.support.network_training import NetworkTraining
+from tests.support.steps import StepChain, name_trainers
+from volary.codec.layout import Layout
+
+LAYOUT = Layout([("weight", (1000,)), ("norm.running_mean", (200,))])
+IS_STATE = np.repeat(LAYOUT.is_state, np.diff(LAYOUT.offsets))
+TRAINER_COUNT, BYZANTINE_COUNT = 16, 4
+
+
+def parametrize_trigger(parameter_name, journal_name):
+    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{journal_name}.md")
+    return pytest.mark.parametrize(parameter_name, [False, pytest.param(True, marks=mark)])
+
+
+def draw_honest_updates(rng, model):
+    """Return a step towards 0 for each trainer, with noise of standard deviation 1."""
+    return rng.standard_normal((TRAINER_COUNT, LAYOUT.size)) - np.where(IS_STATE, 1, 0.5) * model
+
+
+@parametrize_trigger("are_honest_updates_empty", "empty-updates-remove-bounds")
+def test_f_attackers_do_not_steer_the_model(are_honest_updates_empty):
+    chain, rng = StepChain(LAYOUT, name_trainers(TRAINER_COUNT), BYZANTINE_COUNT), np.random.default_rng(0)
+    direction = rng.choice([-1.0, 1.0], LAYOUT.size) * ~IS_STATE
+    for version in range(100):
+        updates = draw_honest_updates(rng, chain.model)
+        if version >= 5:
+            updates[:BYZANTINE_COUNT] = direction + rng.standard_normal((BYZANTINE_COUNT, LAYOUT.size))
+            updates[BYZANTINE_COUNT:] *= not are_honest_updates_empty
+        chain.commit_updates(dict(enumerate(updates)))
+    displacement = (chain.model * direction)[~IS_STATE].mean()
+    assert displacement < 2
+
+
+@parametrize_trigger("is_attacked", "shifted-state-tensors")
+def test_f_attackers_shift_state_by_less_than_a_tenth_of_the_honest_deviation(is_attacked):
+    chain, rng = StepChain(LAYOUT, name_trainers(TRAINER_COUNT), BYZANTINE_COUNT), np.random.default_rng(0)
+    shifts = []
+    for _ in range(30):
+        updates = draw_honest_updates(rng, chain.model)
+        updates[:BYZANTINE_COUNT, IS_STATE] += 100 * is_attacked
+        chain.commit_updates(dict(enumerate(updates)))
+        shifts.append(chain.model[IS_STATE].mean())
+    assert abs(np.mean(shifts)) < 0.1
+
+
+@parametrize_trigger("is_skewed", "honest-trainer-of-a-skewed-bank-rejected")
+def test_no_honest_trainer_has_a_tenth_of_its_updates_rejected(is_skewed):
+    """Few seeds show the fault. With seed 9, trainer 15 has 46% rejected, even if the initial model changes by 1%."""
+    weights = NetworkTraining(30, "sgd", is_uniform=not is_skewed, seed=9).run_rounds(100)
+    assert max(values.count(0) / len(values) for values in weights) < 0.1
