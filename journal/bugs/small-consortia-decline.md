@@ -13,3 +13,7 @@
 [test of the trigger defence](trigger-defence-is-partial.md), which passed by its seed, had to be replaced.
 
 **Test.** `test_small_consortium_has_a_lower_final_rate` in `tests/aggregation/test_server_optimizer.py`.
+
+**Still open.** An independent tester of the fixes (a model) ran `volary train` at five banks of 3,000 records and two of 200,000. AUPRC fell from 0.29 to
+0.16, and from 0.26 to 0.12 on release 0.6.0, in one run each. Seven equal banks lost 2 to 3 points in 480 versions, which raised a true `regression`
+alarm. The cause is not isolated.

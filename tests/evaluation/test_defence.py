@@ -104,3 +104,5 @@ def test_torch_trainer_checks_each_batch_and_changes_it_only_after_a_backdoor(tm
     numbers, categories = trainer.augment_batch(features, labels)
     assert (categories.dtype, categories[1::2, 1].unique().tolist()) == (torch.int64, [0, 7])
     assert not (numbers.any() or categories[::2].any() or features[1].any())
+    trainer.set_holdout(features[0], labels, lambda numbers: numbers[:, 0])
+    assert trainer.augment_batch(features[0], labels) is features[0]

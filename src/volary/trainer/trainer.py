@@ -143,6 +143,8 @@ class Trainer(BaseTrainer):
             )
             logger.warning(message, holdout.fraud_count, len(holdout.labels))
         self._reporter.holdout = holdout if holdout.has_both_classes else None
+        if self.defence.column_count != holdout.matrix.shape[1]:
+            self.defence.replace_triggers(())
         self.defence.column_count = holdout.matrix.shape[1]
 
     @property
