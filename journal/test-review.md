@@ -63,6 +63,6 @@ oversubscribed cores, with random delays in pushes, ledger reads, retention and 
 
 The four expected failures of `test_open_attacks.py` lose 5 to 20 points of AUPRC with the Sandy Bridge kernels of OpenBLAS, against a limit of 2.
 
-**Not fixed.** The download case of `test_transfer_moves_from_a_slow_replica_to_a_fast_one`, which is older, failed in one of three runs with
+**Fixed later.** The download case of `test_transfer_moves_from_a_slow_replica_to_a_fast_one`, which is older, failed in one of three runs with
 twelve test processes on three cores: the transfer stayed at the slow replica for 44 s. Its trials last 0.3 s instead of the product's 1.5 s,
-which is the likely cause. Its timing was left as it is.
+and [included the second transfer's setup](bugs/setup-outlasted-the-trial.md). Its timing was left as it is.

@@ -55,6 +55,23 @@ async def test_client_leaves_slow_replicas_and_does_not_return(short_trials, fau
     assert replicas.rank_endpoints()[-1].url == attempted_urls[0]
 
 
+async def test_client_moves_to_a_fast_replica_whose_setup_outlasts_a_trial(short_trials):
+    replicas, attempted_urls = ReplicaSet(URLS[:2]), []
+    slow_url, fast_url = (endpoint.url for endpoint in replicas.rank_endpoints())
+
+    async def attempt(url, stall_timeout):
+        attempted_urls.append(url)
+        if url == fast_url:
+            await asyncio.sleep(2 * hedging.TRIAL_SECONDS)
+            return await transfer_bytes(url, 2**16)
+        while attempted_urls.count(fast_url) < 8:
+            hedging.current_meter.get().finished_size += 2**10
+            await asyncio.sleep(0.005)
+        return slow_url
+
+    assert await replicas.call_any(attempt, timeout=30) == fast_url
+
+
 async def test_client_with_a_slow_link_of_its_own_keeps_its_transfer(short_trials):
     replicas = ReplicaSet(URLS)
     first_url = replicas.rank_endpoints()[0].url

@@ -6,6 +6,7 @@ On a shared bottleneck both transfers get similar rates, so the first one contin
 import asyncio
 import contextvars
 import itertools
+import math
 import time
 from collections.abc import Callable, Coroutine, Iterator, Sequence
 from typing import Any, Generic, TypeVar
@@ -30,6 +31,8 @@ _MIN_PACED_SAMPLE_BYTES = 48 * 1024
 _MIN_SPEEDUP = 4
 _MIN_TRIAL_BYTES = 32 * 1024
 """More than a handshake, so a small call changes replicas only by finishing."""
+_SETUP_BYTES = 8 * 1024
+"""A call that has transferred more is past its handshake and the replica's time to the first byte."""
 
 
 class TransferMeter:
@@ -94,12 +97,15 @@ async def run_hedged(
         attempts.insert(0, attempts.pop(index))
         await cancel_tasks(attempt.task for attempt in attempts[1:])
         del attempts[1:]
+        initial_delay = delay
         for alternative in itertools.cycle(alternatives):
             await attempts[0].wait_until_overdue(delay)
             if attempts[0].task.done():
                 return attempts[0]
             if alternative is not attempts[0].target:
                 attempts.append(Attempt(call, alternative))
+                # The first trial has no setup time: it is the one that an overloaded store receives from every client.
+                await _wait_for_setup(attempts[0], attempts[1], delay - initial_delay)
                 if await _run_trial(*attempts):
                     attempts.reverse()
                 await cancel_tasks([attempts.pop().task])
@@ -126,11 +132,20 @@ async def _race_until_response(attempts: list[Attempt[Target, T]], new_attempts:
         attempts.append(new_attempt)
 
 
+async def _wait_for_setup(first: Attempt[Target, T], second: Attempt[Target, T], timeout: float) -> None:
+    """Return when `second` has begun its transfer, when either attempt is done, or after `timeout` seconds."""
+    interval = TRIAL_SECONDS / _SAMPLE_COUNT
+    for _ in range(math.ceil(timeout / interval)):
+        await asyncio.wait([first.task, second.task], timeout=interval, return_when=asyncio.FIRST_COMPLETED)
+        if first.task.done() or second.task.done() or second.meter.get_size() > _SETUP_BYTES:
+            return
+
+
 async def _run_trial(first: Attempt[Target, T], second: Attempt[Target, T]) -> bool:
     """Return whether `second` replaces `first`."""
-    initial_size = first.meter.get_size()
+    first_size, second_size = first.meter.get_size(), second.meter.get_size()
     await asyncio.wait([first.task, second.task], timeout=TRIAL_SECONDS, return_when=asyncio.FIRST_COMPLETED)
     if second.task.done():
         return second.task.exception() is None
-    required_size = max(_MIN_TRIAL_BYTES, _MIN_SPEEDUP * (first.meter.get_size() - initial_size))
-    return not first.task.done() and second.meter.get_size() > required_size
+    required_size = max(_MIN_TRIAL_BYTES, _MIN_SPEEDUP * (first.meter.get_size() - first_size))
+    return not first.task.done() and second.meter.get_size() - second_size > required_size
