@@ -46,7 +46,7 @@ column `user_id`, so it now runs only on new schemas.
 
 A ten-digit number may be Unix seconds, MMDDhhmmss (ISO 8583), YYMMDDhhmm or YYYYMMDDhh. Unix times of 2010 to 2033
 overlap only with YYMMDDhhmm of 2013 to 2019, so that range is read without a format and the rest is refused. Later,
-[values that also read as a date](bugs/ten-digit-date-was-unix-time.md) were refused too.
+[columns that also read as dates](bugs/ten-digit-date-was-unix-time.md) were refused too.
 `strptime` reads the number 13000 as 13:00:0 under `%H%M%S`, so leading zeros are restored first.
 
 ## What the reader of 0.6.0 accepted

@@ -7,11 +7,34 @@ an error.
 
 **Cause.** Every number within the Unix times of 2010 to 2033 was taken for one.
 
-**Fix.** A value that is also a valid YYMMDDhhmm, DDMMYYhhmm (to 2032) or DDMMhhmmss is an error that names
-`timestamp_format`. The test is on each value alone. `Scorer` must not fail on a share of a service's
-requests, so there a number is a Unix time by default, and only text is refused.
+**First fix, replaced.** Each value that was also a valid date was an error. A review (a model) noticed that this fails by
+the calendar: a tenth of the Unix seconds of 26 January to 14 June 2027 read as dates, so files that work in January would
+stop trainers and scoring in February. Release 0.6.0 documents Unix times without an option, and never ten-digit dates.
 
-**Cost.** Files with Unix seconds from certain months, such as November 2023 to April 2024 or January to June 2027, need
-`timestamp_format = "unix"`.
+**No complete fix exists.** A file whose only record has `1803151230` is the same file at a bank with Unix seconds and at
+one with dates. Reading it misreads the second bank, and refusing it stops the first during those months. The schema
+records only that a column is a timestamp, and cannot record more, because banks export differently.
 
-**Test.** `test_ten_digit_date_is_never_a_unix_time`.
+| Design | Why not |
+|---|---|
+| Require `timestamp_format` for all ten-digit values | Fails at the upgrade instead of by the calendar, but for every bank with Unix seconds, and 0.6.0 does not know the value `unix` |
+| Compare with the clock or the file's time | The same file would be read on one day and refused on another |
+| One value that is no date proves Unix seconds | One invalid date would turn a column of dates into Unix times |
+
+**Fix.** Ten digits always mean Unix seconds, so no value's meaning depends on other rows. The other rows decide only whether
+the input is refused: it is if 90% of a column's distinct ten-digit values are YYMMDDhhmm, DDMMYYhhmm (to 2032) or DDMMhhmmss.
+A date ends in 00 to 59, and so do at most 75% of any 100 or more consecutive seconds. A file with 100 distinct values is
+judged alone. Smaller files, such as Hive partitions, are judged with the other files of the path.
+
+The case that cannot be decided goes two ways:
+
+- A path with very few records that all read as dates is an error, because a batch job can be repeated with the option.
+- `Scorer` reads fewer than 100 values as Unix seconds, as 0.6.0 did, since a service would otherwise start to fail on a
+  tenth of its payments. A service that sends dates cannot run without `timestamp_format` anyway: YYMMDDhhmm since 2020 is
+  refused, and DDMMYYhhmm on all days but the 13th to the 19th.
+
+**Cost.** Those two cases, which are expected failures in `tests/fraud/test_ten_digit_dates.py`. Dates that are mixed into
+a column of Unix seconds, or are in a small file beside files of Unix seconds, are misread; no option reads such a mix.
+A text column takes one more pass of a regular expression.
+
+**Test.** `tests/fraud/test_ten_digit_dates.py` and `test_ten_digit_date_is_never_a_unix_time`.

@@ -11,11 +11,7 @@ which changed over half of the scores, and one with ISO text was refused. `Score
 **Fix.** The error now names `unix`, which only waives the test for a date and detects everything else per value. A
 stated unit refuses times after 9999. `Scorer` takes `timestamp_format`, and treats a `Decimal` like other numbers.
 
-Taking one value that is no date as proof for its column was rejected: a single invalid date, such as hour 24, would
-silently turn a column of dates into Unix times.
-
-**Cost.** Unix seconds of some months, such as January to June 2027, still need the option. Release 0.6.0 does not know
-its value `unix`.
+**Cost.** Release 0.6.0 does not know the value `unix`. Only [very small inputs](ten-digit-date-was-unix-time.md) need it.
 
 **Test.** `test_format_that_the_error_names_reads_every_other_column`,
 `test_number_outside_the_range_of_the_stated_format_is_refused` and

@@ -12,7 +12,6 @@ import pytest
 from tests.fraud.test_scoring import write_model
 from volary import Scorer
 from volary.fraud.input.categories import convert_categories
-from volary.fraud.input.columns import CellError
 from volary.fraud.input.options import ReadOptions
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.input.tabular import read_dataset
@@ -184,8 +183,6 @@ def test_ten_digit_date_is_never_a_unix_time(tmp_path, timestamp_format, convert
         text = datetime.datetime(year, month, day, 22, 59, 59).strftime(timestamp_format)
         with pytest.raises(InputError, match="`timestamp_format`"):
             read_column(tmp_path, TIMESTAMP, [convert(text)])
-        with pytest.raises(CellError):
-            convert_timestamp(text)
 
 
 def test_unix_time_that_resembles_a_date_is_read_if_stated_or_passed_as_a_number(tmp_path):

@@ -144,9 +144,9 @@ def test_change_during_a_full_pass_reaches_the_optimizer_without_an_error(tmp_pa
     samples, stream_dataset = [], local_data.stream_dataset
     optimizer, resampling_optimizer = start_optimizer(DataConfig(path=tmp_path, sample_byte_count=5000), samples.append)
 
-    def remove_file_and_read(*arguments):
+    def remove_file_and_read(*arguments, **options):
         paths[1].unlink(missing_ok=True)
-        return stream_dataset(*arguments)
+        return stream_dataset(*arguments, **options)
 
     monkeypatch.setattr(local_data, "stream_dataset", remove_file_and_read)
     with resampling_optimizer:

@@ -24,6 +24,7 @@ from volary.fraud.input.options import DecimalCategories, ReadOptions
 from volary.fraud.input.sampling import DEFAULT_SAMPLE_BYTE_COUNT, Sample, Sampler
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.input.tabular import stream_dataset
+from volary.fraud.input.ten_digit_dates import FileDigitCounts, check_digit_counts
 from volary.fraud.training.optimizer import LocalOptimizer
 from volary.protocol.errors import InputError
 
@@ -56,6 +57,7 @@ class LocalData:
         self._schema = schema
         self._rng = rng
         self._sampled_files: list[FileRevision] = []
+        self._digit_counts: FileDigitCounts = {}
         self._state_directory = state_directory
         self._is_split_saved = False
         self._split = HoldoutSplit(
@@ -77,7 +79,7 @@ class LocalData:
         return Sampler(self._schema, self._rng, self._split, self._config.sample_byte_count)
 
     def _stream_batches(self, path: Path, on_batch: Callable[[], None] = lambda: None) -> Iterator[Dataset]:
-        for batch in stream_dataset(path, self._schema, self._config):
+        for batch in stream_dataset(path, self._schema, self._config, digit_counts=self._digit_counts):
             if self.stop.is_set():
                 raise CancelledError
             on_batch()
@@ -115,6 +117,9 @@ class LocalData:
         for file in self._sampled_files:
             if file not in self._sampler:
                 self._sampler.add_source(file, self._stream_batches(file.path))
+        paths = {file.path for file in self._sampled_files}
+        self._digit_counts = {path: counts for path, counts in self._digit_counts.items() if path in paths}
+        check_digit_counts(self._digit_counts, self._schema.timestamp_columns)
         sample = self._sampler.copy_sample()
         if not len(sample.training):
             problem = "every record is held out" if sample.holdout else "no records"

@@ -21,7 +21,8 @@ from volary.fraud.input.options import ReadOptions
 from volary.fraud.input.schema import DEFAULT_LABEL_COLUMN, FeatureSchema, normalize_column_name
 from volary.fraud.input.schema_review import is_identifier, prepare_new_schema
 from volary.fraud.input.table_files import TableFile
-from volary.fraud.input.timestamps import UNIX_DETECTION_FORMAT, convert_timestamps
+from volary.fraud.input.ten_digit_dates import AMBIGUOUS_DIGITS, DigitCounter, FileDigitCounts, check_digit_counts
+from volary.fraud.input.timestamps import convert_timestamps
 from volary.protocol.errors import InputError
 
 logger = logging.getLogger(__name__)
@@ -118,17 +119,33 @@ class SourcedBatch(NamedTuple):
 
 
 def stream_dataset(
-    path: Path, schema: FeatureSchema, options: ReadOptions | None = None, *, has_labels: bool = True
+    path: Path,
+    schema: FeatureSchema,
+    options: ReadOptions | None = None,
+    *,
+    has_labels: bool = True,
+    digit_counts: FileDigitCounts | None = None,
 ) -> Iterator[Dataset]:
-    """Yield every record of a file, directory or glob in order. Without `has_labels` the label column is not read."""
-    return (batch.dataset for batch in stream_sourced_batches(path, schema, options or ReadOptions(), has_labels))
+    """Yield every record of a file, directory or glob in order. Without `has_labels` the label column is not read.
+
+    A caller that reads its files one by one passes `digit_counts`, and then calls `check_digit_counts` for all of them.
+    """
+    batches = stream_sourced_batches(path, schema, options or ReadOptions(), has_labels, digit_counts)
+    return (batch.dataset for batch in batches)
 
 
 def stream_sourced_batches(
-    path: Path, schema: FeatureSchema, options: ReadOptions, has_labels: bool
+    path: Path,
+    schema: FeatureSchema,
+    options: ReadOptions,
+    has_labels: bool,
+    digit_counts: FileDigitCounts | None = None,
 ) -> Iterator[SourcedBatch]:
+    file_counts = {} if digit_counts is None else digit_counts
     for file in list_files(path):
-        yield from _stream_file(file.path, schema, options, has_labels)
+        yield from _stream_file(file.path, schema, options, has_labels, file_counts)
+    if digit_counts is None:
+        check_digit_counts(file_counts, schema.timestamp_columns)
 
 
 def _is_valid_record(fields: dict[str, str], schema: FeatureSchema, options: ReadOptions, has_labels: bool) -> bool:
@@ -142,7 +159,7 @@ def _is_valid_record(fields: dict[str, str], schema: FeatureSchema, options: Rea
             if name == schema.label_column:
                 convert_labels(values)
             elif name in schema.timestamp_columns:
-                convert_timestamps(values, options.timestamp_format or UNIX_DETECTION_FORMAT)
+                convert_timestamps(values, options.timestamp_format)
             elif name in schema.numeric_columns:
                 convert_numbers(values, find_decimal_mark([values]) or ".")
         except CellError:
@@ -150,12 +167,15 @@ def _is_valid_record(fields: dict[str, str], schema: FeatureSchema, options: Rea
     return has_value
 
 
-def _stream_file(path: Path, schema: FeatureSchema, options: ReadOptions, has_labels: bool) -> Iterator[SourcedBatch]:
+def _stream_file(
+    path: Path, schema: FeatureSchema, options: ReadOptions, has_labels: bool, digit_counts: FileDigitCounts
+) -> Iterator[SourcedBatch]:
     names = [*schema.feature_columns, schema.label_column] if has_labels else schema.feature_columns
     file = TableFile(path, names, options)
     file.check_titles(lambda fields: _is_valid_record(fields, schema, options, has_labels))
     decimal_mark: str | None = options.decimal_mark
     stored_columns = set(filter(file.has_column, names))
+    counters = {name: DigitCounter() for name in schema.timestamp_columns}
 
     def convert_column(name: str, batch: RawBatch) -> NDArray[Any]:
         values = batch.columns[name]
@@ -167,7 +187,12 @@ def _stream_file(path: Path, schema: FeatureSchema, options: ReadOptions, has_la
                 is_typed = name in stored_columns and not is_csv
                 return convert_categories(values, schema, is_csv, "text" if is_typed else options.decimal_categories)
             if name in schema.timestamp_columns:
-                return convert_timestamps(values, options.timestamp_format)
+                hours = convert_timestamps(values, options.timestamp_format)
+                if options.timestamp_format is None:
+                    counters[name].add_values(values)
+                if counters[name].has_found_dates:
+                    raise InputError(f"{describe_path(path)}: column {name!r}: {AMBIGUOUS_DIGITS}")
+                return hours
             return convert_numbers(values, decimal_mark, is_inferred=options.decimal_mark is None)
         except CellError as error:
             raise InputError(
@@ -189,6 +214,7 @@ def _stream_file(path: Path, schema: FeatureSchema, options: ReadOptions, has_la
             decimal_mark = "."
         dataset = encode_columns(schema, {name: convert_column(name, batch) for name in names})
         yield SourcedBatch(path, batch.row_numbers, dataset)
+    digit_counts[path] = {name: counter.counts for name, counter in counters.items()}
 
 
 def read_dataset(path: Path, schema: FeatureSchema, options: ReadOptions | None = None) -> Dataset:

@@ -19,7 +19,7 @@ from volary.fraud.input.numbers import convert_numbers, find_decimal_mark
 SPREADSHEET_FORMAT = "spreadsheet"
 """A number of days, whose fraction is the time of day."""
 UNIX_DETECTION_FORMAT = "unix"
-"""As without a format, but ten digits that also form a date are Unix seconds."""
+"""As without a format, but without the check of ten_digit_dates.py."""
 UNIX_FORMATS = {"unix_s": 1, "unix_ms": 10**3, "unix_us": 10**6, "unix_ns": 10**9}
 """Units per second."""
 
@@ -29,10 +29,6 @@ _UNAMBIGUOUS_UNIX_SECONDS = (1_262_304_000, 2_000_000_000)
 """2010 to 2033. MMDDhhmmss is below this range, and YYYYMMDDhh and YYMMDDhhmm since 2020 are above it."""
 _MAX_UNIX_SECONDS = 253_402_387_200
 """A day after the end of 9999, which databases write for "never" in any time zone."""
-_CALENDAR_DIGITS_PATTERN = (
-    r"^1[3-9](?:0[1-9]|1[0-2])(?:(?:[0-2]\d|3[0-2])(?:[01]\d|2[0-3])|(?:[01]\d|2[0-3])[0-5]\d)[0-5]\d(?:\.0+)?$"
-)
-"""The numbers in that range that are also YYMMDDhhmm, DDMMYYhhmm up to 2032, or DDMMhhmmss."""
 _MONTH = r"(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\.?"
 _DATE_PATTERN = (
     r"(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,? )?(?:\d{1,4}[-/.] ?(?:\d\d?|[a-z]{3})[-/.] ?\d{1,4}"
@@ -50,10 +46,6 @@ _REWRITES = (
     (r"^(20\d\d[01]\d[0-3]\d)[t ]?(\d\d)(\d\d)(\d\d)(\D|$)", r"\1 \2:\3:\4\5"),  # ISO 8601 basic format
 )
 _INVALID_TIMESTAMP = "expected a timestamp with date and time, such as 2024-03-01 22:30; or set `timestamp_format`"
-_AMBIGUOUS_DIGITS = (
-    "the ten digits may be Unix seconds or a date and time; set `timestamp_format` to unix, or to a format such as"
-    " %y%m%d%H%M"
-)
 _WRONG_UNIT = (
     "the time is after the year 9999 in the unit of `timestamp_format`; set it to unix, which detects the unit"
 )
@@ -139,8 +131,6 @@ def _parse_texts(values: pa.Array, timestamp_format: str | None) -> NDArray[np.f
             except ValueError:
                 raise CellError(index, f"expected a timestamp in `timestamp_format` {timestamp_format!r}") from None
         return hours
-    if timestamp_format is None:
-        reject_cells(match_pattern(texts, _CALENDAR_DIGITS_PATTERN), _AMBIGUOUS_DIGITS)
     for parse_texts in (_parse_standard_texts, _parse_unix_texts, _parse_rewritten_texts):
         if is_pending.any():
             hours[is_pending] = parse_texts(texts.filter(is_pending))
@@ -182,10 +172,7 @@ def convert_timestamps(values: pa.Array, timestamp_format: str | None = None) ->
 
 
 def convert_timestamp(value: object, timestamp_format: str | None = None) -> float:
-    """Equal to `convert_timestamps` for one value, without the cost of its kernels for the usual types.
-
-    Without `timestamp_format`, a number is a Unix time even if its digits also form a date.
-    """
+    """Equal to `convert_timestamps` for one value, without the cost of its kernels for the usual types."""
     if value is None or value != value:
         return math.nan
     if isinstance(value, np.datetime64) and np.datetime_data(value.dtype)[0] in ("h", "m"):  # Not units of Arrow.
@@ -196,10 +183,7 @@ def convert_timestamp(value: object, timestamp_format: str | None = None) -> flo
         return float(convert_timestamps(pa.array([value]), timestamp_format)[0])
     hour = math.nan
     if isinstance(value, int | float | Decimal | np.integer) or (
-        isinstance(value, str)
-        and value.isdecimal()
-        and value.isascii()
-        and (timestamp_format or not re.match(_CALENDAR_DIGITS_PATTERN, value))
+        isinstance(value, str) and value.isdecimal() and value.isascii()
     ):
         hour = float(_convert_unambiguous_unix_times(float(value)))
     elif isinstance(value, str):

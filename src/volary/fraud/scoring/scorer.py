@@ -8,6 +8,7 @@ from typing import Any, NamedTuple, TypeAlias, get_args
 
 import msgspec
 import numpy as np
+import pyarrow as pa
 from numpy.typing import NDArray
 
 from volary.fraud.input.categories import compute_category_key
@@ -16,6 +17,7 @@ from volary.fraud.input.dataset import Dataset, allocate_dataset
 from volary.fraud.input.numbers import convert_number
 from volary.fraud.input.options import DecimalCategories
 from volary.fraud.input.schema import compress_numbers, compute_column_salts, hash_salted_keys, normalize_column_name
+from volary.fraud.input.ten_digit_dates import AMBIGUOUS_DIGITS, CONCLUSIVE_VALUE_COUNT, DigitCounter
 from volary.fraud.input.timestamps import check_timestamp_format, convert_timestamp
 from volary.fraud.model.files import load_model_with_metadata
 from volary.fraud.model.network import Floats
@@ -61,6 +63,7 @@ class Scorer:
                 self.calibration = msgspec.json.decode(self.metadata[CALIBRATION_KEY], type=Calibration)
             except msgspec.DecodeError as error:
                 raise InputError(f"{self._path}: metadata `{CALIBRATION_KEY}`: {error}") from error
+        self._detected_columns = () if timestamp_format else schema.timestamp_columns
         self._offsets, self._units = schema.list_scalings()
         self._salts = compute_column_salts(schema.categorical_columns)
         convert_category = partial(compute_category_key, schema=schema, decimal_categories=decimal_categories)
@@ -97,12 +100,19 @@ class Scorer:
         return scores
 
     def _convert_records(self, records: Iterable[Record]) -> tuple[NDArray[np.float64], NDArray[np.uint64]]:
-        rows = [self._convert_record(record, index) for index, record in enumerate(records)]
+        timestamps: dict[str, list[Any]] = {name: [] for name in self._detected_columns}
+        rows = [self._convert_record(record, index, timestamps) for index, record in enumerate(records)]
+        if len(rows) >= CONCLUSIVE_VALUE_COUNT:
+            for name, values in timestamps.items():
+                (counter := DigitCounter()).add_values(pa.array(map(str, values), pa.string()))
+                if counter.has_found_dates:
+                    raise InputError(f"column {name!r}: {AMBIGUOUS_DIGITS}")
         numeric_count = len(self._units)
         numbers = np.array([row[:numeric_count] for row in rows], np.float64).reshape(len(rows), numeric_count)
         return numbers, np.array([row[numeric_count:] for row in rows], np.uint64).reshape(len(rows), len(self._salts))
 
-    def _convert_record(self, record: Record, index: int) -> list[float]:
+    def _convert_record(self, record: Record, index: int, timestamps: dict[str, list[Any]]) -> list[float]:
+        """Also append the record's raw value to each column of `timestamps`."""
         if not hasattr(record, "items"):
             raise InputError(f"record {index}: expected a mapping of columns to values, not {type(record).__name__}")
         items = [(normalize_column_name(name), value) for name, value in record.items() if isinstance(name, str)]
@@ -120,6 +130,8 @@ class Scorer:
                 raise InputError(
                     f"record {index}: column {name!r}: invalid {type(values[key]).__name__} value"
                 ) from None
+            if name in timestamps:
+                timestamps[name].append(values[key])
         return row
 
 
