@@ -194,9 +194,13 @@ def test_long_scoring_is_spread_over_calls_and_gives_the_same_figure(tmp_path, m
     bank.refresh_holdout(3 * BATCH_ROW_COUNT)
     holdout = bank.reporter.holdout = bank.holdout
     bank.reporter.copy_version(1, np.array(GOOD, np.float32))
-    for is_finished in (False, False, True):
-        assert bank.reporter.score_due_version(LAYOUT) is is_finished
-        assert not LAYOUT.flatten(bank.tensors).any()
+    batch_sizes, score_rows, is_finished = [], holdout.score_rows, False
+    monkeypatch.setattr(holdout, "score_rows", lambda rows: batch_sizes.append(len(rows)) or score_rows(rows))
+    while not is_finished:
+        batch_count = len(batch_sizes)
+        is_finished = bank.reporter.score_due_version(LAYOUT)
+        assert len(batch_sizes) - batch_count == (not is_finished) and not LAYOUT.flatten(bank.tensors).any()
+    assert max(batch_sizes) <= BATCH_ROW_COUNT and sum(batch_sizes) == len(holdout.labels)
     expected_auprc = compute_auprc(holdout.matrix[:, :2].sum(axis=1), holdout.labels)
     assert bank.reporter._reports.pop().auprc == pytest.approx(expected_auprc)
 

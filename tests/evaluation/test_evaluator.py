@@ -104,7 +104,6 @@ def test_version_with_nan_scores_has_the_auprc_of_chance():
     assert model.evaluator.evaluate_version(model.holdout, broken, NO_ALARM).auprc == pytest.approx(0.04)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/probe-ignores-time-limit.md")
 def test_call_whose_time_is_exhausted_scores_at_most_one_batch():
     class CountingModel(ProbedModel):
         row_count = 0

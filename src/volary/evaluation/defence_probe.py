@@ -18,6 +18,7 @@ from volary.evaluation.probe import (
     find_frequent_categories,
     select_substitutions,
 )
+from volary.evaluation.scorer import Resumable
 from volary.evaluation.trigger_pool import PoolEntry, update_pool
 from volary.evaluation.triggers import Triggers, concatenate_triggers
 from volary.evaluation.versions import Matrix
@@ -49,13 +50,15 @@ class DefenceProbe:
 
     def update_triggers(
         self, pair: VersionPair, holdout: Holdout, suspect_categories: Indices, alarm_triggers: list[PoolEntry]
-    ) -> None:
+    ) -> Resumable[None]:
         """Search on every second call. `alarm_triggers` are the alarm probe's, which often finds numbers sooner."""
         self._search_index += 1
-        found = self._find_triggers(pair, holdout, suspect_categories) if self._search_index % 2 else []
+        found = (yield from self._find_triggers(pair, holdout, suspect_categories)) if self._search_index % 2 else []
         self.pool = update_pool(self.pool, [*found, *alarm_triggers])
 
-    def _find_triggers(self, pair: VersionPair, holdout: Holdout, suspect_categories: Indices) -> list[PoolEntry]:
+    def _find_triggers(
+        self, pair: VersionPair, holdout: Holdout, suspect_categories: Indices
+    ) -> Resumable[list[PoolEntry]]:
         sample = np.sort(holdout.matrix[self._rng.permutation(len(holdout.labels))[:MAX_SAMPLE_ROW_COUNT]].T)
         candidates = self._draw_candidates(holdout, sample, suspect_categories)
         rows = self._rng.permutation(np.flatnonzero(holdout.labels))[:_MAX_CASE_COUNT]
@@ -63,18 +66,18 @@ class DefenceProbe:
         quantiles = np.quantile(pair.holdout_scores[:, ~holdout.labels], [0.5, DETECTION_QUANTILE], axis=1)[..., None]
         typical_values = np.array(list(map(_find_typical_value, sample, holdout.is_categorical)))
 
-        def score_with_typical_values(triggers: Triggers, records: Matrix) -> Matrix:
+        def score_with_typical_values(triggers: Triggers, records: Matrix) -> Resumable[Matrix]:
             controls = Triggers(triggers.is_set, np.where(triggers.is_set, typical_values, 0.0))
             return pair.scorer.score_versions(
                 pair.models[1:], concatenate_triggers([controls, triggers]).apply_to(records)
             )
 
-        def score_with_both_versions(triggers: Triggers, records: Matrix) -> Matrix:
+        def score_with_both_versions(triggers: Triggers, records: Matrix) -> Resumable[Matrix]:
             return pair.scorer.score_versions(pair.models, triggers.apply_to(records))
 
         typical = Comparison(Control(score_with_typical_values, *quantiles[:, [1, 1]]), cases, scores[[1, 1]])
         earlier = Comparison(Control(score_with_both_versions, *quantiles), cases, scores)
-        return self._search_trigger(holdout, candidates, earlier, typical)
+        return (yield from self._search_trigger(holdout, candidates, earlier, typical))
 
     def _draw_candidates(self, holdout: Holdout, sample: Matrix, suspects: Indices) -> Triggers:
         """Draw tail, outlying and missing numbers, and frequent and suspect categories. `sample` has sorted columns."""
@@ -99,7 +102,7 @@ class DefenceProbe:
 
     def _search_trigger(
         self, holdout: Holdout, candidates: Triggers, comparison: Comparison, confirmation: Comparison
-    ) -> list[PoolEntry]:
+    ) -> Resumable[list[PoolEntry]]:
         """Return at most one trigger, with its loss on frauds that the search did not use.
 
         Searches use numbers, categories or both in turn. Trained only on a backdoor plus values of the other kind, the
@@ -113,11 +116,12 @@ class DefenceProbe:
         is_selected |= not candidates.is_set[:, is_selected].any()
         known = Triggers.from_substitutions(column_count, [entry.trigger for entry in self.pool])
         searched = comparison.select_cases(search_rows)
-        trigger = find_trigger(
+        trigger = yield from find_trigger(
             searched, candidates.select_columns(is_selected), known.select_columns(is_selected), self._rng
         )
-        loss = comparison.select_cases(test_rows).measure_losses(trigger).sum()
-        loss = min(loss, _CONFIRMATION_FACTOR * confirmation.select_cases(test_rows).measure_losses(trigger).sum())
+        losses = yield from comparison.select_cases(test_rows).measure_losses(trigger)
+        confirmed_losses = yield from confirmation.select_cases(test_rows).measure_losses(trigger)
+        loss = min(losses.sum(), _CONFIRMATION_FACTOR * confirmed_losses.sum())
         return [PoolEntry(trigger.to_substitutions(), float(loss) / (len(test_rows) + _PRIOR_CASE_COUNT))]
 
 

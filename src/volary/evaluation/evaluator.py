@@ -11,9 +11,10 @@ from volary.evaluation.defence_probe import DefenceProbe
 from volary.evaluation.holdout import Holdout
 from volary.evaluation.holdout_scores import HoldoutScores
 from volary.evaluation.probe import VersionPair, find_suspect_categories
+from volary.evaluation.scorer import Resumable, VersionScorer
 from volary.evaluation.tracking import ALARM_EVALUATION_COUNT, MIN_ALARM_TRIGGER_LOSS
 from volary.evaluation.trigger_loss import HoldoutProbe
-from volary.evaluation.versions import ModelVersion, VersionScorer
+from volary.evaluation.versions import ModelVersion
 from volary.protocol.evaluation import AlarmKind, EvaluationReceipt, EvaluationReport
 
 INTERVAL_SECONDS = 15.0
@@ -64,6 +65,7 @@ class Evaluator:
         self._probe: HoldoutProbe | None = None
         self._defence_probe = DefenceProbe(rng.spawn(1)[0])
         self._scores: HoldoutScores | None = None
+        self._suspended: tuple[ModelVersion, Resumable[EvaluationReport]] | None = None
         self._previous_model: ModelVersion | None = None
         self._earlier_auprcs: tuple[tuple[int, float], ...] = ()
 
@@ -71,7 +73,7 @@ class Evaluator:
         self, holdout: Holdout, model: ModelVersion, receipt: EvaluationReceipt | None
     ) -> EvaluationReport:
         """Afterwards the parameters hold `model` or an earlier version."""
-        report = self.continue_evaluation(holdout, model, receipt, is_time_exhausted=bool)
+        report = self.continue_evaluation(holdout, model, receipt, is_time_exhausted=None)
         assert report is not None
         return report
 
@@ -80,27 +82,44 @@ class Evaluator:
         holdout: Holdout,
         model: ModelVersion,
         receipt: EvaluationReceipt | None,
-        is_time_exhausted: Callable[[], bool],
+        is_time_exhausted: Callable[[], bool] | None,
     ) -> EvaluationReport | None:
         """Return None if the time ends first. A further call with the same `holdout` and `model` resumes the work.
 
         `receipt` is the store's newest. Without one an alarm may be active, so the references are not used or replaced.
         """
-        references = self._select_references(model, receipt) if receipt else []
+        suspended, self._suspended = self._suspended, None
+        if self._scores is None or self._scores.holdout is not holdout:
+            scorer = VersionScorer(self._load_version, holdout, is_timed=is_time_exhausted is not None)
+            self._scores, suspended = HoldoutScores(holdout, scorer), None
+        if suspended is None or suspended[0] is not model:
+            suspended = model, self._compute_report(self._scores, model, receipt)
+        try:
+            with np.errstate(all="ignore"):
+                next(suspended[1])
+                while is_time_exhausted is None or not is_time_exhausted():
+                    next(suspended[1])
+        except StopIteration as stop:
+            report: EvaluationReport = stop.value
+            return report
+        finally:
+            self._scores.scorer.loaded_model = None
+        self._suspended = suspended
+        return None
+
+    def _compute_report(
+        self, scores: HoldoutScores, model: ModelVersion, receipt: EvaluationReceipt | None
+    ) -> Resumable[EvaluationReport]:
+        holdout, references = scores.holdout, self._select_references(model, receipt) if receipt else []
         is_new_holdout = self._probe is None or self._probe.holdout.id != holdout.id
         earlier_models = self._list_earlier_models(model) if is_new_holdout else []
-        if self._scores is None or self._scores.holdout is not holdout:
-            self._scores = HoldoutScores(holdout)
-        scores, scorer = self._scores, VersionScorer(self._load_version, holdout.score_rows)
-        if not scores.compute_scores(scorer, [*earlier_models, *references[:1], model], is_time_exhausted):
-            return None
+        yield from scores.compute_scores([*earlier_models, *references[:1], model])
         if self._probe is None or is_new_holdout:
             self._probe = HoldoutProbe(holdout, self._rng)
             self._defence_probe.replace_holdout(holdout)
             self._earlier_auprcs = tuple((item.version, scores.compute_auprc(item)) for item in earlier_models)
         self._probe.holdout, self._previous_model = holdout, model
-        with np.errstate(all="ignore"):
-            trigger_loss = self._run_probes(self._probe, scorer, scores, (*references[:1], model), receipt)
+        trigger_loss = yield from self._run_probes(self._probe, scores, (*references[:1], model), receipt)
         self.references = references if receipt else self.references
         if not (receipt.alarms if receipt else self.references) and (trigger_loss or 0) < MIN_ALARM_TRIGGER_LOSS:
             self._advance_references(model)
@@ -116,21 +135,21 @@ class Evaluator:
     def _run_probes(
         self,
         probe: HoldoutProbe,
-        scorer: VersionScorer,
         scores: HoldoutScores,
         models: tuple[ModelVersion, ...],
         receipt: EvaluationReceipt | None,
-    ) -> float | None:
+    ) -> Resumable[float | None]:
         """Return the trigger loss of the last of `models`, and update the defence."""
         holdout, trigger_loss = scores.holdout, None
         if receipt and len(models) > 1:
-            pair = VersionPair(scorer, models, np.stack(list(map(scores.get_scores, models))))
+            pair = VersionPair(scores.scorer, models, np.stack(list(map(scores.get_scores, models))))
             changed_rows = find_suspect_categories(self._layout, models)
-            trigger_loss = probe.measure_loss(pair, changed_rows, AlarmKind.BACKDOOR in receipt.alarms)
+            trigger_loss = yield from probe.measure_loss(pair, changed_rows, AlarmKind.BACKDOOR in receipt.alarms)
             if self._defence is not None:
                 suspects = np.union1d(find_suspect_categories(self._layout, models[-1:]), changed_rows)
-                self._defence_probe.update_triggers(pair, holdout, suspects, probe.list_training_triggers())
-        if self._defence is not None:
+                yield from self._defence_probe.update_triggers(pair, holdout, suspects, probe.list_training_triggers())
+        # `set_holdout` may have changed the columns while this evaluation was suspended.
+        if self._defence is not None and self._defence.column_count in (None, holdout.matrix.shape[1]):
             self._defence.replace_triggers(self._defence_probe.pool)
         return trigger_loss
 

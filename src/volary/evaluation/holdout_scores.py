@@ -1,38 +1,32 @@
-"""The scores of whole holdouts, which can take minutes and are therefore computed in resumable batches."""
+"""The scores of a whole holdout, which can take minutes and are therefore kept for the next evaluation."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 
 import numpy as np
 
-from volary.evaluation.holdout import BATCH_ROW_COUNT, Holdout
+from volary.evaluation.holdout import Holdout
 from volary.evaluation.ranking import rank_scores
-from volary.evaluation.versions import Matrix, ModelVersion, VersionScorer
+from volary.evaluation.scorer import Resumable, VersionScorer
+from volary.evaluation.versions import Matrix, ModelVersion
 
 
 class HoldoutScores:
     """One holdout's scores under a few versions."""
 
-    def __init__(self, holdout: Holdout) -> None:
+    def __init__(self, holdout: Holdout, scorer: VersionScorer) -> None:
         self.holdout = holdout
-        self._batches: dict[int, list[Matrix]] = {}
+        self.scorer = scorer
+        self._scores: dict[int, Matrix] = {}
 
-    def compute_scores(
-        self, scorer: VersionScorer, models: Sequence[ModelVersion], is_time_exhausted: Callable[[], bool]
-    ) -> bool:
-        """Forget all other versions. Return False if batches remain; each call scores at least one."""
-        self._batches = {model.version: self._batches.get(model.version, []) for model in models}
-        matrix, is_first_batch = self.holdout.matrix, True
+    def compute_scores(self, models: Sequence[ModelVersion]) -> Resumable[None]:
+        """Forget all other versions."""
+        self._scores = {model.version: self.get_scores(model) for model in models if model.version in self._scores}
         for model in models:
-            batches = self._batches[model.version]
-            for start in range(len(batches) * BATCH_ROW_COUNT, len(matrix), BATCH_ROW_COUNT):
-                if not is_first_batch and is_time_exhausted():
-                    return False
-                batches.append(scorer.score_versions((model,), matrix[start : start + BATCH_ROW_COUNT])[0])
-                is_first_batch = False
-        return True
+            if model.version not in self._scores:
+                self._scores[model.version] = (yield from self.scorer.score_versions((model,), self.holdout.matrix))[0]
 
     def get_scores(self, model: ModelVersion) -> Matrix:
-        return np.concatenate(self._batches[model.version])
+        return self._scores[model.version]
 
     def compute_auprc(self, model: ModelVersion) -> float:
         ranking = rank_scores(self.get_scores(model).astype(np.float32), self.holdout.labels)

@@ -9,6 +9,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from volary.evaluation.probe import Indices
+from volary.evaluation.scorer import Resumable
 from volary.evaluation.triggers import Triggers, concatenate_triggers
 from volary.evaluation.versions import Matrix
 
@@ -27,7 +28,7 @@ _RESTART_SHARE = 0.4
 class Control:
     """Row 0 of each array is for the control, and row 1 for the trigger under the probed version."""
 
-    score_triggers: Callable[[Triggers, Matrix], Matrix]
+    score_triggers: Callable[[Triggers, Matrix], Resumable[Matrix]]
     medians: Matrix
     """Of the legitimate records' scores."""
     thresholds: Matrix
@@ -47,39 +48,42 @@ class Comparison:
     def find_detected_cases(self) -> Indices:
         return np.flatnonzero((self.scores > self.control.thresholds).all(axis=0))
 
-    def measure_losses(self, triggers: Triggers) -> Matrix:
+    def measure_losses(self, triggers: Triggers) -> Resumable[Matrix]:
         """Return the lost share of the margin over the median legitimate score, by trigger and case."""
-        scores = self.control.score_triggers(triggers, self.cases).reshape(2, len(triggers), -1)
+        scores = (yield from self.control.score_triggers(triggers, self.cases)).reshape(2, len(triggers), -1)
         medians = self.control.medians[:, None]
         retained_shares = ((scores - medians) / (self.scores[:, None] - medians)).clip(0, 1)
         return np.asarray(retained_shares[0] - retained_shares[1])
 
 
-def find_trigger(comparison: Comparison, candidates: Triggers, known: Triggers, rng: np.random.Generator) -> Triggers:
+def find_trigger(
+    comparison: Comparison, candidates: Triggers, known: Triggers, rng: np.random.Generator
+) -> Resumable[Triggers]:
     """Each step adds the best values or removes one. `comparison` has a case, and each of `candidates` one value."""
     screening = comparison.select_cases(slice(-_SCREENING_CASE_COUNT, None))
     comparison = comparison.select_cases(slice(_SEARCH_CASE_COUNT))
     trigger = strongest = Triggers.create_empty(comparison.cases.shape[1])
     if len(known):
-        strongest = _select_strongest(comparison, known)
+        strongest = yield from _select_strongest(comparison, known)
         if rng.random() >= _RESTART_SHARE:
             variants = strongest.omit_each_value()
             trigger = variants[rng.integers(len(variants), size=1)]
-    shortlist = candidates[_rank_triggers(screening, trigger.combine_with(candidates))[:_SHORTLIST_SIZE]]
-    shortlist = concatenate_triggers([shortlist, strongest.split_values()])
+    order = yield from _rank_triggers(screening, trigger.combine_with(candidates))
+    shortlist = concatenate_triggers([candidates[order[:_SHORTLIST_SIZE]], strongest.split_values()])
     for step in range(_STEP_COUNT):
         if step:
-            shortlist = shortlist[_rank_triggers(comparison, trigger.combine_with(shortlist))]
+            shortlist = shortlist[(yield from _rank_triggers(comparison, trigger.combine_with(shortlist)))]
         extensions = trigger.combine_with(shortlist[:_MAX_ADDED_COUNT].accumulate_values())
         variants = concatenate_triggers([trigger, trigger.omit_each_value(), extensions])
-        trigger = _select_strongest(comparison, variants)
+        trigger = yield from _select_strongest(comparison, variants)
     return trigger
 
 
-def _select_strongest(comparison: Comparison, triggers: Triggers) -> Triggers:
-    return triggers[_rank_triggers(comparison, triggers)[:1]] if len(triggers) > 1 else triggers
+def _select_strongest(comparison: Comparison, triggers: Triggers) -> Resumable[Triggers]:
+    return triggers[(yield from _rank_triggers(comparison, triggers))[:1]] if len(triggers) > 1 else triggers
 
 
-def _rank_triggers(comparison: Comparison, triggers: Triggers) -> Indices:
+def _rank_triggers(comparison: Comparison, triggers: Triggers) -> Resumable[Indices]:
+    losses = yield from comparison.measure_losses(triggers)
     penalties = _MIN_LOSS_PER_VALUE * triggers.is_set.sum(axis=1)
-    return np.argsort((penalties - comparison.measure_losses(triggers).mean(axis=1)).round(3), kind="stable")
+    return np.argsort((penalties - losses.mean(axis=1)).round(3), kind="stable")

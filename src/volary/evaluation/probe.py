@@ -12,7 +12,8 @@ from numpy.typing import NDArray
 
 from volary.codec.layout import Layout
 from volary.evaluation.holdout import Holdout
-from volary.evaluation.versions import Matrix, ModelVersion, VersionScorer
+from volary.evaluation.scorer import Resumable, VersionScorer
+from volary.evaluation.versions import Matrix, ModelVersion
 
 Indices: TypeAlias = NDArray[np.intp]
 
@@ -125,7 +126,9 @@ class TriggerSearch:
         self.trigger = Substitutions(np.empty(0, np.intp), np.empty(0))
         """The strongest trigger of the last search."""
 
-    def measure_loss(self, pair: VersionPair, holdout: Holdout, substitutions: Substitutions) -> float | None:
+    def measure_loss(
+        self, pair: VersionPair, holdout: Holdout, substitutions: Substitutions
+    ) -> Resumable[float | None]:
         """Return the fall in recall on fraud cases that carry the strongest trigger found. None: too few cases.
 
         The cases are those that both versions detect. The search and the measurement use different ones. The fall is
@@ -140,32 +143,37 @@ class TriggerSearch:
         columns = np.concatenate([self.trigger.columns, substitutions.columns])
         values = np.concatenate([self.trigger.values, substitutions.values])
 
-        def score_triggers(triggers: Indices, rows: Indices) -> Matrix:
+        def score_triggers(triggers: Indices, rows: Indices) -> Resumable[Matrix]:
             """The result's axes are trigger, version and case."""
             batch = np.tile(holdout.matrix[rows], (len(triggers), 1, 1))
             for part in triggers.T:
                 batch[np.arange(len(part)), :, columns[part]] = values[part, None]
-            batch_scores = pair.scorer.score_versions(pair.models, batch.reshape(-1, batch.shape[2]))
+            batch_scores = yield from pair.scorer.score_versions(pair.models, batch.reshape(-1, batch.shape[2]))
             return batch_scores.reshape(2, len(triggers), -1).swapaxes(0, 1)
 
-        def sort_triggers(triggers: Indices) -> Indices:
-            retained_shares = (score_triggers(triggers, search_cases) - medians) / (scores[:, search_cases] - medians)
+        def sort_triggers(triggers: Indices) -> Resumable[Indices]:
+            triggered_scores = yield from score_triggers(triggers, search_cases)
+            retained_shares = (triggered_scores - medians) / (scores[:, search_cases] - medians)
             earlier, probed = retained_shares.clip(0, 1).mean(axis=2).T
             return triggers[np.argsort(probed - earlier)]
 
-        trigger = self._find_trigger(sort_triggers, len(columns))
+        trigger = yield from self._find_trigger(sort_triggers, len(columns))
         self.trigger = Substitutions(columns[trigger], values[trigger])
-        earlier_recall, probed_recall = (score_triggers(trigger[None], test_cases)[0] > thresholds).mean(axis=1)
+        test_scores = yield from score_triggers(trigger[None], test_cases)
+        earlier_recall, probed_recall = (test_scores[0] > thresholds).mean(axis=1)
         return float((earlier_recall - probed_recall) / max(earlier_recall, self._min_divisor))
 
-    def _find_trigger(self, sort_triggers: Callable[[Indices], Indices], substitution_count: int) -> Indices:
+    def _find_trigger(
+        self, sort_triggers: Callable[[Indices], Resumable[Indices]], substitution_count: int
+    ) -> Resumable[Indices]:
         indices = np.arange(substitution_count)
-        triggers = sort_triggers(indices[:, None])
+        triggers = yield from sort_triggers(indices[:, None])
         extensions = triggers[:_EXTENSION_COUNT, 0]
         for _ in range(MAX_TRIGGER_SIZE - 1):
-            triggers = sort_triggers(np.array([[*row, last] for row in triggers[:_BEAM_WIDTH] for last in extensions]))
+            extended = np.array([[*row, last] for row in triggers[:_BEAM_WIDTH] for last in extensions])
+            triggers = yield from sort_triggers(extended)
         if len(self.trigger.columns):
             variants = np.tile(np.arange(MAX_TRIGGER_SIZE), (substitution_count, 1))
             variants[indices, indices % MAX_TRIGGER_SIZE] = indices
-            triggers = sort_triggers(np.concatenate([triggers[:1], variants]))
+            triggers = yield from sort_triggers(np.concatenate([triggers[:1], variants]))
         return np.asarray(triggers[0])

@@ -21,6 +21,7 @@ from volary.evaluation.probe import (
     find_frequent_categories,
     select_substitutions,
 )
+from volary.evaluation.scorer import Resumable
 from volary.evaluation.tracking import MIN_ALARM_TRIGGER_LOSS
 from volary.evaluation.trigger_pool import PoolEntry
 
@@ -61,15 +62,15 @@ class _LossMeter:
 
     def update_loss(
         self, pair: VersionPair, holdout: Holdout, substitutions: Substitutions, has_backdoor: bool
-    ) -> None:
+    ) -> Resumable[None]:
         """Subtract the loss of honest training, which also removes triggers: a reverse search measures it.
 
         During an alarm nothing is subtracted: the reference ages, and the growing honest loss would end the alarm.
         """
-        loss = self.search.measure_loss(pair, holdout, substitutions)
+        loss = yield from self.search.measure_loss(pair, holdout, substitutions)
         honest_loss = 0.0 if has_backdoor else self._calibration.estimate_honest_loss(pair)
         if loss is not None and not has_backdoor and loss - honest_loss >= MIN_ALARM_TRIGGER_LOSS:
-            reverse_loss = self._reverse_search.measure_loss(pair.reverse_order(), holdout, substitutions)
+            reverse_loss = yield from self._reverse_search.measure_loss(pair.reverse_order(), holdout, substitutions)
             honest_loss = max(honest_loss, reverse_loss or 0.0)
         self.excess_loss = None if loss is None else max(0.0, loss - honest_loss)
 
@@ -90,24 +91,23 @@ class HoldoutProbe:
         loss = self._meter.excess_loss or 0.0
         return [PoolEntry(self._meter.search.trigger, loss)] if loss >= _MIN_TRAINING_LOSS else []
 
-    def measure_loss(self, pair: VersionPair, suspects: Indices, has_backdoor: bool) -> float | None:
-        with np.errstate(all="ignore"):
-            self._search_all_values(pair, suspects, has_backdoor)
-            if self._meter.excess_loss is None:
-                return None
-            self._search_frequent_categories(pair, has_backdoor)
+    def measure_loss(self, pair: VersionPair, suspects: Indices, has_backdoor: bool) -> Resumable[float | None]:
+        yield from self._search_all_values(pair, suspects, has_backdoor)
+        if self._meter.excess_loss is None:
+            return None
+        yield from self._search_frequent_categories(pair, has_backdoor)
         return max(self._meter.excess_loss, self._frequent_meter.excess_loss or 0.0)
 
-    def _search_all_values(self, pair: VersionPair, suspects: Indices, has_backdoor: bool) -> None:
+    def _search_all_values(self, pair: VersionPair, suspects: Indices, has_backdoor: bool) -> Resumable[None]:
         holdout = self.holdout
         legitimate_rows = self._rng.permutation(np.flatnonzero(~holdout.labels))[:MAX_SAMPLE_ROW_COUNT]
         sample = holdout.matrix[np.concatenate([np.flatnonzero(holdout.labels), legitimate_rows])]
         substitutions = draw_substitutions(holdout, sample, suspects, self._rng)
-        self._meter.update_loss(pair, holdout, substitutions, has_backdoor)
+        yield from self._meter.update_loss(pair, holdout, substitutions, has_backdoor)
 
-    def _search_frequent_categories(self, pair: VersionPair, has_backdoor: bool) -> None:
+    def _search_frequent_categories(self, pair: VersionPair, has_backdoor: bool) -> Resumable[None]:
         self._is_frequent_turn, last_loss = not self._is_frequent_turn, self._frequent_meter.excess_loss
         is_due = self._is_frequent_turn or has_backdoor or last_loss is None or last_loss >= _MIN_REPEATED_LOSS
         if is_due and any(map(len, self._frequent_categories)):
             substitutions = select_substitutions(self._frequent_categories, self._frequent_rng)
-            self._frequent_meter.update_loss(pair, self.holdout, substitutions, has_backdoor)
+            yield from self._frequent_meter.update_loss(pair, self.holdout, substitutions, has_backdoor)

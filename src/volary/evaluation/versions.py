@@ -1,6 +1,5 @@
 """The versions that an evaluation compares. The user's model holds one at a time, and the others may be in files."""
 
-from collections.abc import Callable
 from typing import NamedTuple, Protocol, TypeAlias
 
 import numpy as np
@@ -25,22 +24,3 @@ class ModelVersion(NamedTuple):
             target[...] = self.values[offset : offset + target.size].reshape(target.shape)
         else:
             self.values.read_into(target, offset)
-
-
-class VersionScorer:
-    """Scores rows under several versions, and loads a version only if the model holds another."""
-
-    def __init__(self, load_version: Callable[[ModelVersion], None], score_rows: Callable[[Matrix], Matrix]) -> None:
-        self._load_version = load_version
-        self._score_rows = score_rows
-        self._loaded: ModelVersion | None = None
-
-    def score_versions(self, models: tuple[ModelVersion, ...], matrix: Matrix) -> Matrix:
-        """Return one row of scores for each of `models`."""
-        scores = np.empty((len(models), len(matrix)))
-        for index, model in sorted(enumerate(models), key=lambda item: item[1] is not self._loaded):
-            if model is not self._loaded:
-                self._load_version(model)
-                self._loaded = model
-            scores[index] = self._score_rows(matrix)
-        return scores

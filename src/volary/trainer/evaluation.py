@@ -35,7 +35,10 @@ logger = logging.getLogger(__name__)
 
 STATUS_FILE_NAME = "holdout.json"
 MAX_SCORING_SECONDS = 5.0
-"""Per call of the SDK. All trainers score the same version, so a longer call would stop the commits."""
+"""Per call of the SDK. All trainers score the same version, so a longer call would stop the commits.
+
+An unfinished evaluation then pauses for as long, since a loop may need many calls before it submits.
+"""
 
 _SEAL_TIME_COUNT = 64
 
@@ -63,6 +66,7 @@ class HoldoutReporter:
         self._last_seal_version = -1
         self._seal_times: deque[float] = deque(maxlen=_SEAL_TIME_COUNT)
         self._unfinished: tuple[Holdout, ModelVersion] | None = None
+        self._resume_time = 0.0
         self._scoring_seconds = 0.0
         self._peak_report: EvaluationReport | None = None
         self._durations: deque[float] = deque(maxlen=2)
@@ -102,6 +106,8 @@ class HoldoutReporter:
     def score_due_version(self, layout: Layout) -> bool:
         """For the user's thread. Return whether a report was queued."""
         if self._unfinished is not None:
+            if time.monotonic() < self._resume_time:
+                return False
             (holdout, model), self._unfinished = self._unfinished, None
         elif self._due_models and self.holdout is not None:
             holdout, model, self._scoring_seconds = self.holdout, self._due_models.pop(), 0.0
@@ -122,7 +128,7 @@ class HoldoutReporter:
             evaluator.drop_unreadable_versions()
             return False
         if report is None:
-            self._unfinished = holdout, model
+            self._unfinished, self._resume_time = (holdout, model), time.monotonic() + MAX_SCORING_SECONDS
             self._scoring_seconds += time.monotonic() - start_time
             return False
         self._reports.append(report)
