@@ -14,14 +14,25 @@ A witness does not tell where the histories diverged, and a restored store may c
 The range therefore starts after the head with which the replica last started or regained its quorum. The ranges have their
 own key, because a replica of 0.6.0 would drop a new field of the control key.
 
-A restart between a reused number and the halt erases that head. A signed head therefore also carries the latest seal
-time of the last 64 versions, and the range extends back over every version that was sealed later. Taking the latest time
-keeps an ancestor from a fast clock out of the range. Clients of any release return the signed bytes unchanged.
+A restart between a reused number and the halt erases that head. So a replica's first commit after a start or a lost quorum
+also records a *branch point* in the ledger: the version and a random ID. A signed head lists the IDs of the last 64, and clients
+of any release return the signed bytes unchanged. The range starts at the first branch point after the last one that the lost head lists.
+A head from 0.6.0 lists none, so it descends from no branch point that was written while every replica ran a later release.
 
-**Cost.** One new ledger key. A version that the restored store recomputed identically is withdrawn too. A signed head is
-23 bytes longer. After such a restart, the range still starts too late if 0.6.0 signed the witness, or if the restored
-store's clock is behind the lost seals. Recoveries by 0.6.0 have no recorded range.
+| Failed or rejected attempt | Reason |
+|---|---|
+| Sign the latest seal time, and withdraw later seals | It missed a slow clock, an amended seal and a head from 0.6.0, and needed a scan of the chain |
+| Record only the versions at which the store started | They do not tell a restore from a restart, so surviving versions would be withdrawn |
+| Detect restored files by inode and ctime | A reverted volume keeps both |
+
+**What remains.** If the lost history has 64 or more branch points, the head shares none with the backup, and the range starts after the
+last start, as without them. A bounded head cannot always locate the divergence: the backup may end at any of its branch points, and only
+random bits tell that one from the restored store's own. A commit by 0.6.0 records no branch point.
+
+**Cost.** Two new ledger keys. A signed head is up to 270 bytes longer. A version that the restored store recomputed identically is
+withdrawn too. Recoveries by 0.6.0 have no recorded range.
 
 **Tests.** `test_lost_numbers_name_no_model`, `test_number_reused_before_a_restart_and_the_halt_names_no_model`,
 `test_download_passes_through_lost_numbers_without_being_at_one` and
-`test_pinned_version_that_no_other_client_has_seen_is_lost_too` in `tests/operations/test_recovery.py`.
+`test_pinned_version_that_no_other_client_has_seen_is_lost_too` in `tests/operations/test_recovery.py`; `tests/operations/test_branch_points.py`,
+whose expected failure shows what remains.

@@ -117,8 +117,7 @@ def test_lost_numbers_name_no_model(store, run_volary, monkeypatch, reused_count
 
 
 @pytest.mark.parametrize("reused_count", [1, 4])
-def test_number_reused_before_a_restart_and_the_halt_names_no_model(store, run_volary, monkeypatch, reused_count):
-    monkeypatch.setattr("volary.store.chain.outcomes._MANIFESTS_PER_BATCH", 1)
+def test_number_reused_before_a_restart_and_the_halt_names_no_model(store, run_volary, reused_count):
     witness = store.commit_versions(3)
     store.restore_backup()
     store.commit_versions(reused_count)
@@ -143,7 +142,6 @@ def test_surviving_version_from_a_fast_clock_is_not_lost(store, run_volary, monk
     assert f"Lost: {lost_versions}." in run_volary("store recover admin.toml")
 
 
-@pytest.mark.xfail(strict=True, reason="seal times do not reveal a reused number if the clock has gone back")
 def test_number_reused_under_a_slow_clock_before_a_restart_names_no_model(store, run_volary, monkeypatch):
     witness = store.commit_versions(2)
     store.restore_backup()

@@ -65,11 +65,11 @@ class Head(msgspec.Struct, frozen=True, tag=True):
     hash: str
 
 
-class DatedHead(Head, frozen=True, tag="Head"):
+class TracedHead(Head, frozen=True, tag="Head"):
     """The form in which a replica signs a `Head`. Clients decode it as `Head`, and present its bytes unchanged."""
 
-    max_seal_time: float | None = None
-    """The latest `Seal.time` of this version and all its ancestors. None if it is not known yet, or from 0.6.0."""
+    branch_ids: bytes | None = None
+    """Of the newest branch points up to this version (`volary.store.ledger.branch_points`). None from 0.6.0."""
 
 
 class UpdateState(StrEnum):

@@ -54,7 +54,7 @@ def get_key_name(key):
 
 def classify_transaction(transaction):
     key, value = transaction.puts[0]
-    if (name := get_key_name(key)) == "head" and len(transaction.puts) > 1:
+    if (name := get_key_name(key)) == "head" and "roster" in (get_key_name(key) for key, _ in transaction.puts):
         return "create"
     if name == "seal":
         seal = decode_object(value[8:], Seal)

@@ -6,17 +6,14 @@ from msgspec.structs import replace
 
 from volary.identity.certificates import Identity, is_renewal_of, read_fingerprint
 from volary.identity.signatures import Verifier
-from volary.protocol.chain import Manifest
-from volary.protocol.encoding import decode_object
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
-from volary.protocol.messages import Acknowledgement, DatedHead, Head, Loss, Outcome, UpdateState, Witness
+from volary.protocol.messages import Acknowledgement, Head, Loss, Outcome, TracedHead, UpdateState, Witness
 from volary.protocol.roster import Role, Signed
 from volary.protocol.version_ranges import format_ranges
 from volary.store.chain.index import ChainIndex
+from volary.store.ledger.branch_points import find_divergent_version
 from volary.store.ledger.transactions import Ledger
 from volary.store.ledger.view import InboxEntry, LedgerView
-
-_MANIFESTS_PER_BATCH = 512
 
 logger = logging.getLogger(__name__)
 
@@ -71,7 +68,7 @@ class WitnessChecker:
         """With `own_certificate`, this replica's, a signature under a lost renewal of it counts too."""
         try:
             if (signed := witness.head) is not None:
-                head, signer = self._verifier.verify(signed, DatedHead, Role.REPLICA)
+                head, signer = self._verifier.verify(signed, TracedHead, Role.REPLICA)
                 if not self._is_known_head(head) and self._is_trusted_signer(signer, signed, own_certificate):
                     await self._check_head(head, witness.roster_number)
             if (signed := witness.acknowledgement) is not None:
@@ -105,7 +102,7 @@ class WitnessChecker:
             return True
         return self._outcomes.get_cached_outcome(acknowledgement.update_id).state is not UpdateState.UNKNOWN
 
-    async def _check_head(self, head: DatedHead, roster_number: int) -> None:
+    async def _check_head(self, head: TracedHead, roster_number: int) -> None:
         await self._ledger.refresh()
         await self._chain.catch_up()
         if self._is_known_head(head):
@@ -117,23 +114,10 @@ class WitnessChecker:
                 "a client holds proof of a lost version", extra={"version": head.version, "hash": head.hash}
             )
 
-    def _find_first_lost_version(self, head: DatedHead) -> int:
-        """A version that was sealed after the lost `head` is not its ancestor, and so has reused a number.
-
-        An earlier seal gives the same version again, unless its payloads were lost too.
-        """
-        first_version = min(head.version, self._ledger.view.head.version + 1)
-        while head.max_seal_time is not None:
-            manifests = self._chain.get_manifests(max(0, first_version - _MANIFESTS_PER_BATCH), first_version - 1)
-            for data in reversed(manifests):
-                if (seal := decode_object(data, Manifest).seal) is None:
-                    return first_version
-                if seal.time <= head.max_seal_time:
-                    return seal.version if seal.unavailable_ids else first_version
-                first_version = seal.version
-            if not manifests:
-                break
-        return first_version
+    def _find_first_lost_version(self, head: TracedHead) -> int:
+        view = self._ledger.view
+        first_version = min(head.version, view.head.version + 1)
+        return min(first_version, find_divergent_version(view.branch_points, head.branch_ids) or first_version)
 
     async def _check_acknowledgement(self, acknowledgement: Acknowledgement, roster_number: int) -> None:
         update_id, epoch, base_version = acknowledgement.update_id, acknowledgement.epoch, acknowledgement.base_version

@@ -11,14 +11,13 @@ from dataclasses import dataclass
 
 from volary.concurrency import RETRYABLE_ERRORS, Notifier
 from volary.identity.signatures import Signer
-from volary.protocol.chain import Manifest
-from volary.protocol.encoding import decode_object
 from volary.protocol.errors import UnavailableError
-from volary.protocol.messages import DatedHead, Head, HeadQuery
+from volary.protocol.messages import Head, HeadQuery, TracedHead
 from volary.protocol.roster import Signed
 from volary.store.chain.index import ChainIndex
 from volary.store.commit.commit_times import CommitTimes
 from volary.store.commit.pacing import Pacing
+from volary.store.ledger.branch_points import encode_branch_ids
 from volary.store.ledger.transactions import Ledger
 
 MAX_VIEW_AGE_SECONDS = 2.0
@@ -26,8 +25,6 @@ MAX_VIEW_AGE_SECONDS = 2.0
 MAX_PUBLICATION_LAG_SECONDS = 5.0
 """So does one that cannot index a new head, for example on a full disk: its polls would hide every later version."""
 _RETRY_INTERVAL = 0.1
-_MAX_SCANNED_VERSION_COUNT = 1024
-"""Per publication, so that a long chain does not delay a start."""
 
 
 @dataclass(frozen=True)
@@ -50,9 +47,6 @@ class Publisher:
         self._lag_start_time = math.inf
         self._publication_time = -math.inf
         """Monotonic time at which the publication was last known to be the head."""
-        self._scanned_version = 0
-        self._max_seal_time = 0.0
-        """Of the versions up to `_scanned_version`."""
         self.publication: Publication | None = None
         self.is_caught_up = False
 
@@ -80,29 +74,14 @@ class Publisher:
         head, view_time = self._ledger.view.get_head(), self._ledger.view_time
         if self.publication is None or self.publication.head != head:
             self._lag_start_time = min(self._lag_start_time, time.monotonic())
+            branch_ids = encode_branch_ids(self._ledger.view.branch_points)
+            traced_head = TracedHead(head.epoch, head.version, head.hash, branch_ids)
             await self._chain.catch_up()
             [manifest] = self._chain.get_manifests(head.version, head.version)
             self._observe_merges(self.publication.head.version if self.publication else 0)
-            self._scan_seal_times(head.version)
-            self.publication = Publication(head, self._sign_head(head), manifest)
+            self.publication = Publication(head, self._signer.sign(traced_head), manifest)
             self._lag_start_time = math.inf
-        else:
-            self._scan_seal_times(head.version)
         self._publication_time = view_time
-
-    def _sign_head(self, head: Head) -> Signed:
-        max_seal_time = self._max_seal_time if self._scanned_version >= head.version else None
-        return self._signer.sign(DatedHead(head.epoch, head.version, head.hash, max_seal_time))
-
-    def _scan_seal_times(self, head_version: int) -> None:
-        """The seals come from different clocks, so any ancestor's time may be the latest."""
-        self._scanned_version = min(self._scanned_version, head_version)
-        if self._scanned_version < head_version:
-            last_version = min(head_version, self._scanned_version + _MAX_SCANNED_VERSION_COUNT)
-            for data in self._chain.get_manifests(self._scanned_version + 1, last_version):
-                if seal := decode_object(data, Manifest).seal:
-                    self._max_seal_time = max(self._max_seal_time, seal.time)
-                self._scanned_version += 1
 
     def _observe_merges(self, previous_version: int) -> None:
         """Tell the pacing about the last merge after `previous_version`."""

@@ -18,7 +18,9 @@ from volary.protocol.errors import Reason, RefusalError
 from volary.protocol.messages import Loss
 from volary.protocol.roster import Role, Roster, Signed
 from volary.protocol.update import UpdateHeader
+from volary.store.ledger.branch_points import append_branch_point
 from volary.store.ledger.view import (
+    BRANCH_POINTS_KEY,
     CONTROL_KEY,
     CUT_AT_OWN_REVISION,
     EVALUATION_KEY,
@@ -75,6 +77,8 @@ class Ledger:
         """The head at the first read after a start or a lost quorum. A loss of confirmed data needs one of these."""
         self.reconnection_time = float("-inf")
         """Monotonic time of that read."""
+        self._recorded_reconnection_time: float | None = None
+        """The `reconnection_time` for which this replica has committed a branch point."""
 
     async def close(self) -> None:
         await self._reads.close()
@@ -260,10 +264,18 @@ class Ledger:
             seal, (SEAL_KEY, encode_versioned(amended)), *self._create_rule_version_puts(amended)
         )
 
-    async def commit_version(self, seal: Seal, manifest_hash: str) -> bool:
-        """The commit point. The manifest, record and delta are already on a majority."""
-        head = LedgerHead(seal.version, manifest_hash, seal.cut)
-        return await self._write_if_sealed(seal, (HEAD_KEY, encode_versioned(head)))
+    async def commit_version(self, seal: Seal, manifest_hash: str, is_upgraded: bool = False) -> bool:
+        """The commit point. The manifest, record and delta are already on a majority.
+
+        `is_upgraded` is true if every replica is known to run a release after 0.6.0.
+        """
+        puts = [(HEAD_KEY, encode_versioned(LedgerHead(seal.version, manifest_hash, seal.cut)))]
+        if (reconnection_time := self.reconnection_time) != self._recorded_reconnection_time:
+            points = append_branch_point(self.view.branch_points, seal.version, is_upgraded)
+            puts.append((BRANCH_POINTS_KEY, encode_object(points)))
+        if is_committed := await self._write_if_sealed(seal, *puts):
+            self._recorded_reconnection_time = reconnection_time
+        return is_committed
 
     async def _write_if_sealed(self, seal: Seal, *puts: tuple[str, bytes]) -> bool:
         view = self.view
@@ -338,6 +350,7 @@ class Ledger:
         return await self._write(
             view.require_unchanged(HEAD_KEY, SEAL_KEY, ROSTER_KEY, CONTROL_KEY, PINS_KEY, EVALUATION_KEY),
             (HEAD_KEY, encode_versioned(LedgerHead(version, manifest_hash, lost_head.cut))),
+            (BRANCH_POINTS_KEY, encode_object([point for point in view.branch_points if point.version <= version])),
             (SEAL_KEY, encode_versioned(seal)),
             (ROSTER_KEY, encode_object(roster_hash)),
             (CONTROL_KEY, encode_object(control)),

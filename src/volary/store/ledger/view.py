@@ -18,10 +18,13 @@ from volary.protocol.messages import Head, Loss, SealedBuffer
 from volary.protocol.roster import Roster, Signed
 from volary.protocol.update import BufferEntry, UpdateHeader
 from volary.protocol.version_ranges import VersionRanges, merge_ranges
+from volary.store.ledger.branch_points import BranchPoint
 from volary.store.metadata.interface import Entry, ReadResult, RevisionEquals, ValueCompare
 
 KEY_PREFIX = "volary/1/"
 HEAD_KEY = KEY_PREFIX + "head"
+BRANCH_POINTS_KEY = KEY_PREFIX + "branch_points"
+"""Written only together with HEAD_KEY."""
 SEAL_KEY = KEY_PREFIX + "seal"
 ROSTER_KEY = KEY_PREFIX + "roster"
 CONTROL_KEY = KEY_PREFIX + "control"
@@ -111,6 +114,7 @@ class LedgerView:
         self.unreachable_ids = unreachable_ids
         self.revision = 0
         self.head = LedgerHead(-1, "", 0)
+        self.branch_points: tuple[BranchPoint, ...] = ()
         self.control = Control()
         self.losses: tuple[Loss, ...] = ()
         """In ascending order of epoch."""
@@ -175,6 +179,8 @@ class LedgerView:
         self._key_revisions[entry.key] = entry.revision
         if entry.key == HEAD_KEY:
             self.head = _decode_versioned(entry, LedgerHead)
+        elif entry.key == BRANCH_POINTS_KEY:
+            self.branch_points = decode_object(entry.value, tuple[BranchPoint, ...])
         elif entry.key == SEAL_KEY:
             self.seal = _decode_versioned(entry, Seal)
             if self.seal.cut == CUT_AT_OWN_REVISION:

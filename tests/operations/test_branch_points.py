@@ -1,0 +1,76 @@
+"""The first lost version is found after restarts in both histories, and for a head that release 0.6.0 signed."""
+
+import msgspec
+import pytest
+
+from tests.operations.test_recovery import RestorableStore
+from volary.protocol.encoding import decode_object
+from volary.protocol.messages import Head, Witness
+from volary.store.ledger import branch_points
+from volary.store.ledger.branch_points import BranchPoint, find_divergent_version
+
+
+def commit_with_restarts(store, count):
+    for _ in range(count):
+        witness = store.commit_versions()
+        store.restart_replica()
+    return witness
+
+
+@pytest.mark.parametrize("reused_count", [0, 2])
+def test_restarts_in_both_histories_do_not_move_the_first_lost_version(cluster, run_volary, reused_count):
+    store = RestorableStore(cluster)
+    commit_with_restarts(store, 2)
+    store.create_backup()
+    witness = commit_with_restarts(store, 3)
+    store.restore_backup()
+    if reused_count:
+        commit_with_restarts(store, reused_count)
+    store.halt_store(witness)
+    assert "Lost: versions 3 to 5." in run_volary("store recover admin.toml")
+    run_volary("export admin.toml model --version 2")
+
+
+def test_head_from_release_0_6_0_reveals_the_numbers_that_were_reused_after_the_upgrade(
+    cluster, run_volary, monkeypatch
+):
+    store = RestorableStore(cluster)
+    with monkeypatch.context() as patch:
+        patch.setattr("volary.store.ledger.transactions.append_branch_point", lambda *_: [])
+        store.commit_versions()
+        store.create_backup()
+        head = decode_object(store.commit_versions(3).head.body, Head)
+    store.restore_backup()
+    commit_with_restarts(store, 2)
+    store.halt_store(Witness(cluster.replicas[0].signer.sign(head)))
+    assert "Lost: versions 2 to 4." in run_volary("store recover admin.toml")
+
+
+def test_head_from_release_0_6_0_may_descend_from_a_commit_during_the_rolling_upgrade():
+    points = [BranchPoint(5, b"aaaa", False), BranchPoint(9, b"bbbb", True)]
+    assert find_divergent_version(points, None) == 9
+    assert find_divergent_version(points[:1], None) is None
+
+
+def test_ids_that_a_head_has_dropped_do_not_withdraw_its_ancestors():
+    history = []
+    for version in range(1, 3 * branch_points.MAX_BRANCH_POINT_COUNT):
+        history.append(branch_points.append_branch_point(history[-1] if history else [], version, True))
+    lost_ids = branch_points.encode_branch_ids(history[-1])
+    assert [find_divergent_version(points, lost_ids) for points in history] == [None] * len(history)
+    restored_points = history[-branch_points.MAX_BRANCH_POINT_COUNT]
+    reused_point = msgspec.structs.replace(restored_points[-1], version=restored_points[-1].version + 1, id=b"next")
+    assert find_divergent_version([*restored_points, reused_point], lost_ids) == reused_point.version
+
+
+@pytest.mark.xfail(strict=True, reason="the lost head lists no branch point that the backup has")
+def test_reused_number_is_found_after_more_restarts_than_a_head_lists(cluster, run_volary, monkeypatch):
+    monkeypatch.setattr(branch_points, "MAX_BRANCH_POINT_COUNT", 2)
+    store = RestorableStore(cluster)
+    store.commit_versions()
+    store.create_backup()
+    witness = commit_with_restarts(store, 2)
+    store.restore_backup()
+    commit_with_restarts(store, 1)
+    store.halt_store(witness)
+    assert "Lost: versions 2 to 3." in run_volary("store recover admin.toml")
