@@ -100,6 +100,7 @@ class Archive:
         if not (await self.list_local_versions()).can_rebuild(version):
             raise UnavailableError(f"version {version} cannot be pinned while this replica cannot rebuild it")
         while version not in (pins := self._ledger.view.pins) and version > 0:
+            self._ledger.view.check_not_lost(version)
             self.check_retained(version)
             if len(pins) >= MAX_PIN_COUNT:
                 raise RefusalError(Reason.BAD_REQUEST, f"at most {MAX_PIN_COUNT} versions can be pinned")
