@@ -16,8 +16,8 @@ wrote the list back, and retention deleted the version at all replicas.
 | Before the replica uses etcd, and every 5 s | The other replicas' hashes at the same revision | The member rejoins if a majority agrees against it. Otherwise it does not serve until a majority agrees with it |
 
 The two local checks exist because two members cannot tell which of them is wrong. Without them a damaged leader could
-send its database to the returning third member, and the two would outvote the intact one. That remains possible for a
-value that is damaged within 5 s of its write, while a second replica is down.
+send its database to the returning third member, and the two would outvote the intact one. A value that is newer than the
+recorded hash is [compared with the WAL](damaged-leader-outvoted-intact-replica.md).
 
 A member that has never been confirmed does not stop a confirmed one. It still votes, since its log has checksums, so a
 store with one damaged and one stopped replica can continue at the third.

@@ -110,6 +110,26 @@ async def test_damaged_database_makes_a_stopped_member_suspect(tmp_path):
         assert inspect_member(replica.config)[0] is DirectoryState.TRUSTED
 
 
+async def test_value_that_is_newer_than_the_recorded_hash_is_compared_with_the_wal(tmp_path):
+    async with EtcdCluster(tmp_path, 1, checkpoint_seconds=600) as cluster:
+        (replica,) = await cluster.start()
+        await wait_until(lambda: replica.supervisor._directory.marker.ledger_digest)
+        for key, value in (("empty", b""), ("pins", b"replaced"), ("unconfirmed", VALUE), ("pins", b"last")):
+            await replica.put(key, value)
+        path = get_database_path(replica)
+        # etcd logs the commit index of a write only with the next entry.
+        await replica.read_keys()
+        await asyncio.to_thread(replica.supervisor._directory.write_checkpoint)
+        await wait_until_flushed(replica)
+        await replica.kill()
+        content = path.read_bytes()
+        for damaged_content in (content.replace(VALUE, DAMAGED_VALUE), content.replace(b"unconfirmed", b"unconfirmee")):
+            path.write_bytes(damaged_content)
+            assert inspect_member(replica.config)[0] is DirectoryState.SUSPECT
+        path.write_bytes(content)
+        assert inspect_member(replica.config)[0] is DirectoryState.TRUSTED
+
+
 async def test_log_that_ends_before_its_database_is_suspect_and_can_found_a_cluster(cluster):
     first, second, third = await cluster.start()
     await put_and_record([first])

@@ -3,6 +3,7 @@
 The bucket `key` maps each revision to a protobuf KeyValue. The bucket `meta` holds the last applied log index.
 """
 
+import contextlib
 import struct
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -11,6 +12,8 @@ from typing import BinaryIO, NamedTuple
 from volary.protocol.encoding import compute_hash, encode_object
 from volary.protocol.errors import IntegrityError
 from volary.store.supervisor.protobuf import parse_message
+from volary.store.supervisor.wal import encode_put
+from volary.store.supervisor.wal_search import WalSearch
 
 _PAGE_HEADER = struct.Struct("=QHHI")
 _META = struct.Struct("=IIIIQQQQQ")
@@ -39,6 +42,13 @@ class LedgerDigest(NamedTuple):
     hash: str
 
 
+class LogAnchor(NamedTuple):
+    """Every write after the revision of `digest` is in a log entry after `log_index`."""
+
+    digest: LedgerDigest
+    log_index: int
+
+
 def compute_ledger_hash(entries: Iterable[KeyValue]) -> str:
     return compute_hash(encode_object(sorted(entries)))
 
@@ -49,18 +59,45 @@ def check_database(path: Path, expected: LedgerDigest | None) -> int:
     Raise IntegrityError if the file is malformed or contradicts `expected`. etcd builds an absent or old database
     from its log, or exits.
     """
-    if not path.exists() or path.stat().st_size == 0:
-        return 0
-    try:
-        with path.open("rb") as file:
-            tree = _Tree(file, path.stat().st_size)
-            meta, revisions = tree.read_bucket(b"meta"), tree.read_bucket(b"key")
+    with _open_buckets(path) as (meta, revisions):
         actual = expected and _compute_digest(meta, revisions, expected.revision)
-    except (IntegrityError, struct.error) as error:
-        raise IntegrityError(f"{path}: invalid database: {error}") from error
     if actual not in (None, expected):
         raise IntegrityError(f"{path}: its values differ from their recorded hash")
     return int.from_bytes(meta.get(b"consistent_index", b""), "big")
+
+
+def check_recent_writes(path: Path, wal_path: Path, anchor: LogAnchor) -> None:
+    """Raise IntegrityError if the database contradicts `anchor`, or has a later value that the WAL does not put."""
+    applied_index = check_database(path, anchor.digest)
+    with _open_buckets(path) as (_, revisions):
+        writes = [
+            (revision, *parse_message(data))
+            for key, data in revisions.items()
+            if (revision := _parse_revision(key)) > anchor.digest.revision and len(key) == _REVISION_KEY_SIZE
+        ]
+    if not writes:
+        return
+    entries = WalSearch(wal_path).read_entries(anchor.log_index + 1, applied_index)
+    if len(entries) < applied_index - anchor.log_index:
+        return  # A snapshot from the leader has replaced entries.
+    log_data = b"".join(entry.data for entry in entries)
+    for revision, integers, strings in writes:
+        if integers.get(3) != revision or encode_put(strings.get(1, b""), strings.get(5, b"")) not in log_data:
+            raise IntegrityError(f"{path}: a value of revision {revision} differs from the WAL")
+
+
+@contextlib.contextmanager
+def _open_buckets(path: Path) -> Iterator[tuple[dict[bytes, bytes], dict[bytes, bytes]]]:
+    """Yield the buckets `meta` and `key`. A parse error in the block is reported as damage of `path`."""
+    if not path.exists() or path.stat().st_size == 0:
+        yield {}, {}
+        return
+    try:
+        with path.open("rb") as file:
+            tree = _Tree(file, path.stat().st_size)
+            yield tree.read_bucket(b"meta"), tree.read_bucket(b"key")
+    except (IntegrityError, struct.error) as error:
+        raise IntegrityError(f"{path}: invalid database: {error}") from error
 
 
 def _compute_digest(meta: dict[bytes, bytes], revisions: dict[bytes, bytes], revision: int) -> LedgerDigest | None:

@@ -22,7 +22,7 @@ from volary.files import create_directory, is_data_lost, sync_directory, write_f
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import IntegrityError
 from volary.store.config import StoreConfig
-from volary.store.supervisor.database import LedgerDigest, check_database
+from volary.store.supervisor.database import LedgerDigest, LogAnchor, check_database, check_recent_writes
 from volary.store.supervisor.messages import DirectoryState
 from volary.store.supervisor.wal import LogPosition, WalSummary, WriteAheadLog, list_segments
 
@@ -42,6 +42,8 @@ class Marker(msgspec.Struct, frozen=True, kw_only=True):
     founder_nonces: frozenset[str] = frozenset()
     ledger_digest: LedgerDigest | None = None
     """The last one that a majority confirmed. etcd's database has no checksums of its own."""
+    log_anchor: LogAnchor | None = None
+    """Of the confirmation before that one, since etcd flushes its database late. The WAL verifies the later values."""
 
 
 def get_directory_path(config: StoreConfig) -> Path:
@@ -79,6 +81,8 @@ class MemberDirectory:
                     raise IntegrityError(f"the WAL's commit index is {summary.commit_index} < {marker.commit_index}")
                 if has_log:
                     self.check_applied_index(summary.position.last_index)
+                    if marker.log_anchor is not None:
+                        check_recent_writes(self._database_path, self.wal_path, marker.log_anchor)
             except (IntegrityError, OSError) as error:
                 if isinstance(error, OSError) and not is_data_lost(error):
                     raise

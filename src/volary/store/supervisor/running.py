@@ -11,6 +11,7 @@ from volary.protocol.errors import IntegrityError, UnavailableError
 from volary.store.metadata.gateway import EtcdGateway
 from volary.store.supervisor import cluster_api
 from volary.store.supervisor.cluster_api import EtcdStatus
+from volary.store.supervisor.database import LogAnchor
 from volary.store.supervisor.decisions import ExitCause, get_majority, should_defragment
 from volary.store.supervisor.directory import MemberDirectory
 from volary.store.supervisor.ledger_check import LedgerCheck
@@ -59,6 +60,7 @@ class RunningMember:
         self._log_check = log_check
         self._start_time = self._quorum_time = time.monotonic()
         self._next_comparison_time = 0.0
+        self._log_anchor: LogAnchor | None = None
         self._leader_id = 0
         self._unanswered_count = self._stalled_check_count = 0
         self._unlisted_since: dict[EtcdMember, float] = {}
@@ -124,6 +126,7 @@ class RunningMember:
         start_time = time.monotonic()
         if not self.is_serving or start_time < self._next_comparison_time:
             return None
+        previous_digest, commit_index = self.ledger_check.confirmed_digest, self._directory.summary.commit_index
         try:
             await self.ledger_check.compare_ledgers()
         except IntegrityError as error:
@@ -136,8 +139,10 @@ class RunningMember:
         if self.ledger_check.is_confirmed:
             self._quorum_time = max(self._quorum_time, start_time)
             self._log_check.discard_own_entries()
-        if (digest := self.ledger_check.confirmed_digest) not in (None, self._directory.marker.ledger_digest):
-            await asyncio.to_thread(self._directory.write_checkpoint, ledger_digest=digest)
+        if (digest := self.ledger_check.confirmed_digest) is not None and digest is not previous_digest:
+            anchor = LogAnchor(digest, commit_index)
+            saved_anchor, self._log_anchor = self._log_anchor or anchor, anchor
+            await asyncio.to_thread(self._directory.write_checkpoint, ledger_digest=digest, log_anchor=saved_anchor)
         return None
 
     async def _expire_confirmation(self) -> None:

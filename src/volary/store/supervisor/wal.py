@@ -50,6 +50,11 @@ def parse_entry(data: bytes) -> LogEntry:
     return LogEntry(integers.get(3, 0), integers.get(2, 0), integers.get(1, 0) == 0, strings.get(4, b""))
 
 
+def encode_put(key: bytes, value: bytes) -> bytes:
+    """Return the operation as it appears in the transaction of an entry."""
+    return _encode_bytes(2, _encode_bytes(1, key) + (_encode_bytes(2, value) if value else b""))
+
+
 def get_first_index(segment: Path) -> int:
     """A segment's name is its sequence number and the index of the entry that was next at its creation."""
     return int(segment.stem.partition("-")[2], 16)

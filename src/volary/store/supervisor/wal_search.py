@@ -36,12 +36,16 @@ class WalSearch:
 
     def read_entry(self, log_index: int) -> LogEntry | None:
         """Return None if `log_index` is before all segments, after the last entry, or replaced by a snapshot."""
-        paths = [path for path in list_segments(self._directory) if get_first_index(path) <= log_index]
+        return next(iter(self.read_entries(log_index, log_index)), None)
+
+    def read_entries(self, first_index: int, last_index: int) -> list[LogEntry]:
+        """Return the consecutive entries of this range that the log has."""
+        paths = [path for path in list_segments(self._directory) if get_first_index(path) <= first_index]
         if not paths:
-            return None
-        offset, crc = self._load_segment(paths[-1]).find_start(log_index)
-        entries = WriteAheadLog(self._directory).read_entries(paths[-1], offset, crc, log_index)
-        return next((entry for entry in entries if entry.log_index == log_index), None)
+            return []
+        offset, crc = self._load_segment(paths[-1]).find_start(first_index)
+        entries = WriteAheadLog(self._directory).read_entries(paths[-1], offset, crc, last_index)
+        return [entry for entry in entries if first_index <= entry.log_index <= last_index]
 
     def find_last_entry(self, is_match: Callable[[LogEntry], bool], excluded_data: bytes = b"") -> LogEntry | None:
         """Entries that contain `excluded_data` are skipped without being parsed."""
