@@ -140,10 +140,16 @@ def test_sparse_labelled_record_above_the_header_is_refused(tmp_path):
         count_records_with_first_row(tmp_path, "t1,,,,1", has_labels=True)
 
 
-@pytest.mark.xfail(strict=True, reason="an identifier without any feature value has the form of a padded title")
-def test_record_without_features_above_the_header_is_refused(tmp_path):
+@pytest.mark.parametrize("identifier", ["t1", " TX-0042 ", "9b2f6c1e-0d4a-4e55-8a37-5f1c2d3e4f60"])
+def test_record_without_features_above_the_header_is_refused(tmp_path, identifier):
     with pytest.raises(InputError, match="row 1 seems to be a record"):
-        count_records_with_first_row(tmp_path, "t1,,,,")
+        count_records_with_first_row(tmp_path, f"{identifier},,,,")
+
+
+@pytest.mark.parametrize(("row", "is_reported"), [("Report,,,,", True), ("Report", False), (",,,,", False)])
+def test_skipped_row_that_could_be_a_record_is_reported(tmp_path, caplog, row, is_reported):
+    assert count_records_with_first_row(tmp_path, row) == 1
+    assert ("rows [1] are above the header" in caplog.text) == is_reported
 
 
 def count_records_with_first_row(directory, row, has_labels=False):

@@ -101,12 +101,17 @@ class TableFile:
         """Return whether the file itself holds `column`, which otherwise comes from a Hive directory."""
         return normalize_column_name(column) in map(normalize_column_name, self.column_names)
 
-    def check_titles(self, is_record: Callable[[dict[str, str]], bool]) -> None:
-        """Raise InputError if `is_record` accepts the fields, by normalized column name, of a row above the header."""
-        if isinstance(self._file, CsvFile):
-            for number, row in self._file.padded_titles.items():
-                if is_record(dict(zip(map(normalize_column_name, self.column_names), row, strict=True))):
-                    self._file.reject_title(number)
+    def check_titles(self, is_record: Callable[[dict[str, str]], bool]) -> list[int]:
+        """Return the numbers of the rows above the header that have its field count and a value.
+
+        Raise InputError if `is_record` accepts the fields of one, by normalized column name.
+        """
+        if not isinstance(self._file, CsvFile):
+            return []
+        for number, row in self._file.padded_titles.items():
+            if is_record(dict(zip(map(normalize_column_name, self.column_names), row, strict=True))):
+                self._file.reject_title(number)
+        return [number for number, row in self._file.padded_titles.items() if any(map(str.strip, row))]
 
     @contextmanager
     def _translate_errors(self) -> Iterator[None]:

@@ -30,6 +30,8 @@ logger = logging.getLogger(__name__)
 ColumnKind: TypeAlias = Literal["unsupported", "empty", "integer", "number", "timestamp", "text"]
 
 _KIND_PRECEDENCE: tuple[ColumnKind, ...] = ("empty", "integer", "number", "timestamp", "text", "unsupported")
+_IDENTIFIER_PATTERN = re.compile(r"(?=\D*\d)\S+")
+"""One word with a digit, such as t1 or a UUID."""
 _DATA_FRAME_INDEX_PATTERN = re.compile(r"|__index_level_\d+__|unnamed: \d+")
 
 
@@ -149,8 +151,8 @@ def stream_sourced_batches(
 
 
 def _is_valid_record(fields: dict[str, str], schema: FeatureSchema, options: ReadOptions, has_labels: bool) -> bool:
-    """Return whether a CSV row has a value in a column that is read, and no invalid number, timestamp or label."""
-    has_value = False
+    """Return whether a CSV row has an identifier or a value that is read, and no invalid number, timestamp or label."""
+    has_value = bool(_IDENTIFIER_PATTERN.fullmatch(next(filter(None, map(str.strip, fields.values())), "")))
     for name in [*schema.feature_columns, schema.label_column] if has_labels else schema.feature_columns:
         if (text := fields.get(normalize_column_name(name))) is None:
             continue
@@ -172,7 +174,9 @@ def _stream_file(
 ) -> Iterator[SourcedBatch]:
     names = [*schema.feature_columns, schema.label_column] if has_labels else schema.feature_columns
     file = TableFile(path, names, options)
-    file.check_titles(lambda fields: _is_valid_record(fields, schema, options, has_labels))
+    title_rows = file.check_titles(lambda fields: _is_valid_record(fields, schema, options, has_labels))
+    if title_rows and not has_labels:  # Without a label, a sparse record can have the form of a title.
+        logger.warning("%s: rows %s are above the header, and are skipped as titles", describe_path(path), title_rows)
     decimal_mark: str | None = options.decimal_mark
     stored_columns = set(filter(file.has_column, names))
     counters = {name: DigitCounter() for name in schema.timestamp_columns}
