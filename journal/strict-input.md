@@ -37,7 +37,7 @@ distinct integer code. Columns of digits are now cast at once.
 Mapping them to 1 and 0 everywhere would move gender `F` to an untrained embedding row in every existing model. Mapping
 them only in columns that hold nothing else would make a record's score depend on its neighbours. So the schema has a
 `category_format`, and only new consortia get the mapping. Format 1 gave the keys of 0.5.0 on 494,559 generated texts,
-except for 262 with code points that Python 3.11's Unicode tables do not assign.
+except for 262 with code points that Python 3.11's Unicode tables do not assign, which were [fixed later](bugs/recent-code-points-changed-keys.md).
 
 The identifier check ran whenever a schema was decoded. Widening it there would have locked every consortium that has a
 column `user_id`, so it now runs only on new schemas.

@@ -194,3 +194,10 @@ def test_scorer_of_an_earlier_format_needs_the_meaning_of_a_decimal(tmp_path):
     for options in ({}, {"decimal_categories": "decimal"}):
         with pytest.raises(InputError, match="decimal_categories"):
             compute_key("2.10", **options)
+
+
+@pytest.mark.parametrize("category_format", [None, 1])
+@pytest.mark.parametrize(("text", "canonical"), [("Caf\u00c9 \U0001e030", "cafe\u0301 \u0430"), ("\U0001ccd6b", "ab")])
+def test_format_1_normalizes_code_points_of_recent_unicode_versions(category_format, text, canonical):
+    schema = FeatureSchema(categorical_columns=("value",), category_format=category_format)
+    assert compute_category_key(text, schema) == compute_text_key(canonical)

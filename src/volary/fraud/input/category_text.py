@@ -8,6 +8,8 @@ import re
 import unicodedata
 from decimal import Decimal
 
+import pyarrow.compute as pc
+
 from volary.fraud.input.columns import BOOLEAN_LETTERS, BOOLEAN_WORDS, MISSING_TEXTS, CellError
 from volary.fraud.input.schema import FeatureSchema
 
@@ -34,6 +36,9 @@ def format_decimal(number: Decimal) -> str:
 def normalize_category(text: str, schema: FeatureSchema) -> str:
     if schema.category_format == 3:
         return normalize_format_3(text, schema.boolean_letters)
+    if schema.category_format != 2 and not text.isascii() and "Cn" in map(unicodedata.category, text):
+        # Release 0.5.0 defined format 1 with pyarrow's Unicode tables, which assign more code points than Python's.
+        text = pc.utf8_lower(pc.utf8_normalize(text, "NFKD")).as_py()
     text = _normalize_format_1(text)
     if schema.category_format == 2:
         if not text.isascii() or text.endswith("\0"):
