@@ -5,6 +5,8 @@ from volary.fraud.input.dataset import encode_columns
 from volary.fraud.input.schema import MISSING_CATEGORY_KEY, ColumnStatistics, FeatureSchema, Scaling
 from volary.fraud.model.network import FraudModel, design_model
 from volary.fraud.model.warm_start import change_schema
+from volary.fraud.training.controller import UpdateController
+from volary.fraud.training.optimizer import LocalOptimizer
 
 ROW_COUNT = 50
 RNG = np.random.default_rng(0)
@@ -78,11 +80,47 @@ def test_added_column_is_standardized_after_all_numeric_columns_were_removed():
     assert change_schema(categorical_model, schema).specification.schema.statistics == statistics
 
 
-@pytest.mark.xfail(strict=True, reason="a removed column takes the missing category's row, even if that is untrained")
-def test_removing_a_column_that_was_never_missing_keeps_the_typical_score():
-    model = create_model(create_schema("amount", "merchant"))
-    _, trained_rows = model.encode_inputs(encode_columns(model.specification.schema, COLUMNS))
-    model.embedding.fill(0)
-    model.embedding[trained_rows] = 1  # Every merchant has the same effect, so the column carries no information.
-    successor = change_schema(model, create_schema("amount", ""))
-    np.testing.assert_allclose(compute_scores(successor), compute_scores(model), atol=0.01)
+def generate_columns(rng):
+    """Half of the merchants have most of the frauds. The country has no effect, and no value is missing."""
+    amounts, merchants = rng.normal(size=20_000), rng.integers(8, size=20_000)
+    log_odds = -6.5 + 5 * (merchants % 2) + amounts
+    labels = rng.random(20_000) < 1 / (1 + np.exp(-log_odds))
+    return {"amount": amounts, "merchant": merchants, "country": rng.integers(4, size=20_000), "is_fraud": labels}
+
+
+def train_model(categorical, columns):
+    schema = create_schema("amount", categorical, statistics={"amount": ColumnStatistics(mean=0, deviation=0.8)})
+    model = FraudModel(design_model(schema, 40_000))
+    optimizer = LocalOptimizer(model, encode_columns(schema, columns), np.random.default_rng(0))
+    controller = UpdateController(optimizer)
+    for _ in range(100):
+        controller.start_update()
+        optimizer.run_steps(32)
+        controller.finish_update()
+    return model
+
+
+def compute_flagged_share(model, columns):
+    return np.mean(compute_scores(model, **columns) > 0)
+
+
+def test_uninformative_column_that_was_never_missing_may_be_removed_or_unseen():
+    columns = generate_columns(np.random.default_rng(0))
+    model = train_model("country merchant", columns)
+    expected = pytest.approx(compute_flagged_share(model, columns), abs=0.05)
+    assert compute_flagged_share(change_schema(model, create_schema("amount", "merchant")), columns) == expected
+    assert compute_flagged_share(model, columns | {"country": columns["country"] + 100}) == expected
+
+
+def test_model_that_never_had_the_main_column_flags_most_records():
+    columns = generate_columns(np.random.default_rng(0))
+    with_column, without_column = (train_model(names, columns) for names in ("country merchant", "country"))
+    assert compute_flagged_share(without_column, columns) > max(0.5, compute_flagged_share(with_column, columns) + 0.1)
+
+
+@pytest.mark.xfail(strict=True, reason="training fits the scores of an unknown category only roughly")
+def test_successor_without_the_main_column_scores_like_a_model_that_never_had_it():
+    columns = generate_columns(np.random.default_rng(0))
+    successor = change_schema(train_model("country merchant", columns), create_schema("amount", "country"))
+    expected = compute_scores(train_model("country", columns), **columns).mean()
+    assert compute_scores(successor, **columns).mean() == pytest.approx(expected, abs=0.1)
