@@ -141,8 +141,8 @@ that bound, written before a version is applied. In the steady state it shares t
 | Save the bound only on routes of over 30 s at the roster's rate | 35 s with seed 0, but 93 s with seed 1: three deltas are a short route, and slow when the bank downloads them six times |
 | Always save it, and let relays serve the deltas on their disks | 30 and 32 s with seeds 1 and 2 |
 
-An old copy of the directory has too low a bound. It is recognized if the store has a later sequence number, and the
-trainer then waits for the head as before.
+An old copy of the directory has too low a bound. If it is [recognized](bugs/old-state-directory-reads-lower-version.md), the
+trainer waits for the head as before.
 
 ## Current routes and timeouts
 
@@ -151,7 +151,7 @@ bytes: deltas, or the chunks of a snapshot that it lacks plus later deltas. Para
 count as held. Chunks travel losslessly compressed. If 8 or more chunks are missing, the SDK also considers older
 snapshots, up to half of the missing bytes in extra deltas, so an interrupted download continues after a newer snapshot
 has appeared. On a terminal, a long download shows a progress bar. If the head takes over 5 s to download
-after a restart, the trainer resumes at the version that it had and catches up while it trains.
+after a restart and the store requests work, the trainer resumes at the version that it had and catches up while it trains.
 
 - An object's hash selects the trainer that downloads it. The others verify the hash of what it serves.
 - A chunk comes from any trainer that has cached it or is downloading it, and a trainer prefers the snapshot that

@@ -13,7 +13,6 @@ quorum first. A trainer with an empty state directory therefore never reads a lo
 
 **Cost.** One batched etcd round trip for a first poll or a status. Long polls are unchanged.
 
-**Remaining.** A trainer that restarts on an old copy of its state directory, and has sent no update since the copy, cannot
-tell this from an ordinary restart. Its polls are current, but after 5 s it trains on the copy's version while it downloads.
+A trainer on [an old copy of its state directory](old-state-directory-reads-lower-version.md) is a separate case.
 
 **Test.** `tests/store/test_first_read.py`.

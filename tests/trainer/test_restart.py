@@ -96,32 +96,10 @@ def test_restarted_trainer_resumes_behind_the_head_unless_its_directory_is_old(c
         assert trainer.synchronize() == int(is_old_copy)
 
 
-@pytest.mark.xfail(strict=True, reason="without a later update, an old copy looks like an ordinary restart")
-def test_old_copy_of_a_trainer_that_only_read_resumes_at_no_lower_version(cluster, monkeypatch, tmp_path):
-    monkeypatch.setattr("volary.trainer.trainer.RESUME_TIMEOUT_SECONDS", 0)
-    with RecordedTrainer(cluster, 1) as trainer:
-        trainer.synchronize()
-    state_directory = trainer.config.state_directory
-    shutil.copytree(state_directory, tmp_path / "old")
-    cluster.call(cluster.commit_versions())
-    with trainer:
-        poll_until(lambda: trainer.synchronize() == 1)
-    shutil.rmtree(state_directory)
-    shutil.move(tmp_path / "old", state_directory)
-    fetch_blob = ModelFollower._fetch_blob
-
-    async def fetch_blob_slowly(*arguments):
-        await asyncio.sleep(60)
-        return await fetch_blob(*arguments)
-
-    monkeypatch.setattr(ModelFollower, "_fetch_blob", fetch_blob_slowly)
-    with trainer:
-        assert trainer.synchronize() == 1
-
-
 def test_crash_during_a_catch_up_resumes_at_no_lower_version(cluster, monkeypatch, tmp_path):
     monkeypatch.setattr("volary.trainer.trainer.RESUME_TIMEOUT_SECONDS", 0)
     monkeypatch.setattr("volary.trainer.follower._SHORT_ROUTE_SECONDS", 0)
+    monkeypatch.setattr("volary.trainer.state.has_token", lambda *_: True)  # The copy stands for the crashed directory.
     with RecordedTrainer(cluster, 1) as trainer:
         trainer.synchronize()
     withheld_name = cluster.call(cluster.commit_versions(2)).manifest.delta_hash

@@ -84,7 +84,8 @@ class BaseTrainer(ABC):
         The parameters also receive the version's lookahead, a multiple of its delta that never counts as work.
         Call it before every batch: it costs microseconds except after a new version or a submit. The first call waits
         for the download, and later calls wait only if the download is more than S/2 versions behind the head.
-        After a restart, the first call accepts the last process's version if the head takes over 5 s to download.
+        While the store lacks updates, they accept S versions, and after a restart the first call accepts the last
+        process's version if the head takes over 5 s to download.
         `discard_work` drops the unsubmitted work and the residual, which leaves exactly the global model.
         """
         status = self._get_status()
@@ -214,6 +215,7 @@ class BaseTrainer(ABC):
     def _load_version(self, min_version: int, is_exact: bool = False, has_lookahead: bool = False) -> int:
         """Wait for a model of at least `min_version` that is at most S/2 behind the head, and rebase onto it.
 
+        While the store requests work the limit is S, since the head stands still and the next commit may need that work.
         With `is_exact`, or if the deltas since the last call are gone, the work moves to the residual instead.
         After a rollback, the work and the residual are discarded, since they would bring the undone versions back.
         """
@@ -222,7 +224,7 @@ class BaseTrainer(ABC):
 
         def is_model_usable() -> bool:
             status, position = self._get_status(), model.position
-            max_lag = max(1, status.max_staleness // 2)
+            max_lag = max(1, status.max_staleness if status.is_work_requested else status.max_staleness // 2)
             required_version = max(min_version, status.head_version - max_lag, status.rollback_version)
             if position is None or position.version < required_version:
                 return False

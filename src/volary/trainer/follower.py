@@ -137,8 +137,8 @@ class ModelFollower:
         self._checkpoint_time = time.monotonic()
         self._has_unsaved_changes = False
         self._applied_version = -1
-        resume_version = shared.directory.resume_version
-        self._max_version = shared.head.head.version if resume_version is None else resume_version
+        max_version = shared.directory.record.max_model_version
+        self._max_version = shared.head.head.version if max_version is None else max_version
         self._history: model_history.ModelHistory | None = None
         self._snapshot_version: int | None = None
         """The snapshot at which an unfinished route starts."""

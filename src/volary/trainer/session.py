@@ -149,14 +149,15 @@ class Session:
                 shared.notify_change()
 
     async def _read_first_head(self) -> None:
-        shared = self.shared
+        shared, directory = self.shared, self.shared.directory
         head = await shared.call_store("poll", shared.client.poll_head)
-        shared.directory.check_genesis(head.manifest.genesis_hash)
-        await shared.save_record(genesis_hash=head.manifest.genesis_hash)
-        shared.head, shared.last_sequence = head, head.response.last_sequence
-        if head.response.last_sequence > shared.directory.get_last_sequence(shared.outbox):
+        directory.check_genesis(head.manifest.genesis_hash)
+        if head.response.last_sequence > directory.get_last_sequence(shared.outbox):
             # The directory is an old copy, so a later version than `resume_version` may have been loaded.
-            shared.directory.resume_version = None
+            directory.resume_version, directory.may_be_copy = None, True
+        max_version = head.head.version if directory.may_be_copy else directory.record.max_model_version
+        await shared.save_record(genesis_hash=head.manifest.genesis_hash, max_model_version=max_version)
+        shared.head, shared.last_sequence = head, head.response.last_sequence
         shared.emit_event(ReadEvent(head.head.version, head.head.hash, head.head.epoch))
 
     async def _verify_position(self) -> None:

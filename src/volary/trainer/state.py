@@ -22,6 +22,7 @@ from volary.protocol.errors import InputError, IntegrityError
 from volary.protocol.messages import Acknowledgement, Head, Witness
 from volary.protocol.roster import Signed
 from volary.protocol.update import UpdateHeader, compute_update_id, decode_envelope, encode_envelope
+from volary.trainer.copy_detection import create_token, delete_other_tokens, has_token
 
 logger = logging.getLogger(__name__)
 
@@ -42,6 +43,8 @@ class TrainerRecord(msgspec.Struct, frozen=True):
     replica_list: ReplicaList | None = None
     max_model_version: int | None = None
     """No later model was applied. None: no model later than the witness's head."""
+    token: str | None = None
+    """See `copy_detection`. Releases up to 0.6.0 saved none."""
 
 
 def _get_max_model_version(record: TrainerRecord) -> int | None:
@@ -148,6 +151,8 @@ class StateDirectory:
             self.record = self._load_record(member_id)
             self.resume_version = _get_max_model_version(self.record)
             """An earlier process may have loaded this version, so no lower one may be loaded. None: unknown."""
+            self.may_be_copy = not has_token(path, self.record.token)
+            """If so, a process that this directory knows nothing of may have loaded any version up to the head."""
             self._resources = stack.pop_all()
 
     def close(self) -> None:
@@ -159,8 +164,10 @@ class StateDirectory:
 
     def save_record(self, record: TrainerRecord) -> None:
         if record != self.record:
+            record = msgspec.structs.replace(record, token=(token := create_token(self.path)))
             write_file_atomically(self.path / "record", encode_object(record))
             self.record = record
+            delete_other_tokens(self.path, token)
 
     def get_last_sequence(self, outbox: Update | None) -> int:
         """Return the highest sequence number that this directory has sent."""

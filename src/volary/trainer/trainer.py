@@ -233,17 +233,21 @@ class Trainer(BaseTrainer):
         return True
 
     def _select_first_version(self, head_version: int) -> int:
-        """A restarted trainer that is far behind resumes at the version that it had, since commits may depend on it."""
-        model, resume_version = self._session.model, self._session.shared.directory.resume_version
+        """A restarted trainer that is far behind resumes at the version that it had, but only if commits depend on it.
+
+        A reverted snapshot of the state directory cannot be recognized, and the head is then the only safe version.
+        """
+        model, directory = self._session.model, self._session.shared.directory
+        resume_version = None if directory.may_be_copy else directory.resume_version
 
         def has_head() -> bool:
-            position = model.position
-            return position is not None and position.version >= head_version and model.lookahead is not None
+            return (position := model.position) is not None and position.version >= head_version
 
         timeout = None if resume_version is None else RESUME_TIMEOUT_SECONDS
-        if self._wait_until(has_head, timeout) or resume_version is None:
+        if self._wait_until(lambda: has_head() and model.lookahead is not None, timeout) or resume_version is None:
             return head_version
-        return min(resume_version, head_version)
+        self._wait_until(lambda: resume_version >= head_version or has_head() or self._get_status().is_work_requested)
+        return head_version if has_head() else min(resume_version, head_version)
 
     def _queue_update(self, base_version: int, rebased_version: int, payload: bytes) -> str:
         shared = self._session.shared

@@ -1,0 +1,24 @@
+# A trainer on an old copy of its state directory read a lower version
+
+**Found by** reading the fault model, which exempted this case from promise 2.
+
+**Symptom.** A trainer read version 1, sent no update, and restarted on a backup from version 0. Its download took over 5 s, so
+the first `synchronize()` returned 0.
+
+**Cause.** The record bounds the versions that earlier processes loaded, and a restarted trainer resumes at that bound. An old copy has
+too low a bound, and was recognized only by a later sequence number at the store.
+
+**Fix.** Each record names a new token file with its inode and ctime, as a replica's marker does. A copied or restored directory lacks
+that token, and its trainer waits for the head. The next record has the head as its bound, so a second restart waits too. A trainer
+with a valid token resumes behind the head only while the store requests work, which is when promise 5 needs it.
+
+**Open.** A snapshot of the file system or the machine preserves the token. A trainer that is reverted to one, has sent no update since,
+needs over 5 s for the head, and starts while the store requests work still returns the snapshot's version. Its disk and the store's durable
+state equal those after a crash at the time of the snapshot, where promise 5 requires it to resume. Only a durable write at the store
+before each version that a trainer loads could tell the two apart. At 1,200 trainers and a version every 12 s that is 100 consensus
+writes a second beside 40 updates, a round trip before every version, and a new endpoint that old replicas lack. It was not built.
+
+**Cost.** A restarted trainer that is behind idles until it has the head or the store requests work. After a move to another disk,
+`chown -R`, a hard-link backup or an upgrade from 0.6.0, it waits for the head in any case. Each saved head creates and deletes one empty file.
+
+**Test.** `tests/trainer/test_lagging_trainer.py`. The open case is `test_reverted_snapshot_waits_for_the_head[True]`.

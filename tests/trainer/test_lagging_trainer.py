@@ -1,0 +1,125 @@
+"""Which version a trainer accepts while its download is behind the head."""
+
+import asyncio
+import contextlib
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from tests.support.cluster import run_cluster
+from tests.support.trainers import SINGLE_UPDATE, RecordedTrainer, poll_until
+from volary.protocol.messages import UpdateState
+from volary.store.commit import pacing
+from volary.trainer.base import WaitCancelledError
+from volary.trainer.events import OutcomeEvent
+from volary.trainer.follower import ModelFollower
+
+MAX_STALENESS = 6
+
+
+@pytest.fixture
+def cluster(tmp_path, monkeypatch):
+    """Downloads of deltas wait while `is_link_down`, and the store requests work only if `is_starving`."""
+    monkeypatch.setattr("volary.trainer.trainer.RESUME_TIMEOUT_SECONDS", 0)
+    monkeypatch.setattr("volary.trainer.starvation.MAX_DELAY_SECONDS", 0)
+    fetch_blob = ModelFollower._fetch_blob
+
+    async def fetch_blob_when_up(*arguments):
+        while cluster.is_link_down:
+            await asyncio.sleep(0.01)
+        return await fetch_blob(*arguments)
+
+    monkeypatch.setattr(ModelFollower, "_fetch_blob", fetch_blob_when_up)
+    with run_cluster(tmp_path, parameters=replace(SINGLE_UPDATE, max_staleness=MAX_STALENESS)) as cluster:
+        cluster.is_link_down = cluster.is_starving = False
+        monkeypatch.setattr(pacing.ArrivalForecast, "is_late", lambda *_: cluster.is_starving)
+        yield cluster
+
+
+def try_synchronize(trainer):
+    """Return the version, or None if the call has to wait for over a second."""
+    trainer.stop_event.set()
+    try:
+        return trainer.synchronize()
+    except WaitCancelledError:
+        return None
+    finally:
+        trainer.stop_event.clear()
+
+
+def wait_for_request(cluster, trainer):
+    cluster.is_starving = True
+    poll_until(lambda: trainer._get_status().is_work_requested)
+
+
+def restore_old_copy(cluster, restore_files):
+    """Return a closed trainer that has read version 1, and whose state directory is from version 0."""
+    with RecordedTrainer(cluster, 1) as trainer:
+        trainer.synchronize()
+    backup = shutil.copytree(trainer.config.state_directory, cluster.directory / "backup")
+    cluster.call(cluster.commit_versions())
+    with trainer:
+        poll_until(lambda: trainer.synchronize() == 1)
+    restore_files(backup, trainer.config.state_directory)
+    cluster.is_link_down = True
+    return trainer
+
+
+def replace_directory(backup, directory):
+    shutil.rmtree(directory)
+    backup.rename(directory)
+
+
+def overwrite_files(backup, directory):
+    shutil.copytree(backup, directory, dirs_exist_ok=True)
+
+
+@pytest.mark.parametrize("restore_files", [replace_directory, overwrite_files])
+def test_old_copy_waits_for_the_head_even_if_the_store_starves(cluster, restore_files):
+    trainer = restore_old_copy(cluster, restore_files)
+    for _ in range(2):  # The first start saves a new token.
+        with trainer:
+            wait_for_request(cluster, trainer)
+            assert try_synchronize(trainer) is None
+    cluster.is_link_down = False
+    with trainer:
+        assert trainer.synchronize() == 1
+
+
+@pytest.mark.parametrize(
+    "is_starving",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="a snapshot looks like a restart"))],
+)
+def test_reverted_snapshot_waits_for_the_head(cluster, monkeypatch, is_starving):
+    monkeypatch.setattr("volary.trainer.state.has_token", lambda *_: True)
+    with restore_old_copy(cluster, replace_directory) as trainer:
+        if is_starving:
+            wait_for_request(cluster, trainer)
+        assert try_synchronize(trainer) is None
+
+
+@pytest.mark.parametrize(("lag", "is_restarted"), [(1, True), (MAX_STALENESS, True), (MAX_STALENESS, False)])
+def test_trainer_up_to_max_staleness_behind_fills_a_starving_buffer(cluster, lag, is_restarted):
+    def fall_behind():
+        cluster.is_link_down = True
+        cluster.call(cluster.commit_versions(lag))
+
+    with RecordedTrainer(cluster, 1) as trainer:
+        trainer.synchronize()
+    if is_restarted:
+        fall_behind()
+    with trainer:
+        if not is_restarted:
+            trainer.synchronize()
+            fall_behind()
+        poll_until(lambda: trainer._get_status().head_version == lag)
+        assert try_synchronize(trainer) is None
+        wait_for_request(cluster, trainer)
+        assert try_synchronize(trainer) == 0
+        trainer.flat += 1
+        trainer.stop_event.set()
+        with contextlib.suppress(WaitCancelledError):  # The commit ends the request, and the call then waits.
+            trainer.submit()
+        (outcome,) = trainer.wait_for_events(OutcomeEvent)
+        assert (outcome.state, outcome.version) == (UpdateState.MERGED, lag + 1)
