@@ -9,7 +9,7 @@ import pytest
 
 from tests.support.cluster import Cluster
 from tests.support.proxy import Proxy
-from volary.client import failover, transport
+from volary.client import failover, hedging, proxied_upload, transport
 from volary.client.proxies import list_proxies
 from volary.client.store_client import StoreClient
 from volary.configuration import ClientConfig
@@ -126,3 +126,36 @@ async def test_upload_that_the_proxy_buffers_is_not_restarted(tmp_path, monkeypa
         client = await cluster.connect(trainer_id)
         assert (await client.submit_update(header, payload)).trainer == trainer_id
         assert client.replicas.failure_count == 0
+
+
+@pytest.mark.parametrize("slow_count", [1, 2, 3])
+async def test_upload_through_the_proxy_moves_only_to_a_faster_replica(tmp_path, monkeypatch, slow_count):
+    async def open_tunnel(reader, writer):
+        address = (await reader.readuntil(b"\r\n\r\n")).split()[1].decode()
+        writer.write(b"HTTP/1.1 200 OK\r\n\r\n")
+        reader._limit = 2**30
+        await paths[f"https://{address}"]._forward_connection(reader, writer)
+
+    monkeypatch.setattr(failover, "STALL_TIMEOUT_SECONDS", 60)
+    monkeypatch.setattr(hedging, "SILENCE_SECONDS", 20)
+    monkeypatch.setattr(transport, "_PROGRESS_POLL_SECONDS", 0.1)
+    monkeypatch.setattr(proxied_upload, "MEASUREMENT_SECONDS", 1)
+    monkeypatch.setattr(proxied_upload, "MAX_REMAINING_SECONDS", 0)
+    monkeypatch.setattr("volary.client.proxies._LOOPBACK_HOSTS", ())
+    async with Cluster(tmp_path, tensors={"weight": np.zeros(16_000_000, np.float32)}) as cluster:
+        proxies = [await cluster.enter_async_context(Proxy(cluster.urls[0])) for _ in range(3)]
+        paths = {proxy.url: proxy for proxy in proxies}
+        server = await cluster.enter_async_context(await asyncio.start_server(open_tunnel, "127.0.0.1", 0))
+        monkeypatch.setenv("HTTPS_PROXY", f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}")
+        credentials = cluster.consortium.credentials[trainer_id := cluster.trainer_ids[0]]
+        async with StoreClient(ClientConfig(credentials=credentials, replica_urls=tuple(paths))) as client:
+            urls = [endpoint.url for endpoint in client.replicas.rank_endpoints()]
+            for url in urls[:slow_count]:
+                paths[url].bytes_per_second = 25_000 if slow_count == len(urls) else 10_000
+            paths[urls[0]].bytes_per_second *= 1.5
+            assert (await client.submit_update(*cluster.create_update(trainer_id))).trainer == trainer_id
+            demoted_urls = {endpoint.url for endpoint in client.replicas.rank_endpoints() if endpoint.slowness_end}
+            assert demoted_urls >= set(urls[:slow_count]) if slow_count < len(urls) else not demoted_urls
+            assert client.replicas.rank_endpoints()[0].url not in demoted_urls
+        for proxy in proxies:
+            await proxy.kill()

@@ -68,6 +68,9 @@ class Endpoint:
             self.penalty_seconds = min(2 * self.penalty_seconds or self.initial_penalty_seconds, _MAX_PENALTY_SECONDS)
         self.penalty_end = now + add_jitter(self.penalty_seconds)
 
+    def record_slowness(self) -> None:
+        self.slowness_end = time.monotonic() + add_jitter(_MAX_PENALTY_SECONDS)
+
     def get_sort_key(self, now: float, is_urgent: bool) -> tuple[bool, bool, float, float]:
         """Among failed replicas, one that answered with an error costs less to try than one that stalled."""
         is_penalized = self.penalty_end > (0.0 if is_urgent else now)
@@ -231,7 +234,7 @@ class ReplicaSet:
 
         finished = await run_hedged(call, endpoint, alternatives, delay, record_silence)
         if finished.target is not endpoint and endpoint.url not in silent_urls:
-            endpoint.slowness_end = time.monotonic() + add_jitter(_MAX_PENALTY_SECONDS)
+            endpoint.record_slowness()
         result = finished.task.result()
         if not finished.meter.is_held:
             seconds = time.monotonic() - finished.start_time

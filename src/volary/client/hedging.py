@@ -28,7 +28,7 @@ _IDLE_SAMPLE_WEIGHT = 0.2
 """A call that waits is probably queued at an overloaded store, where a second call would add to the load."""
 _MIN_PACED_SAMPLE_BYTES = 48 * 1024
 """A download that arrives in whole slices waits for the replica's rate limit, not for a slow link."""
-_MIN_SPEEDUP = 4
+MIN_SPEEDUP = 4
 _MIN_TRIAL_BYTES = 32 * 1024
 """More than a handshake, so a small call changes replicas only by finishing."""
 _SETUP_BYTES = 8 * 1024
@@ -147,5 +147,5 @@ async def _run_trial(first: Attempt[Target, T], second: Attempt[Target, T]) -> b
     await asyncio.wait([first.task, second.task], timeout=TRIAL_SECONDS, return_when=asyncio.FIRST_COMPLETED)
     if second.task.done():
         return second.task.exception() is None
-    required_size = max(_MIN_TRIAL_BYTES, _MIN_SPEEDUP * (first.meter.get_size() - first_size))
+    required_size = max(_MIN_TRIAL_BYTES, MIN_SPEEDUP * (first.meter.get_size() - first_size))
     return not first.task.done() and second.meter.get_size() - second_size > required_size

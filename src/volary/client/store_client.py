@@ -13,6 +13,7 @@ from urllib.parse import quote, urlencode
 import msgspec
 
 from volary.client.failover import ReplicaSet
+from volary.client.proxied_upload import ProxiedUpload
 from volary.client.replica_list import ReplicaList
 from volary.client.transport import MAX_RESPONSE_SIZE, MIN_RESUMABLE_SIZE, Request, Transport
 from volary.client.upload_path import UploadPath
@@ -44,6 +45,7 @@ from volary.protocol.messages import (
     SealedBuffer,
     Status,
     SubmitQuery,
+    UploadProgress,
     Witness,
 )
 from volary.protocol.roster import Role, Roster, Signed
@@ -128,6 +130,7 @@ class StoreClient:
         """
         update_id, size = compute_update_id(header), len(payload)
         attempt_numbers, held_size = itertools.count(int(is_retry)), 0
+        proxied_upload = ProxiedUpload(self.replicas, self._transport, size)
 
         async def upload(url: str, stall_timeout: float, offset: int) -> bytes:
             query = SubmitQuery(
@@ -142,6 +145,9 @@ class StoreClient:
             request = Request("PUT", f"/v1/updates/{update_id}?{_encode_query(query)}", memoryview(payload)[offset:])
             request.server_fingerprints = self.replica_list.fingerprints
             request.progress_path = f"/v1/uploads/{update_id}" if size - offset >= MIN_RESUMABLE_SIZE else None
+            request.on_progress = lambda body: proxied_upload.record_offset(
+                url, _decode_json(body, UploadProgress).offset
+            )
             return await (self._upload_path or self._transport).send_request(url, request, stall_timeout)
 
         async def attempt(url: str, stall_timeout: float) -> Acknowledgement:
@@ -158,7 +164,9 @@ class StoreClient:
                     held_size = max(held_size, offset)
             raise UnavailableError(f"upload offset of update {update_id} keeps changing")
 
-        return await self.replicas.call_any(attempt, self.timeout, lambda: held_size, is_urgent=True)
+        return await proxied_upload.run_upload(
+            lambda: self.replicas.call_any(attempt, self.timeout, lambda: held_size, is_urgent=True)
+        )
 
     async def get_outcome(self, update_id: str) -> Outcome:
         return await self._call_json(Request("GET", f"/v1/updates/{quote(update_id, safe='')}"), Outcome)

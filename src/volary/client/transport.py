@@ -70,6 +70,8 @@ class Request:
     """Unless it is empty, the request is sent only to a server with one of these certificates."""
     progress_path: str | None = None
     """A GET whose response changes while the body arrives. A proxy's buffers hide that progress from the kernel."""
+    on_progress: Callable[[bytes], None] = lambda response: None
+    """Called with each response to `progress_path`, which is polled only through a proxy."""
 
 
 class _Watchdog:
@@ -288,7 +290,7 @@ class Transport:
             async with asyncio.timeout(None) as timeout, contextlib.AsyncExitStack() as stack:
                 watchdog = _Watchdog(timeout, request, stall_timeout)
                 if progress_path:
-                    poller = asyncio.create_task(self._poll_progress(url, progress_path, watchdog, stall_timeout))
+                    poller = asyncio.create_task(self._poll_progress(url, request, watchdog, stall_timeout))
                     stack.push_async_callback(cancel_tasks, [poller])
                 token = _current_watchdog.set(watchdog)
                 meter = current_meter.get(TransferMeter())
@@ -318,12 +320,15 @@ class Transport:
                 raise HandshakeRefusedError("the server closed the connection during the TLS handshake") from error
             raise UnavailableError(f"{type(error).__name__}: {error}") from error
 
-    async def _poll_progress(self, url: str, path: str, watchdog: _Watchdog, stall_timeout: float) -> None:
+    async def _poll_progress(self, url: str, request: Request, watchdog: _Watchdog, stall_timeout: float) -> None:
+        assert request.progress_path is not None
+        poll = Request("GET", request.progress_path)
         current_meter.set(TransferMeter())
         while True:
             await asyncio.sleep(_PROGRESS_POLL_SECONDS)
             with contextlib.suppress(VolaryError):
-                watchdog.reported_progress = await self.send_request(url, Request("GET", path), stall_timeout)
+                watchdog.reported_progress = await self.send_request(url, poll, stall_timeout)
+                request.on_progress(watchdog.reported_progress)
 
     async def _exchange(self, proxy: URL | None, url: str, request: Request, watchdog: _Watchdog) -> bytes:
         offset = len(request.received or b"")

@@ -215,7 +215,7 @@ class BaseTrainer(ABC):
     def _load_version(self, min_version: int, is_exact: bool = False, has_lookahead: bool = False) -> int:
         """Wait for a model of at least `min_version` that is at most S/2 behind the head, and rebase onto it.
 
-        While the store requests work the limit is S, since the head stands still and the next commit may need that work.
+        While the store requests work the limit is S, since the head stands still and the next commit may need it.
         With `is_exact`, or if the deltas since the last call are gone, the work moves to the residual instead.
         After a rollback, the work and the residual are discarded, since they would bring the undone versions back.
         """
