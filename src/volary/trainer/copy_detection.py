@@ -18,7 +18,7 @@ def create_token(directory: Path) -> str:
 
 
 def has_token(directory: Path, token: str | None) -> bool:
-    return token in map(_describe_token, _list_tokens(directory))
+    return any(_describe_token(path) == token for path in _list_tokens(directory))
 
 
 def delete_other_tokens(directory: Path, token: str) -> None:
