@@ -9,6 +9,7 @@ next replacement.
 """
 
 import contextlib
+import errno
 import os
 import secrets
 import shutil
@@ -58,6 +59,8 @@ class MemberDirectory:
         self.state = DirectoryState.EMPTY
         self.suspicion = ""
         """Why the state is SUSPECT."""
+        self.has_io_error = False
+        """The state results from an I/O error, so another inspection may give another."""
         self.marker = Marker()
         self.summary = _NO_LOG
         self._member_path = path / "member"
@@ -87,9 +90,10 @@ class MemberDirectory:
                 if isinstance(error, OSError) and not is_data_lost(error):
                     raise
                 self.marker, self.summary, self.suspicion = Marker(), _NO_LOG, str(error)
+                self.has_io_error = errno.EIO in (getattr(item, "errno", None) for item in (error, error.__cause__))
                 self.state = DirectoryState.SUSPECT if has_log else DirectoryState.EMPTY
                 return self.state
-            self.marker, self.summary, self.suspicion = marker, summary, ""
+            self.marker, self.summary, self.suspicion, self.has_io_error = marker, summary, "", False
             state_without_log = DirectoryState.INITIALIZED if marker.nonce else DirectoryState.EMPTY
             self.state = DirectoryState.TRUSTED if has_log else state_without_log
             return self.state

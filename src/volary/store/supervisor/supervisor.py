@@ -213,10 +213,7 @@ class EtcdSupervisor:
     async def _pass_gate(self) -> dict[str, object]:
         """Wait until etcd may start, prepare the directory, and return the additional options for this start."""
         unvouched_deadline = time.monotonic() + self._settings.unvouched_start_seconds
-        await asyncio.to_thread(self._directory.inspect)
-        self._is_inspected = True
-        if self._directory.state is DirectoryState.TRUSTED:
-            await asyncio.to_thread(self._log_check.read_own_entries)
+        await self._inspect_directory()
         rejoin = Rejoin(self._peers, self._settings)
         start_time = time.monotonic()
         while True:
@@ -236,6 +233,17 @@ class EtcdSupervisor:
             except UnavailableError as error:
                 self._set_wait_reason(str(error))
             await asyncio.sleep(self._settings.poll_seconds)
+            if self._directory.has_io_error:
+                await self._inspect_directory()
+                if not self._directory.has_io_error:
+                    start_time = time.monotonic()
+                    unvouched_deadline = start_time + self._settings.unvouched_start_seconds
+
+    async def _inspect_directory(self) -> None:
+        await asyncio.to_thread(self._directory.inspect)
+        self._is_inspected = True
+        if self._directory.state is DirectoryState.TRUSTED:
+            await asyncio.to_thread(self._log_check.read_own_entries)
 
     def _describe_unvouched_start(self, reports: dict[str, Report]) -> str | None:
         replica_ids = self._peers.get_peer_urls().keys()

@@ -1,0 +1,25 @@
+"""An I/O error that ends leaves the etcd directory trusted."""
+
+import asyncio
+import errno
+import os
+
+from tests.support.cluster import wait_until
+from tests.support.etcd import EtcdCluster
+
+
+async def test_majority_starts_when_fdatasync_works_again(tmp_path, monkeypatch):
+    def fail_sync(_):
+        raise OSError(errno.EIO, os.strerror(errno.EIO))
+
+    async with EtcdCluster(tmp_path) as cluster:
+        first, second, _ = await cluster.start()
+        await first.put("saved")
+        await asyncio.gather(*(replica.kill() for replica in cluster))
+        with monkeypatch.context() as patch:
+            patch.setattr(os, "fdatasync", fail_sync)
+            first.start()
+            second.start()
+            await wait_until(lambda: all("suspect" in (item.supervisor.wait_reason or "") for item in (first, second)))
+        assert await first.read_keys() == {"saved"}
+        assert first.supervisor.rejoin_count == second.supervisor.rejoin_count == 0
