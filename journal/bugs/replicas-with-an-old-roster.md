@@ -12,15 +12,19 @@ was down during a move likewise never formed a majority with the new replicas.
 notes that URL and asks it for the roster. No cluster is created while such a caller is known or the founders' rosters
 differ, and a first start waits 2.5 s for heartbeats. `status` then points to "Lost majority" instead of `store init`.
 
-`store init` itself still succeeds: it runs while the replica is stopped, and only grants a permission.
+If every later replica is down, nobody announces a URL, and the founders' `data_directory`s equal those of a first start. So `store init`
+saves a record beside the replica's key, and grants no permission to create a cluster while that record exists. It says so, and exits
+with 0, because a repeated `init` at one replica was always harmless. A serving replica saves the record too, for stores from 0.6.0.
+The embedded store has no other replica, and keeps no record.
 
 A revoked replica's key can announce a URL too. So a roster from there needs the signature of an admin whom the local
 roster lists, unless that is the first roster. A replica that missed both a move and the admin's renewal needs `seed_urls`.
 
 A roster file whose write had failed was never written again. That write is now repeated.
 
-**What remains.** If all founders lose their disks while every later replica is down, `store init` cannot know of them.
+**What remains.** If a majority of the founders also lacks the record, for example after restoring the credentials from a backup that
+is older than `store init`, and every later replica is down, their files and messages equal those of a first start. No rule can refuse that.
 
 **Cost.** A first start takes 2.5 s longer. Replicas of release 0.6.0 announce no URL.
 
-**Tests.** `tests/store/test_later_replicas.py`. `tests/store/test_second_store.py` shows what remains, and is expected to fail.
+**Tests.** `tests/store/test_later_replicas.py` and `tests/store/test_second_store.py`.

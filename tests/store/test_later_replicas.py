@@ -13,6 +13,7 @@ from volary.identity.provisioning import MemberSpec, provision_member
 from volary.identity.roster import add_members, revoke_members
 from volary.protocol.errors import UnavailableError
 from volary.protocol.roster import Role
+from volary.store.founding import get_founding_record_path
 from volary.store.server import initialize_store
 from volary.store.supervisor import initialize_member
 from volary.store.supervisor.administration import trust_member
@@ -39,6 +40,7 @@ async def test_wiped_founders_create_no_second_store_and_rejoin_a_later_replica(
         await asyncio.gather(cluster.stop_replica(0), cluster.stop_replica(1))
         for config in cluster.configs[:2]:
             shutil.rmtree(config.data_directory)
+            get_founding_record_path(config).unlink()
             initialize_store(config)
         for index in (0, 1):
             await cluster.start_replicas(index, wait=False)

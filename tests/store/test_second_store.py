@@ -1,27 +1,52 @@
-"""An open fault: `store init` on every founder creates a second store while no later replica runs."""
+"""A repeated `store init` on every founder creates no second store, also while no later replica runs."""
 
 import asyncio
-import contextlib
 import shutil
 
 import pytest
 
 from tests.store.test_later_replicas import start_later_replica
 from tests.support.cluster import Cluster, wait_until
+from volary.store.founding import get_founding_record_path
 from volary.store.server import initialize_store
+from volary.store.supervisor.administration import trust_member
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/replicas-with-an-old-roster.md")
-async def test_wiped_founders_create_no_second_store_while_the_later_replica_is_down(tmp_path):
+@pytest.mark.parametrize("is_founded_by_release_0_6_0", [False, True])
+async def test_wiped_founders_create_no_second_store_while_the_later_replica_is_down(
+    tmp_path, is_founded_by_release_0_6_0
+):
     async with Cluster(tmp_path, replica_count=2) as cluster:
+        if is_founded_by_release_0_6_0:
+            await asyncio.gather(cluster.stop_replica(0), cluster.stop_replica(1))
+            for config in cluster.configs:
+                get_founding_record_path(config).unlink()
+            await cluster.start_replicas(0, 1)
         later_index = await start_later_replica(cluster)
         head = (await cluster.commit_versions()).head
         await wait_until(lambda: cluster.replicas[later_index].chain.get_hash(head.version))
         await asyncio.gather(*map(cluster.stop_replica, range(3)))
         for config in cluster.configs[:later_index]:
             shutil.rmtree(config.data_directory)
-            initialize_store(config)
-        with contextlib.suppress(TimeoutError):
-            await cluster.start_replicas(0, 1)
-        for replica in cluster.replicas.values():
-            assert not replica.publisher.is_caught_up or replica.ledger.view.head.version >= head.version
+            assert not initialize_store(config)
+        await cluster.start_replicas(0, 1, wait=False)
+        supervisor = (await wait_until(lambda: cluster.replicas.get(0))).supervisor
+        expected_reason = f"the directory is empty; no quorum ({cluster.replica_ids[1]}: empty)"
+        await wait_until(lambda: expected_reason in (supervisor.wait_reason or ""))
+
+        trust_member(cluster.configs[later_index], force_new_cluster=True)
+        await cluster.start_replicas(later_index)
+        await wait_until(lambda: cluster.replicas[0].publisher.is_ready)
+        assert cluster.replicas[0].chain.get_hash(head.version) == head.hash
+
+
+async def test_deleting_the_founding_records_permits_a_new_store(tmp_path):
+    async with Cluster(tmp_path, replica_count=2) as cluster:
+        await cluster.commit_versions()
+        await asyncio.gather(cluster.stop_replica(0), cluster.stop_replica(1))
+        for config in cluster.configs:
+            shutil.rmtree(config.data_directory)
+            get_founding_record_path(config).unlink()
+            assert initialize_store(config)
+        await cluster.start_replicas(0, 1)
+        assert cluster.replicas[0].ledger.view.head.version == 0

@@ -14,6 +14,7 @@ from volary.identity.node_config import load_node_config
 from volary.operations.recovery import Recovery
 from volary.protocol.roster import Role
 from volary.store.config import StoreConfig
+from volary.store.founding import get_founding_record_path
 from volary.store.server import initialize_store, serve_store
 
 _RECOVERY_TIMEOUT = 30.0
@@ -32,8 +33,15 @@ def register_commands(app: typer.Typer) -> None:
 def initialize_replica(config_path: ConfigArgument) -> None:
     """Prepare a founding replica, once, before its first start. Never needed after a lost disk."""
     config = load_node_config(config_path, StoreConfig, Role.REPLICA)
-    initialize_store(config)
-    typer.echo(f"Initialized {config.data_directory}")
+    if initialize_store(config):
+        typer.echo(f"Initialized {config.data_directory}")
+    else:
+        typer.echo(
+            "Nothing was changed: this replica was initialized before. `volary store run` rejoins its store, also with "
+            'an empty data_directory. If a majority is empty, see "Lost majority" in the manual.\n'
+            "Only if no replica has the store's data, not even one that was added later, create a new store: delete "
+            f"{get_founding_record_path(config)} and repeat this command."
+        )
 
 
 def run_replica(config_path: ConfigArgument) -> None:

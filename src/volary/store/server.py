@@ -23,6 +23,7 @@ from volary.store.api.http_protocol import RefusingRequestHandler
 from volary.store.api.metered_socket import MAX_READ_SIZE
 from volary.store.config import StoreConfig
 from volary.store.endpoints import create_application
+from volary.store.founding import get_founding_record_path, save_founding_record
 from volary.store.replica import SQLITE_FILE_NAME, Replica
 from volary.store.supervisor import initialize_member
 from volary.store.tasks import ReplicaTasks
@@ -34,15 +35,22 @@ _http_logger = logging.getLogger(f"{__name__}.http")
 _http_logger.addFilter(lambda record: not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError)))
 
 
-def initialize_store(config: StoreConfig) -> None:
-    """Allow this replica to found a new store. Without it, an empty disk counts as a failure and is repaired."""
+def initialize_store(config: StoreConfig) -> bool:
+    """Allow this replica to found a new store. Without it, an empty disk counts as a failure and is repaired.
+
+    Return False, and allow nothing, if this replica of an etcd store was initialized before.
+    """
     _check_role(config)
     read_genesis_directory(config.genesis_directory)
     with _lock_directory(config.data_directory):
         if config.etcd is None:
             (config.data_directory / SQLITE_FILE_NAME).touch(mode=0o600)
+        elif get_founding_record_path(config).exists():
+            return False
         else:
             initialize_member(config)
+            save_founding_record(config)
+    return True
 
 
 @contextlib.asynccontextmanager

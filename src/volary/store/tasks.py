@@ -19,6 +19,7 @@ from volary.protocol.chain import Manifest, VersionRecord
 from volary.protocol.encoding import compute_hash, encode_object
 from volary.store.blobs.directory import Blob
 from volary.store.contacts import EXCHANGE_INTERVAL
+from volary.store.founding import save_founding_record
 from volary.store.heap import TRIM_INTERVAL, trim_heap
 from volary.store.latency import LeaderPlacement
 from volary.store.peers import HEARTBEAT_INTERVAL
@@ -124,6 +125,8 @@ class ReplicaTasks:
         await replica.rewinder.reload_ledger()
         if not replica.ledger.view.is_initialized:
             await replica.ledger.create_chain(compute_hash(manifest_data), compute_hash(roster_data))
+        if replica.supervisor is not None:  # `volary store init` of release 0.6.0 saved no record.
+            await asyncio.to_thread(save_founding_record, replica.config, logging.DEBUG)
         await replica.rewinder.index_chain()
         replica.snapshots.load_snapshots()
         if 0 not in await replica.snapshots.list_intact_versions():
