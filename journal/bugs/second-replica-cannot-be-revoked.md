@@ -1,14 +1,16 @@
-# A store of one etcd replica cannot revoke a second that never ran (open)
+# A store of one etcd replica could not revoke a second that never ran
 
 **Found by** an independent tester of the cluster fixes (a model).
 
-**Symptom.** After `consortium add` with a wrong port, nothing commits, and `revoke` fails. Nothing is lost.
+**Symptom.** After `consortium add` with a wrong port, nothing committed, and `revoke` failed. Nothing was lost.
 
-**Cause.** The new roster's majority is 2 of 2, and the revocation is a write.
+**Cause.** The new roster's majority is 2 of 2, and the revocation is a write. The second replica cannot answer before the `add`, which
+issues its certificate.
 
-**Not fixed.** The second replica cannot answer before the `add`, which issues its certificate. A write by one of two replicas
-is what [forked two forced clusters](two-forced-clusters.md): an etcd cluster of one member does not show that the other replica
-never ran. A fix needs a roster state for a replica that has not yet joined. Until then, run the second replica at the listed
-URLs, or grow the store only after checking them.
+**Fix.** A replica that is etcd's only voter accepts, without a second copy, a roster that revokes the other of two replicas. It has the
+whole log, and every majority included it, so it has each blob. After a restart it refuses other writes until that request.
 
-**Test.** `test_second_replica_that_never_ran_can_be_revoked` (expected to fail).
+This does not bring back [two forced clusters](two-forced-clusters.md). A replica never revokes itself, so one request changes only one of them,
+and the other still has no majority.
+
+**Test.** `test_second_replica_that_never_ran_can_be_revoked`.

@@ -61,14 +61,20 @@ async def test_change_that_would_end_the_quorum_is_refused(tmp_path):
         await cluster.commit_versions()
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="the revocation needs both replicas of the roster")
-async def test_second_replica_that_never_ran_can_be_revoked(tmp_path):
+@pytest.mark.parametrize("is_restarted", [False, True])
+async def test_second_replica_that_never_ran_can_be_revoked(tmp_path, is_restarted):
     async with Cluster(tmp_path, replica_count=2) as cluster:
         await edit_roster(cluster, lambda roster: revoke_members(roster, [cluster.replica_ids[1]]), replica_index=0)
         await cluster.stop_replica(1)
         new_replica = Member(Role.REPLICA, (UNUSED_FINGERPRINT,), cluster.reserve_url(), cluster.reserve_url())
         await edit_roster(cluster, lambda roster: add_members(roster, {"new/replica": new_replica}), replica_index=0)
-        await edit_roster(cluster, lambda roster: revoke_members(roster, ["new/replica"]), replica_index=0, timeout=5)
+        if is_restarted:
+            await cluster.stop_replica(0)
+            await cluster.start_replicas(0)
+            with pytest.raises(UnavailableError, match="has not yet joined"):
+                await cluster.replicas[0].ledger.replace_pins([])
+        await edit_roster(cluster, lambda roster: revoke_members(roster, ["new/replica"]), replica_index=0)
+        await cluster.commit_versions()
 
 
 async def test_old_machine_of_a_replaced_replica_removes_no_member(tmp_path):

@@ -1,7 +1,8 @@
 """The procedure that replaces the roster."""
 
+import contextlib
 import logging
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 from volary.aggregation.step import RULE_NAMES
 from volary.identity.roster import check_new_urls, validate_roster_change
@@ -10,7 +11,7 @@ from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import compute_hash, encode_object
 from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError, UnavailableError
 from volary.protocol.messages import ReplicaHealth
-from volary.protocol.roster import Role, Roster, Signed, check_roster_fields
+from volary.protocol.roster import Member, Role, Roster, Signed, check_roster_fields
 from volary.store.blobs.directory import Blob
 from volary.store.blobs.replication import ReplicatedBlobs
 from volary.store.ledger.transactions import Ledger
@@ -55,15 +56,31 @@ class RosterChanges:
             self._check_remaining_replicas(roster)
             replicas = roster.select_members(Role.REPLICA)
             supervisor = None if replicas == view.roster.select_members(Role.REPLICA) else self._supervisor
-            await self._blobs.store_on_majority(Blob(BlobKind.CHAIN, roster_hash, memoryview(data)))
-            if supervisor is not None:
-                await supervisor.prepare_roster_change(replicas)
-            if await self._ledger.replace_roster(parent_hash, roster_hash, is_restored):
+            blob = Blob(BlobKind.CHAIN, roster_hash, memoryview(data))
+            with contextlib.ExitStack() as stack:
+                if supervisor is not None and await self._is_undoing_growth(supervisor, replicas):
+                    await self._blobs.store_locally(blob)
+                    await supervisor.prepare_roster_change(replicas)
+                    stack.enter_context(supervisor.allow_sole_writes())
+                else:
+                    await self._blobs.store_on_majority(blob)
+                    if supervisor is not None:
+                        await supervisor.prepare_roster_change(replicas)
+                is_replaced = await self._ledger.replace_roster(parent_hash, roster_hash, is_restored)
+            if is_replaced:
                 logger.info("roster changed", extra={"number": roster.number, "hash": roster_hash})
                 break
             view = self._ledger.view
         if supervisor is not None:
             await supervisor.remove_unlisted_members()
+
+    async def _is_undoing_growth(self, supervisor: EtcdSupervisor, replicas: Mapping[str, Member]) -> bool:
+        """Return whether the change leaves one of two replicas, and the other has no vote in etcd.
+
+        The remaining replica then has the whole log and, as part of every majority, each blob. It needs no second copy.
+        """
+        current_replicas = self._ledger.view.roster.select_members(Role.REPLICA)
+        return (len(current_replicas), len(replicas)) == (2, 1) and await supervisor.is_only_voter()
 
     def _check_remaining_replicas(self, roster: Roster) -> None:
         """Removing a ready replica discards its copies, so a majority of the others must hold theirs."""

@@ -5,7 +5,7 @@ import contextlib
 import logging
 import math
 import time
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 
 from volary.identity.certificates import compute_fingerprint
 from volary.identity.genesis import read_initial_roster
@@ -40,6 +40,7 @@ from volary.store.supervisor.messages import (
     DirectoryState,
     GetLedgerState,
     GetReport,
+    ListMembers,
     Membership,
     Reply,
     Report,
@@ -104,12 +105,13 @@ class EtcdSupervisor:
         self._removal_time = -math.inf
         self._has_voted = self._has_waited = False
         self._log_check = LogCheck(self._gateway, self._directory, self._peers)
+        self._sole_writer_count = 0
         self._logged_reasons: set[str] = set()
         self._announced_ids = announced_ids
         self._chain_id = read_initial_roster(config.genesis_directory).chain_id
         self._gate_reason: str | None = None
         self._exit_reason: str | None = None
-        self.metadata: MetadataStore = EtcdMetadataStore(self._gateway, self._is_readable, lambda: self.is_voter)
+        self.metadata: MetadataStore = EtcdMetadataStore(self._gateway, self._is_readable, self._is_writable)
         self.rejoin_count = 0
         """Incremented when the directory is replaced, before `metadata` becomes available again."""
         self.pid: int | None = None
@@ -136,6 +138,22 @@ class EtcdSupervisor:
         return self.is_voter or (
             self._member is not None and self._member.is_voter and self._member.ledger_check.is_sole_survivor
         )
+
+    def _is_writable(self) -> bool:
+        return self.is_voter or (self._sole_writer_count > 0 and self._is_readable())
+
+    @contextlib.contextmanager
+    def allow_sole_writes(self) -> Iterator[None]:
+        """Let a sole survivor write within the block, to revoke the other replica of a roster of two."""
+        self._sole_writer_count += 1
+        try:
+            yield
+        finally:
+            self._sole_writer_count -= 1
+
+    async def is_only_voter(self) -> bool:
+        members = await cluster_api.apply_operation(self._gateway, ListMembers())
+        return sum(not member.is_learner for member in members) == 1
 
     def set_loss_reporter(self, loss_reporter: LossReporter) -> None:
         self._log_check.loss_reporter = loss_reporter
