@@ -154,12 +154,25 @@ def test_number_reused_under_a_slow_clock_before_a_restart_names_no_model(store,
     store.assert_names_no_model(2)
 
 
-@pytest.mark.xfail(strict=True, reason="the ledger does not record an unpin, so it looks like a lost pin")
 def test_recovery_does_not_restore_a_pin_that_another_admin_removed(store, run_volary):
     run_volary("pin admin.toml 1")
     store.call(store.connect(store.cluster.admin_id).unpin_version(1))
     with pytest.raises(RefusalError, match="not halted"):
         run_volary("store recover admin.toml")
+
+
+def test_pin_that_was_lost_after_an_earlier_unpin_is_restored(store, run_volary):
+    for command in ("pin", "unpin"):
+        run_volary(f"{command} admin.toml 1")
+    store.create_backup()
+    for command in ("pin", "unpin", "pin"):
+        run_volary(f"{command} admin.toml 1")
+    store.restore_backup()
+    assert "Restored the lost pin of version 1." in run_volary("store recover admin.toml")
+    store.call(store.connect(store.cluster.admin_id).unpin_version(1))
+    with pytest.raises(RefusalError, match="not halted"):
+        run_volary("store recover admin.toml")
+    assert store.view.pins == ()
 
 
 def test_lost_number_is_not_the_best_version(store, run_volary):

@@ -124,6 +124,8 @@ async def _save_pin(client: StoreClient, change_log: ChangeLog, version: int) ->
     await client.pin_version(version)
     if version > 0:  # The store always retains version 0, and does not list it as a pin.
         change_log.save_entry("pin", version)
+        with contextlib.suppress(UnavailableError):
+            change_log.save_pin(version, await client.get_status())
         await _save_head(client, change_log)
 
 

@@ -14,6 +14,7 @@ from volary.identity.pem import load_certificate
 from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
 from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError
+from volary.protocol.messages import Status
 from volary.protocol.roster import Roster, Signed, decode_roster
 
 T = TypeVar("T")
@@ -72,6 +73,16 @@ class ChangeLog:
 
     def read_roster(self, number: int) -> Signed:
         return self.read_entry("roster", number, Signed)
+
+    def save_pin(self, version: int, status: Status) -> None:
+        """`status` was read after the pin. Its count of unpins tells a later unpin from the loss of this pin."""
+        count = None if status.unpin_counts is None else dict(status.unpin_counts).get(version, 0)
+        self.save_entry("pin", version, b"" if count is None else encode_object(count))
+
+    def is_unpinned(self, version: int, status: Status) -> bool:
+        """Return whether any admin has unpinned `version` since the saved pin. False if that is not known."""
+        has_count = self._get_path("pin", version).stat().st_size > 0
+        return has_count and dict(status.unpin_counts or ()).get(version, 0) > self.read_entry("pin", version, int)
 
     def save_head(self, head: VerifiedHead) -> None:
         self.save_entry("head", head.head.version, encode_object(head.response.head))

@@ -136,15 +136,21 @@ class Recovery:
         self.print_line("Next, run this command as every other admin, and `volary audit` with each trainer's file.")
 
     async def _restore_pins(self, change_log: ChangeLog) -> None:
-        saved_pins = change_log.list_numbers("pin")
-        for version in sorted(set(saved_pins) - set((await self.client.get_status()).pinned_versions)):
-            try:
-                await self.client.pin_version(version)
-            except RefusalError as error:
-                self._report_loss(f"The pin of version {version} is lost: {error.message}")
+        status = await self.client.get_status()
+        for version in change_log.list_numbers("pin"):
+            if version in status.pinned_versions:
+                change_log.save_pin(version, status)  # The store may have lost unpins too.
+            elif change_log.is_unpinned(version, status):
                 change_log.delete_entry("pin", version)
             else:
-                self._report_loss(f"Restored the lost pin of version {version}.")
+                try:
+                    await self.client.pin_version(version)
+                except RefusalError as error:
+                    self._report_loss(f"The pin of version {version} is lost: {error.message}")
+                    change_log.delete_entry("pin", version)
+                else:
+                    self._report_loss(f"Restored the lost pin of version {version}.")
+                    change_log.save_pin(version, status)
 
     async def _report_lost_rollbacks(self, change_log: ChangeLog) -> None:
         for version in change_log.list_numbers("rollback"):

@@ -230,6 +230,8 @@ class Status(msgspec.Struct, frozen=True):
     expiring_certificates: ExpiringCertificates | None = None
     health: Health | None = None
     """None from release 0.5.0."""
+    unpin_counts: tuple[tuple[int, int], ...] | None = None
+    """The versions that were unpinned last, each with its number of unpins. None from release 0.6.0."""
 
     @property
     def is_current(self) -> bool:

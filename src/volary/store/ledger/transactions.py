@@ -32,6 +32,7 @@ from volary.store.ledger.view import (
     ROSTER_KEY,
     RULE_VERSION_KEY,
     SEAL_KEY,
+    UNPINS_KEY,
     VERIFICATION_PREFIX,
     WITHDRAWAL_PREFIX,
     Control,
@@ -47,6 +48,7 @@ from volary.store.metadata.interface import MAX_BATCH_SIZE, MetadataStore, Revis
 
 INBOX_WRITE_CONCURRENCY = 16
 """Transactions in flight. At 160 ms each, 40 submits/s never wait for one another (journal/interleaving-test.md)."""
+_MAX_UNPINNED_VERSION_COUNT = 256
 _MAX_READ_GAP_SECONDS = 2.0
 """A longer time between two reads means that the replica had lost its quorum, unless it is the only replica."""
 
@@ -292,18 +294,24 @@ class Ledger:
 
     async def replace_pins(self, pins: Sequence[int], max_head_version: int | None = None) -> bool:
         """`max_head_version` is the last head at which retention still keeps a newly pinned version."""
-        return await self._write_pinned((PINS_KEY, encode_object(sorted(pins))), max_head_version)
+        puts = [(PINS_KEY, encode_object(sorted(pins)))]
+        if unpinned_versions := set(self.view.pins) - set(pins):
+            counts = dict(self.view.unpin_counts)
+            for version in unpinned_versions:
+                counts[version] = counts.pop(version, 0) + 1
+            puts.append((UNPINS_KEY, encode_object(list(counts.items())[-_MAX_UNPINNED_VERSION_COUNT:])))
+        return await self._write_pinned(puts, max_head_version)
 
     async def replace_evaluation(self, state: EvaluationState, max_head_version: int | None = None) -> bool:
         """The state's candidates act as pins, and `max_head_version` is as in `replace_pins`."""
-        return await self._write_pinned((EVALUATION_KEY, encode_object(state)), max_head_version)
+        return await self._write_pinned([(EVALUATION_KEY, encode_object(state))], max_head_version)
 
-    async def _write_pinned(self, put: tuple[str, bytes], max_head_version: int | None) -> bool:
+    async def _write_pinned(self, puts: Sequence[tuple[str, bytes]], max_head_version: int | None) -> bool:
         self.view.check_writable()
         comparisons = self.view.require_unchanged(PINS_KEY, EVALUATION_KEY, CONTROL_KEY)
         if max_head_version is not None:
             comparisons.append(require_version_at_most(HEAD_KEY, max_head_version))
-        return await self._write(comparisons, put)
+        return await self._write(comparisons, *puts)
 
     async def replace_verification_report(self, member_id: str, report: Signed) -> bool:
         """No submit, seal or commit compares this key, so a report cannot delay them."""

@@ -31,6 +31,8 @@ CONTROL_KEY = KEY_PREFIX + "control"
 LOSSES_KEY = KEY_PREFIX + "losses"
 """Written only together with CONTROL_KEY, whose value a replica of release 0.6.0 rewrites without unknown fields."""
 PINS_KEY = KEY_PREFIX + "pins"
+UNPINS_KEY = KEY_PREFIX + "unpins"
+"""Written only together with PINS_KEY."""
 EVALUATION_KEY = KEY_PREFIX + "evaluation"
 RULE_VERSION_KEY = KEY_PREFIX + "rule_version"
 INBOX_PREFIX = KEY_PREFIX + "inbox/"
@@ -119,6 +121,8 @@ class LedgerView:
         self.losses: tuple[Loss, ...] = ()
         """In ascending order of epoch."""
         self.pins: tuple[int, ...] = ()
+        self.unpin_counts: tuple[tuple[int, int], ...] = ()
+        """As in `Status`, in the order of the last unpin."""
         self.evaluation = EvaluationState()
         self.inbox: dict[str, InboxEntry] = {}
         self.pending: dict[str, InboxEntry] = {}
@@ -196,6 +200,8 @@ class LedgerView:
             self.losses = decode_object(entry.value, tuple[Loss, ...])
         elif entry.key == PINS_KEY:
             self.pins = decode_object(entry.value, tuple[int, ...])
+        elif entry.key == UNPINS_KEY:
+            self.unpin_counts = decode_object(entry.value, tuple[tuple[int, int], ...])
         elif entry.key == EVALUATION_KEY:
             self.evaluation = decode_object(entry.value, EvaluationState)
         elif entry.key.startswith(VERIFICATION_PREFIX):
