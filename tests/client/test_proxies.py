@@ -91,7 +91,11 @@ async def test_proxy_that_terminates_tls_is_bypassed(tmp_path, monkeypatch):
     async with Cluster(tmp_path) as cluster, serve_proxy(monkeypatch, terminate_tls):
         client = await cluster.connect(cluster.admin_id, timeout=0)
         assert (await client.poll_head()).head.version == 0
-    assert len(writers) == 1
+        assert len(writers) == 1
+        await cluster.stop_replica(0)
+        for outage_client in (client, await cluster.connect(cluster.admin_id, timeout=0)):
+            with pytest.raises(UnavailableError, match="is not accepted"):
+                await outage_client.poll_head()
 
 
 @pytest.mark.parametrize("password", ["secret", "secret\N{EURO SIGN}"])

@@ -274,7 +274,8 @@ class Transport:
         try:
             return await self._send_through(other_proxies[0], url, request, stall_timeout, connected)
         except (UnavailableError, IntegrityError) as error:
-            error_type = IntegrityError if isinstance(first_error, IntegrityError) else type(error)
+            # One route may always end at an inspecting proxy, so its certificate must not make an outage final.
+            error_type = type(first_error if isinstance(error, IntegrityError) else error)
             direct_error, proxy_error = (first_error, error) if first_proxy is None else (error, first_error)
             raise error_type(f"direct: {direct_error}, through HTTPS_PROXY: {proxy_error}") from None
         finally:
