@@ -1,17 +1,22 @@
 """A removed replica that keeps serving its last roster receives no update."""
 
+import asyncio
 import dataclasses
+import json
 import shutil
 
 import pytest
 from msgspec.structs import replace
 
 from tests.support.cluster import run_cluster
-from tests.support.trainers import SINGLE_UPDATE, RecordedTrainer, change_roster
+from tests.support.trainers import SINGLE_UPDATE, RecordedTrainer, change_roster, poll_until
 from volary.client.failover import ReplicaSet
+from volary.client.transport import Transport
 from volary.identity.pem import load_authority
 from volary.identity.provisioning import provision_member
+from volary.protocol.errors import Reason, RefusalError, UnavailableError
 from volary.protocol.messages import UpdateState
+from volary.trainer import follower
 
 
 def move_replica(cluster):
@@ -53,3 +58,43 @@ def test_trainer_that_prefers_a_removed_replica_submits_to_a_current_one(tmp_pat
                 assert trainer.flush(30).state is UpdateState.MERGED
                 assert trainer._session.shared.client.replicas.urls == (new_url,)
         assert [cluster.replicas[index].ledger.view.head.version for index in (0, 1)] == [0, 2]
+
+
+@pytest.mark.parametrize("lie", ["none", "refuses blobs", "never finishes", "names an unknown roster"])
+def test_running_trainer_leaves_a_removed_replica_that_obstructs_the_roster(tmp_path, monkeypatch, lie):
+    monkeypatch.setattr(follower, "ROSTER_CONFIRMATION_SECONDS", 0.5)
+    monkeypatch.setattr("volary.client.store_client.ROSTER_QUERY_TIMEOUT_SECONDS", 3)
+    monkeypatch.setattr(follower, "_SHORT_POLL_SECONDS", 0.1)
+    with run_cluster(tmp_path, parameters=SINGLE_UPDATE) as cluster:
+        (old_url,), new_url = cluster.urls, move_replica(cluster)
+        rank_endpoints, send_request = ReplicaSet.rank_endpoints, Transport.send_request
+        is_removed, false_heads = False, []
+
+        async def send_to_liar(transport, url, request, *arguments):
+            """Until `is_removed`, the trainer reaches only the old replica."""
+            if url == new_url and not (is_removed and (false_heads or lie != "names an unknown roster")):
+                raise UnavailableError("connection refused")
+            is_lying = is_removed and url == old_url
+            if is_lying and lie == "refuses blobs" and request.path.startswith("/v1/blobs"):
+                raise RefusalError(Reason.BAD_REQUEST, "no")
+            if is_lying and lie == "never finishes" and request.path == "/v1/head":
+                await asyncio.Event().wait()
+            body = await send_request(transport, url, request, *arguments)
+            if is_lying and lie == "names an unknown roster" and request.path.startswith("/v1/head?"):
+                false_heads.append(body := json.dumps(json.loads(body) | {"roster_hash": "0" * 64}).encode())
+            return body
+
+        def prefer_old_url(*arguments):
+            return sorted(rank_endpoints(*arguments), key=lambda item: (item.penalty_end, item.url != old_url))
+
+        monkeypatch.setattr(ReplicaSet, "rank_endpoints", prefer_old_url)
+        monkeypatch.setattr(Transport, "send_request", send_to_liar)
+        with RecordedTrainer(cluster, replica_urls=(old_url, new_url)) as trainer:
+            trainer.synchronize()
+            is_removed, shared = True, trainer._session.shared
+            poll_until(lambda: shared.client.replicas.urls == (new_url,), timeout=20)
+            poll_until(lambda: shared.directory.record.replica_list.removed_urls == {old_url})
+            trainer.flat += 1
+            trainer.submit()
+            assert trainer.flush(30).state is UpdateState.MERGED
+        assert cluster.replicas[0].ledger.view.head.version == 0

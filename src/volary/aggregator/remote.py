@@ -16,7 +16,7 @@ from volary.client.store_client import StoreClient
 from volary.concurrency import cancel_tasks, run_periodically
 from volary.identity.signatures import Signer
 from volary.protocol.encoding import compute_hash
-from volary.protocol.errors import IntegrityError, Reason, RefusalError, VolaryError
+from volary.protocol.errors import IntegrityError, Reason, RefusalError
 from volary.protocol.messages import Proposal
 from volary.protocol.verification import describe_alarm
 from volary.protocol.version_ranges import VersionRanges, collect_ranges, subtract_ranges
@@ -43,20 +43,13 @@ class RemoteAggregator:
 
     async def run_forever(self) -> None:
         tasks = [
-            asyncio.create_task(run_periodically(self._follow_roster, ROSTER_POLL_INTERVAL)),
+            asyncio.create_task(run_periodically(self._client.confirm_roster, ROSTER_POLL_INTERVAL)),
             asyncio.create_task(run_periodically(self._verify_and_propose, SEAL_RETRY_INTERVAL)),
         ]
         try:
             await asyncio.gather(*tasks)
         finally:
             await cancel_tasks(tasks)
-
-    async def _follow_roster(self) -> None:
-        for roster_hash in await self._client.collect_roster_hashes():
-            try:
-                await self._client.follow_roster(roster_hash)
-            except VolaryError as error:
-                logger.warning("roster %s cannot be read: %s", roster_hash, error)
 
     async def _verify_and_propose(self) -> None:
         try:

@@ -56,6 +56,8 @@ T = TypeVar("T")
 
 POLL_SECONDS = 5.0
 """A paused replica hides a new head for this long plus the stall timeout."""
+ROSTER_QUERY_TIMEOUT_SECONDS = 120.0
+"""Ends a response that trickles. The slowest link carries the largest consortium's roster in less."""
 
 _SLOW_CALL_SECONDS = 5.0
 
@@ -261,24 +263,31 @@ class StoreClient:
         self.replica_list = replica_list
         self.replicas.replace_urls(*replica_list.select_urls(self._configured_urls))
 
-    async def collect_roster_hashes(self) -> set[str]:
-        """Return the rosters that a majority of the replicas name, or all that answer.
+    async def confirm_roster(self) -> None:
+        """Follow the rosters that a majority of the replicas name, or all that answer.
 
-        A removed replica can keep serving the last roster that lists it, so one replica's answer is not enough.
+        A removed replica can keep serving the last roster that lists it, or obstruct any request. So each roster
+        comes from the replica that named it, and takes effect without waiting for the other replicas.
         """
-        urls, hashes = self.replicas.urls, list[str]()
         endpoints = iter(self.replicas.rank_endpoints())
+
+        async def follow_replica(url: str) -> None:
+            async def read_path(path: str) -> bytes:
+                return await self._transport.send_request(url, Request("GET", path), self.replicas.get_stall_timeout())
+
+            async def fetch_blob(kind: BlobKind, name: str) -> bytes:
+                verify_blob(kind, name, data := await read_path(f"/v1/blobs/{kind}/{quote(name, safe='')}"))
+                return data
+
+            await self.follow_roster(_decode_json(await read_path("/v1/head"), HeadResponse).roster_hash, fetch_blob)
 
         async def query_next_replica() -> None:
             for endpoint in endpoints:
-                with contextlib.suppress(VolaryError):
-                    request, stall_timeout = Request("GET", "/v1/head"), self.replicas.get_stall_timeout()
-                    body = await self._transport.send_request(endpoint.url, request, stall_timeout)
-                    hashes.append(_decode_json(body, HeadResponse).roster_hash)
+                with contextlib.suppress(VolaryError, TimeoutError):
+                    await asyncio.wait_for(follow_replica(endpoint.url), ROSTER_QUERY_TIMEOUT_SECONDS)
                     return
 
-        await asyncio.gather(*(query_next_replica() for _ in range(len(urls) // 2 + 1)))
-        return set(hashes)
+        await asyncio.gather(*(query_next_replica() for _ in range(len(self.replicas.urls) // 2 + 1)))
 
     async def put_roster(self, signed: Signed) -> None:
         await self._call(Request("PUT", "/v1/roster", msgspec.json.encode(signed), _SLOW_CALL_SECONDS))

@@ -20,7 +20,7 @@ from volary.client.relay import Relay
 from volary.client.store_client import POLL_SECONDS, VerifiedHead
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest
-from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError, VolaryError
+from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from volary.protocol.roster import Parameters
 from volary.retry import add_jitter
 from volary.trainer import delta_cache, model_history
@@ -31,7 +31,8 @@ from volary.trainer.state import VectorFile
 
 logger = logging.getLogger(__name__)
 
-ROSTER_CONFIRMATION_SECONDS = 600.0
+ROSTER_CONFIRMATION_SECONDS = 540.0
+"""Leaves a minute of the documented 10 for the requests."""
 
 _STARVATION_HEAD_AGE_SECONDS = 8.0
 _CATCH_UP_SECONDS = 15.0
@@ -89,28 +90,32 @@ async def follow_roster(shared: SharedState, relay: Relay | None, confirmed: asy
 
     The first one comes from the store, because relays authorize their peers by it.
     """
-    client, confirmation_time = shared.client, 0.0
+    client = shared.client
 
-    async def fetch_roster() -> None:
+    async def fetch_roster() -> str:
+        roster_hash = shared.head.response.roster_hash
         try:
             await client.follow_roster(roster_hash, relay.fetch_blob if relay and client.roster else None)
         except RefusalError as error:
             raise _convert_missing_blob(error) from error
+        return roster_hash
 
-    while True:
-        roster_hash = shared.head.response.roster_hash
-        await shared.call_store("roster", fetch_roster)
-        if time.monotonic() >= confirmation_time:
-            confirmation_time = time.monotonic() + add_jitter(ROSTER_CONFIRMATION_SECONDS)
-            for other_hash in await client.collect_roster_hashes() - {roster_hash}:
-                with contextlib.suppress(VolaryError):
-                    await client.follow_roster(other_hash)
-        await shared.save_record()
-        confirmed.set()
-        shared.notify_change()
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(confirmation_time - time.monotonic()):
-                await shared.wait_until(lambda: shared.head.response.roster_hash != roster_hash)  # noqa: B023
+    async def confirm_periodically() -> None:
+        while True:
+            next_time = time.monotonic() + add_jitter(ROSTER_CONFIRMATION_SECONDS)
+            await client.confirm_roster()
+            await shared.save_record()
+            confirmed.set()
+            await asyncio.sleep(next_time - time.monotonic())
+
+    roster_hash = await shared.call_store("roster", fetch_roster)
+    async with asyncio.TaskGroup() as group:
+        group.create_task(confirm_periodically())  # A replica that names an unknown roster must not delay it.
+        while True:
+            await shared.wait_until(lambda: shared.head.response.roster_hash != roster_hash)  # noqa: B023
+            roster_hash = await shared.call_store("roster", fetch_roster)
+            await shared.save_record()
+            shared.notify_change()
 
 
 class ModelFollower:
