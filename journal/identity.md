@@ -29,7 +29,7 @@ these sizes.
 **Wrong guess:** that any changed byte invalidates a certificate. A test that flipped bits in every byte passed or
 failed by chance, depending on the signature: bytes outside the signed part have more than one accepted form, and ECDSA
 signatures are malleable in any case. A list of accepted fingerprints is unaffected. A list of refused ones can be
-evaded, so the client's memory of revoked replicas is a convenience only. The test now covers the signed part.
+evaded, unless it is [checked for each issued form](bugs/malleated-revoked-certificate.md). The test now covers the signed part.
 
 **Left open:** etcd's peer port accepts a revoked replica's certificate until it expires. `--peer-crl-file` needs serial
 numbers, which the roster does not hold. docs/security.md prescribes a firewall rule.

@@ -19,8 +19,9 @@ from volary.client.transport import MAX_RESPONSE_SIZE, MIN_RESUMABLE_SIZE, Reque
 from volary.client.upload_path import UploadPath
 from volary.codec.snapshot import decompress_chunk
 from volary.configuration import ClientConfig
-from volary.identity.certificates import REPLICA_DNS_NAME, read_fingerprint
+from volary.identity.certificates import REPLICA_DNS_NAME
 from volary.identity.expiry import ExpiryMonitor
+from volary.identity.malleability import list_issued_fingerprints
 from volary.identity.roster import parse_url
 from volary.identity.signatures import Verifier
 from volary.identity.tls import create_client_context
@@ -401,7 +402,7 @@ class StoreClient:
     def _verify_signed(self, signed: Signed, body_type: type[T]) -> T:
         body, _ = self.verifier.verify(signed, body_type, Role.REPLICA)
         revoked_fingerprints = self.replica_list.revoked_fingerprints
-        if revoked_fingerprints and read_fingerprint(signed.certificate) in revoked_fingerprints:
+        if revoked_fingerprints and revoked_fingerprints & list_issued_fingerprints(signed.certificate):
             raise IntegrityError(f"{body_type.__name__} is signed with a revoked replica certificate")
         return body
 
