@@ -1,5 +1,6 @@
 """A signal handler may call the SDK, even if the signal arrives while the parameters hold a scored version."""
 
+import faulthandler
 import signal
 
 import numpy as np
@@ -38,3 +39,17 @@ def test_postponed_handler_runs_although_an_earlier_one_raises():
         for number, handler in previous_handlers.items():
             signal.signal(number, handler)
     assert numbers == [signal.SIGHUP]
+
+
+def test_handler_that_c_code_installed_over_pythons_is_kept(tmp_path):
+    previous_handler = signal.signal(signal.SIGUSR1, lambda *_: None)
+    with (tmp_path / "traceback").open("w") as file:
+        faulthandler.register(signal.SIGUSR1, file, all_threads=False, chain=True)
+        try:
+            with defer_signals():
+                pass
+            signal.raise_signal(signal.SIGUSR1)
+        finally:
+            faulthandler.unregister(signal.SIGUSR1)
+            signal.signal(signal.SIGUSR1, previous_handler)
+    assert "most recent call first" in (tmp_path / "traceback").read_text()
