@@ -25,7 +25,13 @@ from volary.trainer.config import TrainerConfig
 from volary.trainer.events import Observer
 from volary.trainer.parameters import ParameterAdapter
 from volary.trainer.torch_constants import encode_constants, is_constant, load_constants, read_bytes
-from volary.trainer.torch_modules import describe_memory, find_tensors, remove_distributed_wrapper, remove_wrapper_names
+from volary.trainer.torch_modules import (
+    describe_memory,
+    find_tensors,
+    remove_distributed_wrapper,
+    remove_wrapper_names,
+    separate_elements,
+)
 from volary.trainer.trainer import Trainer
 
 logger = logging.getLogger(__name__)
@@ -71,7 +77,7 @@ class ModuleParameters(ParameterAdapter):
         return values
 
     def write_tensor(self, name: str, values: FloatArray) -> None:
-        tensor = self._tensors[name]
+        tensor = separate_elements(self._tensors[name])
         if id(tensor) in self._found.variance_ids:
             values = np.exp(np.clip(values, math.log(_MIN_VARIANCE), math.log(torch.finfo(tensor.dtype).max / 2)))
         elif not tensor.is_floating_point():
@@ -111,7 +117,7 @@ class ModuleParameters(ParameterAdapter):
         return self._tensors[name].detach().to("cpu", copy=True)
 
     def _restore_tensor(self, name: str, copy: torch.Tensor) -> None:
-        self._tensors[name].detach().copy_(copy)
+        separate_elements(self._tensors[name]).detach().copy_(copy)
         self.recompute_dependents(name)
 
     def _list_unshared_buffers(self) -> list[str]:
@@ -162,6 +168,7 @@ class TorchTrainer(Trainer):
     ) -> None:
         """As in `Trainer`, with tensors. `score`, by default the module, runs in evaluation mode without gradients."""
         module, parts = remove_distributed_wrapper(self._module), _list_tensors(features)
+        self._module_parameters.check_overlap()
         formats = [(part.device, part.dtype) for part in parts]
 
         def score_arrays(*arrays: NDArray[Any]) -> NDArray[Any]:

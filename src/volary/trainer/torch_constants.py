@@ -8,6 +8,7 @@ import torch
 
 from volary.protocol.errors import InputError
 from volary.trainer.constant_buffers import Constant, decode_application, encode_application
+from volary.trainer.torch_modules import separate_elements
 
 
 def is_constant(buffer: torch.Tensor) -> bool:
@@ -41,6 +42,7 @@ def load_constants(application: bytes, buffers: Mapping[str, torch.Tensor]) -> l
         raise InputError(f"`application` holds invalid constant buffers: {error}") from error
     for name, values in decoded.items():
         if read_bytes(buffer := buffers[name]) != read_bytes(values):
+            separate_elements(buffer)
             with torch.no_grad():
                 buffer.copy_(values if buffer.layout == torch.strided else values.to_sparse(layout=buffer.layout))
     return list(decoded)

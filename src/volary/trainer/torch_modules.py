@@ -75,6 +75,15 @@ def remove_distributed_wrapper(module: torch.nn.Module) -> torch.nn.Module:
     return uncompiled.module if isinstance(uncompiled, torch.nn.parallel.DistributedDataParallel) else module
 
 
+def separate_elements(tensor: torch.Tensor) -> torch.Tensor:
+    """Return `tensor`, ready for a write. The elements of one from `expand` get their own memory."""
+    if tensor.layout == torch.strided and any(
+        size > 1 and stride == 0 for size, stride in zip(tensor.shape, tensor.stride(), strict=True)
+    ):
+        tensor.data = tensor.data.contiguous()
+    return tensor
+
+
 def describe_memory(tensor: torch.Tensor) -> NDArray[np.void]:
     """Return an array with the address, shape and strides of `tensor`. It must not be read: it may be on a GPU."""
     size = tensor.element_size()
