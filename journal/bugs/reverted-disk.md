@@ -16,11 +16,17 @@ it stops, A restarts and acknowledges an update with B, B fails, and A is revert
 both runs, and hear nothing from B in either. The first run has no disk fault and a majority up, so a version is due
 within 60 s. In the second, that version loses the update. No rule at A and C satisfies both promises.
 
+The same holds if C runs all the time behind a partition. In both runs C is cut off while A and B serve, A stops, B later fails for good,
+and the partition ends as A starts. In the second, A's disk was captured at that stop, and A ran once more with B before it was reverted.
+C receives nothing during the partition, so its memory is equal in both runs too. The update's trainer is no help, since the 60 s
+need only K other trainers. Acknowledging only what all three hold would prevent the loss, but then one failed replica stops all commits.
+
 ## Fix
 
 1. **Wait as long as [the 60 s allow](cold-start-misses-commit-bound.md).** A member that could complete a majority waits 10 s more for the replicas that do
    not answer. It does not wait if one process has run since it was in a quorum and has every entry that the others know
-   to be committed. So a restart beside a running replica is as fast as before.
+   to be committed, and the silent replicas were already absent from that quorum. So a restart beside a running replica is as
+   fast as before, unless a partition may have hidden writes from that replica.
 2. **Halt on evidence.** Before a returning member starts, it sends the hashes of its last committed entry and its last
    committed write to a serving majority, which looks them up in its log. If the write is missing, the store halts, with
    the member's head as a seen version. The evidence comes from the checksummed log, so a damaged database cannot halt the
@@ -28,6 +34,9 @@ within 60 s. In the second, that version loses the update. No rule at A and C sa
    comparison. Trainers' witnesses halt the store as before.
 3. **Never two chains.** That member then rejoins, and keeps its old files in `etcd/previous/`. If the entries are no longer
    in a peer's log, the [comparison of the ledgers](etcd-database-damage.md) or a Raft snapshot replaces its keys.
+4. **No mixed history.** If B returned while A and C had no quorum, B's longer log could win the election. Raft then appended B's entries
+   to the new history, and nothing halted. Found in a review of steps 1 to 3 (by a model). Before a start without a serving majority, members
+   now compare their entries at the lower of two commit indexes. If those differ, a member starts only with a majority that has its own.
 
 | Rejected option | Reason |
 |---|---|
@@ -36,10 +45,12 @@ within 60 s. In the second, that version loses the update. No rule at A and C sa
 | Compare terms | Both histories elected the same term in the tester's run |
 | Let the intact replica overrule the majority | The majority may have acknowledged updates too |
 
-**What remains.** If B stays down beyond the wait, or C ran all the time behind a partition, the update is lost. That is
-reported by a halt when B or the update's trainer returns. Until then a version number can be used a second time.
+**What remains.** If B stays down beyond the wait, the update is lost. So it is if A reaches neither B nor C when it starts, and the
+partition of C ends first. That is reported by a halt when B or the update's trainer returns. Until then a version number can be used a
+second time. Step 4 needs a start: it does not cover a B whose etcd ran in isolation throughout, and returns while C is down.
 
-**Cost.** After an outage of all replicas, a majority without the rest waits about 15 s instead of 3 s. A restart
-[searches the log](restart-with-long-wal.md) at the member and at one peer.
+**Cost.** After an outage of a majority, a majority without the rest waits about 15 s instead of 3 s. A restart
+[searches the log](restart-with-long-wal.md) at the member and at one peer, and a cold start at every member.
 
-**Tests.** `tests/store/test_reverted_disk.py`. The loss that remains is its expected failure.
+**Tests.** `tests/store/test_reverted_disk.py`, whose expected failure is the loss that remains, and
+`tests/store/test_reverted_disk_partition.py`.

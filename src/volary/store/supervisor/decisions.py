@@ -83,7 +83,8 @@ def is_unvouched_start(member_id: str, replica_ids: Collection[str], reports: Ma
     """Return whether this member could complete a majority that lacks a write, if one of its disks was reverted.
 
     That write is then on a replica that does not answer. A process that has not restarted since it voted, and has
-    every entry that the others know to be committed, vouches for their logs. The replicas wait only once, so
+    every entry that the others know to be committed, vouches for their logs. It cannot if the silent replica was
+    part of its last quorum: a partition may have hidden that replica's later writes. The replicas wait only once, so
     one that starts late does not prolong an outage.
     """
     if any(report.has_waited for report in reports.values()):
@@ -91,9 +92,15 @@ def is_unvouched_start(member_id: str, replica_ids: Collection[str], reports: Ma
     trusted = {key: report for key, report in reports.items() if report.directory_state is DirectoryState.TRUSTED}
     if member_id not in trusted or len(trusted) < get_majority(len(replica_ids)) or set(replica_ids) <= set(reports):
         return False
+    silent_ids = set(replica_ids) - set(reports)
     commit_index = max(report.commit_index for report in trusted.values())
     return not any(
-        report.is_serving or (report.has_voted and report.position.last_index >= commit_index)
+        report.is_serving
+        or (
+            report.has_voted
+            and report.position.last_index >= commit_index
+            and report.last_peer_ids.isdisjoint(silent_ids)
+        )
         for report in trusted.values()
     )
 

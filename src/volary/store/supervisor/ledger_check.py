@@ -60,6 +60,7 @@ class LedgerCheck:
         self.is_sole_survivor = len(own_state.etcd_ids) == 1 and len(reports) + 1 < majority and not differing
         if len(equal_ids) >= majority:
             self.is_confirmed, self.confirmed_digest, self.wait_reason = True, digest, None
+            self._peers.absent_ids = frozenset(replica_ids - reports.keys() - {self._peers.member_id})
         elif not self.is_confirmed or any(state.was_confirmed for state in differing.values()):
             self._set_wait_reason(f"{len(equal_ids)} replicas have this etcd's ledger, {majority} must", names)
 

@@ -17,7 +17,7 @@ from volary.retry import retry_operation
 from volary.store.metadata.gateway import EtcdGateway
 from volary.store.supervisor.decisions import get_majority
 from volary.store.supervisor.directory import MemberDirectory
-from volary.store.supervisor.messages import CompareLog, EntryDigest, Report
+from volary.store.supervisor.messages import CompareLog, DirectoryState, EntryDigest, Report
 from volary.store.supervisor.peers import SupervisorPeers
 from volary.store.supervisor.protobuf import parse_message
 from volary.store.supervisor.wal import LogEntry
@@ -53,6 +53,9 @@ class LogCheck:
         self._peers = peers
         self._own_entries: CommittedEntries | None = None
         self._read_lock = threading.Lock()
+        self._digests: dict[int, asyncio.Task[EntryDigest | None]] = {}
+        self._conflicts: dict[str, tuple[int, bool]] = {}
+        """By peer: the compared log index, and whether the entries differ."""
         self._searches: dict[CommittedEntries, asyncio.Task[EntryDigest | None]] = {}
 
     def read_own_entries(self) -> None:
@@ -71,6 +74,8 @@ class LogCheck:
 
     def discard_own_entries(self) -> None:
         self._own_entries = None
+        self._conflicts.clear()
+        self._digests.clear()
 
     async def compare_own_log(self, reports: Mapping[str, Report], may_wait: bool) -> None:
         """Distrust a log whose committed entries a serving majority lacks, after that majority has seen the proof."""
@@ -87,6 +92,43 @@ class LogCheck:
             await asyncio.to_thread(self._directory.distrust)
             await asyncio.to_thread(self._directory.inspect)
         self.discard_own_entries()
+
+    async def check_common_history(self, reports: Mapping[str, Report]) -> None:
+        """Raise UnavailableError if a peer has other committed entries, and no majority has this member's.
+
+        If one of the two led the other, Raft would append the entries of one history to the other.
+        """
+        member_id, majority = self._peers.member_id, get_majority(len(self._peers.get_peer_urls()))
+        if not reports[member_id].was_confirmed or sum(report.is_serving for report in reports.values()) >= majority:
+            return
+        peer_ids = [key for key, report in reports.items() if report.was_confirmed and key != member_id]
+        results = await asyncio.gather(*(self._has_conflict(key, reports[key].commit_index) for key in peer_ids))
+        names = [key for key, has_conflict in zip(peer_ids, results, strict=True) if has_conflict]
+        trusted_count = sum(report.directory_state is DirectoryState.TRUSTED for report in reports.values())
+        if names and trusted_count - len(names) < majority:
+            raise UnavailableError(
+                f"its committed log entries differ from those of {', '.join(sorted(names))}, so a disk was reverted; "
+                'start the absent replicas, or see "Lost majority" in the manual'
+            )
+
+    async def _has_conflict(self, peer_id: str, peer_commit_index: int) -> bool:
+        """An entry that either log cannot return proves nothing."""
+        log_index = min(peer_commit_index, self._directory.summary.commit_index)
+        if self._conflicts.get(peer_id, (None,))[0] != log_index:
+            try:
+                digests = await asyncio.gather(
+                    self.read_entry_digest(log_index), self._peers.fetch_entry_digest(peer_id, log_index)
+                )
+            except UnavailableError:
+                return False
+            self._conflicts[peer_id] = log_index, None not in digests and digests[0] != digests[1]
+        return self._conflicts[peer_id][1]
+
+    async def read_entry_digest(self, log_index: int) -> EntryDigest | None:
+        """The entry is committed. At a cold start the peers mostly ask for the same one, and share its search."""
+        if log_index not in self._digests:
+            self._digests[log_index] = asyncio.create_task(asyncio.to_thread(_read_digest, self._directory, log_index))
+        return await asyncio.shield(self._digests[log_index])
 
     async def compare_peer_log(self, request: CompareLog) -> bool:
         """Return whether the running cluster lacks the peer's entries. A lost write is reported first."""
@@ -142,6 +184,14 @@ def _find_lost_entry(directory: MemberDirectory, entries: CommittedEntries) -> E
         if (entry := search.read_entry(digest.log_index)) is not None and _compute_digest(entry) != digest:
             return digest
     return None
+
+
+def _read_digest(directory: MemberDirectory, log_index: int) -> EntryDigest | None:
+    try:
+        entry = WalSearch(directory.wal_path).read_entry(log_index)
+    except (IntegrityError, OSError):
+        return None
+    return entry and _compute_digest(entry)
 
 
 def _compute_digest(entry: LogEntry) -> EntryDigest:

@@ -42,6 +42,10 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     """Current unless `is_serving`."""
     has_voted: bool = False
     """This process has run its directory in a quorum, so no revert of the disk lies between then and now."""
+    last_peer_ids: frozenset[str] = frozenset()
+    """The replicas that answered when a majority last confirmed this process's ledger; before that, all."""
+    was_confirmed: bool = False
+    """A majority has confirmed this directory's ledger since its creation, or since `volary etcd trust`."""
     has_waited: bool = False
     """Since the last quorum, this process or a peer has waited `unvouched_start_seconds` for a silent replica."""
 
@@ -97,6 +101,12 @@ class CompareLog(msgspec.Struct, frozen=True, tag=True):
     """The newest version that the requester has indexed."""
 
 
+class GetEntryDigest(msgspec.Struct, frozen=True, tag=True):
+    """Answered, also by a stopped member, with the digest of a committed entry unless its log lacks that."""
+
+    log_index: int
+
+
 class ListMembers(msgspec.Struct, frozen=True, tag=True):
     pass
 
@@ -118,7 +128,7 @@ class PromoteLearner(msgspec.Struct, frozen=True, tag=True):
 MembershipOperation = ListMembers | AddLearner | RemoveMember | PromoteLearner
 """Answered with the Membership after the operation."""
 
-Operation = GetReport | GetLedgerState | CompareLog | MembershipOperation
+Operation = GetReport | GetLedgerState | CompareLog | GetEntryDigest | MembershipOperation
 
 
 class Request(msgspec.Struct, frozen=True):
@@ -128,10 +138,11 @@ class Request(msgspec.Struct, frozen=True):
 
 
 class Reply(msgspec.Struct, frozen=True):
-    """Exactly one field is set."""
+    """At most one field is set."""
 
     report: Report | None = None
     membership: Membership | None = None
     ledger_state: LedgerState | None = None
     is_log_lost: bool | None = None
+    entry_digest: EntryDigest | None = None
     error: str | None = None

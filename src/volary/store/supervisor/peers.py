@@ -10,7 +10,9 @@ from volary.protocol.errors import UnavailableError, VolaryError
 from volary.protocol.roster import Member
 from volary.store.supervisor.messages import (
     CompareLog,
+    EntryDigest,
     EtcdMember,
+    GetEntryDigest,
     GetLedgerState,
     GetReport,
     LedgerState,
@@ -40,6 +42,8 @@ class SupervisorPeers:
         self.member_id = member_id
         self.instance_id = secrets.token_hex(16)
         self.get_replicas = get_replicas
+        self.absent_ids: frozenset[str] = frozenset()
+        """The replicas that did not answer when a majority last confirmed this process's ledger."""
         self._call_peer = call_peer
         self._settings = settings
 
@@ -90,6 +94,10 @@ class SupervisorPeers:
         if reply.is_log_lost is None:
             raise UnavailableError(f"{peer_id}: {reply.error}")
         return reply.is_log_lost
+
+    async def fetch_entry_digest(self, peer_id: str, log_index: int) -> EntryDigest | None:
+        reply = await self._send_request(peer_id, GetEntryDigest(log_index), 2 * self._settings.report_timeout)
+        return reply.entry_digest
 
     async def fetch_report(self, peer_id: str) -> Report | None:
         try:

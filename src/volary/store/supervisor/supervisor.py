@@ -38,6 +38,7 @@ from volary.store.supervisor.log_check import LogCheck, LossReporter
 from volary.store.supervisor.messages import (
     CompareLog,
     DirectoryState,
+    GetEntryDigest,
     GetLedgerState,
     GetReport,
     ListMembers,
@@ -202,6 +203,8 @@ class EtcdSupervisor:
             if not self._is_inspected:
                 raise UnavailableError("the etcd directory is being inspected")
             return Reply(report=self._create_report())
+        if isinstance(request.operation, GetEntryDigest):
+            return Reply(entry_digest=await self._log_check.read_entry_digest(request.operation.log_index))
         member = self._get_voting_member()
         if isinstance(request.operation, GetLedgerState):
             return Reply(ledger_state=await member.ledger_check.read_state(request.operation.revision))
@@ -225,6 +228,8 @@ class EtcdSupervisor:
             fingerprint=self._fingerprint,
             commit_index=self._directory.summary.commit_index,
             has_voted=self._has_voted or (self._member is not None and self._member.has_voted),
+            last_peer_ids=frozenset(self._peers.get_peer_urls().keys() - self._peers.absent_ids),
+            was_confirmed=self._directory.marker.ledger_digest is not None,
             has_waited=self._has_waited and not (self._member is not None and self._member.has_voted),
         )
 
@@ -240,6 +245,7 @@ class EtcdSupervisor:
             has_quorum = any(report.is_serving for report in reports.values())
             self._has_waited = not has_quorum and any(report.has_waited for report in reports.values())
             try:
+                await self._log_check.check_common_history(reports)
                 if reason := self._describe_unvouched_start(reports):
                     if time.monotonic() < unvouched_deadline:
                         start_time = time.monotonic()

@@ -1,0 +1,80 @@
+"""A reverted disk beside a replica that ran without the last writes, and the return of their only holder."""
+
+import asyncio
+from unittest.mock import AsyncMock, Mock
+
+import psutil
+import pytest
+
+from tests.store.test_reverted_disk import revert_directory
+from tests.support.cluster import wait_until
+from tests.support.etcd import EtcdCluster
+
+
+async def test_start_waits_for_the_holder_although_an_isolated_replica_kept_running(tmp_path):
+    settings = {"unvouched_start_seconds": 600, "stall_timeout": 600, "max_unanswered_polls": 10_000}
+    async with EtcdCluster(tmp_path, **settings) as cluster:
+        reverted, intact, isolated = await cluster.start()
+        await wait_until(lambda: not isolated.supervisor._peers.absent_ids)
+        backup = reverted.copy_directory()
+        for _ in range(2):
+            await isolated.read_keys()
+        process = psutil.Process(isolated.supervisor.pid or -1)
+        process.suspend()
+        await intact.put("saved")
+        await asyncio.gather(reverted.kill(), intact.kill())
+        process.resume()
+        await wait_until(lambda: not isolated.supervisor._create_report().is_serving)
+        revert_directory(reverted.directory, backup)
+        reverted.start()
+        await wait_until(lambda: "whose log may be newer" in (reverted.supervisor.wait_reason or ""))
+        intact.start()
+        for replica in cluster:
+            assert await replica.read_keys() == {"saved"}
+
+
+async def test_restart_does_not_wait_for_a_replica_that_the_running_one_knew_to_be_down(tmp_path):
+    async with EtcdCluster(tmp_path, unvouched_start_seconds=600) as cluster:
+        restarted, running, stopped = await cluster.start()
+        await stopped.kill()
+        await wait_until(lambda: running.supervisor._peers.absent_ids == {stopped.member_id})
+        await running.put("saved")
+        await restarted.kill()
+        await wait_until(lambda: not running.supervisor._create_report().is_serving)
+        restarted.start()
+        assert await restarted.read_keys() == {"saved"}
+
+
+@pytest.mark.parametrize(("lost_count", "later_count"), [(60, 1), (1, 60)])
+async def test_holder_at_a_cold_start_adds_no_entry_and_reports_the_loss(tmp_path, lost_count, later_count):
+    async with EtcdCluster(tmp_path, rejoin_delay=0, max_cold_start_seconds=1) as cluster:
+        reverted, intact, outdated = await cluster.start()
+        await wait_until(lambda: all(replica.supervisor._create_report().was_confirmed for replica in cluster))
+        await outdated.kill()
+        backup = reverted.copy_directory()
+        for _ in range(lost_count):
+            await intact.put("lost")
+        for _ in range(2):
+            await intact.read_keys()
+        await asyncio.gather(reverted.kill(), intact.kill())
+        revert_directory(reverted.directory, backup)
+        reverted.start()
+        outdated.start()
+        for _ in range(later_count):
+            await reverted.put("later")
+        await outdated.read_keys()
+        await wait_until(lambda: reverted.supervisor._create_report().was_confirmed)
+        await asyncio.gather(reverted.kill(), outdated.kill())
+
+        loss_reporter = Mock(report_lost_write=AsyncMock(), get_indexed_version=lambda: 0)
+        for replica in (reverted, intact):
+            replica.start()
+            replica.supervisor.set_loss_reporter(loss_reporter)
+        await wait_until(
+            lambda: all("entries differ" in (item.supervisor.wait_reason or "") for item in (reverted, intact))
+        )
+        outdated.start()
+        outdated.supervisor.set_loss_reporter(loss_reporter)
+        for replica in cluster:
+            assert await replica.read_keys() == {"later"}
+        loss_reporter.report_lost_write.assert_awaited()
