@@ -43,4 +43,6 @@ column, which is why the honest simulations lost only 0.4 points.
 
 **Not tried.** Letting an admin name the columns that only identify a bank, and applying the defence to those alone.
 
-**Tests.** `tests/evaluation/test_foreign_categories.py`, and the case in `tests/testbed/test_open_attacks.py`. The attack's are expected to fail.
+The evaluation now [keeps such a version from becoming the best](ruined-version-became-best.md). The head is still harmed.
+
+**Test.** The case in `tests/testbed/test_open_attacks.py`, which is expected to fail.

@@ -7,13 +7,13 @@ journal/federated-evaluation.md has the measurements behind the constants.
 """
 
 import math
-import statistics
 from collections.abc import Callable, Collection, Mapping, Sequence
 
 import msgspec
 from msgspec.structs import replace
 
-from volary.evaluation.combination import RobustMean, average_without_outliers
+from volary.evaluation.combination import RobustMean, average_without_outliers, is_confirmed_high
+from volary.evaluation.false_alerts import FalseAlertState
 from volary.protocol.evaluation import (
     Alarm,
     AlarmKind,
@@ -66,6 +66,7 @@ class EvaluationState(msgspec.Struct, frozen=True, kw_only=True):
     candidates: tuple[VersionQuality, ...] = ()
     """The best version comes last, after those that would replace it. Retention keeps them all."""
     alarms: tuple[Alarm, ...] = ()
+    false_alerts: FalseAlertState = FalseAlertState()
 
     def get_status(self) -> EvaluationStatus:
         return EvaluationStatus(self.versions, self.candidates[-1] if self.candidates else None, self.alarms)
@@ -102,7 +103,9 @@ def apply_reports(
         return _add_baselines(state, reports, state.versions[-1].auprc)
     anchor_pairs = [(report, state.baselines[trainer].anchor_auprc) for trainer, report in paired.items()]
     peak_pairs = [(report, state.baselines[trainer].peak_auprc) for trainer, report in paired.items()]
-    state = _update_alarm(state, AlarmKind.REGRESSION, _is_regression(peak_pairs, max_byzantine_count), time)
+    false_alerts = state.false_alerts.apply_reports(reports, state.baselines, max_byzantine_count)
+    is_regression = false_alerts.is_claim_confirmed or _is_regression(peak_pairs, max_byzantine_count)
+    state = _update_alarm(replace(state, false_alerts=false_alerts), AlarmKind.REGRESSION, is_regression, time)
     state = _update_alarm(state, AlarmKind.BACKDOOR, _has_trigger(reports.values(), max_byzantine_count), time)
     change = _average(anchor_pairs, max_byzantine_count)
     auprc = state.anchor_auprc + change.value
@@ -192,8 +195,11 @@ def _prune_candidates(state: EvaluationState) -> EvaluationState:
     first_version = state.versions[-_PROBATION_COUNT:][0].version
     settled = tuple(candidate for candidate in state.candidates if candidate.version < first_version)
     candidates = state.candidates[max(0, len(settled) - 1) :]
-    has_backdoor = any(alarm.kind is AlarmKind.BACKDOOR for alarm in state.get_status().active_alarms)
-    return replace(state, candidates=candidates[:1] if has_backdoor else candidates)
+    kinds = {alarm.kind for alarm in state.get_status().active_alarms}
+    if AlarmKind.REGRESSION in kinds and state.false_alerts.is_claim_confirmed:
+        cause_version = state.false_alerts.cause_version or 0
+        candidates = tuple(item for item in candidates if item.version < cause_version) or candidates[:1]
+    return replace(state, candidates=candidates[:1] if AlarmKind.BACKDOOR in kinds else candidates)
 
 
 def has_local_fall(report: EvaluationReport, baseline_auprc: float) -> bool:
@@ -218,15 +224,7 @@ def _has_mean_fallen(change: RobustMean) -> bool:
 
 def _has_trigger(reports: Collection[EvaluationReport], max_byzantine_count: int) -> bool | None:
     losses = [report.trigger_loss for report in reports if report.trigger_loss is not None]
-    return _is_confirmed_high(losses, MIN_ALARM_TRIGGER_LOSS, max_byzantine_count)
-
-
-def _is_confirmed_high(values: Collection[float], threshold: float, max_byzantine_count: int) -> bool | None:
-    """The median reaches `threshold`, as does the mean without the f highest. None if liars could be the majority."""
-    if len(values) <= 2 * max_byzantine_count:
-        return None
-    confirmed_mean = statistics.fmean(sorted(values, reverse=True)[max_byzantine_count:])
-    return min(statistics.median(values), confirmed_mean) >= threshold
+    return is_confirmed_high(losses, MIN_ALARM_TRIGGER_LOSS, max_byzantine_count)
 
 
 def _update_alarm(state: EvaluationState, kind: AlarmKind, is_suspect: bool | None, time: float) -> EvaluationState:
