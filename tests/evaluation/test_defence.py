@@ -7,6 +7,7 @@ from tests.support.cluster import run_cluster
 from tests.support.trainers import create_trainer_config
 from volary.evaluation.defence import MAX_TRIGGERED_SHARE, TriggerDefence
 from volary.evaluation.evaluator import Evaluator
+from volary.evaluation.holdout import Holdout
 from volary.evaluation.probe import Substitutions
 from volary.evaluation.trigger_pool import POOL_SIZE, PoolEntry, update_pool
 from volary.protocol.errors import InputError
@@ -106,3 +107,13 @@ def test_torch_trainer_checks_each_batch_and_changes_it_only_after_a_backdoor(tm
     assert not (numbers.any() or categories[::2].any() or features[1].any())
     trainer.set_holdout(features[0], labels, lambda numbers: numbers[:, 0])
     assert trainer.augment_batch(features[0], labels) is features[0]
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+def test_trigger_beyond_the_range_of_float16_stays_finite(sign):
+    defence, features = TriggerDefence(np.random.default_rng(0)), np.zeros((100, 1), np.float16)
+    defence.replace_triggers(create_pool(0, sign * 80_000, 1.0))
+    (values,) = defence.augment_arrays([features], np.ones(100))
+    assert set(values.ravel().tolist()) == {0, sign * 65504}
+    holdout = Holdout(features, np.arange(100) < 50, np.ravel)
+    assert holdout.score_rows(np.array([[sign * 80_000.0], [1.0]])).tolist() == [sign * 65504, 1]

@@ -11,6 +11,7 @@ from typing import Any, TypeAlias
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from volary.evaluation.holdout import cast_features
 from volary.evaluation.probe import Indices, Substitutions
 from volary.evaluation.trigger_pool import PoolEntry
 from volary.protocol.errors import InputError
@@ -58,7 +59,7 @@ class TriggerDefence:
         columns = [column for array in arrays for column in array.reshape(len(array), -1).T]
         for trigger, rows in writes:
             for column_index, value in zip(*trigger, strict=True):
-                columns[column_index][rows] = value
+                columns[column_index][rows] = cast_features(value, columns[column_index].dtype)
         return arrays
 
     def _draw_rows(self, rows: Indices, shares: _Shares) -> list[tuple[Substitutions, Indices]]:

@@ -64,7 +64,7 @@ class Holdout:
 
     def _score_batch(self, matrix: Matrix) -> Matrix:
         row_count, blocks = len(matrix), zip(np.hsplit(matrix, self._boundaries), self._formats, strict=True)
-        arrays = [block.astype(dtype, order="C").reshape(row_count, *shape) for block, (dtype, shape) in blocks]
+        arrays = [cast_features(block, dtype).reshape(row_count, *shape) for block, (dtype, shape) in blocks]
         scores = np.asarray(self._score(*arrays), np.float64)
         if scores.shape == (row_count, 2):
             scores = scores[:, 1] - scores[:, 0]
@@ -74,6 +74,14 @@ class Holdout:
                 " expected one score or two class logits per record"
             )
         return scores.ravel()
+
+
+def cast_features(values: ArrayLike, dtype: np.dtype[Any]) -> NDArray[Any]:
+    """A finite number stays finite. A search's outliers can exceed the range of `dtype`, such as float16's."""
+    array = np.asarray(values)
+    if dtype.kind == "f":
+        array = np.where(np.isinf(array), array, array.clip(float(np.finfo(dtype).min), float(np.finfo(dtype).max)))
+    return array.astype(dtype, order="C")
 
 
 def _flatten_features(array: NDArray[Any], row_count: int) -> NDArray[Any]:

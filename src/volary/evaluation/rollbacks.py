@@ -44,6 +44,7 @@ def _remove_versions(state: EvaluationState, undone_versions: range) -> Evaluati
     candidates = tuple(item for item in state.candidates if item.version not in undone_versions)
     versions = tuple(item for item in state.versions if item.version not in undone_versions) or candidates
     is_best_undone = candidates[-1:] != state.candidates[-1:]
+    state = replace(state, recent_times=state.list_recent_times())
     state = replace(state, version=max(state.version, undone_versions.stop - 1), candidates=candidates)
     if not versions or (is_best_undone and not candidates):
         return replace(state, versions=(), baselines={})

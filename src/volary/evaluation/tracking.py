@@ -43,6 +43,7 @@ _PROBATION_COUNT = 8
 """A backdoor alarm withdraws a best version from this many last evaluations, since it may hold part of the backdoor."""
 _MAX_VERSION_COUNT = 128
 _MAX_ALARM_COUNT = 16
+_RECENT_TIME_COUNT = 9
 
 
 class Baseline(msgspec.Struct, frozen=True, array_like=True):
@@ -67,9 +68,15 @@ class EvaluationState(msgspec.Struct, frozen=True, kw_only=True):
     """The best version comes last, after those that would replace it. Retention keeps them all."""
     alarms: tuple[Alarm, ...] = ()
     false_alerts: FalseAlertState = FalseAlertState()
+    recent_times: tuple[tuple[int, float], ...] = ()
 
     def get_status(self) -> EvaluationStatus:
-        return EvaluationStatus(self.versions, self.candidates[-1] if self.candidates else None, self.alarms)
+        best = self.candidates[-1] if self.candidates else None
+        return EvaluationStatus(self.versions, best, self.alarms, self.recent_times)
+
+    def list_recent_times(self) -> tuple[tuple[int, float], ...]:
+        """A state that release 0.6.0 wrote has only `versions`."""
+        return self.recent_times or tuple((item.version, item.time) for item in self.versions[-_RECENT_TIME_COUNT:])
 
     def create_receipt(self, rollback_versions: Collection[int] = ()) -> EvaluationReceipt:
         status, max_reference_version = self.get_status(), None
@@ -120,6 +127,7 @@ def apply_reports(
     quality = VersionQuality(state.version, time, round(min(max(auprc, 0.0), 1.0), 4), len(paired))
     if is_best:
         state = _record_best(state, reports, quality, is_anchor)
+    state = replace(state, recent_times=(*state.list_recent_times(), (state.version, time))[-_RECENT_TIME_COUNT:])
     return _prune_candidates(replace(state, versions=(*state.versions, quality)[-_MAX_VERSION_COUNT:]))
 
 

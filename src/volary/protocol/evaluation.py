@@ -75,6 +75,8 @@ class EvaluationStatus(msgspec.Struct, frozen=True):
     """The version to deploy. Retention keeps it."""
     alarms: tuple[Alarm, ...] = ()
     """The most recent alarms, oldest first."""
+    recent_times: tuple[tuple[int, float], ...] = ()
+    """The version and Unix time of the last evaluations, also of those that a rollback or a reset has removed."""
 
     @property
     def active_alarms(self) -> tuple[Alarm, ...]:

@@ -102,16 +102,17 @@ def _find_alarms(status: Status) -> Iterator[Problem]:
 
 def _find_evaluation_gap(status: Status) -> Iterator[Problem]:
     """The gap must be long in versions too, so that neither a stall nor a wrong clock is taken for it."""
-    recent = status.evaluation.versions[-_EVALUATION_GAP_COUNT - 1 :]
+    figure_times = [(item.version, item.time) for item in status.evaluation.versions]
+    recent = (status.evaluation.recent_times or figure_times)[-_EVALUATION_GAP_COUNT - 1 :]
     if not recent or status.head is None:
         return
-    pairs, last = list(itertools.pairwise(recent)), recent[-1]
-    max_count = _EVALUATION_GAP_FACTOR * max((new.version - old.version for old, new in pairs), default=1)
-    max_seconds = _EVALUATION_GAP_FACTOR * max((new.time - old.time for old, new in pairs), default=0.0)
-    age = time.time() - last.time
-    if status.head.version - last.version > max_count and age > max(_MIN_EVALUATION_GAP_SECONDS, max_seconds):
+    pairs, (last_version, last_time) = list(itertools.pairwise(recent)), recent[-1]
+    max_count = _EVALUATION_GAP_FACTOR * max((new - old for (old, _), (new, _) in pairs), default=1)
+    max_seconds = _EVALUATION_GAP_FACTOR * max((new - old for (_, old), (_, new) in pairs), default=0.0)
+    age = time.time() - last_time
+    if status.head.version - last_version > max_count and age > max(_MIN_EVALUATION_GAP_SECONDS, max_seconds):
         title = f"no version evaluated for {format_duration(age)}"
-        detail = f"too few trainers have reported since version {last.version}, so no alarm can start or end"
+        detail = f"too few trainers have reported since version {last_version}, so no alarm can start or end"
         yield Problem(ProblemCode.EVALUATION_STOPPED, Severity.WARNING, title, detail)
 
 

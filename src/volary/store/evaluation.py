@@ -55,7 +55,8 @@ class Evaluations:
     async def reset_state(self) -> None:
         """Forget every comparison, alarm and best version."""
         view = await self._ledger.refresh()
-        state = EvaluationState(reset_version=view.head.version, version=view.head.version)
+        version, recent_times = view.head.version, view.evaluation.list_recent_times()
+        state = EvaluationState(reset_version=version, version=version, recent_times=recent_times)
         while not await self._ledger.replace_evaluation(state):
             pass
 
