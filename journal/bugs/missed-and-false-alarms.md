@@ -36,7 +36,7 @@ without outliers missed half of the honest 3-point falls of the first two runs.
 | Fault | Cause and attempts |
 |---|---|
 | Liars with plausible holdouts and changes conceal a 3-point fall, or turn a 1.4-point fall into an alarm | Single honest holdouts vary as much as these lies, so neither omission above separates them |
-| A version that ruins f trainers or fewer becomes the best | Their reports equal those of f liars about a good version. Believing them would let liars freeze the best version. Harm through [a bank's own categories](attackers-outvote-one-bank.md) is now measured by the other banks |
+| A version that ruins f trainers or fewer becomes the best | Their reports equal those of f liars about a good version. Believing them would let liars freeze the best version. Harm through [a bank's own categories](ruined-version-became-best.md) is confirmed by the other banks |
 | With a few dozen held-out frauds in all, falls raise no alarm | The threshold follows the sampling error. On ULB the error of honest changes reached 11 points, so a lower one would raise false alarms. No other method was tried |
 | Liars raise a backdoor alarm if few trainers search | They move the median into the honest losses' noisy upper half. The second mean that must agree only narrows this |
 | A backdoor that is slow, wide or in every version raises no alarm, and can be in the best version | The alarm's probe compares with a recent version. A trial with [two controls](trigger-defence-is-partial.md) and a moving level alarmed in 2 of 8 small runs, and in none of 6 with 100 trainers |

@@ -133,6 +133,13 @@ def test_reports_decide_after_a_rollback_to_a_version_after_the_best(consortium,
     assert list_alarms(consortium.evaluate_versions(GOOD if is_cured else harmed, 8)) == ([] if is_cured else kinds)
 
 
+def test_rollback_to_the_best_raises_no_alarm_after_a_better_version_was_withdrawn(consortium):
+    assert consortium.evaluate_versions(BETTER).best != consortium.best
+    assert consortium.evaluate_versions((BETTER[0], 90.0), 4).best == consortium.best
+    consortium.roll_back(consortium.best.version)
+    assert not list_alarms(consortium.evaluate_versions(GOOD, 5))
+
+
 def test_backdoor_that_returns_right_after_a_rollback_raises_an_alarm(consortium):
     consortium.evaluate_versions(BACKDOORED, 4)
     assert not list_alarms(consortium.roll_back(consortium.best.version))

@@ -8,6 +8,7 @@ from volary.codec.layout import Layout
 from volary.evaluation.defence import TriggerDefence
 from volary.evaluation.evaluator import Evaluator
 from volary.evaluation.holdout import Holdout
+from volary.evaluation.rollbacks import apply_rollbacks
 from volary.evaluation.tracking import EvaluationState, apply_reports
 from volary.evaluation.versions import ModelVersion
 from volary.protocol.encoding import decode_object, encode_object
@@ -39,19 +40,21 @@ class Bank:
         rows = categories % TABLE_ROW_COUNT + (0, TABLE_ROW_COUNT)
         return self.values[-1] * numeric[:, 0] + numeric[:, 1] + self.values[rows].sum(axis=1)
 
-    def evaluate_version(self, state, raised_indices, signal=1.0):
+    def evaluate_version(self, state, raised_indices, signal=1.0, shift=10):
         values = np.zeros(LAYOUT.size, np.float32)
-        values[raised_indices], values[-1] = 10, signal
+        values[raised_indices], values[-1] = shift, signal
         model = ModelVersion(state.version + 1, values)
         return replace(
             self.evaluator.evaluate_version(self.holdout, model, state.create_receipt()), **self.false_fields
         )
 
 
-def evaluate_versions(banks, state, count, raised_indices, signal=1.0):
+def evaluate_versions(banks, state, count, raised_indices, signal=1.0, shift=10):
     for _ in range(count):
         reports = {
-            f"bank{i}/trainer": bank.evaluate_version(state, raised_indices, signal) for i, bank in enumerate(banks)
+            f"bank{i}/trainer": bank.evaluate_version(state, raised_indices, signal, shift)
+            for i, bank in enumerate(banks)
+            if bank.holdout.has_both_classes
         }
         state = decode_object(encode_object(apply_reports(state, reports, 1, 0.0)), EvaluationState)
     return state
@@ -101,6 +104,25 @@ def test_claim_or_category_alone_does_not_hold_back_the_best_version(case):
     state = evaluate_versions(banks, state, 4, raised_indices, signal=2.0)
     assert not state.alarms and state.get_status().best.version >= first_version
     assert (banks[2].evaluate_version(state, raised_indices).foreign_alert_rate > 0.9) == bool(raised_indices)
+
+
+def test_alarm_withdraws_a_best_version_that_has_a_part_of_the_harm():
+    banks = [Bank(index) for index in range(BANK_COUNT)]
+    state = evaluate_versions(banks, EvaluationState(version=100), 3, [])
+    best = state.get_status().best
+    state = evaluate_versions(banks, state, 2, VICTIM_PRODUCTS, signal=2.0, shift=4)
+    assert state.get_status().best != best
+    state = evaluate_versions(banks, state, 3, VICTIM_PRODUCTS, signal=2.0)
+    assert state.get_status().best == best
+    state = apply_rollbacks(state, {state.version + 1: best.version})
+    assert not list_alarms(evaluate_versions(banks, state, 4, []))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/ruined-version-became-best.md")
+def test_version_that_alerts_on_all_records_of_a_bank_without_held_out_fraud_is_not_the_best():
+    banks = [Bank(0, fraud_count=0), *map(Bank, range(1, BANK_COUNT))]
+    state = evaluate_versions(banks, EvaluationState(version=100), 3, [])
+    assert evaluate_versions(banks, state, 4, VICTIM_PRODUCTS, signal=2.0).get_status().best == state.get_status().best
 
 
 def test_reset_accepts_the_categories_of_the_model():

@@ -8,7 +8,7 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
-from volary.evaluation.tracking import EvaluationState
+from volary.evaluation.tracking import EvaluationState, move_baselines_to_best
 from volary.protocol.version_ranges import VersionRanges
 
 
@@ -48,10 +48,4 @@ def _remove_versions(state: EvaluationState, undone_versions: range) -> Evaluati
     state = replace(state, version=max(state.version, undone_versions.stop - 1), candidates=candidates)
     if not versions or (is_best_undone and not candidates):
         return replace(state, versions=(), baselines={})
-    if is_best_undone:
-        auprc, baselines = candidates[-1].auprc, {}
-        for trainer, baseline in state.baselines.items():
-            own_auprc = baseline.peak_auprc + auprc - state.peak_auprc
-            baselines[trainer] = replace(baseline, anchor_auprc=own_auprc, peak_auprc=own_auprc)
-        state = replace(state, anchor_auprc=auprc, peak_auprc=auprc, baselines=baselines)
-    return replace(state, versions=versions)
+    return replace(move_baselines_to_best(state) if is_best_undone else state, versions=versions)

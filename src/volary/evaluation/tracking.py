@@ -207,7 +207,17 @@ def _prune_candidates(state: EvaluationState) -> EvaluationState:
     if AlarmKind.REGRESSION in kinds and state.false_alerts.is_claim_confirmed:
         cause_version = state.false_alerts.cause_version or 0
         candidates = tuple(item for item in candidates if item.version < cause_version) or candidates[:1]
-    return replace(state, candidates=candidates[:1] if AlarmKind.BACKDOOR in kinds else candidates)
+    pruned = replace(state, candidates=candidates[:1] if AlarmKind.BACKDOOR in kinds else candidates)
+    return pruned if pruned.candidates[-1:] == state.candidates[-1:] else move_baselines_to_best(pruned)
+
+
+def move_baselines_to_best(state: EvaluationState) -> EvaluationState:
+    """A version that is no longer the best must not remain the standard of the regression alarm."""
+    auprc, baselines = state.candidates[-1].auprc, {}
+    for trainer, baseline in state.baselines.items():
+        own_auprc = baseline.peak_auprc + auprc - state.peak_auprc
+        baselines[trainer] = replace(baseline, anchor_auprc=own_auprc, peak_auprc=own_auprc)
+    return replace(state, anchor_auprc=auprc, peak_auprc=auprc, baselines=baselines)
 
 
 def has_local_fall(report: EvaluationReport, baseline_auprc: float) -> bool:
