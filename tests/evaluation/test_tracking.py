@@ -147,3 +147,17 @@ def test_liars_and_a_few_noisy_searches_raise_no_backdoor_alarm():
         reports = {f"bank{index}/a": EvaluationReport(version, 0, 6, 0.5, loss) for index, loss in enumerate(losses)}
         state = apply_reports(state, reports, 10, 0.0)
     assert not state.alarms
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_version"),
+    [([0.1, 0.1, 0.1], 2), ([0.4, 0.4, 0.0], 1), ([0.4, 0.4, 0.05, -0.1], 1), ([-0.1, -0.1, -0.1], 1)],
+)
+def test_best_version_follows_the_few_holdouts_that_change_but_not_two_liars(changes, expected_version):
+    """Holdouts with one or two easy frauds have an AUPRC of 1 under every version."""
+    state = EvaluationState()
+    for version, factor in [(1, 0), (2, 1)]:
+        figures = [0.5 + factor * change for change in changes] + [1.0] * 10
+        reports = {f"bank{i}/trainer": EvaluationReport(version, 0, 2, auprc) for i, auprc in enumerate(figures)}
+        state = apply_reports(state, reports, 2, 0.0)
+    assert state.get_status().best.version == expected_version

@@ -48,6 +48,14 @@ class RobustMean:
         """Return whether the mean exceeds `threshold` without the f reports that contribute most to that."""
         return self._is_confirmed_positive(self._values - threshold)
 
+    def is_positive_without_clipping(self) -> bool:
+        """Return whether the mean is positive without the f largest contributions, so that liars cannot cause it.
+
+        If most values are equal, clipping removes all others. These may be the only holdouts with a difficult fraud.
+        """
+        contributions = np.sort(self._weights * self._values)[::-1]
+        return bool(contributions[self._max_byzantine_count :].sum() > 0)
+
     def is_confirmed_below(self, threshold: float) -> bool:
         return self._is_confirmed_positive(threshold - self._values)
 

@@ -119,6 +119,7 @@ def apply_reports(
     state = _add_baselines(state, reports, auprc)
     is_confirmed = _average(peak_pairs, max_byzantine_count).is_confirmed_above(-_MAX_UNCONFIRMED_FALL)
     is_improved = not state.candidates or (round(auprc, 4) > state.candidates[-1].auprc and is_confirmed)
+    is_improved |= _average(peak_pairs, max_byzantine_count, RobustMean).is_positive_without_clipping()
     is_best = is_improved and is_retained and not any(state.suspect_counts.values())
     is_anchor = is_best and change.is_confirmed_above(_MIN_ANCHOR_IMPROVEMENT)
     if is_anchor:
