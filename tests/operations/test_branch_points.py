@@ -74,3 +74,22 @@ def test_reused_number_is_found_after_more_restarts_than_a_head_lists(cluster, r
     commit_with_restarts(store, 1)
     store.halt_store(witness)
     assert "Lost: versions 2 to 3." in run_volary("store recover admin.toml")
+
+
+@pytest.mark.parametrize("is_first_witness", [False, True])
+def test_witness_of_an_earlier_loss_withdraws_no_version_between_the_losses(cluster, run_volary, is_first_witness):
+    store = RestorableStore(cluster)
+    store.commit_versions()
+    store.create_backup()
+    early_witness = store.commit_versions()
+    store.restore_backup()
+    store.commit_versions(3)
+    store.create_backup()
+    witness = store.commit_versions(2)
+    store.restore_backup()
+    if is_first_witness:
+        store.halt_store(early_witness)
+    store.halt_store(witness)
+    run_volary("store recover admin.toml")
+    store.call(store.connect(cluster.admin_id).present_witness(early_witness))
+    assert store.view.get_lost_versions() == ((2, 2), (5, 6))

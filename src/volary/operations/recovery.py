@@ -16,7 +16,7 @@ from volary.protocol.encoding import decode_object
 from volary.protocol.errors import Reason, RefusalError, UnavailableError, VolaryError
 from volary.protocol.messages import Loss, Witness
 from volary.protocol.roster import Role, Roster, Signed
-from volary.protocol.version_ranges import format_ranges, merge_ranges
+from volary.protocol.version_ranges import format_ranges
 from volary.retry import is_transient
 
 
@@ -131,7 +131,7 @@ class Recovery:
 
     def _report_lost_versions(self, loss: Loss | None) -> None:
         self.print_line("The store accepts writes.")
-        if loss is not None and (versions := merge_ranges([(loss.first_version, loss.last_version)])):
+        if loss is not None and (versions := loss.version_ranges):
             self.print_line(f"Lost: {format_ranges(versions)}. These numbers name no model from now on.")
         self.print_line("Next, run this command as every other admin, and `volary audit` with each trainer's file.")
 

@@ -13,7 +13,7 @@ from volary.protocol.evaluation import EvaluationStatus
 from volary.protocol.monitoring import ExpiringCertificates, Health, Rates, TrainerActivity
 from volary.protocol.roster import Parameters, Signed
 from volary.protocol.update import BufferEntry, Nonce
-from volary.protocol.version_ranges import VersionRanges
+from volary.protocol.version_ranges import VersionRanges, merge_ranges
 
 MAX_POLL_SECONDS = 60.0
 MAX_WARM_UP_BYTES = 2**18
@@ -151,6 +151,12 @@ class Loss(msgspec.Struct, frozen=True):
     roster_number: int = -1
     """The highest that a client with a lost head or update has stated."""
     recovery_request_id: str = ""
+    earlier_ranges: VersionRanges = ()
+    """Lost numbers below `first_version`, with versions in between that no witness has proven to be lost."""
+
+    @property
+    def version_ranges(self) -> VersionRanges:
+        return merge_ranges([*self.earlier_ranges, (self.first_version, self.last_version)])
 
 
 class SealedBuffer(msgspec.Struct, frozen=True):

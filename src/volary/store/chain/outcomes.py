@@ -9,7 +9,7 @@ from volary.identity.signatures import Verifier
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from volary.protocol.messages import Acknowledgement, Head, Loss, Outcome, TracedHead, UpdateState, Witness
 from volary.protocol.roster import Role, Signed
-from volary.protocol.version_ranges import format_ranges
+from volary.protocol.version_ranges import format_ranges, merge_ranges
 from volary.store.chain.index import ChainIndex
 from volary.store.ledger.branch_points import find_divergent_version
 from volary.store.ledger.transactions import Ledger
@@ -193,6 +193,8 @@ class WitnessChecker:
 
 
 def _extend_loss(loss: Loss, first_version: int, last_version: int) -> Loss:
+    if last_version + 1 < loss.first_version:
+        return replace(loss, earlier_ranges=merge_ranges([*loss.earlier_ranges, (first_version, last_version)]))
     is_empty = loss.last_version < loss.first_version
     return replace(
         loss,

@@ -250,10 +250,10 @@ class LedgerView:
             raise RefusalError(Reason.HALTED, "the store lost confirmed data; an admin must run `volary store recover`")
 
     def get_lost_versions(self) -> VersionRanges:
-        return merge_ranges((loss.first_version, loss.last_version) for loss in self.losses)
+        return merge_ranges(item for loss in self.losses for item in loss.version_ranges)
 
     def is_version_lost(self, version: int) -> bool:
-        return any(loss.first_version <= version <= loss.last_version for loss in self.losses)
+        return any(first <= version <= last for first, last in self.get_lost_versions())
 
     def check_not_lost(self, version: int) -> None:
         if self.is_version_lost(version):
