@@ -12,6 +12,9 @@ of which nearly every chunk differs, and met the same end.
 the next snapshot. A delta changes each value independently, so the chunks that have arrived match that snapshot's
 hashes. The store now has to retain a snapshot only for one chunk's download and the deltas of that time.
 
+**A restart.** Such a download at first saved no checkpoint, and one saved at an exit lacked the version of its chunks, so a restart began
+again. That was found by reading, and reproduced. It now saves both at the usual interval, and resumes while the deltas since are retained.
+
 **Rejected.** Keeping a snapshot while a member downloads it would let one member decide a replica's disk use.
 
 **Cost.** The first attempt is wasted. It is kept because a bank's trainers share chunks only if they use one snapshot.

@@ -298,32 +298,32 @@ class RollingDownload:
     the link is faster than the deltas, and transfers no more than a route from the first snapshot.
     """
 
-    def __init__(self, client: StoreClient, model: LocalModel, fetch_blob: FetchBlob) -> None:
+    def __init__(self, client: StoreClient, model: LocalModel, fetch_blob: FetchBlob, version: int | None) -> None:
         self._client = client
         self._model = model
         self._fetch_blob = fetch_blob
-        self._version: int | None = None
-        """The version of the chunks that have arrived."""
+        self.version = version
+        """The version of the chunks that have arrived. None unless a download is under way."""
         self._last_lag = math.inf
 
     async def download_part(self, head: VerifiedHead) -> Route | None:
         """Download deltas or one chunk. Return the route to `head` once no chunk is missing."""
         chain, snapshot = _ChainSegment(self._client, head), await self._client.get_snapshot(head.head.version)
-        if self._version is not None and head.response.oldest_version <= self._version:
-            if (lag := snapshot.version - self._version) < 0:
-                raise UnavailableError(f"the newest snapshot is version {snapshot.version}, expected {self._version}")
-            await self._apply_deltas(await chain.get_entries(self._version + 1, snapshot.version))
+        if self.version is not None and head.response.oldest_version <= self.version:
+            if (lag := snapshot.version - self.version) < 0:
+                raise UnavailableError(f"the newest snapshot is version {snapshot.version}, expected {self.version}")
+            await self._apply_deltas(await chain.get_entries(self.version + 1, snapshot.version))
             if 0 < lag < self._last_lag:  # Still catching up.
-                self._version, self._last_lag = snapshot.version, lag
+                self.version, self._last_lag = snapshot.version, lag
                 return None
-        self._version, self._last_lag = snapshot.version, math.inf
+        self.version, self._last_lag = snapshot.version, math.inf
         held = await asyncio.to_thread(describe_snapshot, 0, self._model.values)
         if chunks := _list_missing_chunks(self._model, held, snapshot):
             index, name, size = chunks[0]
             await asyncio.to_thread(self._model.write_chunk, index, await self._fetch_blob(BlobKind.CHUNK, name, size))
             return None
         start, *steps = await chain.get_entries(snapshot.version, head.head.version)
-        self._version = None
+        self.version = None
         return Route([], start, _skip_undone_versions(steps), head.response.lost_versions)
 
     async def _apply_deltas(self, entries: Sequence[tuple[Position, Manifest]]) -> None:
@@ -333,7 +333,7 @@ class RollingDownload:
         async with contextlib.aclosing(_prefetch_blobs(deltas, self._fetch_blob)) as blobs:
             for manifest in manifests:
                 await asyncio.to_thread(self._model.pass_lost_version, await anext(blobs))
-                self._version = manifest.version
+                self.version = manifest.version
 
 
 async def fetch_genesis(client: StoreClient, head: VerifiedHead | None = None) -> Genesis:

@@ -147,7 +147,10 @@ class ModelFollower:
         self._history: model_history.ModelHistory | None = None
         self._snapshot_version: int | None = None
         """The snapshot at which an unfinished route starts."""
-        self._rolling_download = RollingDownload(shared.client, model, self._fetch_blob)
+        partial_version, head = file.partial_version, shared.head
+        if partial_version is not None and not head.response.oldest_version <= partial_version <= head.head.version:
+            partial_version = None
+        self._rolling_download = RollingDownload(shared.client, model, self._fetch_blob, partial_version)
 
     @property
     def model_version(self) -> int:
@@ -177,6 +180,7 @@ class ModelFollower:
         """A checkpoint only saves downloads, so training continues if it cannot be written."""
         if self._has_unsaved_changes:
             try:
+                self._file.partial_version = self._rolling_download.version if self._model.position is None else None
                 self._file.save_values(self._model.position)
                 self._deltas.delete_deltas()
             except OSError as error:
@@ -241,9 +245,11 @@ class ModelFollower:
     async def _plan_route(self, head: VerifiedHead) -> Route | None:
         """If retention has outrun a download, the next would fare no better: download a part, and return None."""
         version, oldest_version = self._snapshot_version, head.response.oldest_version
-        if version is not None and max(version, self.model_version) < oldest_version:
+        is_outrun = version is not None and max(version, self.model_version) < oldest_version
+        if is_outrun or self._rolling_download.version is not None:
             route = await self._rolling_download.download_part(head)
             self._record_change()
+            await self._save_checkpoint_if_due()
             return route
         fetch_cached_chunk = functools.partial(self._relay.fetch_cached_blob, BlobKind.CHUNK) if self._relay else None
         route = await plan_route(self._shared.client, self._model, head, head.head.version, fetch_cached_chunk)
@@ -265,10 +271,13 @@ class ModelFollower:
                     if (version := self._record_change()) is not None:
                         await self._save_max_version(min(version + 1, head.head.version))
                         await self._copy_for_evaluation(head, version, version == due_version)
-                    if time.monotonic() - self._checkpoint_time >= self._checkpoint_interval:
-                        await asyncio.to_thread(self.save_checkpoint)
+                    await self._save_checkpoint_if_due()
         self._snapshot_version = None
-        if route.chunks:
+        if route.start is not None:
+            await asyncio.to_thread(self.save_checkpoint)
+
+    async def _save_checkpoint_if_due(self) -> None:
+        if time.monotonic() - self._checkpoint_time >= self._checkpoint_interval:
             await asyncio.to_thread(self.save_checkpoint)
 
     async def _save_max_version(self, version: int) -> None:

@@ -78,6 +78,7 @@ class _VectorHeader(msgspec.Struct, frozen=True, omit_defaults=True):
     rollback_version: int = 0
     base_version: int | None = None
     residual_version: int | None = None
+    partial_version: int | None = None
 
 
 def _seal_header(header: _VectorHeader, values_hash: str) -> _VectorHeader:
@@ -101,6 +102,8 @@ class VectorFile:
         """For a residual: the version on which its unsubmitted work began. Releases up to 0.5.0 did not save it."""
         self.residual_version: int | None = None
         """For a residual: the same for what updates omitted. Releases up to 0.6.0 did not save it."""
+        self.partial_version: int | None = None
+        """For a model that is no version: that of the chunks which a `RollingDownload` has received."""
 
     def load_values(self) -> _VectorHeader | None:
         """Return None, and leave zeros, if the file is absent or damaged: its content can be recomputed."""
@@ -121,12 +124,12 @@ class VectorFile:
             self.values.fill(0)
             return None
         self.rollback_version, self.base_version = header.rollback_version, header.base_version
-        self.residual_version = header.residual_version
+        self.residual_version, self.partial_version = header.residual_version, header.partial_version
         return header
 
     def save_values(self, position: Position | None = None) -> None:
         values_hash = compute_hash(self._bytes[_HEADER_SIZE:])
-        versions = self.rollback_version, self.base_version, self.residual_version
+        versions = self.rollback_version, self.base_version, self.residual_version, self.partial_version
         header = encode_object(_seal_header(_VectorHeader("", position, *versions), values_hash))
         self._bytes[: 1 + len(header)] = bytes([len(header)]) + header
         write_file_atomically(self.path, self._bytes)
