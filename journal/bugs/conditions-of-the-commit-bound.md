@@ -50,3 +50,5 @@ consortium whose trainers finish K updates every 20 s by themselves, as 1,200 do
 | The background thread sends the residual | There is none in the first work period or after it expires. It is also so small that it [lowers the bounds](idle-submits-cancel-work.md) of real updates |
 | Empty updates, or versions that merge nothing | The version number would rise while the model stands still, and pending work would become stale |
 | Sealing fewer than K updates | It gives up promise 4, and a delta would reveal few trainers' updates |
+
+The cases without a fix are the last two tests of `tests/trainer/test_lagging_trainer.py`, which are expected to fail.

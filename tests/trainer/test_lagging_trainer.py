@@ -123,3 +123,25 @@ def test_trainer_up_to_max_staleness_behind_fills_a_starving_buffer(cluster, lag
             trainer.submit()
         (outcome,) = trainer.wait_for_events(OutcomeEvent)
         assert (outcome.state, outcome.version) == (UpdateState.MERGED, lag + 1)
+
+
+@pytest.mark.xfail(strict=True, reason="work needs one of the last S versions, and the link cannot deliver it in time")
+@pytest.mark.parametrize("has_model", [False, True])
+def test_trainer_without_a_recent_model_can_work_for_a_starving_store(cluster, has_model):
+    with RecordedTrainer(cluster, 1) as trainer:
+        if has_model:
+            trainer.synchronize()
+        cluster.is_link_down = True
+        version = cluster.call(cluster.commit_versions(MAX_STALENESS + 1)).head.version
+        poll_until(lambda: trainer._get_status().head_version == version)
+        wait_for_request(cluster, trainer)
+        assert try_synchronize(trainer) is not None
+
+
+@pytest.mark.xfail(strict=True, reason="only the loop knows when its parameters hold work")
+def test_loop_that_makes_no_call_sends_work_to_a_starving_store(cluster):
+    with RecordedTrainer(cluster, 1) as trainer:
+        trainer.synchronize()
+        trainer.flat += 1
+        wait_for_request(cluster, trainer)
+        poll_until(lambda: trainer.select_events(OutcomeEvent), timeout=1)
