@@ -17,8 +17,8 @@ saves a record beside the replica's key, and grants no permission to create a cl
 with 0, because a repeated `init` at one replica was always harmless. A serving replica saves the record too, for stores from 0.6.0.
 The embedded store has no other replica, and keeps no record.
 
-A revoked replica's key can announce a URL too. So a roster from there needs the signature of an admin whom the local
-roster lists, unless that is the first roster. A replica that missed both a move and the admin's renewal needs `seed_urls`.
+A revoked replica's key can announce a URL too. So a roster from there must [descend](roster-of-a-later-admin.md) from one
+that an admin in the local roster has signed, unless the local roster is the first.
 
 A roster file whose write had failed was never written again. That write is now repeated.
 

@@ -4,6 +4,7 @@ import asyncio
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from tests.support.cluster import Cluster, wait_until
 from tests.support.etcd import EtcdCluster
@@ -11,9 +12,15 @@ from tests.support.trainers import change_roster
 from volary.identity.pem import load_authority
 from volary.identity.provisioning import MemberSpec, provision_member
 from volary.identity.roster import add_members, revoke_members
+from volary.identity.signatures import Signer
+from volary.identity.tls import create_client_context
+from volary.protocol.blobs import BlobKind
+from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import UnavailableError
-from volary.protocol.roster import Role
+from volary.protocol.roster import Role, Signed
 from volary.store.founding import get_founding_record_path
+from volary.store.ledger.membership import Membership
+from volary.store.peers import Peers
 from volary.store.server import initialize_store
 from volary.store.supervisor import initialize_member
 from volary.store.supervisor.administration import trust_member
@@ -72,6 +79,36 @@ async def test_replica_that_missed_a_move_gets_the_roster_from_the_new_replica(t
         await asyncio.gather(cluster.stop_replica(0), cluster.stop_replica(1))
         await cluster.start_replicas(2, wait=False)
         await wait_until(lambda: 2 in cluster.replicas and cluster.replicas[2].membership.roster.number == 4, 30)
+
+
+@pytest.fixture
+async def cluster(tmp_path):
+    async with Cluster(tmp_path) as cluster:
+        yield cluster
+
+
+@pytest.mark.parametrize("is_admin_listed", [False, True])
+async def test_announced_roster_of_an_unknown_admin_is_adopted_only_after_its_parents(cluster, is_admin_listed):
+    replica, directory = cluster.replicas[0], cluster.consortium.directory
+    await change_roster(cluster, lambda roster: revoke_members(roster, [cluster.trainer_ids[3]]))
+    saved_data = replica.membership.data
+    credentials, member = provision_member(directory, load_authority(directory), MemberSpec("later/admin", Role.ADMIN))
+    await change_roster(cluster, lambda roster: add_members(roster, {"later/admin": member} if is_admin_listed else {}))
+    roster = replace(replica.membership.roster, number=3, parent=replica.membership.hash)
+    data = encode_object(Signer(credentials).sign(roster, replica.signer.chain_id))
+
+    membership = Membership(cluster.directory / "roster", decode_object(saved_data, Signed), replica.verifier)
+    membership.record_announcement("later/replica", "https://later.example:7443", replica.signer.chain_id)
+
+    async def answer_request(url, path, *_):
+        assert url == "https://later.example:7443"
+        return data if path == "/v1/peer/roster" else await replica.blobs.read_blob(BlobKind.CHAIN, path.split("/")[-1])
+
+    peers = Peers(replica.member_id, membership, create_client_context(credentials), replica.signer.chain_id)
+    peers._request = answer_request
+    await peers.discover_roster((), replica.verifier)
+    await peers.close()
+    assert membership.roster.number == (3 if is_admin_listed else 1)
 
 
 async def test_forced_member_accepts_writes_only_once_a_majority_votes(tmp_path):

@@ -22,7 +22,7 @@ from volary.client.transport import Request, StallError, Transport
 from volary.concurrency import Batcher, cancel_tasks
 from volary.identity.certificates import REPLICA_DNS_NAME, read_fingerprint
 from volary.identity.signatures import Verifier
-from volary.protocol.blobs import BlobKind
+from volary.protocol.blobs import BlobKind, verify_blob
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from volary.protocol.messages import ReplicaHealth
@@ -210,8 +210,8 @@ class Peers:
     async def discover_roster(self, seed_urls: Sequence[str], verifier: Verifier) -> None:
         """Adopt a newer roster from any replica: the saved one may list certificates that were since replaced.
 
-        Anyone with a revoked replica's key can announce a URL. A roster from there needs the signature of a listed
-        admin, unless this replica knows only the first roster, as after the loss of its disk.
+        Anyone with a revoked replica's key can announce a URL. A roster from there must descend from one that a listed
+        admin has signed, unless this replica knows only the first roster, as after the loss of its disk.
         """
         membership = self._membership
         known_urls = {*seed_urls, *map(self._get_url, self.list_peers())}
@@ -220,12 +220,31 @@ class Peers:
             with contextlib.suppress(UnavailableError, IntegrityError):
                 data = await self._request(url, "/v1/peer/roster", None, _FETCH_STALL_SECONDS, ()) or b""
                 signed = decode_object(data, Signed)
-                roster, admin = verifier.verify(signed, Roster, Role.ADMIN)
-                is_listed = membership.has_certificate(
-                    admin.member_id, Role.ADMIN, read_fingerprint(signed.certificate)
+                roster, _ = verifier.verify(signed, Roster, Role.ADMIN)
+                is_credible = (
+                    url in known_urls
+                    or membership.roster.number == 0
+                    or await self._has_listed_ancestor(url, signed, verifier)
                 )
-                is_credible = url in known_urls or is_listed or membership.roster.number == 0
                 if is_credible and roster.number > membership.roster.number:
                     membership.adopt_roster(data)
 
         await asyncio.gather(*map(ask_replica, {*known_urls, *membership.announced_urls.values()}))
+
+    async def _has_listed_ancestor(self, url: str, signed: Signed, verifier: Verifier) -> bool:
+        """Return whether `signed` follows, by valid signatures, from a newer roster that a listed admin has signed."""
+        roster, admin = verifier.verify(signed, Roster, Role.ADMIN)
+        while roster.number > self._membership.roster.number and roster.parent is not None:
+            fingerprint = read_fingerprint(signed.certificate)
+            if self._membership.has_certificate(admin.member_id, Role.ADMIN, fingerprint):
+                return True
+            path = f"/v1/peer/blobs/{BlobKind.CHAIN}/{roster.parent}"
+            data = await self._request(url, path, None, _FETCH_STALL_SECONDS, ()) or b""
+            verify_blob(BlobKind.CHAIN, roster.parent, data)
+            signed = decode_object(data, Signed)
+            roster, parent_admin = verifier.verify(signed, Roster, Role.ADMIN)
+            member = roster.select_members(Role.ADMIN).get(admin.member_id)
+            if member is None or fingerprint not in member.fingerprints:
+                return False
+            admin = parent_admin
+        return False
