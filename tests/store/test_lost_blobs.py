@@ -166,6 +166,20 @@ async def test_lost_numbers_do_not_expire_the_surviving_versions(tmp_path):
         await assert_head_has_parameters(cluster, 3)
 
 
+async def test_head_moves_back_across_more_lost_numbers_than_are_checked(tmp_path, monkeypatch):
+    monkeypatch.setattr("volary.store.chain.rewind._CHECKED_VERSION_COUNT", 4)
+    # The manifests of a long chain are in packs.
+    monkeypatch.setattr("volary.store.chain.rewind.HeadRewinder._list_parents", lambda _: [])
+    async with ModelCluster(tmp_path, RETENTION) as cluster:
+        await cluster.advance_head(2)
+        await halt_store(cluster, 10)
+        await recover_store(cluster)
+        await (await cluster.connect(OBSERVER_ID)).poll_head()
+        await lose_files(cluster, [list_blob_paths(cluster, 11)["record"]])
+        assert "Lost: versions 3 to 11." in await recover_store(cluster)
+        await assert_head_has_parameters(cluster, 2)
+
+
 def test_last_retaining_head_agrees_with_the_plan():
     for lost_versions in itertools.combinations([(1, 1), (3, 8), (10, 10), (12, 19)], 2):
         for version, delta_versions, interval in itertools.product(range(22), (1, 2, 5), (1, 3)):

@@ -19,6 +19,7 @@ from volary.protocol.chain import Manifest
 from volary.protocol.encoding import compute_hash, decode_object
 from volary.protocol.errors import UnavailableError
 from volary.protocol.roster import Roster
+from volary.protocol.version_ranges import subtract_ranges
 from volary.store.blobs.directory import Blob
 from volary.store.blobs.replication import BlobDestroyedError, ReplicatedBlobs
 from volary.store.chain.index import ChainIndex
@@ -111,8 +112,9 @@ class HeadRewinder:
         versions = await asyncio.to_thread(self._list_parents)
         with contextlib.suppress(UnavailableError):
             last = min(self._chain.count_versions() - 1, self._ledger.view.head.version)
-            first = max(0, last + 1 - _CHECKED_VERSION_COUNT)
-            versions += enumerate(map(compute_hash, self._chain.get_manifests(first, last)), first)
+            for first, end in subtract_ranges([(0, last)], self._ledger.view.get_lost_versions())[-2:]:
+                start = max(first, end + 1 - _CHECKED_VERSION_COUNT)
+                versions += enumerate(map(compute_hash, self._chain.get_manifests(start, end)), start)
         snapshots = await asyncio.to_thread(list_snapshot_manifests, self._snapshot_directory)
         return CommittedVersions(head_hash, self._membership.roster.number, versions, snapshots)
 
