@@ -398,6 +398,24 @@ def test_client_reveals_a_roster_that_the_admin_lacks_and_follows_later_ones(sto
     assert (client.roster.parameters.max_staleness, client.replica_list.roster_number) == (50, 1)
 
 
+def test_head_reveals_a_lost_roster_although_its_client_states_none(store, run_volary):
+    run_volary("consortium revoke admin.toml bank3")
+    witness = store.commit_versions()
+    shutil.rmtree(store.admin_credentials.private_key.with_suffix(".changes"))
+    store.restore_backup()
+    store.halt_store(witness)
+    assert "has seen roster 1, but the store has roster 0" in run_volary("store recover admin.toml")
+
+
+@pytest.mark.xfail(strict=True, reason="release 0.6.0 saves no pin outside the store, so nothing records its loss")
+def test_lost_pin_of_release_0_6_0_is_reported(store, run_volary):
+    store.call(store.connect(store.cluster.admin_id).pin_version(1))
+    witness = store.commit_versions()
+    store.restore_backup()
+    store.halt_store(witness)
+    assert "pin of version 1" in run_volary("store recover admin.toml")
+
+
 def test_destroyed_old_roster_does_not_block_a_revocation(store, run_volary):
     run_volary("consortium set admin.toml -S 50")
     old_hash = store.view.roster_hash

@@ -133,6 +133,7 @@ class Recovery:
         self.print_line("The store accepts writes.")
         if loss is not None and (versions := loss.version_ranges):
             self.print_line(f"Lost: {format_ranges(versions)}. These numbers name no model from now on.")
+        self.print_line("Pins and rollbacks by release 0.6.0 were not saved: repeat any made after the backup.")
         self.print_line("Next, run this command as every other admin, and `volary audit` with each trainer's file.")
 
     async def _restore_pins(self, change_log: ChangeLog) -> None:

@@ -70,6 +70,8 @@ class TracedHead(Head, frozen=True, tag="Head"):
 
     branch_ids: bytes | None = None
     """Of the newest branch points up to this version (`volary.store.ledger.branch_points`). None from 0.6.0."""
+    roster_number: int = -1
+    """Of the store's roster. It reveals a lost roster through a client of release 0.6.0, which states none."""
 
 
 class UpdateState(StrEnum):

@@ -70,7 +70,7 @@ class WitnessChecker:
             if (signed := witness.head) is not None:
                 head, signer = self._verifier.verify(signed, TracedHead, Role.REPLICA)
                 if not self._is_known_head(head) and self._is_trusted_signer(signer, signed, own_certificate):
-                    await self._check_head(head, witness.roster_number)
+                    await self._check_head(head, max(head.roster_number, witness.roster_number))
             if (signed := witness.acknowledgement) is not None:
                 acknowledgement, signer = self._verifier.verify(signed, Acknowledgement, Role.REPLICA)
                 if not self._is_known_update(acknowledgement) and self._is_trusted_signer(

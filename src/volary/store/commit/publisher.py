@@ -74,8 +74,9 @@ class Publisher:
         head, view_time = self._ledger.view.get_head(), self._ledger.view_time
         if self.publication is None or self.publication.head != head:
             self._lag_start_time = min(self._lag_start_time, time.monotonic())
-            branch_ids = encode_branch_ids(self._ledger.view.branch_points)
-            traced_head = TracedHead(head.epoch, head.version, head.hash, branch_ids)
+            view = self._ledger.view
+            branch_ids = encode_branch_ids(view.branch_points)
+            traced_head = TracedHead(head.epoch, head.version, head.hash, branch_ids, view.roster.number)
             await self._chain.catch_up()
             [manifest] = self._chain.get_manifests(head.version, head.version)
             self._observe_merges(self.publication.head.version if self.publication else 0)
