@@ -12,12 +12,15 @@ report could be a lie.
 
 | Observation | Alone, it could be |
 |---|---|
-| A claim: one trainer has 10% of its legitimate records, and four for each fraud, above the median score from which the trainers' precision is 50% | A liar |
+| A claim: one trainer has 10% of its legitimate records, and at least 16 more than four per fraud, above the median score from which the trainers' precision is 50% | A liar |
 | A cause: at half of the trainers, a category that they lack turns 10% more of their legitimate records into alerts than at the first evaluation | True evidence of fraud at other banks |
 
 True evidence causes no claim, because the banks that have it also have its frauds. A claim lasts until that trainer reports again or is
 revoked. Both together make a version suspect. The `regression` alarm then withdraws the best versions since the cause appeared, among the last
 eight evaluations. Training is unchanged.
+
+A holdout without fraud used to send no report. One of 15 attacked runs had such a victim, and its best version was still 14.6 points low. Such
+trainers now report the claim's score alone, and that run is 0.5 points low. The simulator's trainers do not; the replays added those reports.
 
 True AUPRC in replayed simulations of 100 trainers on `payments`, on seeds that were not used to choose the method. Three attacks run from the
 start, and three from 40% of the run. Concealing attackers also send false reports.
@@ -37,13 +40,13 @@ it late, and the best version was up to 12 points low. Without the withdrawal it
 
 **Still open.**
 
-- A bank without a held-out fraud sends no report, and so no claim. One of the 15 attacked `payments` runs with 100 trainers had such a victim, and lost 15 points.
-  Release 0.6.0 refuses a report without frauds, also from a peer, so a claim of its own would need a further message and peer endpoint.
-- Harm below the claim's threshold, as on seed 2424, or through numbers or a column of many categories, is not found.
+- Harm below the claim's threshold is not found, as on seed 2424.
+- Nor is harm through numbers or a column of many categories, in which other trainers cannot tell a bank's values from new ones.
 - Where honest training has learned a foreign category, one liar can raise the alarm. The reports then equal those of a true attack.
   `reset-evaluation` accepts the category.
 
 **Cost.** Up to 3,000 more scored records per evaluation. Three optional fields in the report and one in the state, which release 0.6.0
-ignores. The check needs upgraded replicas, 2f + 1 upgraded trainers and an upgraded victim.
+ignores. The check needs upgraded replicas, 2f + 1 upgraded trainers and an upgraded victim. A replica of 0.6.0 refuses a report without
+frauds, which the trainer logs, and gets none from its peers.
 
-**Tests.** `tests/evaluation/test_foreign_categories.py`. The case without a held-out fraud is expected to fail.
+**Tests.** `tests/evaluation/test_foreign_categories.py` and `test_fraud_free_reports.py`. The last two open cases are expected to fail.

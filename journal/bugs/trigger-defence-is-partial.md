@@ -49,6 +49,7 @@ measured together with a search for [foreign categories](attackers-outvote-one-b
 | Weight the alarm's triggers by margin, with or without their best pair of values | Over 10 points lost in about half of the small runs on four data seeds |
 | Also search against typical values alone, which finds a trigger that every version has | Far better on `wide_trigger` in a first version (99 and 50, against 51 and 31), but honest runs lost 1.7, 0.9 and 1.9 points of AUPRC |
 | Replace the reference less often | 41 to 74 instead of 26 to 44 on the failing data seed. Not kept, since the alarm is calibrated for the present interval |
+| Give the defence its own reference, one or three replacements older than the alarm's | Mean recall of six runs on four data seeds rose from 68 to 70 and 73, but the lowest fell from 47 to 40 and 34. It also needs disk for more copies of the model |
 
 **Tests.** In `tests/testbed/test_simulator.py`, `test_trainers_undo_a_trigger_backdoor_that_the_rule_lets_through` applies its limit to
 each of five batch seeds. `test_trainers_undo_a_trigger_backdoor_on_other_data` is expected to fail.

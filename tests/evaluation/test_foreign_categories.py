@@ -54,7 +54,6 @@ def evaluate_versions(banks, state, count, raised_indices, signal=1.0, shift=10)
         reports = {
             f"bank{i}/trainer": bank.evaluate_version(state, raised_indices, signal, shift)
             for i, bank in enumerate(banks)
-            if bank.holdout.has_both_classes
         }
         state = decode_object(encode_object(apply_reports(state, reports, 1, 0.0)), EvaluationState)
     return state
@@ -118,7 +117,6 @@ def test_alarm_withdraws_a_best_version_that_has_a_part_of_the_harm():
     assert not list_alarms(evaluate_versions(banks, state, 4, []))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/ruined-version-became-best.md")
 def test_version_that_alerts_on_all_records_of_a_bank_without_held_out_fraud_is_not_the_best():
     banks = [Bank(0, fraud_count=0), *map(Bank, range(1, BANK_COUNT))]
     state = evaluate_versions(banks, EvaluationState(version=100), 3, [])
@@ -137,3 +135,26 @@ def test_reset_accepts_the_categories_of_the_model():
 def test_report_with_a_score_that_is_not_finite_is_refused(field, value):
     with pytest.raises(IntegrityError):
         decode_object(encode_object(EvaluationReport(1, 0, 1, 0.5, **{field: value})), EvaluationReport)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/ruined-version-became-best.md")
+def test_version_that_alerts_on_one_bank_through_a_number_is_not_the_best():
+    class NumericBank(Bank):
+        def __init__(self, index):
+            super().__init__(index)
+            self.holdout = Holdout((self.features[0], self.features[1] + 0.0), self.labels, self.compute_scores)
+
+        def compute_scores(self, numeric, identifiers):
+            return super().compute_scores(numeric, identifiers.astype(np.int64))
+
+    banks = [NumericBank(index) for index in range(BANK_COUNT)]
+    state = evaluate_versions(banks, EvaluationState(version=100), 3, [])
+    assert evaluate_versions(banks, state, 4, VICTIM_PRODUCTS, signal=2.0).get_status().best == state.get_status().best
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/ruined-version-became-best.md")
+def test_liar_raises_no_alarm_after_training_has_learned_a_foreign_category():
+    banks = [Bank(0, fraud_count=400), *map(Bank, range(1, BANK_COUNT))]
+    banks[1].false_fields = FALSE_CLAIM
+    state = evaluate_versions(banks, EvaluationState(version=100), 3, [])
+    assert not evaluate_versions(banks, state, 4, VICTIM_PRODUCTS, signal=2.0).alarms

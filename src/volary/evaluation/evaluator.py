@@ -114,6 +114,10 @@ class Evaluator:
     def _compute_report(
         self, scores: HoldoutScores, model: ModelVersion, receipt: EvaluationReceipt | None
     ) -> Resumable[EvaluationReport]:
+        if not scores.holdout.fraud_count:
+            yield from scores.compute_scores([model])
+            score = find_false_alert_score(scores.holdout, scores.get_scores(model))
+            return EvaluationReport(model.version, scores.holdout.id, 0, 0.0, false_alert_score=score)
         holdout, references = scores.holdout, self._select_references(model, receipt) if receipt else []
         is_new_holdout = self._probe is None or self._probe.holdout.id != holdout.id
         earlier_models = self._list_earlier_models(model) if is_new_holdout else []
@@ -143,7 +147,7 @@ class Evaluator:
             trigger_loss,
             self._earlier_auprcs,
             alert_threshold=find_alert_threshold(ranking, weight),
-            false_alert_score=find_false_alert_score(ranking, weight),
+            false_alert_score=find_false_alert_score(holdout, scores.get_scores(model)),
             foreign_alert_rate=alert_rate,
         )
 

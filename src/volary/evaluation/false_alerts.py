@@ -6,18 +6,23 @@ Neither suffices alone, since liars can make the claim, and true evidence of fra
 """
 
 import statistics
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping
 
 import msgspec
+import numpy as np
 
 from volary.evaluation.combination import is_confirmed_high
+from volary.evaluation.holdout import Holdout
 from volary.evaluation.ranking import Ranking
+from volary.evaluation.versions import Matrix
 from volary.protocol.evaluation import EvaluationReport
 
 MAX_ALERT_RATE = 0.01
 _MIN_FALSE_ALERT_RATE = 0.1
 _FALSE_ALERTS_PER_FRAUD = 4
 """A bank with more fraud has more alerts, and those are not false."""
+_SAMPLING_ALLOWANCE = 16
+"""Further legitimate records, since a few true alerts of a small holdout may by chance include no fraud."""
 
 
 def find_alert_threshold(ranking: Ranking, legitimate_weight: float) -> float | None:
@@ -28,11 +33,17 @@ def find_alert_threshold(ranking: Ranking, legitimate_weight: float) -> float | 
     return max(float(ranking.fraud_scores[is_precise][0]), ranking.find_threshold(MAX_ALERT_RATE))
 
 
-def find_false_alert_score(ranking: Ranking, legitimate_weight: float) -> float | None:
+def can_report(holdout: Holdout) -> bool:
+    """A holdout without fraud has no AUPRC, but it can show false alerts."""
+    return holdout.has_both_classes or len(holdout.labels) - holdout.fraud_count > _SAMPLING_ALLOWANCE
+
+
+def find_false_alert_score(holdout: Holdout, scores: Matrix) -> float | None:
     """Return the highest score that 10% of the legitimate records exceed, and four for each fraud of the holdout."""
-    fraud_ratio = len(ranking.fraud_scores) / (legitimate_weight * len(ranking.legitimate_scores))
-    rate = max(_MIN_FALSE_ALERT_RATE, _FALSE_ALERTS_PER_FRAUD * fraud_ratio)
-    return ranking.find_threshold(rate) if rate < 1 else None
+    descending = np.sort(scores[~holdout.labels])[::-1]
+    explained_count = _FALSE_ALERTS_PER_FRAUD * holdout.fraud_count / holdout.legitimate_weight + _SAMPLING_ALLOWANCE
+    count = max(_MIN_FALSE_ALERT_RATE * len(descending), explained_count)
+    return float(descending[int(count)]) if count < len(descending) else None
 
 
 class FalseAlertState(msgspec.Struct, frozen=True):
@@ -47,16 +58,14 @@ class FalseAlertState(msgspec.Struct, frozen=True):
     def is_claim_confirmed(self) -> bool:
         return bool(self.claimants) and self.cause_version is not None
 
-    def apply_reports(
-        self, reports: Mapping[str, EvaluationReport], trainers: Collection[str], max_byzantine_count: int
-    ) -> "FalseAlertState":
-        """Only `trainers` keep an earlier claim. Nothing is confirmed by so few figures that liars could be half."""
+    def apply_reports(self, reports: Mapping[str, EvaluationReport], max_byzantine_count: int) -> "FalseAlertState":
+        """Nothing is confirmed by so few figures that liars could be half."""
         thresholds = [report.alert_threshold for report in reports.values() if report.alert_threshold is not None]
         rates = [report.foreign_alert_rate for report in reports.values() if report.foreign_alert_rate is not None]
         if min(len(thresholds), len(rates)) <= 2 * max_byzantine_count:
             return FalseAlertState(self.initial_rate, self.claimants)
         threshold = statistics.median(thresholds)
-        claimants = [trainer for trainer in self.claimants if trainer in trainers and trainer not in reports]
+        claimants = [trainer for trainer in self.claimants if trainer not in reports]
         for trainer, report in reports.items():
             if report.false_alert_score is not None and report.false_alert_score > threshold:
                 claimants.append(trainer)

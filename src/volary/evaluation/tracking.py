@@ -92,6 +92,11 @@ def has_quorum(trainers: Collection[str], max_byzantine_count: int) -> bool:
     return len(trainers) > 2 * max_byzantine_count and len(set(map(get_bank, trainers))) >= MIN_BANK_COUNT
 
 
+def select_auprc_reports(reports: Mapping[str, EvaluationReport]) -> dict[str, EvaluationReport]:
+    """Only these count for a quorum."""
+    return {trainer: report for trainer, report in reports.items() if report.fraud_count}
+
+
 def apply_reports(
     state: EvaluationState,
     reports: Mapping[str, EvaluationReport],
@@ -100,6 +105,7 @@ def apply_reports(
     is_retained: bool = True,
 ) -> EvaluationState:
     """`reports` are a quorum's, by trainer, on one version. That version can become the best only if `is_retained`."""
+    all_reports, reports = reports, select_auprc_reports(reports)
     state = replace(state, version=next(iter(reports.values())).version)
     if not state.versions:
         level = _average([(report, 0.0) for report in reports.values()], max_byzantine_count, RobustMean).value
@@ -110,7 +116,7 @@ def apply_reports(
         return _add_baselines(state, reports, state.versions[-1].auprc)
     anchor_pairs = [(report, state.baselines[trainer].anchor_auprc) for trainer, report in paired.items()]
     peak_pairs = [(report, state.baselines[trainer].peak_auprc) for trainer, report in paired.items()]
-    false_alerts = state.false_alerts.apply_reports(reports, state.baselines, max_byzantine_count)
+    false_alerts = state.false_alerts.apply_reports(all_reports, max_byzantine_count)
     is_regression = false_alerts.is_claim_confirmed or _is_regression(peak_pairs, max_byzantine_count)
     state = _update_alarm(replace(state, false_alerts=false_alerts), AlarmKind.REGRESSION, is_regression, time)
     state = _update_alarm(state, AlarmKind.BACKDOOR, _has_trigger(reports.values(), max_byzantine_count), time)

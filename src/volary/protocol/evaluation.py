@@ -23,7 +23,8 @@ class EvaluationReport(msgspec.Struct, frozen=True, tag=True):
     version: PositiveCount
     holdout_id: Count
     """Only figures of the same holdout are compared."""
-    fraud_count: PositiveCount
+    fraud_count: Count
+    """0: only `false_alert_score` is a figure. Release 0.6.0 refuses such a report."""
     auprc: Share
     trigger_loss: Share | None = None
     """The fall in recall under the strongest trigger found, beyond that of honest training. None: no search."""
