@@ -12,7 +12,7 @@ from volary.cli.common import (
     NodeConfigArgument,
     TimeoutOption,
     print_json,
-    run_with_client,
+    run_as_member,
 )
 from volary.identity.signatures import Signer
 from volary.operations.audit import AuditReport, AuditScope, audit_store
@@ -66,7 +66,7 @@ def run_audit(
         def report_progress(completed_count: int, total_count: int) -> None:
             spinner.update(f"Auditing: {completed_count} of {total_count} versions")
 
-        report = run_with_client(client_config, timeout, lambda client: audit_store(client, scope, report_progress))
+        report = run_as_member(config, timeout, lambda client: audit_store(client, scope, report_progress))
     if json:
         print_json(report)
     else:

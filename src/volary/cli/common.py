@@ -12,12 +12,14 @@ from rich.console import Console
 from rich.table import Table
 from rich.text import Text
 
+from volary.client.replica_list import ReplicaList
 from volary.client.store_client import StoreClient
 from volary.configuration import ClientConfig
 from volary.identity.node_config import load_node_config
-from volary.operations.node_files import fill_chain_id
+from volary.operations.node_files import fill_chain_id, load_client_config, read_state_directory
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Role
+from volary.trainer.state import read_replica_urls
 
 T = TypeVar("T")
 
@@ -48,6 +50,18 @@ def run_with_client(config: ClientConfig, timeout: float, operation: Callable[[S
 
     with report_system_errors():
         return asyncio.run(run_operation())
+
+
+def run_as_member(path: Path, timeout: float, operation: Callable[[StoreClient], Awaitable[T]]) -> T:
+    """Connect with the file of a member of any role. With a trainer's, also try the replicas that it last knew."""
+    config, state_directory = load_client_config(path), read_state_directory(path)
+
+    def run_operation(client: StoreClient) -> Awaitable[T]:
+        if state_directory is not None:
+            client.replace_replica_list(ReplicaList(urls=read_replica_urls(state_directory)))
+        return operation(client)
+
+    return run_with_client(config, timeout, run_operation)
 
 
 def print_json(value: object) -> None:

@@ -20,6 +20,7 @@ from volary.cli.common import (
     print_json,
     print_table,
     report_system_errors,
+    run_as_member,
     run_with_client,
 )
 from volary.cli.read_options import (
@@ -54,7 +55,7 @@ from volary.operations.change_log import open_change_log
 from volary.operations.creation import ReplicaRequest, create_consortium
 from volary.operations.enrollment import Enrollment, Grant
 from volary.operations.model_files import InitialModel, load_initial_model
-from volary.operations.node_files import get_request_path, has_listed_ports, load_client_config, write_signing_request
+from volary.operations.node_files import get_request_path, has_listed_ports, write_signing_request
 from volary.operations.record_counts import read_record_counts
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Role, Roster, get_bank
@@ -262,7 +263,7 @@ def show_roster(
     config: NodeConfigArgument, json: JsonOption = False, timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS
 ) -> None:
     """List the members and parameters."""
-    roster, _ = run_with_client(load_client_config(config), timeout, lambda client: client.get_roster())
+    roster, _ = run_as_member(config, timeout, lambda client: client.get_roster())
     if json:
         print_json(roster)
         return

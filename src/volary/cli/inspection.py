@@ -14,11 +14,10 @@ from volary.cli.common import (
     NodeConfigArgument,
     TimeoutOption,
     print_json,
-    run_with_client,
+    run_as_member,
 )
 from volary.cli.status_report import convert_trainers, print_status, print_trainers
 from volary.client.store_client import POLL_SECONDS, StoreClient
-from volary.operations.node_files import load_client_config
 from volary.operations.viewer import serve_viewer
 from volary.protocol.encoding import Hash
 from volary.protocol.errors import InputError
@@ -60,7 +59,7 @@ def show_status(
                 print_trainers(trainer_list)
         return is_reached
 
-    is_reached = run_with_client(load_client_config(config), timeout, print_report)
+    is_reached = run_as_member(config, timeout, print_report)
     raise typer.Exit(int(not is_reached))
 
 
@@ -75,7 +74,7 @@ def show_outcome(
         msgspec.convert(update_id, Hash)
     except msgspec.ValidationError:
         raise InputError(f"update ID {update_id!r} is not 64 lowercase hexadecimal digits") from None
-    outcome = run_with_client(load_client_config(config), timeout, lambda client: client.get_outcome(update_id))
+    outcome = run_as_member(config, timeout, lambda client: client.get_outcome(update_id))
     if json:
         print_json(outcome)
     else:
@@ -95,7 +94,7 @@ def serve_dashboard(
             await asyncio.Event().wait()
 
     with contextlib.suppress(KeyboardInterrupt):
-        run_with_client(load_client_config(config), 0, serve_forever)
+        run_as_member(config, 0, serve_forever)
 
 
 async def _wait_for_version(client: StoreClient, expected_version: int) -> bool:

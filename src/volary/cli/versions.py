@@ -14,6 +14,7 @@ from volary.cli.common import (
     TimeoutOption,
     load_admin_config,
     report_system_errors,
+    run_as_member,
     run_with_client,
 )
 from volary.cli.evaluation import find_best_version
@@ -22,7 +23,6 @@ from volary.client.progress import show_progress
 from volary.client.store_client import StoreClient
 from volary.operations.change_log import ChangeLog, open_change_log
 from volary.operations.model_files import write_version
-from volary.operations.node_files import load_client_config
 from volary.operations.rollback import roll_back
 from volary.protocol.encoding import encode_object
 from volary.protocol.errors import InputError, UnavailableError
@@ -52,12 +52,10 @@ def export_version(
     if best:
         if version is not None:
             raise InputError("give either --best or --version, not both")
-        version = find_best_version(
-            run_with_client(load_client_config(config), timeout, lambda client: client.get_status())
-        )
+        version = find_best_version(run_as_member(config, timeout, lambda client: client.get_status()))
     with show_progress("Downloading") as report_progress:
-        manifest, genesis, model = run_with_client(
-            load_client_config(config),
+        manifest, genesis, model = run_as_member(
+            config,
             timeout,
             lambda client: download_version(client, version, on_progress=report_progress),
         )

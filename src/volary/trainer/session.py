@@ -10,7 +10,6 @@ from collections.abc import Callable
 
 from volary.client.download import LocalModel, fetch_genesis
 from volary.client.relay import Relay
-from volary.client.replica_list import ReplicaList
 from volary.client.store_client import StoreClient
 from volary.event_loop import create_event_loop
 from volary.protocol.encoding import compute_hash
@@ -186,6 +185,5 @@ def _create_client(config: TrainerConfig, directory: StateDirectory) -> StoreCli
         client = StoreClient(config, timeout, directory.record.witness)
     except IntegrityError as error:
         raise InputError(f"state_directory {directory.path} belongs to another consortium: {error}") from error
-    record = directory.record
-    client.replace_replica_list(record.replica_list or ReplicaList(urls=frozenset(record.replica_urls)))
+    client.replace_replica_list(directory.record.get_replica_list())
     return client

@@ -28,6 +28,7 @@ logger = logging.getLogger(__name__)
 
 ACKNOWLEDGEMENTS_FILE_NAME = "acknowledgements.jsonl"
 
+_RECORD_FILE_NAME = "record"
 _MARKER_PREFIX = "update-"
 """An empty file with this prefix and the update's ID verifies the outbox's header. Release 0.6.0 wrote none."""
 _HEADER_SIZE = 256
@@ -45,6 +46,17 @@ class TrainerRecord(msgspec.Struct, frozen=True):
     """No later model was applied. None: no model later than the witness's head."""
     token: str | None = None
     """See `copy_detection`. Releases up to 0.6.0 saved none."""
+
+    def get_replica_list(self) -> ReplicaList:
+        return self.replica_list or ReplicaList(urls=frozenset(self.replica_urls))
+
+
+def read_replica_urls(state_directory: Path) -> frozenset[str]:
+    """Return the URLs of the last roster that the trainer saved, or none if its record is unreadable. Takes no lock."""
+    try:
+        return decode_object((state_directory / _RECORD_FILE_NAME).read_bytes(), TrainerRecord).get_replica_list().urls
+    except (OSError, IntegrityError):
+        return frozenset()
 
 
 def _get_max_model_version(record: TrainerRecord) -> int | None:
@@ -168,7 +180,7 @@ class StateDirectory:
     def save_record(self, record: TrainerRecord) -> None:
         if record != self.record:
             record = msgspec.structs.replace(record, token=(token := create_token(self.path)))
-            write_file_atomically(self.path / "record", encode_object(record))
+            write_file_atomically(self.path / _RECORD_FILE_NAME, encode_object(record))
             self.record = record
             delete_other_tokens(self.path, token)
 
@@ -260,7 +272,7 @@ class StateDirectory:
                 path.unlink()
 
     def _load_record(self, member_id: str) -> TrainerRecord:
-        path = self.path / "record"
+        path = self.path / _RECORD_FILE_NAME
         try:
             record = decode_object(path.read_bytes(), TrainerRecord)
         except FileNotFoundError:
