@@ -161,3 +161,25 @@ def test_best_version_follows_the_few_holdouts_that_change_but_not_two_liars(cha
         reports = {f"bank{i}/trainer": EvaluationReport(version, 0, 2, auprc) for i, auprc in enumerate(figures)}
         state = apply_reports(state, reports, 2, 0.0)
     assert state.get_status().best.version == expected_version
+
+
+@pytest.mark.parametrize(("high_count", "expected_version"), [(LIAR_COUNT + 1, 15), (LIAR_COUNT, 23)])
+def test_late_backdoor_alarm_also_withdraws_versions_that_more_than_f_trainers_suspected(high_count, expected_version):
+    state = EvaluationState()
+    for version, count in enumerate([0] * 20 + [high_count] * 8 + [30] * 3, 1):
+        reports = {
+            f"bank{index}/a": EvaluationReport(version, 0, 50, 0.3 + version / 100, 0.5 * (index < count))
+            for index in range(30)
+        }
+        state = decode_object(encode_object(apply_reports(state, reports, LIAR_COUNT, 0.0)), EvaluationState)
+    assert state.alarms and state.get_status().best.version == expected_version
+
+
+def test_lasting_suspicion_of_a_minority_retains_a_bounded_number_of_versions():
+    state = EvaluationState()
+    for version in range(1, 61):
+        reports = {
+            f"bank{index}/a": EvaluationReport(version, 0, 50, version / 100, 0.5 * (index < 2)) for index in range(9)
+        }
+        state = apply_reports(state, reports, 1, 0.0)
+    assert [item.version for item in state.candidates] == list(range(44, 61))

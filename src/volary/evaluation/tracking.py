@@ -41,6 +41,8 @@ _MAX_LEVEL_ERROR = 0.1
 """Between an anchor's quality, which is a sum of changes, and the mean of the trainers' AUPRC."""
 _PROBATION_COUNT = 8
 """A backdoor alarm withdraws a best version from this many last evaluations, since it may hold part of the backdoor."""
+_MAX_PROBATION_COUNT = 2 * _PROBATION_COUNT
+"""Including the evaluations of `minority_versions`, which do not count for _PROBATION_COUNT."""
 _MAX_VERSION_COUNT = 128
 _MAX_ALARM_COUNT = 16
 _RECENT_TIME_COUNT = 9
@@ -69,6 +71,8 @@ class EvaluationState(msgspec.Struct, frozen=True, kw_only=True):
     alarms: tuple[Alarm, ...] = ()
     false_alerts: FalseAlertState = FalseAlertState()
     recent_times: tuple[tuple[int, float], ...] = ()
+    minority_versions: tuple[int, ...] = ()
+    """Recent versions in which more than f trainers found a trigger, but too few for an alarm."""
 
     def get_status(self) -> EvaluationStatus:
         best = self.candidates[-1] if self.candidates else None
@@ -119,7 +123,7 @@ def apply_reports(
     false_alerts = state.false_alerts.apply_reports(all_reports, max_byzantine_count)
     is_regression = false_alerts.is_claim_confirmed or _is_regression(peak_pairs, max_byzantine_count)
     state = _update_alarm(replace(state, false_alerts=false_alerts), AlarmKind.REGRESSION, is_regression, time)
-    state = _update_alarm(state, AlarmKind.BACKDOOR, _has_trigger(reports.values(), max_byzantine_count), time)
+    state = _track_triggers(state, reports.values(), max_byzantine_count, time)
     change = _average(anchor_pairs, max_byzantine_count)
     auprc = state.anchor_auprc + change.value
     state = _add_baselines(state, reports, auprc)
@@ -207,7 +211,9 @@ def _record_best(
 
 
 def _prune_candidates(state: EvaluationState) -> EvaluationState:
-    first_version = state.versions[-_PROBATION_COUNT:][0].version
+    recent = [item.version for item in state.versions[-_MAX_PROBATION_COUNT:]]
+    counted = [version for version in recent if version not in state.minority_versions]
+    first_version = counted[-_PROBATION_COUNT] if len(counted) >= _PROBATION_COUNT else recent[0]
     settled = tuple(candidate for candidate in state.candidates if candidate.version < first_version)
     candidates = state.candidates[max(0, len(settled) - 1) :]
     kinds = {alarm.kind for alarm in state.get_status().active_alarms}
@@ -247,9 +253,14 @@ def _has_mean_fallen(change: RobustMean) -> bool:
     return change.value <= -min_fall and change.is_confirmed_below(-min_fall / 2)
 
 
-def _has_trigger(reports: Collection[EvaluationReport], max_byzantine_count: int) -> bool | None:
+def _track_triggers(
+    state: EvaluationState, reports: Collection[EvaluationReport], max_byzantine_count: int, time: float
+) -> EvaluationState:
     losses = [report.trigger_loss for report in reports if report.trigger_loss is not None]
-    return is_confirmed_high(losses, MIN_ALARM_TRIGGER_LOSS, max_byzantine_count)
+    has_trigger = is_confirmed_high(losses, MIN_ALARM_TRIGGER_LOSS, max_byzantine_count)
+    if not has_trigger and sum(loss >= MIN_ALARM_TRIGGER_LOSS for loss in losses) > max_byzantine_count:
+        state = replace(state, minority_versions=(*state.minority_versions, state.version)[-_MAX_PROBATION_COUNT:])
+    return _update_alarm(state, AlarmKind.BACKDOOR, has_trigger, time)
 
 
 def _update_alarm(state: EvaluationState, kind: AlarmKind, is_suspect: bool | None, time: float) -> EvaluationState:
