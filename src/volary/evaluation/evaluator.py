@@ -121,14 +121,16 @@ class Evaluator:
         holdout, references = scores.holdout, self._select_references(model, receipt) if receipt else []
         is_new_holdout = self._probe is None or self._probe.holdout.id != holdout.id
         earlier_models = self._list_earlier_models(model) if is_new_holdout else []
-        yield from scores.compute_scores([*earlier_models, *references[:1], model])
+        has_backdoor = receipt is not None and AlarmKind.BACKDOOR in receipt.alarms
+        probed = [item for item in references if has_backdoor or item.version >= model.version / _MAX_REFERENCE_RATIO]
+        models = (*probed[:1], model)
+        yield from scores.compute_scores([*earlier_models, *models])
         if self._probe is None or is_new_holdout:
             self._probe = HoldoutProbe(holdout, self._rng)
             self._defence_probe.replace_holdout(holdout)
             self._foreign_search.replace_holdout(holdout)
             self._earlier_auprcs = tuple((item.version, scores.compute_auprc(item)) for item in earlier_models)
         self._probe.holdout, self._previous_model = holdout, model
-        models = (*references[:1], model)
         changed_rows = find_suspect_categories(self._layout, models)
         suspects = np.union1d(find_suspect_categories(self._layout, (model,)), changed_rows)
         trigger_loss = yield from self._run_probes(self._probe, scores, models, receipt, changed_rows, suspects)
@@ -177,11 +179,11 @@ class Evaluator:
         return trigger_loss
 
     def _select_references(self, model: ModelVersion, receipt: EvaluationReceipt) -> list[ModelVersion]:
-        """A backdoor alarm needs a reference from before it, however old. A later one would hold the backdoor."""
+        """An alarm needs a reference from before it, however old: to find the backdoor, or to measure a new holdout."""
         if receipt.max_reference_version is not None:
             min_version, max_version = 0.0, min(receipt.max_reference_version, model.version - 1)
         else:
-            oldest_version = 0 if AlarmKind.BACKDOOR in receipt.alarms else model.version / _MAX_REFERENCE_RATIO
+            oldest_version = 0 if receipt.alarms else model.version / _MAX_REFERENCE_RATIO
             min_version, max_version = max(receipt.reset_version, oldest_version), model.version - 1
         models, restored = self.references, self.restored_model
         if restored is not None and all(item.version < restored.version for item in models):

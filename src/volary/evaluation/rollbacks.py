@@ -33,6 +33,9 @@ def _end_cured_alarms(state: EvaluationState, rollback_version: int, restored_ve
         return state
     cured = [alarm for alarm in state.get_status().active_alarms if alarm.version < rollback_version]
     cured_kinds = state.suspect_counts if state.version < rollback_version else [alarm.kind for alarm in cured]
+    if state.version < rollback_version:
+        baselines = {key: item for key, item in state.baselines.items() if key not in state.provisional_trainers}
+        state = replace(state, baselines=baselines, provisional_trainers=())
     return replace(
         state,
         alarms=tuple(replace(item, end_version=rollback_version) if item in cured else item for item in state.alarms),

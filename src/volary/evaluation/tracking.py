@@ -64,6 +64,8 @@ class EvaluationState(msgspec.Struct, frozen=True, kw_only=True):
     anchor_auprc: float = 0.0
     peak_auprc: float = 0.0
     baselines: dict[str, Baseline] = msgspec.field(default_factory=dict)
+    provisional_trainers: tuple[str, ...] = ()
+    """Their baselines derive from a harmed version. Harm differs between banks, so these can be far off."""
     suspect_counts: dict[AlarmKind, int] = msgspec.field(default_factory=dict)
     versions: tuple[VersionQuality, ...] = ()
     candidates: tuple[VersionQuality, ...] = ()
@@ -118,15 +120,21 @@ def apply_reports(
     paired = {trainer: report for trainer, report in reports.items() if _has_baseline(state, trainer, report)}
     if not has_quorum(paired, max_byzantine_count):
         return _add_baselines(state, reports, state.versions[-1].auprc)
+    reliable = {trainer: report for trainer, report in paired.items() if trainer not in state.provisional_trainers}
+    provisional, has_reliable_quorum = sorted(paired.keys() - reliable), has_quorum(reliable, max_byzantine_count)
+    paired = reliable if has_reliable_quorum else paired
     anchor_pairs = [(report, state.baselines[trainer].anchor_auprc) for trainer, report in paired.items()]
     peak_pairs = [(report, state.baselines[trainer].peak_auprc) for trainer, report in paired.items()]
     false_alerts = state.false_alerts.apply_reports(all_reports, max_byzantine_count)
-    is_regression = false_alerts.is_claim_confirmed or _is_regression(peak_pairs, max_byzantine_count)
+    local_fall_count = sum(has_local_fall(report, state.baselines[key].peak_auprc) for key, report in reliable.items())
+    is_regression = false_alerts.is_claim_confirmed or _is_regression(peak_pairs, local_fall_count, max_byzantine_count)
     state = _update_alarm(replace(state, false_alerts=false_alerts), AlarmKind.REGRESSION, is_regression, time)
     state = _track_triggers(state, reports.values(), max_byzantine_count, time)
     change = _average(anchor_pairs, max_byzantine_count)
     auprc = state.anchor_auprc + change.value
     state = _add_baselines(state, reports, auprc)
+    if has_reliable_quorum or not _is_harmed(state, auprc):
+        state = _set_baselines(state, reports, {trainer: (auprc, reports[trainer].auprc) for trainer in provisional})
     is_confirmed = _average(peak_pairs, max_byzantine_count).is_confirmed_above(-_MAX_UNCONFIRMED_FALL)
     is_improved = not state.candidates or (round(auprc, 4) > state.candidates[-1].auprc and is_confirmed)
     is_improved |= _average(peak_pairs, max_byzantine_count, RobustMean).is_positive_without_clipping()
@@ -139,7 +147,17 @@ def apply_reports(
     if is_best:
         state = _record_best(state, reports, quality, is_anchor)
     state = replace(state, recent_times=(*state.list_recent_times(), (state.version, time))[-_RECENT_TIME_COUNT:])
-    return _prune_candidates(replace(state, versions=(*state.versions, quality)[-_MAX_VERSION_COUNT:]))
+    return _prune_candidates(_append_figure(state, quality))
+
+
+def _append_figure(state: EvaluationState, quality: VersionQuality) -> EvaluationState:
+    """Half of the figures may precede a long alarm, since the trainers' references then relate new holdouts to them."""
+    versions = [*state.versions, quality]
+    if len(versions) > _MAX_VERSION_COUNT:
+        start_version = min((alarm.version for alarm in state.get_status().active_alarms), default=0)
+        earlier_count = sum(item.version < start_version for item in versions)
+        del versions[0 if earlier_count > _MAX_VERSION_COUNT // 2 else earlier_count]
+    return replace(state, versions=tuple(versions))
 
 
 def _average(
@@ -168,12 +186,8 @@ def _has_baseline(state: EvaluationState, trainer: str, report: EvaluationReport
 
 def _add_baselines(state: EvaluationState, reports: Mapping[str, EvaluationReport], auprc: float) -> EvaluationState:
     """A new holdout is assumed to have changed as the consortium's quality has, so it cannot start or end an alarm."""
-    added = {
-        trainer: _create_baseline(state, report, report.auprc - auprc)
-        for trainer, report in reports.items()
-        if not _has_baseline(state, trainer, report)
-    }
-    return replace(state, baselines=state.baselines | added)
+    added = {key: (auprc, report.auprc) for key, report in reports.items() if not _has_baseline(state, key, report)}
+    return _set_baselines(state, reports, added)
 
 
 def _add_measured_baselines(state: EvaluationState, reports: Mapping[str, EvaluationReport]) -> EvaluationState:
@@ -182,14 +196,29 @@ def _add_measured_baselines(state: EvaluationState, reports: Mapping[str, Evalua
     for trainer, report in reports.items():
         pairs = [(figures[version], auprc) for version, auprc in report.earlier_auprcs if version in figures]
         if pairs and not _has_baseline(state, trainer, report):
-            figure, auprc = max(pairs)
-            added[trainer] = _create_baseline(state, report, auprc - figure)
-    return replace(state, baselines=state.baselines | added)
+            added[trainer] = max(pairs)
+    return _set_baselines(state, reports, added)
 
 
-def _create_baseline(state: EvaluationState, report: EvaluationReport, offset: float) -> Baseline:
-    """`offset` is the holdout's AUPRC minus the consortium's figure, for one version."""
-    return Baseline(report.holdout_id, report.fraud_count, state.anchor_auprc + offset, state.peak_auprc + offset)
+def _set_baselines(
+    state: EvaluationState, reports: Mapping[str, EvaluationReport], pairs: Mapping[str, tuple[float, float]]
+) -> EvaluationState:
+    """`pairs` has, by trainer, the consortium's figure and the holdout's AUPRC for one version."""
+    baselines = dict(state.baselines)
+    provisional = [trainer for trainer in state.provisional_trainers if trainer in baselines and trainer not in pairs]
+    for trainer, (figure, own_auprc) in pairs.items():
+        report, offset = reports[trainer], own_auprc - figure
+        baselines[trainer] = Baseline(
+            report.holdout_id, report.fraud_count, state.anchor_auprc + offset, state.peak_auprc + offset
+        )
+        if _is_harmed(state, figure):
+            provisional.append(trainer)
+    return replace(state, baselines=baselines, provisional_trainers=tuple(provisional))
+
+
+def _is_harmed(state: EvaluationState, figure: float) -> bool:
+    """A baseline from such a version can be wrong by enough to look like a local fall."""
+    return figure <= state.peak_auprc - _MIN_LOCAL_FALL
 
 
 def _record_best(
@@ -238,13 +267,14 @@ def has_local_fall(report: EvaluationReport, baseline_auprc: float) -> bool:
     return baseline_auprc - report.auprc > _MIN_LOCAL_FALL + 2 * _SAMPLING_MARGIN / math.sqrt(report.fraud_count)
 
 
-def _is_regression(pairs: Collection[tuple[EvaluationReport, float]], max_byzantine_count: int) -> bool:
+def _is_regression(
+    pairs: Collection[tuple[EvaluationReport, float]], local_fall_count: int, max_byzantine_count: int
+) -> bool:
     """Either a mean has fallen, or more than f trainers each see a fall so large that the means would clip it.
 
     Liars bias the mean without outliers less. If nobody lies, the outliers may be the harmed banks.
     """
     means = [_average(pairs, max_byzantine_count), _average(pairs, max_byzantine_count, RobustMean)]
-    local_fall_count = sum(has_local_fall(report, baseline) for report, baseline in pairs)
     return any(map(_has_mean_fallen, means)) or local_fall_count > max_byzantine_count
 
 
