@@ -37,6 +37,9 @@ PREFETCH_COUNT = 8
 MIN_SEARCH_CHUNK_COUNT = 8
 """With fewer missing chunks, only the newest snapshot is considered."""
 
+_MISSING_REASONS = frozenset({Reason.NOT_FOUND, Reason.NOT_RETAINED})
+_MAX_OUTRUN_COUNT = 3
+
 
 @dataclass(frozen=True, slots=True)
 class Position:
@@ -345,8 +348,11 @@ async def fetch_genesis(client: StoreClient, head: VerifiedHead | None = None) -
 async def download_version(
     client: StoreClient, version: int | None = None, on_progress: ProgressCallback | None = None
 ) -> tuple[Manifest, Genesis, FloatArray]:
-    """Return the verified manifest and flat model of `version`, by default the head."""
-    head = await client.poll_head()
+    """Return the verified manifest and flat model of `version`, by default the head.
+
+    If retention deletes the head's snapshot during the download, the result is a later head.
+    """
+    head, is_head_requested = await client.poll_head(), version is None
     version = head.head.version if version is None else version
     if version < 0:
         raise InputError(f"version is {version}, expected 0 or more")
@@ -362,6 +368,11 @@ async def download_version(
             await _download_route(client, model, route, on_progress)
             break
         except RefusalError as error:
+            if is_head_requested and error.reason in _MISSING_REASONS:
+                oldest_version = (await client.poll_head()).response.oldest_version
+                if route.start is not None and route.start[0].version < oldest_version:
+                    route = await _download_moving_head(client, model, on_progress)
+                    break
             if error.reason is not Reason.NOT_FOUND:
                 raise
             # Retention may have replaced the snapshot during the download.
@@ -372,6 +383,32 @@ async def download_version(
                 raise
     assert route.start is not None
     return [route.start, *route.steps][-1][1], model.genesis, model.values
+
+
+async def _download_moving_head(client: StoreClient, model: LocalModel, on_progress: ProgressCallback | None) -> Route:
+    """Finish a download that retention has outrun, and return its last route."""
+    transferred_size = failure_count = 0
+
+    async def fetch_blob(kind: BlobKind, name: str, size: int) -> bytes:
+        nonlocal transferred_size
+        data = await client.get_blob(kind, name)
+        if on_progress is not None and kind is BlobKind.CHUNK:
+            on_progress(transferred_size := min(transferred_size + size, model.values.nbytes), model.values.nbytes)
+        return data
+
+    download = RollingDownload(client, model, fetch_blob, None)
+    while failure_count < _MAX_OUTRUN_COUNT:
+        head = await client.poll_head()
+        failure_count += download.version is not None and download.version < head.response.oldest_version
+        try:
+            if (route := await download.download_part(head)) is not None:
+                await _download_route(client, model, route, None)
+                return route
+        except RefusalError as error:
+            if error.reason not in _MISSING_REASONS:
+                raise
+            failure_count += 1
+    raise RefusalError(Reason.NOT_RETAINED, "versions expire faster than this link downloads them; pin a version")
 
 
 async def _download_route(
