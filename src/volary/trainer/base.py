@@ -40,11 +40,14 @@ class StoreStatus(NamedTuple):
     """Of an update that is submitted now."""
     is_outdated: bool = False
     """The store is unreachable, so the head may be any number of versions later."""
+    upload_version_count: int = 0
+    """The versions that are expected to commit during an upload."""
 
     @property
     def submit_staleness(self) -> int:
         """The staleness at which work must be submitted, so that it arrives within S."""
-        return max(1, self.max_staleness - max(2, self.max_staleness // 4))
+        upload_margin = self.upload_version_count + max(1, self.upload_version_count // 4)
+        return max(1, self.max_staleness - max(2, self.max_staleness // 4, upload_margin))
 
 
 class ModelCopy(Protocol):
@@ -123,8 +126,8 @@ class BaseTrainer(ABC):
         """Queue the local work as an update, load the newest version, and return the update's ID.
 
         While the previous update is pending, the submit is deferred: it returns None, the parameters are unchanged, and
-        training continues from them. It also returns None, but discards the work, if that began over S versions ago or
-        before a rollback.
+        training continues from them. It also returns None, but discards the work, if that began before a rollback, or
+        over S versions before the upload would end.
         """
         is_pending, status = self.has_pending_update, self._get_status()
         if self._version is None:
@@ -136,7 +139,7 @@ class BaseTrainer(ABC):
         with defer_signals(), self._model.lock:
             self._discard_expired_residual(status)
             work_version, update_id = self._work_version, None
-            if status.rollback_version <= self._rollback_version and not self._discard_stale_work(status):
+            if status.rollback_version <= self._rollback_version and not self._discard_late_work(status):
                 self._restore_unmerged_work(status)
                 update_id = self._submit_work(status, self._version)
         self._load_version(work_version + 1 if update_id is None else 0, is_exact=update_id is None)
@@ -203,6 +206,8 @@ class BaseTrainer(ABC):
         self._residual_version = residual_version
         self._submit_head_version: int | None = None
         """The head at this process's last submit."""
+        self._has_discarded_late_work = False
+        """Since that submit."""
         self._has_deferred_work = False
 
     @property
@@ -304,6 +309,23 @@ class BaseTrainer(ABC):
             self._discard_work()
         return is_stale
 
+    def _discard_late_work(self, status: StoreStatus) -> bool:
+        """Like `_discard_stale_work`, and also for work that the store would refuse at the end of its upload.
+
+        Newer work would age during that upload, and be refused in turn. It happens only once between two uploads,
+        since only an upload corrects the estimate, and not while the head stands still for lack of updates.
+        """
+        if self._discard_stale_work(status):
+            return True
+        staleness = status.head_version + status.upload_version_count - self._work_version
+        if staleness <= status.max_staleness or status.is_work_requested or self._has_discarded_late_work:
+            return False
+        message = "discarding the work since version %d: an upload takes %d versions and max_staleness is %d"
+        logger.warning(message, self._work_version, status.upload_version_count, status.max_staleness)
+        self._discard_work()
+        self._has_discarded_late_work = True
+        return True
+
     def _record_version(self, version: int) -> None:
         """Note that the parameters are on `version`. Work keeps the version on which it began as its base."""
         self._version = version
@@ -315,7 +337,7 @@ class BaseTrainer(ABC):
         """Call it with the model's lock. After an exception the work is either in the outbox or in the residual."""
         oldest_version = self._extend_residual(self._base_version)
         model, limits = self._model, (oldest_version, status.head_version, status.max_staleness)
-        self._submit_head_version = status.head_version
+        self._submit_head_version, self._has_discarded_late_work = status.head_version, False
         version = model.position.version if model.position else -1
         is_loadable = version >= rebased_version
         with self._accumulator.collect_work(model.values if is_loadable else None, RESIDUAL_DECAY) as values:

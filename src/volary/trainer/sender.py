@@ -84,7 +84,11 @@ class UpdateSender:
                     shared.upload_seconds = factor * (time.monotonic() - start_time)
             return acknowledgement.epoch
 
-        epoch = await shared.call_store("submit", attempt)
+        start_version = shared.head.head.version
+        try:
+            epoch = await shared.call_store("submit", attempt)
+        finally:
+            shared.upload_version_counts = shared.upload_version_counts[1], shared.head.head.version - start_version
         if not shared.is_outbox_acknowledged:
             header = update.header
             shared.emit_event(AcknowledgementEvent(update.update_id, header.sequence, header.base_version, epoch))

@@ -42,6 +42,8 @@ class SharedState:
         self.is_work_requested = False
         self.upload_seconds = 0.0
         """The duration of the last upload, scaled to the default density: 0 before the first, and for a small model."""
+        self.upload_version_counts = (0, 0)
+        """The versions that committed during each of the last two uploads. A single outage lengthens only one."""
         self.outages: dict[str, tuple[float, UnavailableError]] = {}
         """By activity: when it began to fail, and its last error."""
         self.error: BaseException | None = None

@@ -211,6 +211,7 @@ class Trainer(BaseTrainer):
             rollback_version=head.response.rollback_version,
             density=select_density(head.response.is_starving, shared.upload_seconds),
             is_outdated="poll" in shared.outages,
+            upload_version_count=min(shared.upload_version_counts),
         )
 
     def _wait_until(
