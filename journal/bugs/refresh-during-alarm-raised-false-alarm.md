@@ -20,4 +20,5 @@ reference that is too old. A baseline that still derives from a version 10 point
 
 **Cost.** One optional field of the state. During a long alarm, the status omits the alarm's earlier figures instead of those before it.
 
-**Test.** `tests/evaluation/test_refresh_during_alarm.py`.
+**Test.** `tests/evaluation/test_refresh_during_alarm.py`. The tester's script counted the figures in one status, so it was adapted to count
+across polls.
