@@ -31,7 +31,7 @@ from volary.files import write_file_atomically
 from volary.fraud.evaluation.metrics import DEFAULT_FALSE_POSITIVE_RATE
 from volary.fraud.input.dataset import Dataset
 from volary.fraud.input.discovery import list_files
-from volary.fraud.input.holdout import load_split, resolve_decimal_categories, select_holdout_schema
+from volary.fraud.input.holdout import load_split, resolve_decimal_categories
 from volary.fraud.input.tabular import stream_dataset, stream_sourced_batches
 from volary.fraud.model.files import save_model_with_metadata
 from volary.fraud.model.network import Floats
@@ -189,11 +189,6 @@ def calibrate_model(
     config, scorer = load_config(config_path, TrainConfig), Scorer(model_path)
     if (split := load_split(config.state_directory, scorer.schema.list_holdout_indices())) is None:
         raise InputError(f"state_directory {config.state_directory} has no holdout split; start `volary train` first")
-    if split.schema not in (None, select_holdout_schema(scorer.schema)):
-        raise InputError(
-            f"the holdout split in state_directory {config.state_directory} belongs to a model with other columns or"
-            f" category keys; pass the CONFIG of a trainer of {model_path}, after starting it"
-        )
     if split.decimal_categories != resolve_decimal_categories(scorer.schema, config.data):
         raise InputError(
             "`data.decimal_categories` differs from that of the holdout split; restart `volary train` first"

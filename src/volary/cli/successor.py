@@ -28,7 +28,7 @@ from volary.cli.samples import SampleOption, report_unstandardized_columns
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.model.files import add_sample_statistics, load_model, load_new_schema
 from volary.fraud.model.network import encode_specification
-from volary.fraud.model.warm_start import change_schema
+from volary.fraud.model.warm_start import change_schema, find_holdout_columns
 from volary.operations.model_files import InitialModel, load_initial_model
 from volary.operations.successor import SuccessorPlan, create_successor, transfer_tensors
 from volary.protocol.errors import InputError
@@ -74,12 +74,10 @@ def create_successor_model(
 
 
 def _report_new_holdout(old_schema: FeatureSchema, schema: FeatureSchema) -> None:
-    from volary.fraud.input.holdout import select_holdout_schema  # It loads pyarrow, which most commands do not need.
-
-    if select_holdout_schema(old_schema) != select_holdout_schema(schema):
+    if find_holdout_columns(old_schema, schema) != (schema.holdout_columns or schema.feature_columns):
         typer.echo(
-            "Each trainer computes the predecessor's holdout at its first start. For that, its files must still have"
-            " the old columns, and its new `state_directory` must be beside the old one."
+            "The successor holds out other records than its predecessor, most of which were trained on. Its evaluation"
+            " and calibration are optimistic until newer records replace them."
         )
 
 

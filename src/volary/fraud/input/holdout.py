@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from volary.files import create_directory, write_file_atomically
 from volary.fraud.input.dataset import Dataset
 from volary.fraud.input.options import DecimalCategories, ReadOptions
-from volary.fraud.input.schema import FeatureSchema, Scaling, hash_categories, mix_bits, normalize_column_name
+from volary.fraud.input.schema import FeatureSchema, hash_categories, mix_bits
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import InputError, IntegrityError
 
@@ -43,34 +43,6 @@ def compute_fingerprints(dataset: Dataset, column_indices: list[int] | None = No
     return mix_bits(words @ factors[1:] + factors[0])
 
 
-def select_holdout_schema(schema: FeatureSchema) -> FeatureSchema:
-    """Return the part of `schema` that determines the fingerprints, in a canonical form and without a label column."""
-    names = {name: normalize_column_name(name) for name in schema.holdout_columns or schema.feature_columns}
-
-    def select_columns(columns: tuple[str, ...]) -> tuple[str, ...]:
-        return tuple(names[name] for name in names if name in columns)
-
-    has_categories = bool(select_columns(schema.categorical_columns))
-    return FeatureSchema(
-        numeric_columns=select_columns(schema.numeric_columns),
-        categorical_columns=select_columns(schema.categorical_columns),
-        label_column="",
-        timestamp_columns=select_columns(schema.timestamp_columns),
-        scaling={names[name]: value for name, value in schema.scaling.items() if name in names and value != Scaling()},
-        category_format=(schema.category_format or 1) if has_categories else None,
-        boolean_letters=schema.boolean_letters if has_categories else None,
-        holdout_columns=tuple(map(normalize_column_name, schema.holdout_columns or schema.feature_columns)),
-    )
-
-
-def _contains_fingerprints(
-    sorted_fingerprints: NDArray[np.uint64], candidates: NDArray[np.uint64]
-) -> NDArray[np.bool_]:
-    if not len(sorted_fingerprints):
-        return np.zeros(len(candidates), np.bool_)
-    return np.asarray(sorted_fingerprints.take(sorted_fingerprints.searchsorted(candidates), mode="clip") == candidates)
-
-
 @dataclass(frozen=True)
 class HoldoutSplit:
     fraction: float = DEFAULT_HOLDOUT_FRACTION
@@ -80,22 +52,13 @@ class HoldoutSplit:
     """The read option that determines the category keys in the fingerprints."""
     column_indices: list[int] | None = None
     """`FeatureSchema.list_holdout_indices`, which is not stored. None selects every column."""
-    held_out_fingerprints: NDArray[np.uint64] = field(default_factory=lambda: np.empty(0, np.uint64))
-    """Sorted. Records that a predecessor held out. They count as within `fraction`."""
-    schema: FeatureSchema | None = None
-    """See `select_holdout_schema`. None in a split of release 0.6.0."""
-    member_id: str = ""
-    generation: int = 0
-    """The number of successive splits from which this one was inherited."""
-
-    def is_within_fraction(self, fingerprints: NDArray[np.uint64]) -> NDArray[np.bool_]:
-        is_below = fingerprints < np.uint64(int(self.fraction * 2**64))
-        return is_below | _contains_fingerprints(self.held_out_fingerprints, fingerprints)
 
     def is_held_out(self, dataset: Dataset) -> NDArray[np.bool_]:
         fingerprints = compute_fingerprints(dataset, self.column_indices)
-        is_held_out = self.is_within_fraction(fingerprints)
-        is_held_out[is_held_out] = ~_contains_fingerprints(self.trained_fingerprints, fingerprints[is_held_out])
+        is_held_out = fingerprints < np.uint64(int(self.fraction * 2**64))
+        if len(trained := self.trained_fingerprints):
+            candidates = fingerprints[is_held_out]
+            is_held_out[is_held_out] = trained.take(trained.searchsorted(candidates), mode="clip") != candidates
         return is_held_out
 
 
@@ -104,10 +67,6 @@ class _StoredSplit(msgspec.Struct, frozen=True):
     trained_fingerprints: bytes
     decimal_categories: DecimalCategories = "text"
     """Absent up to release 0.6.0, which read such categories as text."""
-    held_out_fingerprints: bytes = b""
-    schema: FeatureSchema | None = None
-    member_id: str = ""
-    generation: int = 0
 
 
 def resolve_decimal_categories(schema: FeatureSchema, options: ReadOptions) -> DecimalCategories:
@@ -125,19 +84,11 @@ def load_split(state_directory: Path, column_indices: list[int] | None = None) -
             np.frombuffer(stored.trained_fingerprints, "<u8"),
             stored.decimal_categories,
             column_indices,
-            np.frombuffer(stored.held_out_fingerprints, "<u8"),
-            stored.schema,
-            stored.member_id,
-            stored.generation,
         )
     except FileNotFoundError:
         return None
     except (OSError, IntegrityError, ValueError) as error:
         raise InputError(f"{path}: cannot read the holdout split: {error}") from error
-
-
-def has_started(state_directory: Path) -> bool:
-    return (state_directory / "lock").exists()
 
 
 def plan_split(
@@ -148,9 +99,7 @@ def plan_split(
 ) -> HoldoutSplit:
     """Return `split` without the records that were trained on. The data is read only if `split` may hold some."""
     if (previous := load_split(state_directory, split.column_indices)) is not None:
-        split = replace(split, trained_fingerprints=previous.trained_fingerprints, generation=previous.generation)
-        if split.fraction >= previous.fraction:
-            split = replace(split, held_out_fingerprints=previous.held_out_fingerprints)
+        split = replace(split, trained_fingerprints=previous.trained_fingerprints)
     batches = stream_batches(split.decimal_categories)
     lock_path = state_directory / "lock"  # Created at the trainer's first start and never written.
     if previous is not None and previous.decimal_categories != split.decimal_categories:
@@ -158,7 +107,7 @@ def plan_split(
         split = _exclude_records(split, _omit_previous_holdout(batches, old_batches, previous))
     elif previous is not None and split.fraction > previous.fraction:
         split = _exclude_records(split, (batch.select_rows(~previous.is_held_out(batch)) for batch in batches))
-    elif previous is None and has_started(state_directory):
+    elif previous is None and lock_path.exists():
         is_unchanged = data_path.is_file() and data_path.stat().st_ctime_ns <= lock_path.stat().st_mtime_ns
         if is_unchanged and not (state_directory / _MARKER_FILE_NAME).exists():
             batches = _omit_index_holdout(batches, split.fraction)
@@ -170,13 +119,7 @@ def save_split(state_directory: Path, split: HoldoutSplit) -> None:
     try:
         create_directory(state_directory)
         stored = _StoredSplit(
-            split.fraction,
-            split.trained_fingerprints.astype("<u8").tobytes(),
-            split.decimal_categories,
-            split.held_out_fingerprints.astype("<u8").tobytes(),
-            split.schema,
-            split.member_id,
-            split.generation,
+            split.fraction, split.trained_fingerprints.astype("<u8").tobytes(), split.decimal_categories
         )
         write_file_atomically(state_directory / SPLIT_FILE_NAME, encode_object(stored))
         (state_directory / _MARKER_FILE_NAME).touch()

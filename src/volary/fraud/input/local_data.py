@@ -19,9 +19,7 @@ from volary.fraud.input.holdout import (
     plan_split,
     resolve_decimal_categories,
     save_split,
-    select_holdout_schema,
 )
-from volary.fraud.input.holdout_inheritance import find_predecessor_splits, inherit_split
 from volary.fraud.input.options import DecimalCategories, ReadOptions
 from volary.fraud.input.sampling import DEFAULT_SAMPLE_BYTE_COUNT, Sample, Sampler
 from volary.fraud.input.schema import FeatureSchema
@@ -48,18 +46,11 @@ class LocalData:
     """Setting `stop` ends a pass over the files, or a wait, with CancelledError."""
 
     def __init__(
-        self,
-        config: DataConfig,
-        schema: FeatureSchema,
-        rng: np.random.Generator,
-        state_directory: Path | None = None,
-        member_id: str = "",
-        is_successor: bool = False,
+        self, config: DataConfig, schema: FeatureSchema, rng: np.random.Generator, state_directory: Path | None = None
     ) -> None:
         """`state_directory` records the holdout split, so that a later change of it holds out no training record.
 
-        It is written when the first sample has been drawn, so invalid data changes nothing. A successor's first split
-        follows those that `member_id` recorded for earlier models.
+        It is written when the first sample has been drawn, so invalid data changes nothing.
         """
         self.stop = threading.Event()
         self._config = config
@@ -73,8 +64,6 @@ class LocalData:
             config.holdout_fraction,
             decimal_categories=resolve_decimal_categories(schema, config),
             column_indices=schema.list_holdout_indices(),
-            schema=select_holdout_schema(schema),
-            member_id=member_id,
         )
 
         def stream_batches(decimal_categories: DecimalCategories) -> Iterator[Dataset]:
@@ -83,10 +72,7 @@ class LocalData:
             )
 
         if state_directory is not None:
-            if is_successor and (predecessors := find_predecessor_splits(state_directory, self._split)):
-                self._split = inherit_split(self._split, predecessors, config.path, schema, config)
-            else:
-                self._split = plan_split(state_directory, self._split, config.path, stream_batches)
+            self._split = plan_split(state_directory, self._split, config.path, stream_batches)
         self._sampler = self._create_sampler()
 
     def _create_sampler(self) -> Sampler:

@@ -37,8 +37,8 @@ class TrainConfig(TrainerConfig, frozen=True, kw_only=True):
     """Exit once this version is committed. None trains until a signal arrives."""
 
 
-async def fetch_specification(config: TrainerConfig) -> tuple[ModelSpecification, str, bool]:
-    """Also return the hash of the genesis, and whether the model is a successor."""
+async def fetch_specification(config: TrainerConfig) -> tuple[ModelSpecification, str]:
+    """Also return the hash of the genesis."""
     async with StoreClient(config, timeout=config.timeout_seconds) as client:
         head = await client.poll_head()
         genesis = await fetch_genesis(client, head)
@@ -47,7 +47,7 @@ async def fetch_specification(config: TrainerConfig) -> tuple[ModelSpecification
             f"consortium {genesis.name!r} was created with --model, and `volary train` needs one created with "
             "--schema; train its model with volary.Trainer"
         )
-    return decode_specification(genesis.application), head.manifest.genesis_hash, bool(client.verifier.chain_id)
+    return decode_specification(genesis.application), head.manifest.genesis_hash
 
 
 def set_holdout(trainer: Trainer, model: FraudModel, sample: Sample) -> None:
@@ -67,14 +67,13 @@ def run_node(config: TrainConfig, stop: threading.Event, on_ready: Callable[[], 
 
 def _train_model(config: TrainConfig, stop: threading.Event, on_ready: Callable[[], None]) -> None:
     logger.info("connecting to the store", extra={"replica_urls": config.replica_urls})
-    specification, genesis_hash, is_successor = asyncio.run(fetch_specification(config))
+    specification, genesis_hash = asyncio.run(fetch_specification(config))
     model = FraudModel(specification)
     observer = functools.partial(stop_at_version, config.final_version, stop)
     trainer = Trainer(config, model.tensors, observer)
     logger.info("reading the data", extra={"path": str(config.data.path)})
     with lock_existing_state(config.state_directory, trainer.member_id, genesis_hash):
-        schema, rng = specification.schema, np.random.default_rng()
-        data = LocalData(config.data, schema, rng, config.state_directory, trainer.member_id, is_successor)
+        data = LocalData(config.data, model.specification.schema, np.random.default_rng(), config.state_directory)
         sample = data.draw_sample()
     optimizer = LocalOptimizer(model, sample.training, np.random.default_rng(), config.optimizer)
     controller = UpdateController(optimizer)
