@@ -9,13 +9,16 @@ error.
 
 **Fix.** Such a row is an error if it holds most of the expected column names, or if it has the header's field count and
 either three values, values in most fields, or a number as its first value. A sparser row is an error if it would be a valid
-record: a column that is read has a value or the first value is an identifier (one word with a digit, as in `t1,,,`), and no
-number, timestamp or required label is invalid. Where labels are not read, every other skipped row of the header's width is
-named in a warning.
+record: a column that is read has a value, and no number, timestamp or required label is invalid. Where labels are not read,
+text in the first field alone is a title, and every skipped row of the header's width is named in a warning.
 
-**Cost.** A title that fills a row is refused and must be deleted. Where labels are not read, so is a padded title
-whose text lies in a categorical column. So is a title such as `Q1,,,`. A record with no feature value and no such
-identifier, like `Smith,,,`, has exactly the form in which a spreadsheet saves a title, so it only gets the warning. Refusing
-it would refuse every such export, which 0.6.0 documents and reads.
+**Undone.** A first value of one word with a digit, as in `t1,,,`, was taken for an identifier and refused. An independent
+tester of that fix (a model) showed that it also refuses `Sheet1`, `2024-03-01` and `export_2024.csv`, which 0.6.0 reads.
+
+**Still open.** A record with only its first field, like `t1,,,` or `Smith,,,`, has exactly the form in which a spreadsheet
+saves a title, so it only gets the warning (an expected failure).
+
+**Cost.** A title that fills a row is refused and must be deleted. Where labels are not read, so is one with a valid feature
+value after its first field, such as `Report,,2024-03-01 10:00` above a timestamp column: it is also a valid record.
 
 **Test.** The tests of rows above the header in `tests/fraud/test_score_output.py`.

@@ -140,10 +140,28 @@ def test_sparse_labelled_record_above_the_header_is_refused(tmp_path):
         count_records_with_first_row(tmp_path, "t1,,,,1", has_labels=True)
 
 
-@pytest.mark.parametrize("identifier", ["t1", " TX-0042 ", "9b2f6c1e-0d4a-4e55-8a37-5f1c2d3e4f60"])
-def test_record_without_features_above_the_header_is_refused(tmp_path, identifier):
+@pytest.mark.xfail(strict=True, reason="a record with only its first field has the form of a padded title")
+def test_record_without_features_above_the_header_is_refused(tmp_path):
     with pytest.raises(InputError, match="row 1 seems to be a record"):
-        count_records_with_first_row(tmp_path, f"{identifier},,,,")
+        count_records_with_first_row(tmp_path, "t1,,,,")
+
+
+@pytest.mark.parametrize("title", ["Sheet1", "2024-03-01", "2024-03-01 10:00", "export_2024.csv", "t1"])
+@pytest.mark.parametrize("first_column", ["id", "merchant", "time", "amount"])
+def test_title_in_the_first_field_is_skipped_with_a_warning(tmp_path, caplog, title, first_column):
+    schema = FeatureSchema(
+        numeric_columns=("time", "amount"), timestamp_columns=("time",), categorical_columns=("merchant",)
+    )
+    record = {first_column: ""} | {"id": "t2", "merchant": "b", "time": "2024-03-01 22:30", "amount": "2"}
+    (path := tmp_path / "a.csv").write_text(f"{title},,,\n{','.join(record)}\n{','.join(record.values())}\n")
+    assert sum(map(len, stream_dataset(path, schema, has_labels=False))) == 1
+    assert "rows [1] are above the header" in caplog.text
+
+
+def test_label_in_the_first_field_is_no_title(tmp_path):
+    (path := tmp_path / "a.csv").write_text("true,,\nis_fraud,amount,id\nfalse,2,t2\n")
+    with pytest.raises(InputError, match="row 1 seems to be a record"):
+        list(stream_dataset(path, FeatureSchema(numeric_columns=("amount",))))
 
 
 @pytest.mark.parametrize(("row", "is_reported"), [("Report,,,,", True), ("Report", False), (",,,,", False)])

@@ -30,8 +30,6 @@ logger = logging.getLogger(__name__)
 ColumnKind: TypeAlias = Literal["unsupported", "empty", "integer", "number", "timestamp", "text"]
 
 _KIND_PRECEDENCE: tuple[ColumnKind, ...] = ("empty", "integer", "number", "timestamp", "text", "unsupported")
-_IDENTIFIER_PATTERN = re.compile(r"(?=\D*\d)\S+")
-"""One word with a digit, such as t1 or a UUID."""
 _DATA_FRAME_INDEX_PATTERN = re.compile(r"|__index_level_\d+__|unnamed: \d+")
 
 
@@ -151,8 +149,13 @@ def stream_sourced_batches(
 
 
 def _is_valid_record(fields: dict[str, str], schema: FeatureSchema, options: ReadOptions, has_labels: bool) -> bool:
-    """Return whether a CSV row has an identifier or a value that is read, and no invalid number, timestamp or label."""
-    has_value = bool(_IDENTIFIER_PATTERN.fullmatch(next(filter(None, map(str.strip, fields.values())), "")))
+    """Return whether a CSV row has a value in a column that is read, and no invalid number, timestamp or label.
+
+    Without `has_labels`, a row with only its first field is no record: spreadsheets save a title in that form.
+    """
+    if not has_labels and not any(text.strip() for text in list(fields.values())[1:]):
+        return False
+    has_value = False
     for name in [*schema.feature_columns, schema.label_column] if has_labels else schema.feature_columns:
         if (text := fields.get(normalize_column_name(name))) is None:
             continue
