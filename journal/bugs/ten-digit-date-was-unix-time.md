@@ -20,6 +20,7 @@ records only that a column is a timestamp, and cannot record more, because banks
 | Require `timestamp_format` for all ten-digit values | Fails at the upgrade instead of by the calendar, but for every bank with Unix seconds, and 0.6.0 does not know the value `unix` |
 | Compare with the clock or the file's time | The same file would be read on one day and refused on another |
 | One value that is no date proves Unix seconds | One invalid date would turn a column of dates into Unix times |
+| Multiples of 60 are rounded Unix seconds | `1803150000`, `1803150300` and `1803150600` are five minutes apart, or three hours as dates. The midnight `1803081600` is also 16:00 on 8 March 2018 |
 
 **Fix.** Ten digits always mean Unix seconds, so no value's meaning depends on other rows. The other rows decide only whether
 the input is refused: it is if 90% of a column's distinct ten-digit values are YYMMDDhhmm, DDMMYYhhmm (to 2032) or DDMMhhmmss.
@@ -28,7 +29,8 @@ judged alone. Smaller files, such as Hive partitions, are judged with the other 
 
 The case that cannot be decided goes two ways:
 
-- A path with very few records that all read as dates is an error, because a batch job can be repeated with the option.
+- A path with few distinct values that all read as dates is an error, because a batch job can be repeated with the option.
+  Rounded Unix seconds reach this case with any number of records.
 - `Scorer` reads fewer than 100 values as Unix seconds, as 0.6.0 did, since a service would otherwise start to fail on a
   tenth of its payments. A service that sends dates cannot run without `timestamp_format` anyway: YYMMDDhhmm since 2020 is
   refused, and DDMMYYhhmm on all days but the 13th to the 19th.

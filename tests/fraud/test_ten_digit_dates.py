@@ -88,6 +88,11 @@ def test_file_of_one_unix_time_is_read(tmp_path):
     assert len(read_column(tmp_path, TIMESTAMP, [DATE_LIKE_SECOND])) == 1
 
 
+@pytest.mark.xfail(strict=True, raises=InputError, reason="steps of 300 seconds are also dates in steps of three hours")
+def test_few_rounded_unix_times_are_read(tmp_path):
+    assert len(read_column(tmp_path, TIMESTAMP, [1803150000 + index % 8 * 300 for index in range(200)])) == 200
+
+
 @pytest.mark.xfail(strict=True, reason="one value cannot be told from Unix seconds")
 def test_scorer_refuses_one_ten_digit_date(tmp_path):
     with pytest.raises(InputError, match="`timestamp_format`"):
