@@ -93,3 +93,26 @@ def test_suspension_after_every_batch_changes_no_report_and_no_trigger(trigger):
         return results
 
     assert list_results(lambda: True) == list_results(None)
+
+
+def select_versions(bank, versions):
+    """Two versions are sealed per second."""
+    seals = [SimpleNamespace(version=version, time=version / 2) for version in versions]
+    return list(filter(None, [bank.reporter.select_version([SimpleNamespace(seal=seal)]) for seal in seals]))
+
+
+def test_running_evaluation_does_not_count_as_idle_time(tmp_path, monkeypatch):
+    bank = SlowBank(tmp_path, monkeypatch, 0.02)
+    bank.reporter.copy_version(400, np.array(GOOD, np.float32))
+    assert not bank.reporter.score_due_version(LAYOUT)
+    assert select_versions(bank, range(401, 449)) == [420]
+
+
+@pytest.mark.parametrize(("durations", "expected_interval"), [([0.5, 4, 0.5, 4], 60), ([0.5, 0.5, 0.5, 99], 15)])
+def test_interval_follows_alternating_durations_but_no_single_outlier(
+    tmp_path, monkeypatch, durations, expected_interval
+):
+    bank = SlowBank(tmp_path, monkeypatch, 0.0)
+    bank.reporter._durations.extend(durations)
+    bank.reporter._finish_time = bank.now
+    assert set(np.diff(select_versions(bank, range(1, 1000)))) == {2 * expected_interval}

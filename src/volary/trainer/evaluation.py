@@ -41,6 +41,7 @@ An unfinished evaluation then pauses for as long, since a loop may need many cal
 """
 
 _SEAL_TIME_COUNT = 64
+_DURATION_COUNT = 4
 
 
 class HoldoutStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -69,8 +70,9 @@ class HoldoutReporter:
         self._resume_time = 0.0
         self._scoring_seconds = 0.0
         self._peak_report: EvaluationReport | None = None
-        self._durations: deque[float] = deque(maxlen=2)
+        self._durations: deque[float] = deque(maxlen=_DURATION_COUNT)
         self._finish_time = -float("inf")
+        """Of the last evaluation. It is infinite while one runs, which is no idle time."""
         self._due_models: deque[ModelVersion] = deque(maxlen=1)
         self._restored_models: deque[ModelVersion] = deque(maxlen=1)
         self._reports: deque[EvaluationReport] = deque(maxlen=4)
@@ -78,7 +80,7 @@ class HoldoutReporter:
     def select_version(self, manifests: Sequence[Manifest]) -> int | None:
         """Return the last version that is due among those that the model is about to pass."""
         selected = None
-        cost = (min(self._durations, default=0.0), time.monotonic() - self._finish_time)
+        cost = (self._estimate_duration(), time.monotonic() - self._finish_time)
         for seal in (manifest.seal for manifest in manifests if manifest.seal):
             if self._last_seal_version != seal.version - 1:
                 self._seal_times.clear()
@@ -89,6 +91,13 @@ class HoldoutReporter:
             self._last_seal_version = seal.version
             self._seal_times.append(seal.time)
         return selected
+
+    def _estimate_duration(self) -> float:
+        """Some searches run in every second evaluation, so durations count in pairs. The minimum omits an outlier."""
+        durations = list(self._durations)
+        if len(durations) < _DURATION_COUNT:
+            return min(durations, default=0.0)
+        return min(sum(durations[:2]), sum(durations[2:])) / 2
 
     def copy_version(self, version: int, values: FloatArray, is_due: bool = True, is_rollback: bool = False) -> None:
         if self.holdout is None:
@@ -114,6 +123,7 @@ class HoldoutReporter:
         else:
             return False
         start_time, files = time.monotonic(), ReferenceFiles(self._config.state_directory, layout)
+        self._finish_time = float("inf")
         evaluator = self._evaluator = self._evaluator or self._create_evaluator(layout, files)
         if self._restored_models:
             evaluator.restored_model = self._restored_models.pop()
@@ -126,6 +136,7 @@ class HoldoutReporter:
         except IntegrityError as error:
             logger.warning("cannot read version %d or its reference, so both are dropped: %s", model.version, error)
             evaluator.drop_unreadable_versions()
+            self._finish_time = time.monotonic()
             return False
         if report is None:
             self._unfinished, self._resume_time = (holdout, model), time.monotonic() + MAX_SCORING_SECONDS
