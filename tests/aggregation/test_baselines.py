@@ -52,3 +52,13 @@ def test_rule_matches_its_dense_definition(rule, monkeypatch):
     expected = REFERENCES[rule](np.array([decode_dense(LAYOUT, payload) for payload in payloads]), discounts)
     np.testing.assert_allclose(change, expected, rtol=0.002, atol=0.002)
     assert chain.get_reasons() == ({0: "distant", 1: "distant"} if rule == "multi_krum" else {})
+
+
+@pytest.mark.parametrize("honest_count", range(BYZANTINE_COUNT + 1))
+@pytest.mark.parametrize("rule", ["multi_krum", "trimmed_mean", "centered_clipping"])
+def test_empty_updates_do_not_lower_the_byzantine_count(rule, honest_count):
+    updates = np.zeros((UPDATE_COUNT, LAYOUT.size))
+    updates[:BYZANTINE_COUNT] = 1e6
+    updates[BYZANTINE_COUNT:][:honest_count] = 1
+    chain = StepChain(LAYOUT, name_trainers(UPDATE_COUNT), BYZANTINE_COUNT, rule)
+    assert np.abs(chain.commit_updates(dict(enumerate(updates)))).max() < 3

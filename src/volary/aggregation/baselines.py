@@ -1,4 +1,7 @@
-"""Textbook rules, for comparison. They have a fixed learning rate and pass the rule state on unchanged."""
+"""Textbook rules, for comparison. They have a fixed learning rate and pass the rule state on unchanged.
+
+The robust ones fill a buffer without an honest majority with `RuleInput.missing_count` zero updates.
+"""
 
 from dataclasses import dataclass
 
@@ -28,23 +31,28 @@ class MeanRule:
 
 @dataclass(frozen=True)
 class MultiKrumRule:
-    """FedBuff without the f updates whose squared distances to their K - f - 2 nearest neighbours sum highest."""
+    """FedBuff without the f updates whose squared distances to their K - f - 2 nearest neighbours sum highest.
+
+    The sum has at least f neighbours, so that one of them is honest.
+    """
 
     learning_rate: float = 1.0
 
     def aggregate_updates(self, inputs: RuleInput) -> RuleOutput:
-        update_count, byzantine_count, voters = len(inputs.trainers), inputs.byzantine_count, inputs.select_voters()
+        update_count, byzantine_count = len(inputs.trainers), inputs.seal.max_byzantine_count
+        padded_count, voters = update_count + inputs.missing_count, inputs.select_voters()
         sketches = inputs.batch.compute_sketches(inputs.seal.seed)[0]
-        squared_norms = sketches.compute_squared_norms()
-        products = sketches.compute_products(sketches.select_rows(voters))
+        squared_norms = _append_zeros(sketches.compute_squared_norms(), inputs)
+        products = np.pad(sketches.compute_products(sketches.select_rows(voters)), (0, inputs.missing_count))
+        voters = np.append(voters, np.arange(update_count, padded_count))
         distances = squared_norms[:, None] + squared_norms[voters] - 2 * products
         distances[voters, np.arange(len(voters))] = np.inf
-        neighbour_count = max(1, (update_count - byzantine_count - 2) * len(voters) // update_count)
-        scores = sum_in_order(np.sort(distances, axis=1)[:, :neighbour_count])
-        rejected = np.argsort(scores, kind="stable")[update_count - byzantine_count :]
-        weights = _discount_staleness(inputs)
+        neighbour_count = max(padded_count - byzantine_count - 2, byzantine_count) * len(voters) // padded_count
+        scores = sum_in_order(np.sort(distances, axis=1)[:, : max(1, neighbour_count)])
+        rejected = np.argsort(scores, kind="stable")[padded_count - byzantine_count :]
+        rejected, weights = rejected[rejected < update_count], _discount_staleness(inputs)
         weights[rejected] = 0
-        delta = _encode_sum(inputs, weights, self.learning_rate / (update_count - byzantine_count))
+        delta = _encode_sum(inputs, weights, self.learning_rate / (padded_count - byzantine_count))
         return RuleOutput(delta, weights, inputs.state, dict.fromkeys(rejected.tolist(), DISTANT))
 
 
@@ -61,14 +69,15 @@ class CenteredClippingRule:
     def aggregate_updates(self, inputs: RuleInput) -> RuleOutput:
         discounts = _discount_staleness(inputs)
         sketches = inputs.batch.compute_sketches(inputs.seal.seed, discounts[:, None])[0]
-        points = sketches.rows * sketches.units[:, None]
-        radius = compute_median(discounts * compute_norms(inputs.batch))
+        points = _append_zeros(sketches.rows * sketches.units[:, None], inputs)
+        radius = compute_median(_append_zeros(discounts * compute_norms(inputs.batch), inputs))
         coefficients = np.zeros(len(points))
         for _ in range(self.iteration_count):
             offsets = points - sum_in_order(coefficients[:, None] * points, axis=0)
             distances = np.sqrt(sum_in_order(offsets * offsets))
             shares = np.where(distances > radius, divide_or_zero(radius, distances), 1.0) / len(points)
             coefficients = coefficients * max(0.0, 1 - float(sum_in_order(shares))) + shares
+        coefficients = coefficients[: len(discounts)]
         largest_coefficient = float(coefficients.max())
         weights = discounts * divide_or_zero(coefficients, largest_coefficient)
         delta = _encode_sum(inputs, weights, self.learning_rate * largest_coefficient)
@@ -82,13 +91,15 @@ class TrimmedMeanRule:
     learning_rate: float = 1.0
 
     def aggregate_updates(self, inputs: RuleInput) -> RuleOutput:
-        layout, byzantine_count, weights = inputs.batch.layout, inputs.byzantine_count, _discount_staleness(inputs)
+        layout, byzantine_count = inputs.batch.layout, inputs.seal.max_byzantine_count
+        weights = _discount_staleness(inputs)
         change, is_selected = np.zeros(layout.size, np.float32), np.ones_like(layout.is_state)
 
         def merge_part(coordinates: NDArray[np.intp], values: Table) -> None:
             values *= weights
+            values = np.pad(values, ((0, 0), (0, inputs.missing_count)))
             values.sort()
-            retained = values[:, byzantine_count : len(weights) - byzantine_count]
+            retained = values[:, byzantine_count : values.shape[1] - byzantine_count]
             change[coordinates] = sum_in_order(retained) * (self.learning_rate / retained.shape[1])
 
         map_coordinates(merge_part, inputs.batch, is_selected, byzantine_count)
@@ -97,6 +108,10 @@ class TrimmedMeanRule:
 
 def _discount_staleness(inputs: RuleInput) -> Table:
     return 1 / np.sqrt(1 + inputs.staleness)
+
+
+def _append_zeros(table: Table, inputs: RuleInput) -> Table:
+    return np.concatenate([table, np.zeros((inputs.missing_count, *table.shape[1:]))])
 
 
 def _encode_sum(inputs: RuleInput, weights: Table, factor: float) -> bytes:
