@@ -79,3 +79,18 @@ def test_version_that_merges_no_update_changes_no_parameter():
     assert chain.manifest.lookahead
     assert not chain.commit_updates({0: 1.0 * IS_STATE}).any()
     assert (chain.record.merged, chain.get_reasons()) == ((), {0: "zero_scale"})
+
+
+@pytest.mark.parametrize("direction_count", [0, 1, 2])
+def test_f_attackers_shift_state_by_less_than_a_tenth_of_the_honest_deviation(direction_count):
+    """Four attackers among 16 trainers form `direction_count` groups, each with its own part of the tensor."""
+    layout = Layout([("weight", (1000,)), ("norm.running_mean", (200,))])
+    is_state = np.repeat(layout.is_state, np.diff(layout.offsets))
+    chain, rng, shifts = StepChain(layout, name_trainers(16), 4), np.random.default_rng(0), []
+    for _ in range(30):
+        updates = rng.standard_normal((16, layout.size)) - np.where(is_state, 1, 0.5) * chain.model
+        for index in range(4 if direction_count else 0):
+            updates[index, np.flatnonzero(is_state)[index % direction_count :: direction_count]] += 100
+        chain.commit_updates(dict(enumerate(updates)))
+        shifts.append(chain.model[is_state].mean())
+    assert abs(np.mean(shifts)) < 0.1

@@ -6,7 +6,7 @@ An update holds its trainer's values minus those of the version that it had at t
 import numpy as np
 from numpy.typing import NDArray
 
-from volary.aggregation.arithmetic import compute_median, divide_or_zero, sum_in_order
+from volary.aggregation.arithmetic import compute_median, compute_weighted_quantile, divide_or_zero, sum_in_order
 from volary.aggregation.coordinates import map_coordinates
 from volary.aggregation.interface import RuleInput
 from volary.aggregation.kernels import Table
@@ -15,6 +15,8 @@ from volary.codec.layout import FloatArray
 
 STALENESS_FACTOR = 3
 """A difference that is s versions old does not overshoot if it is divided by 1 + 3s."""
+MEDIAN_DIRECTION_COUNT = 4
+_POWER_ITERATION_COUNT = 6
 
 
 def merge_model_state(inputs: RuleInput, votes: Table, change: FloatArray) -> Table:
@@ -53,9 +55,27 @@ def _merge_tensor(values: Table, shares: Table, byzantine_count: int) -> tuple[T
     ordered = np.pad(values, ((0, 0), (0, max(0, 2 * byzantine_count + 1 - update_count))))
     ordered.sort()
     lowest, highest = ordered[:, byzantine_count], ordered[:, -1 - byzantine_count]
-    limits = np.maximum(-lowest, highest)
+    limits = np.sort(np.abs(ordered))[:, -1 - byzantine_count]
     relative = round_operand(np.clip(values * divide_or_zero(1.0, limits)[:, None], -1.0, 1.0), len(values))
     norms = np.sqrt(np.einsum("ij,ij->j", relative, relative))
     factors = np.minimum(divide_or_zero(compute_median(norms), norms), 1.0)
-    means = limits * multiply_matrices(relative, (factors * shares)[:, None])[:, 0]
+    points = relative * factors
+    for _ in range(MEDIAN_DIRECTION_COUNT):
+        points = _collapse_principal_direction(points, shares)
+    means = limits * multiply_matrices(points, shares[:, None])[:, 0]
     return np.clip(means, lowest, highest), factors
+
+
+def _collapse_principal_direction(points: Table, shares: Table) -> Table:
+    """Move the columns of `points` to their weighted median along the direction in which they vary most.
+
+    Attackers shift a mean far only if they agree on a direction, which then has a large variance.
+    """
+    offsets = points - multiply_matrices(points, shares[:, None])
+    offsets = round_operand(offsets, max(offsets.shape))
+    direction = offsets[:, np.argmax(np.einsum("ij,ij->j", offsets, offsets))]
+    for _ in range(_POWER_ITERATION_COUNT):
+        direction = offsets @ round_operand(round_operand(direction, max(offsets.shape)) @ offsets, max(offsets.shape))
+        direction = divide_or_zero(direction, np.sqrt(sum_in_order(direction * direction)))
+    projections = round_operand(direction, max(offsets.shape)) @ offsets
+    return points - np.outer(direction, projections - compute_weighted_quantile(projections, shares, 0.5))
