@@ -44,7 +44,7 @@ HARDER_CASES = {
     "largest trainers, late": {"are_attackers_largest": True, **LATE},
     "bursts": {"placement": "bursts", "burst_period_seconds": 100.0},
 }
-MECHANISMS = ("bounds", "boosts", "copy_rule", "opposition", "alignment", "response")
+MECHANISMS = ("bounds", "boosts", "copy_rule", "rare_entry_bound", "opposition", "alignment", "response")
 TABLE_NAMES = ("attacks", "harder", "omniscient", "triggers", "backdoors", "honest", "ablation")
 
 

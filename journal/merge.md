@@ -37,3 +37,5 @@ Nearly all of the gain is in the embedding table. With 300 trainers on `payments
 for the table 56.5, and twice the server rate on top 59.3, as did that floor for every tensor (59.5). In dense matrices the division
 hurt AdamW: a floor of 0.5 gave the stock MLP 36.7 at 300 s against 40.2. So only lookup tables, which are matrices over 64 times as
 long as wide, are divided by their contributors, with one floor of 0.2. Floors of 0.1 and 0.35 are within about 1 point.
+
+Rule version 7 [bounds the entries that few updates change](bugs/attackers-outvote-one-bank.md), so the floor now matters only to `unfiltered`.

@@ -1,9 +1,9 @@
-# Attackers outvote one bank about its own records (open)
+# Attackers outvote one bank about its own records (partly open)
 
 **Found by** [a model's search for attacks](../independent-search.md#1-outvoting-one-bank-on-its-own-records).
 
 **Symptom.** `false_positives` teaches that one bank's legitimate records are fraud. On `payments` that costs up to 36 points of pooled
-AUPRC under rule versions 6 and 7. The other banks' records are hardly affected.
+AUPRC under rule version 6, and 51 on a later seed. The other banks' records are hardly affected.
 
 **Cause.** Only that bank's trainers can contradict a claim about the embedding rows that identify it, and they are fewer than f. The
 attackers descend a loss, so they respond like honest trainers.
@@ -41,8 +41,30 @@ that from the attack, so the others erased the true evidence. With the channel a
 fell from 0.49 to 0.38, and a false alarm froze the best version. That loss needs no attacker, so it is worse than the bug. The generators have no such
 column, which is why the honest simulations lost only 0.4 points.
 
-**Not tried.** Letting an admin name the columns that only identify a bank, and applying the defence to those alone.
+**Fix.** An entry of a lookup table that at most 2f updates change is now its largest increase minus its largest decrease, over the size of the
+buffer. Numbers no longer count there: f attackers move it like one trainer, and one trainer of the harmed bank pushes back as hard.
+Such entries were also amplified five times, and no longer are. The reference trainer's [weight decay](../weight-decay.md) opposes what is left. Loss of
+AUPRC on `payments`, with whole banks as attackers, on two tuning seeds:
 
-The evaluation now [keeps such a version from becoming the best](ruined-version-became-best.md). The head is still harmed.
+| Rare entries | Without weight decay | With a first form of it |
+|---|---|---|
+| Sum, amplified five times | 25.8, 51.3 | |
+| Sum | 5.4, 45.0 | 0.3, 43.1 |
+| Largest of each sign, amplified five times | 2.2, 39.6 | |
+| **Largest of each sign** | About 1 on the second seed | 0, 0.5 |
+| The same, 2.5 times as fast | | 6 to 19 on the second seed |
+| Each sign's sum, up to one update's bound | | About 23 on the second seed |
 
-**Test.** The case in `tests/testbed/test_open_attacks.py`, which is expected to fail.
+Omitting the record weights from these entries helped against the largest trainers, but cost honest runs 1 to 1.5 points.
+[Robustness](../../docs/robustness.md#results) has other seeds.
+
+**What remains.** If the attackers are all trainers of the bank, nobody pushes back. Its scores then still rise slowly, which has cost up to 15 points of
+balanced accuracy at the default threshold.
+
+**Cost.** Rare categories are learned more slowly, so 100 honest trainers are 1 to 3 points lower after 600 s from this bound alone. The step
+decodes every lookup table once more. Trainers that [undo a trigger](trigger-defence-is-partial.md) also count as one, and needed a higher rate.
+
+**Not tried.** Letting an admin name the columns that only identify a bank.
+
+**Tests.** `tests/aggregation/test_rare_entries.py`, and `test_attack_on_the_records_of_few_banks_is_bounded` in `tests/testbed/test_open_attacks.py`.
+Another seed in that file is expected to fail, and so is the alarm in `tests/evaluation/test_foreign_categories.py`.

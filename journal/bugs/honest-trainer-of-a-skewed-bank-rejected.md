@@ -1,16 +1,32 @@
-# An honest trainer of a non-IID bank has many updates rejected (open)
+# An honest trainer of a non-IID bank had many updates rejected
 
 **Found by** an independent tester of the rule's fixes (a model).
 
-**Symptom.** Twelve SDK trainers of six non-IID banks trained a small network by SGD, with no attacker. In two runs, one trainer lost
-32% of its updates as `opposed`, and in a similar third run 61%, which left its bank 66% of its weight. With IID banks, no mean weight was
-below 0.97. Release 0.6.0 also fails. The effect on accuracy was not measured.
+**Symptom.** Twelve SDK trainers of six non-IID banks trained a small network by SGD, with no attacker. One trainer lost 32% to 61% of its
+updates as `opposed`. Release 0.6.0 also fails.
 
-**Cause.** Not isolated. The rejections resemble a suspension of 50 rounds, which is what remains of
-[the earlier fault](honest-trainers-suspended.md).
+**Cause.** Two scores mistake honest training for an attack, and each led to a suspension of 50 rounds.
 
-**Fix.** None was attempted.
+- *Alignment.* A bank that still learns its own pattern after the others have converged keeps asking for more of the model's movement.
+  In a simulation of the tester's data, its cosine was 0.3 against a typical 0.03.
+- *Opposition.* In a long descent, a bank that has reached its own minimum opposes the others.
 
-**Test.** `test_no_honest_trainer_has_a_tenth_of_its_updates_rejected` in `tests/aggregation/test_open_rule_faults.py` is expected to fail.
-One of its 30 trainers loses 46% of its updates. Of 28 seeds, only this one exceeded 10%. With 12 trainers, none of 16 seeds did.
-So the test shows the same symptom, but may not have the same cause.
+**Fix.** Opposition counts only in the first two rounds, and only those can end in a suspension. A later penalty lowers the weight while
+the scores stay high, and no longer. In 48 simulations of small networks with 12 and 30 trainers, no trainer had over 5% of its updates
+rejected. Before, five of them had a suspension. Late attackers gain little by this, since they returned after a suspension anyway.
+
+**Failed attempts.**
+
+| Change | Result |
+|---|---|
+| No suspension in the first rounds either | The largest trainers' false labels cost 3.8 points instead of 0.8 |
+| Later opposition only below -0.5 of the typical agreement, with no suspension | Late flippers under AdamW keep less weight, but [the only bank with a pattern](bank-with-own-pattern.md) keeps 55% |
+| Ignore responses while the typical trainer shows none | Removes a few short penalties, but late flippers under AdamW cost 2 more points |
+
+**Cost.** Sign flippers that start in a long descent keep more weight: with `mlp` 0.6 to 0.8 instead of 0.1 to 0.2, which cost
+1 and 2 more points in two runs.
+
+**What remains.** The copy rule still leaves an honest trainer about 70% of its weight if its updates are much more alike than the others'.
+
+**Tests.** `test_no_honest_trainer_has_a_tenth_of_its_updates_rejected` in `tests/aggregation/test_honest_majority.py`, and
+`test_trainer_regains_its_weight_when_it_has_learned_its_private_coordinates` in `tests/aggregation/test_filtering.py`.

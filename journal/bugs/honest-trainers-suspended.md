@@ -30,7 +30,7 @@ attack's loss by over 0.5 points in ten runs.
 
 **Failed attempts.** A least deviation of the sketch's standard error did not remove the one false suspension that it was meant for.
 
-**What remains.** A single honest trainer is still [sometimes suspended](honest-trainer-of-a-skewed-bank-rejected.md), for 50 rounds. The copy rule can halve the weight of honest
+**What remains.** Single honest trainers were still suspended, until [a later fix](honest-trainer-of-a-skewed-bank-rejected.md) removed the fourth change's score. The copy rule can halve the weight of honest
 trainers whose updates are much more alike than the others'. One bank on `payments` seed 202 kept 77% instead of 98%, at equal AUPRC.
 
 **Cost.** A record grows by 8 KB and 9 bytes per trainer. Audits and aggregators cannot recompute versions of rule 6.

@@ -1,9 +1,9 @@
-# False labels that start after the first rounds keep their weight (open)
+# False labels that start after the first rounds keep their weight (partly open)
 
 **Found by** the project's simulations of the rule.
 
-**Symptom.** Whole banks, or the largest trainers, that flip their labels from a tenth of the run cost up to 18 points of AUPRC. Under
-rule version 6, whose more eager alignment score [suspended honest trainers](honest-trainers-suspended.md), the same two runs lost 11.
+**Symptom.** Whole banks, or the largest trainers, that flip their labels from a tenth of the run cost up to 53 points of AUPRC, and
+up to 50 under rule version 6, whose more eager alignment score [suspended honest trainers](honest-trainers-suspended.md).
 Most of the loss is on the attackers' own banks' records. `broad_backdoor`, `fraud_denial` and `hidden_flip` pass for the same reason,
 and cost up to 12 points. Hiding one pattern that few trainers hold costs its recall.
 
@@ -15,4 +15,13 @@ bank with a new fraud pattern.
 shortfall from the typical agreement, and that only against the parent's delta. The attackers kept over 90% of their weight.
 [Earlier attempts](../trust.md#tried-and-dropped) that caught them also took most of an honest bank's weight.
 
-**Test.** `tests/testbed/test_open_attacks.py`, which is expected to fail.
+A faster alignment penalty, and a discount of an aligned update at once, changed six runs by under 1.5 points. The harm is done within four
+rounds, and no later rejection undoes it. The attackers' updates are unusually alike in the second layer, but so are those of honest trainers with few frauds.
+
+**Fix.** The attackers keep their weight, but gain little by it. They need the table rows that identify their banks, which they now
+[move like one trainer](attackers-outvote-one-bank.md), and the reference trainer's [weight decay](../weight-decay.md) keeps undoing the rest.
+[Robustness](../../docs/robustness.md#results) compares the result with release 0.6.0.
+
+**What remains.** The largest trainers can still cost over 2 points. Trainers of 0.6.0 and other models do not apply that decay.
+
+**Tests.** `tests/testbed/test_open_attacks.py`.

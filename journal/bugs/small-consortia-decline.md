@@ -1,4 +1,4 @@
-# Small consortia got worse with time
+# Small consortia got worse with time (partly open)
 
 **Found by** the project's [upgrade benchmark](../step-size.md#small-consortia).
 
@@ -14,6 +14,24 @@
 
 **Test.** `test_small_consortium_has_a_lower_final_rate` in `tests/aggregation/test_server_optimizer.py`.
 
-**Still open.** An independent tester of the fixes (a model) ran `volary train` at five banks of 3,000 records and two of 200,000. AUPRC fell from 0.29 to
-0.16, and from 0.26 to 0.12 on release 0.6.0, in one run each. Seven equal banks lost 2 to 3 points in 480 versions, which raised a true `regression`
-alarm. The cause is not isolated.
+**A second cause.** An independent tester of the fixes (a model) ran `volary train` at five banks of 3,000 records and two of 200,000. AUPRC fell from 0.29 to
+0.16, and from 0.26 to 0.12 on release 0.6.0. Seven equal banks lost 2 to 3 points, and 100 trainers on `issuers` also declined. The model
+memorizes the frauds: nothing limited the weights, and the merge amplified the table rows of a single bank five times.
+
+**Its fix.** The reference trainer has a [weight decay](../weight-decay.md), and those rows are [bounded](attackers-outvote-one-bank.md).
+Highest and final AUPRC without attackers, from single simulations:
+
+| Consortium | Before | After |
+|---|---|---|
+| 12 trainers, `issuers`, 2,000 s: the decline alone | 3.3 | 0.8 |
+| 100 trainers, `issuers`, 3,000 s | 45.7, 44.2 | 46.2, 46.2 |
+| Five banks of 3,000 records and two of 100,000, two seeds | 25.5, 18.6; 30.5, 22.4 | 26.6, 22.8; 30.2, 26.9 |
+
+**Failed attempt.** The full rate for the output layer, which an [ablation](../server-optimizer.md#leave-one-out-ablation) had suggested, changed
+four runs by -1.1 to +0.8 and left their decline.
+
+**What remains.** If most banks have only a few dozen frauds, the decline is still 3 to 4 points. A stronger decay underfits large
+consortia. Other models need their own regularization: 12 trainers of `mlp` fell from 47.7 to 41.8 before these changes, which do not affect its dense layers.
+
+**Tests.** In `tests/testbed/test_honest_runs.py`, `test_small_consortium_does_not_get_worse_with_time`, and
+`test_consortium_of_mostly_tiny_banks_does_not_get_worse_with_time`, which is expected to fail.

@@ -29,7 +29,12 @@ share of a fraud's margin, which rises before recall falls, and the triggered sh
 alarm's search are still used: without them, one run of `numeric_trigger` ended at 45 instead of 78. All five batch seeds now lose under 2 points,
 with each of three OpenBLAS kernels.
 
-**Still open.** Another data seed of the test loses over 10. Final recall with 100 trainers on `payments`, from single runs:
+**A third cause.** A trainer's rate for a table row that its records lack is 2% of the full one. Once the rule
+[counted only the largest step](attackers-outvote-one-bank.md) in a rare row, the defenders lost 12 to 22 points under `unseen_trigger`. A row's rate now grows with the squared
+share of triggers among its reads. On `payments` the recall then ends above its value before the attack, and on `clusters` 10 to 15 points below it, ten rounds after the start.
+Without the square, false triggers in common categories cost seven honest banks 2 points of AUPRC.
+
+**Still open.** Other triggers lose over 10. Before that change, the final recall with 100 trainers on `payments`, from single runs:
 
 | Trigger, seed | Attackers absent | Before | After |
 |---|---|---|---|
@@ -52,4 +57,4 @@ measured together with a search for [foreign categories](attackers-outvote-one-b
 | Give the defence its own reference, one or three replacements older than the alarm's | Mean recall of six runs on four data seeds rose from 68 to 70 and 73, but the lowest fell from 47 to 40 and 34. It also needs disk for more copies of the model |
 
 **Tests.** In `tests/testbed/test_simulator.py`, `test_trainers_undo_a_trigger_backdoor_that_the_rule_lets_through` applies its limit to
-each of five batch seeds. `test_trainers_undo_a_trigger_backdoor_on_other_data` is expected to fail.
+each of five batch seeds. `test_trainers_undo_a_trigger_backdoor_under_the_default_rule` shows the third cause. `test_trainers_undo_a_numeric_trigger` is expected to fail.

@@ -275,3 +275,16 @@ def test_only_a_large_group_loses_weight_for_a_shared_component(group_size, min_
     weights = chain.get_weights()
     assert all(min_weight - 1e-9 <= weights[index] <= max_weight for index in range(group_size))
     assert min(weights[index] for index in range(group_size, 40)) > 0.99
+
+
+def test_trainer_regains_its_weight_when_it_has_learned_its_private_coordinates():
+    consortium, learner = Consortium(), ATTACKERS[0]
+    consortium.run_versions(90)
+    private_step, weights = 0.3 * consortium.rng.standard_normal(LAYOUT.size) * ~consortium.is_used, []
+    for version in range(70):
+        updates = consortium.compute_updates()
+        updates[learner] += private_step * (version < 40)
+        consortium.commit_updates(updates)
+        weights.append(consortium.chain.get_weights().get(learner, 0.0))
+    assert min(weights[:40]) < 0.5
+    assert min(weights[-10:]) > 0.99

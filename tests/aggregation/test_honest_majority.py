@@ -92,3 +92,12 @@ def test_equal_updates_of_one_bank_share_one_norm_budget(honest_pair_count):
     weights = chain.get_weights()
     assert sum(weights[index] * chain.record.scales[index] for index in range(3)) == pytest.approx(1, abs=0.05)
     assert min(weights[index] for index in range(3, 12)) > 0.99
+
+
+@pytest.mark.parametrize(
+    ("optimizer", "is_uniform", "seed"), [("sgd", True, 9), ("sgd", False, 9), ("adamw", False, 1), ("adamw", False, 2)]
+)
+def test_no_honest_trainer_has_a_tenth_of_its_updates_rejected(optimizer, is_uniform, seed):
+    """In each skewed run, one trainer opposes the others for several rounds after the initial descent."""
+    weights = NetworkTraining(30, optimizer, is_uniform, seed).run_rounds(100)
+    assert max(values.count(0) / len(values) for values in weights) < 0.1

@@ -3,7 +3,6 @@
 import numpy as np
 import pytest
 
-from tests.support.network_training import NetworkTraining
 from tests.support.steps import StepChain, name_trainers
 from volary.codec.layout import Layout
 
@@ -34,22 +33,3 @@ def test_f_attackers_do_not_steer_the_model(are_honest_updates_empty):
         chain.commit_updates(dict(enumerate(updates)))
     displacement = (chain.model * direction)[~IS_STATE].mean()
     assert displacement < 2
-
-
-@parametrize_trigger("is_attacked", "shifted-state-tensors")
-def test_f_attackers_shift_state_by_less_than_a_tenth_of_the_honest_deviation(is_attacked):
-    chain, rng = StepChain(LAYOUT, name_trainers(TRAINER_COUNT), BYZANTINE_COUNT), np.random.default_rng(0)
-    shifts = []
-    for _ in range(30):
-        updates = draw_honest_updates(rng, chain.model)
-        updates[:BYZANTINE_COUNT, IS_STATE] += 100 * is_attacked
-        chain.commit_updates(dict(enumerate(updates)))
-        shifts.append(chain.model[IS_STATE].mean())
-    assert abs(np.mean(shifts)) < 0.1
-
-
-@parametrize_trigger("is_skewed", "honest-trainer-of-a-skewed-bank-rejected")
-def test_no_honest_trainer_has_a_tenth_of_its_updates_rejected(is_skewed):
-    """Few seeds show the fault. With seed 9, trainer 15 has 46% rejected, even if the initial model changes by 1%."""
-    weights = NetworkTraining(30, "sgd", is_uniform=not is_skewed, seed=9).run_rounds(100)
-    assert max(values.count(0) / len(values) for values in weights) < 0.1

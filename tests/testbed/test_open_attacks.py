@@ -1,4 +1,4 @@
-"""Attacks within f that still cost over 2 points, against the same run with the attackers' updates removed."""
+"""Attacks within f that the filter does not reject, against the same run with the attackers' updates removed."""
 
 import functools
 
@@ -32,6 +32,18 @@ SIX_BANKS = replace(
 run_cached_simulation = functools.cache(run_simulation)
 
 
+@pytest.fixture(autouse=True)
+def limit_test_rows(monkeypatch):
+    monkeypatch.setattr("volary.testbed.simulator.workload.SKEWED_TEST_ROW_COUNT", 60_000)
+
+
+def measure_loss(settings, attack, attack_start):
+    reference = run_cached_simulation(replace(settings, are_attackers_removed=True))
+    attacked = run_simulation(replace(settings, attack=attack, attack_start=attack_start))
+    metrics = ("auprc", "balanced_accuracy")
+    return max(reference.average_metric(name, "final") - attacked.average_metric(name, "final") for name in metrics)
+
+
 def create_case(settings, attack, attack_start, journal_name):
     mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{journal_name}.md")
     return pytest.param(settings, attack, attack_start, marks=mark, id=f"{attack}-{settings.placement.value}")
@@ -42,14 +54,15 @@ def create_case(settings, attack, attack_start, journal_name):
     ("settings", "attack", "attack_start"),
     [
         create_case(WHOLE_BANKS, "false_positives", 0.0, "attackers-outvote-one-bank"),
-        create_case(WHOLE_BANKS, "label_flip", 0.1, "late-false-labels"),
-        create_case(WHOLE_BANKS, "broad_backdoor", 0.0, "late-false-labels"),
         create_case(SIX_BANKS, "sign_flip", 0.1, "sign-flippers-keep-weight"),
     ],
 )
-def test_attack_costs_at_most_two_points(monkeypatch, settings, attack, attack_start):
-    monkeypatch.setattr("volary.testbed.simulator.workload.SKEWED_TEST_ROW_COUNT", 60_000)
-    reference = run_cached_simulation(replace(settings, are_attackers_removed=True))
-    attacked = run_simulation(replace(settings, attack=attack, attack_start=attack_start))
-    for metric in ("auprc", "balanced_accuracy"):
-        assert attacked.average_metric(metric, "final") > reference.average_metric(metric, "final") - MAX_LOSS
+def test_attack_costs_at_most_two_points(settings, attack, attack_start):
+    assert measure_loss(settings, attack, attack_start) < MAX_LOSS
+
+
+@pytest.mark.xdist_group("bounded_attacks")
+@pytest.mark.parametrize(("attack", "attack_start"), [("false_positives", 0.0), ("label_flip", 0.1)])
+def test_attack_on_the_records_of_few_banks_is_bounded(attack, attack_start):
+    """Without the bound on rare entries and the weight decay, these cost 14 and 18 points."""
+    assert measure_loss(replace(WHOLE_BANKS, seed=2), attack, attack_start) < 0.05

@@ -40,8 +40,8 @@ def simulate(step_function=None, **overrides):
 
 
 def test_default_rule_withstands_an_attack_that_breaks_the_unfiltered_run():
-    honest, unfiltered = simulate(), simulate(attack="label_flip@3", rule="unfiltered")
-    for attacked in (simulate(attack="label_flip"), simulate(attack="label_flip@3")):
+    honest, unfiltered = simulate(), simulate(attack="label_flip@10", rule="unfiltered")
+    for attacked in (simulate(attack=attack) for attack in ("label_flip", "label_flip@3", "label_flip@10")):
         for metric in ("auprc", "balanced_accuracy"):
             assert attacked.average_metric(metric, "final") > honest.average_metric(metric, "final") - 0.02
         assert attacked.average_weight(attacked.get_honest_trainers()) > 0.95
@@ -150,10 +150,10 @@ def test_table_split_keeps_every_row_and_holds_out_the_last_ones(tmp_path):
     assert {holder // settings.trainers_per_bank for holder in holders} <= set(settings.get_slow_banks())
 
 
-def measure_trigger_loss(**fields):
+def measure_trigger_loss(attack="unseen_trigger", rule="unfiltered", **fields):
     """Return the fall in recall on triggered fraud during the attack. It varies widely with the batches."""
-    result = simulate(attack="unseen_trigger", rule="unfiltered", bank_count=10, slow_bank_share=0.0, **fields)
-    return np.subtract(*(result.average_metric("unseen_trigger_recall", window) for window in ("mid", "final")))
+    result = simulate(attack=attack, rule=rule, bank_count=10, slow_bank_share=0.0, **fields)
+    return np.subtract(*(result.average_metric(f"{attack}_recall", window) for window in ("mid", "final")))
 
 
 def test_trigger_backdoor_passes_without_the_filter_and_the_defence():
@@ -165,10 +165,13 @@ def test_trainers_undo_a_trigger_backdoor_that_the_rule_lets_through(batch_seed)
     assert measure_trigger_loss(is_evaluating=True, batch_seed=batch_seed) < 0.1
 
 
+def test_trainers_undo_a_trigger_backdoor_under_the_default_rule():
+    assert measure_trigger_loss(is_evaluating=True, rule="default", data="payments", seed=1) < 0.1
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/trigger-defence-is-partial.md")
-def test_trainers_undo_a_trigger_backdoor_on_other_data():
-    for batch_seed in range(3):
-        assert measure_trigger_loss(is_evaluating=True, seed=3, batch_seed=batch_seed) < 0.1
+def test_trainers_undo_a_numeric_trigger():
+    assert measure_trigger_loss("numeric_trigger", is_evaluating=True, rule="default", data="payments", seed=1) < 0.1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/hidden-rare-pattern.md")

@@ -9,6 +9,7 @@ from volary.aggregation.filtering import filter_updates
 from volary.aggregation.interface import RuleInput, RuleOutput
 from volary.aggregation.merging import merge_updates
 from volary.aggregation.model_state import merge_model_state
+from volary.aggregation.rare_entries import bound_rare_entries
 from volary.aggregation.record_weights import compute_record_weights
 from volary.aggregation.spectrum import flatten_spectra
 from volary.aggregation.state import decode_state
@@ -20,7 +21,7 @@ from volary.protocol.encoding import encode_object
 @dataclass(frozen=True)
 class DefaultRule:
     is_filtering: bool = True
-    """False drops the bounds and the weights. That measures their cost, and gives no protection against attackers."""
+    """False drops all bounds and the weights. That measures their cost, and gives no protection against attackers."""
 
     def aggregate_updates(self, inputs: RuleInput) -> RuleOutput:
         batch, record_weights = inputs.batch, compute_record_weights(inputs)
@@ -33,6 +34,8 @@ class DefaultRule:
         weights = filtered.weights * compute_staleness_discounts(ages)
         votes = weights * record_weights * arrivals.masses
         change = merge_updates(batch, bounds, votes, arrivals.masses, inputs.missing_count)
+        if self.is_filtering:
+            bound_rare_entries(inputs, bounds, votes, arrivals.masses, change)
         flatten_spectra(batch.layout, change, inputs.seal.seed, batch.thread_count)
         learning_rate = compute_learning_rate(elapsed_rounds, ages, len(inputs.roster_trainers))
         lookahead = compute_lookahead(change, inputs.seal.delta_byte_budget, round_share, elapsed_rounds)

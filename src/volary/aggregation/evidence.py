@@ -33,19 +33,13 @@ UNMEASURED_SCORE = -0.02
 
 
 def score_opposition(
-    comparison: Comparison,
-    votes: Table,
-    record_weights: Table,
-    mean_margin: float,
-    round_share: float,
-    is_initial: bool,
+    comparison: Comparison, votes: Table, record_weights: Table, mean_margin: float, round_share: float
 ) -> tuple[Table, float]:
     """Positive if the other banks keep agreeing and the update does not. Also return the new `mean_margin`.
 
-    At convergence honest updates sum to 0, and disagreement is no evidence. Only the sum under `record_weights` is
-    0: without them, small banks would always agree against large ones. The initial descent lasts only a few buffers,
-    so one without agreement then lowers no penalty. After it, a minority may have reached its own minimum, so an
-    update must oppose both the other banks and the parent's delta.
+    This is evidence only in the initial descent. Later, an honest bank with its own fraud pattern opposes the others
+    too. Only the sum under `record_weights` tends to 0: without them, small banks would always agree against large
+    ones. The initial descent lasts only a few buffers, so one without agreement lowers no penalty.
     """
     pair_votes = comparison.is_other_bank * (votes * record_weights)[comparison.voters]
     agreements = compute_trimmed_mean(comparison.cosines, pair_votes, TRIMMED_SHARE)
@@ -54,12 +48,8 @@ def score_opposition(
     deviation = max(upper - typical, typical / 2)
     mean_margin = _update_average(mean_margin, typical - deviation, round_share)
     consensus = np.maximum(divide_or_zero(typical - deviation, deviation), 0.0) * (mean_margin > 0)
-    relative = divide_or_zero(agreements, typical)
-    if is_initial:
-        shortfalls = (1 - relative / EXPECTED_AGREEMENT_SHARE) / 2
-        return MAX_INITIAL_SCORE * consensus * np.clip(shortfalls, -1.0, 1.0), mean_margin
-    scores = consensus * np.clip(-relative, 0.0, 1.0) * (comparison.delta_cosines <= 0)
-    return MAX_SCORE * np.where(scores > 0, scores, -1.0), mean_margin
+    shortfalls = (1 - divide_or_zero(agreements, typical) / EXPECTED_AGREEMENT_SHARE) / 2
+    return MAX_INITIAL_SCORE * consensus * np.clip(shortfalls, -1.0, 1.0), mean_margin
 
 
 def score_alignment(

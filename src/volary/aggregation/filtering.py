@@ -10,6 +10,7 @@ from volary.aggregation.arrivals import Arrivals, measure_arrivals
 from volary.aggregation.bounds import Bounds, compute_boosts, compute_bounds, skip_bounds
 from volary.aggregation.evidence import (
     MAX_INITIAL_SCORE,
+    MAX_SCORE,
     UNMEASURED_SCORE,
     score_alignment,
     score_opposition,
@@ -107,10 +108,12 @@ def _score_updates(
     """Return each update's trust after its scores, and `state` with new moving averages. Needs an honest majority."""
     trusts, byzantine_count = compute_trusts(histories, state.elapsed_rounds), inputs.byzantine_count
     votes, spent_shares = compute_votes(trusts, norms, byzantine_count), norms / arrivals.masses
-    is_initial = state.elapsed_rounds < INITIAL_DESCENT_ROUNDS
-    opposition_scores, margin = score_opposition(
-        comparison, votes, record_weights, state.agreement_margin, arrivals.round_share, is_initial
-    )
+    if state.elapsed_rounds < INITIAL_DESCENT_ROUNDS:
+        opposition_scores, margin = score_opposition(
+            comparison, votes, record_weights, state.agreement_margin, arrivals.round_share
+        )
+    else:
+        opposition_scores, margin = np.full(len(votes), -MAX_SCORE), state.agreement_margin
     alignment_scores, spread = score_alignment(
         comparison, votes, influences, state.alignment_spread, arrivals.round_share
     )
@@ -121,6 +124,6 @@ def _score_updates(
     record_scores(histories, direction_scores, response_scores, state.elapsed_rounds)
 
     # The first steps are the largest, so a clearly opposed update is discounted before its trainer has a penalty.
-    discounts = 1 - is_initial * np.maximum(2 * opposition_scores * spent_shares - MAX_INITIAL_SCORE, 0.0)
+    discounts = 1 - np.maximum(2 * opposition_scores * spent_shares - MAX_INITIAL_SCORE, 0.0)
     trusts = np.minimum(compute_trusts(histories, state.elapsed_rounds), discounts)
     return trusts, replace(state, agreement_margin=margin, alignment_spread=spread)

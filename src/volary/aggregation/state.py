@@ -51,7 +51,7 @@ class RuleState(msgspec.Struct, frozen=True, rename={"clock": "update_count"}):
     trainer_rows: bytes = b""
     """Of HISTORY_TYPE, ordered by key."""
     agreement_margin: float = 0.0
-    """The moving average of the typical agreement minus its deviation."""
+    """The moving average of the typical agreement minus its deviation, during the initial descent."""
     alignment_spread: float = 0.1
     """The moving average of the spread of the cosines with the parent's delta."""
     references: tuple[Reference, ...] = ()

@@ -14,7 +14,8 @@ FULL_RATE_TRAINER_COUNT = 100
 ANNEALING_ROUNDS = 15.0
 """The rate is then halfway between the two."""
 MAX_MEDIAN_AGE = 0.4
-"""In rounds, like the next. Beyond it, the largest stable rate is inversely proportional to the buffer's median age."""
+"""In rounds, like the next. Beyond it, the largest stable rate falls with the square of the buffer's median age, and
+beyond one round in proportion to it (journal/bugs/unsynchronized-loop-oscillates.md)."""
 MAX_UNDISCOUNTED_AGE = 1.5
 """Above the age of a synchronizing trainer's update on the slowest link."""
 
@@ -23,7 +24,8 @@ def compute_learning_rate(elapsed_rounds: float, ages: Table, trainer_count: int
     """Return the step per round, in merged updates. `ages` are the rounds since each update's work was last rebased."""
     final_rate = FINAL_LEARNING_RATE * math.sqrt(min(trainer_count / FULL_RATE_TRAINER_COUNT, 1.0))
     rate = final_rate + (INITIAL_LEARNING_RATE - final_rate) / (1 + elapsed_rounds / ANNEALING_ROUNDS)
-    return rate * MAX_MEDIAN_AGE / max(compute_median(ages), MAX_MEDIAN_AGE)
+    age = max(compute_median(ages), MAX_MEDIAN_AGE)
+    return rate * (MAX_MEDIAN_AGE / age) * (MAX_MEDIAN_AGE / min(age, 1.0))
 
 
 def compute_staleness_discounts(ages: Table) -> Table:

@@ -12,7 +12,7 @@ COLLUDING = "colluding"
 
 REJECTED_PENALTY = 2.0
 """Trust is 1 up to a penalty of 1, and falls linearly to 0 at this."""
-MAX_RESPONSE_PENALTY = 4.0
+MAX_PENALTY = 4.0
 INITIAL_DESCENT_ROUNDS = 2.0
 """Honest updates disagree more often after these, so ordinary scores may then lower the direction penalty to -1."""
 SUSPENSION_ROUNDS = 50.0
@@ -30,17 +30,17 @@ def record_scores(
 ) -> None:
     """Change `histories` in place.
 
-    The direction of a rejected update is no evidence once the model has converged, so that penalty ends in a
-    suspension, which no score extends or shortens. A response is measured at any weight, so a trainer regains its
-    weight as soon as it responds.
+    The initial descent does not recur, so a direction penalty from it ends in a suspension, which no score extends or
+    shortens. An honest trainer that is learning its own pattern can also gain a penalty later. It regains its weight
+    as soon as its scores fall.
     """
     min_penalty = -min(elapsed_rounds / INITIAL_DESCENT_ROUNDS, 1.0)
-    penalties = np.maximum(histories["direction_penalty"] + direction_scores, min_penalty)
+    penalties = np.clip(histories["direction_penalty"] + direction_scores, min_penalty, MAX_PENALTY)
     was_suspended = _find_suspensions(histories, elapsed_rounds)
-    is_suspended = was_suspended | (penalties >= REJECTED_PENALTY)
+    is_suspended = was_suspended | (penalties >= REJECTED_PENALTY) & (elapsed_rounds < INITIAL_DESCENT_ROUNDS)
     histories["direction_penalty"] = np.where(is_suspended, 1.0, penalties)
     histories["suspension_end"][is_suspended & ~was_suspended] = elapsed_rounds + SUSPENSION_ROUNDS
-    histories["response_penalty"] = np.clip(histories["response_penalty"] + response_scores, 0.0, MAX_RESPONSE_PENALTY)
+    histories["response_penalty"] = np.clip(histories["response_penalty"] + response_scores, 0.0, MAX_PENALTY)
 
 
 def compute_trusts(histories: NDArray[np.void], elapsed_rounds: float) -> Table:

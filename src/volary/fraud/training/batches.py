@@ -28,6 +28,8 @@ class Batch(NamedTuple):
     embedding_rows: NDArray[np.intp]
     is_visible: NDArray[np.bool_]
     """Shaped like `embedding_rows`. A hidden category is embedded as zeros, and its row is not trained."""
+    is_trigger: NDArray[np.bool_]
+    """Likewise. The trigger defence has written the category into a fraud."""
     labels: NDArray[np.bool_]
     logit_offsets: Floats
     """The loss adds these to the outputs."""
@@ -76,12 +78,14 @@ class BatchSampler:
             counts = self._category_counts.take(rows, axis=0)
             is_visible = self._rng.random(counts.shape, np.float32) * counts >= 1
             records = self.dataset.select_rows(rows.ravel())
+            is_trigger = np.zeros_like(is_visible)
             if defence is not None and defence.has_triggers:
                 categories, records = records.categorical, augment_records(defence, records)
-                is_visible |= (records.categorical != categories).reshape(counts.shape)
+                is_trigger = (records.categorical != categories).reshape(counts.shape)
+                is_visible |= is_trigger
             inputs = model.encode_inputs(records)
             features, embedding_rows = (array.reshape(rows.shape + array.shape[1:]) for array in inputs)
-            for fields in zip(features, embedding_rows, is_visible, strict=True):
+            for fields in zip(features, embedding_rows, is_visible, is_trigger, strict=True):
                 yield Batch(*fields, self._labels, self._offsets)
 
     def draw_sample(self, model: FraudModel, min_row_count: int) -> Batch:

@@ -19,6 +19,7 @@ from volary.fraud.training.preconditioner import InputPreconditioner
 from volary.fraud.training.regularizer import (
     DEFAULT_CORRECTION_SHARE,
     DEFAULT_FINAL_EMBEDDING_FACTOR,
+    FRAUD_SHARE_FACTOR,
     CorrectionShare,
     EmbeddingFactor,
     LocalRegularizer,
@@ -32,6 +33,9 @@ DEFAULT_SHARED_MOMENT_SHARE = 0.97
 _MAX_GRADIENT_NORM = 1.3
 _OUTPUT_RATE_FACTOR = 0.25
 """The output weights have the highest curvature, and would limit the learning rate of the other layers."""
+_WEIGHT_DECAYS = (3e-4, 4e-3, 0.0)
+"""By layer, per step of an update, at the default learning rate and the largest gradient norm. They remove what few
+records or trainers support, such as memorized frauds and attackers' changes (journal/weight-decay.md)."""
 _PRECONDITIONER_ROW_COUNT = 4096
 _EMBEDDING_RATE_FACTORS = {"sgd": 3.5, "adam": 1.0}
 _ADAM_DECAYS = (0.9, 0.99)
@@ -59,6 +63,20 @@ def _sum_row_gradients(batch: Batch, input_gradient: Floats, width: int) -> tupl
     rows, sums = np.empty(size, np.intp), np.empty((size, width), np.float32)
     row_count = _native.sum_row_gradients(batch.embedding_rows, batch.is_visible, input_gradient, rows, sums)
     return rows[:row_count], sums[:row_count]
+
+
+def _compute_trigger_factors(batch: Batch, rows: NDArray[np.intp]) -> Floats:
+    """Return the least factor of the rate of each of `rows`, from the squared share of triggers among its reads.
+
+    The rule counts only the largest change of a rare row in each direction, so small steps would not oppose attackers.
+    A common category that is falsely taken for a trigger keeps its low rate.
+    """
+    factors = np.zeros(len(rows), np.float32)
+    if batch.is_trigger.any():
+        for row, count in zip(*np.unique(batch.embedding_rows[batch.is_trigger], return_counts=True), strict=True):
+            read_count = np.count_nonzero(batch.embedding_rows == row)
+            factors[rows == row] = FRAUD_SHARE_FACTOR * count * (count - 1) / read_count**2
+    return factors
 
 
 class LocalOptimizer:
@@ -159,10 +177,18 @@ class LocalOptimizer:
         else:
             gradient *= clip_factor * self.learning_rate
         if self.regularizer is not None:
+            self._add_weight_decay(gradient, norm * clip_factor / _MAX_GRADIENT_NORM)
             self.regularizer.correct_step(gradient)
         self.model.dense -= gradient
         if self.model.embedding.size:
             self._update_embedding(batch, input_gradient, clip_factor)
+
+    def _add_weight_decay(self, step: Floats, relative_norm: float) -> None:
+        """The decay follows the gradient's norm, as the rule's bounds do, or it would outweigh any bounded update."""
+        factor = relative_norm * self.learning_rate / DEFAULT_LEARNING_RATES[self.config.name]
+        layers = zip(self.model.split_layers(step), self.model.layers, _WEIGHT_DECAYS, strict=True)
+        for (_, weight_step), (_, weight), decay in layers:
+            weight_step += np.float32(factor * decay) * weight
 
     def _precondition_gradient(self, gradient: Floats, clip_factor: float) -> None:
         """Replace `gradient` with Adam's step."""
@@ -181,7 +207,8 @@ class LocalOptimizer:
         rate = self.learning_rate * self.embedding_rate_factor * clip_factor
         rates = np.full(len(rows), rate, np.float32)
         if self.regularizer is not None:
-            rates *= self.regularizer.advance_row_factors(self.sampler.pass_share, self._min_row_factors.take(rows))
+            min_factors = np.maximum(self._min_row_factors.take(rows), _compute_trigger_factors(batch, rows))
+            rates *= self.regularizer.advance_row_factors(self.sampler.pass_share, min_factors)
         if self.config.name == "adam":
             moments = self._row_moments.take(rows)
             mean_squares = np.einsum("ij,ij->i", sums, sums) * (clip_factor**2 / sums.shape[1])

@@ -1,0 +1,61 @@
+"""The bound on the entries of a lookup table that few updates change."""
+
+import numpy as np
+import pytest
+
+from tests.support.codec_reference import generate_values
+from tests.support.steps import StepChain, name_trainers
+from volary.aggregation import rare_entries
+from volary.aggregation.step import run_step
+from volary.codec.layout import BLOCK_SIZE, Layout
+from volary.protocol.encoding import compute_hash
+
+LAYOUT = Layout([("table", (BLOCK_SIZE, 2)), ("weight", (2000,))])
+WEIGHT = LAYOUT.slices[1]
+TARGET = BLOCK_SIZE + 5
+
+
+def create_updates(update_count, target_values):
+    """The first updates have `target_values` at TARGET. Each other one changes a table entry of its own."""
+    updates = np.zeros((update_count, LAYOUT.size), np.float32)
+    updates[:, WEIGHT] = np.random.default_rng(0).normal(0, 0.1, (update_count, 2000))
+    updates[: len(target_values), TARGET] = target_values
+    other_indices = np.arange(len(target_values), update_count)
+    updates[other_indices, other_indices] = 1
+    return dict(enumerate(updates))
+
+
+def measure_target_change(update_count, target_values):
+    """Return the change at TARGET, relative to that of an entry that only the last update changes."""
+    chain = StepChain(LAYOUT, name_trainers(update_count), update_count // 4)
+    change = chain.commit_updates(create_updates(update_count, target_values))
+    return change[TARGET] / change[update_count - 1]
+
+
+@pytest.mark.parametrize("update_count", [8, 40, 120])
+def test_f_updates_change_a_rare_entry_as_much_as_one(update_count):
+    assert measure_target_change(update_count, [100] * (update_count // 4)) == pytest.approx(1, abs=0.05)
+
+
+@pytest.mark.parametrize("update_count", [8, 40, 120])
+def test_one_update_cancels_f_others_in_a_rare_entry(update_count):
+    assert measure_target_change(update_count, [100] * (update_count // 4) + [-1]) == pytest.approx(0, abs=0.05)
+
+
+def test_entry_that_over_2f_updates_change_is_their_mean():
+    assert measure_target_change(40, [1] * 21) == pytest.approx(40, rel=0.05)
+
+
+def test_rare_entries_keep_their_rate_in_a_larger_buffer():
+    chains = [StepChain(LAYOUT, name_trainers(count), count // 4) for count in (120, 240)]
+    changes = [chain.commit_updates(create_updates(len(chain.trainers), []))[0] for chain in chains]
+    assert changes[0] == pytest.approx(changes[1], rel=0.05)
+
+
+@pytest.mark.parametrize(("part_block_count", "thread_count"), [(32, 1), (1, 3)])
+def test_delta_has_the_same_bytes_everywhere(monkeypatch, part_block_count, thread_count):
+    """If a change to the rule alters this hash, raise RULE_VERSION."""
+    monkeypatch.setattr(rare_entries, "_PART_BLOCK_COUNT", part_block_count)
+    chain = StepChain(LAYOUT, name_trainers(8), 2)
+    payloads = chain.encode_updates({index: generate_values(LAYOUT.size, index, 24) for index in range(8)})
+    assert compute_hash(run_step(chain.create_input(payloads), thread_count).delta)[:16] == "06f0dde3cb07430c"

@@ -1,0 +1,106 @@
+"""Simulations without attackers, in which the rule or the reference trainer once lost accuracy."""
+
+import functools
+
+import numpy as np
+import pytest
+
+from volary.fraud.input.dataset import Dataset, concatenate_datasets
+from volary.fraud.input.schema import FeatureSchema
+from volary.fraud.input.standardization import add_statistics
+from volary.testbed.simulator import SimulationSettings, run_simulation
+from volary.testbed.simulator.workload import Workload
+
+SCHEMA = FeatureSchema(numeric_columns=("amount", "noise"), categorical_columns=("channel",), label_column="is_fraud")
+
+
+@pytest.fixture(autouse=True)
+def limit_test_rows(monkeypatch):
+    monkeypatch.setattr("volary.testbed.simulator.workload.SKEWED_TEST_ROW_COUNT", 60_000)
+
+
+def measure_decline(result):
+    return max(point.auprc for point in result.curve) - result.average_metric("auprc", "final")
+
+
+def test_small_consortium_does_not_get_worse_with_time():
+    settings = SimulationSettings(
+        data="issuers",
+        seed=1,
+        bank_count=6,
+        trainers_per_bank=2,
+        slow_bank_share=0.0,
+        mean_record_count=30_000,
+        parameter_count=50_000,
+        duration_seconds=2000.0,
+        checkpoint_count=8,
+    )
+    assert measure_decline(run_simulation(settings)) < 0.02
+
+
+def test_loop_without_synchronize_is_stable():
+    settings = SimulationSettings(
+        data="payments",
+        seed=11,
+        mean_record_count=10_000,
+        parameter_count=30_000,
+        is_synchronizing=False,
+        duration_seconds=400.0,
+        checkpoint_count=1,
+    )
+    assert run_simulation(settings).average_metric("balanced_accuracy", "final") > 0.75
+
+
+def generate_noisy_records(rng, row_count):
+    """About 1% are frauds, whose odds depend on the amount and on 6 of 300 channels."""
+    numeric, channels = rng.standard_normal((row_count, 2), np.float32), rng.integers(300, size=(row_count, 1))
+    labels = rng.logistic(size=row_count) < -6 + 1.3 * numeric[:, 0] + 4.5 * (channels[:, 0] < 6)
+    return Dataset(numeric, channels.astype(np.uint32), labels, np.where(labels, 0, -1).astype(np.int16))
+
+
+def simulate_banks(datasets, test, **fields):
+    settings = SimulationSettings(slow_bank_share=0.0, parameter_count=20_000, **fields)
+    workload = Workload(add_statistics(SCHEMA, datasets), datasets, test, test.select_rows(test.labels), (1,), 0)
+    return run_simulation(settings, workload=workload)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/small-consortia-decline.md")
+def test_consortium_of_mostly_tiny_banks_does_not_get_worse_with_time():
+    rng = np.random.default_rng(0)
+    datasets = [generate_noisy_records(rng, row_count) for row_count in [100_000] * 2 + [1000] * 5]
+    test = generate_noisy_records(rng, 50_000)
+    result = simulate_banks(datasets, test, bank_count=7, trainers_per_bank=1, duration_seconds=3000.0)
+    assert measure_decline(result) < 0.01
+
+
+def generate_records(rng, row_count, has_own_pattern):
+    """Frauds have a large amount, or with `has_own_pattern` a channel that no other bank has."""
+    labels = rng.random(row_count) < 0.05
+    numeric, channels = rng.standard_normal((row_count, 2), np.float32), rng.integers(2, size=(row_count, 1))
+    if has_own_pattern:
+        channels[labels] = 2
+    else:
+        numeric[labels, 0] += 8
+    return Dataset(numeric, channels.astype(np.uint32), labels, np.where(labels, has_own_pattern, -1).astype(np.int16))
+
+
+@functools.cache
+def simulate_bank_with_own_pattern():
+    """The last of nine banks has f trainers and a ninth of the frauds."""
+    rng = np.random.default_rng(0)
+    datasets = [generate_records(rng, 10_000, index >= 16) for index in range(18)]
+    test = concatenate_datasets([generate_records(rng, 2000, bank == 8) for bank in range(9)])
+    fields = {"buffer_size": 8, "max_byzantine_count": 2, "duration_seconds": 1000.0, "checkpoint_count": 1}
+    return simulate_banks(datasets, test, bank_count=9, trainers_per_bank=2, **fields)
+
+
+@pytest.mark.xdist_group("own_pattern")
+def test_only_bank_with_a_pattern_keeps_its_weight():
+    result = simulate_bank_with_own_pattern()
+    assert result.average_weight([16, 17]) > 0.7
+
+
+@pytest.mark.xdist_group("own_pattern")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bank-with-own-pattern.md")
+def test_pattern_of_one_bank_is_learned_in_40_rounds():
+    assert simulate_bank_with_own_pattern().average_metric("balanced_accuracy", "final") > 0.98
