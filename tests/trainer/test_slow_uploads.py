@@ -72,6 +72,21 @@ def test_work_that_would_arrive_too_stale_is_replaced_by_new_work(cluster):
         assert submit_slowly(cluster, trainer, 0) is UpdateState.MERGED
 
 
+@pytest.mark.parametrize("work_age", [0, 1])
+def test_submit_sends_its_work_if_even_work_on_the_head_would_be_late(cluster, work_age):
+    with RecordedTrainer(cluster, 1) as trainer:
+        trainer.synchronize()
+        for _ in range(2):
+            trainer.flat += 1
+            assert submit_slowly(cluster, trainer, MAX_STALENESS + 1) == "refused"
+            trainer.synchronize(discard_work=True)
+        train_for_versions(cluster, trainer, work_age)
+        trainer.stop_event.set()  # A wait for a further version raises.
+        assert trainer.submit() is not None
+        trainer.stop_event.clear()
+        assert trainer.flush(30).state is UpdateState.MERGED
+
+
 def test_one_slow_upload_discards_no_work(cluster):
     with RecordedTrainer(cluster, 1) as trainer:
         trainer.synchronize()

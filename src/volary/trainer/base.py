@@ -142,7 +142,9 @@ class BaseTrainer(ABC):
             if status.rollback_version <= self._rollback_version and not self._discard_late_work(status):
                 self._restore_unmerged_work(status)
                 update_id = self._submit_work(status, self._version)
-        self._load_version(work_version + 1 if update_id is None else 0, is_exact=update_id is None)
+        # A version above the head may need this trainer's next update.
+        min_version = min(work_version + 1, status.head_version) if update_id is None else 0
+        self._load_version(min_version, is_exact=update_id is None)
         return update_id
 
     def flush(self, timeout: float | None = None) -> Outcome | None:
@@ -314,9 +316,12 @@ class BaseTrainer(ABC):
 
         Newer work would age during that upload, and be refused in turn. It happens only once between two uploads,
         since only an upload corrects the estimate, and not while the head stands still for lack of updates.
+        If an upload takes over S versions, newer work would be late too, so nothing is discarded.
         """
         if self._discard_stale_work(status):
             return True
+        if status.upload_version_count > status.max_staleness:
+            return False
         staleness = status.head_version + status.upload_version_count - self._work_version
         if staleness <= status.max_staleness or status.is_work_requested or self._has_discarded_late_work:
             return False
