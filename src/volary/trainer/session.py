@@ -154,9 +154,12 @@ class Session:
         if head.response.last_sequence > directory.get_last_sequence(shared.outbox):
             # The directory is an old copy, so a later version than `resume_version` may have been loaded.
             directory.resume_version, directory.may_be_copy = None, True
+        if directory.resume_version is None:
+            directory.discard_residual()  # Before the record is saved, after which the directory counts as current.
+        shared.last_sequence = head.response.last_sequence
         max_version = head.head.version if directory.may_be_copy else directory.record.max_model_version
         await shared.save_record(genesis_hash=head.manifest.genesis_hash, max_model_version=max_version)
-        shared.head, shared.last_sequence = head, head.response.last_sequence
+        shared.head = head
         shared.emit_event(ReadEvent(head.head.version, head.head.hash, head.head.epoch))
 
     async def _verify_position(self) -> None:

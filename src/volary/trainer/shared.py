@@ -73,9 +73,12 @@ class SharedState:
     async def save_record(self, **changes: object) -> None:
         """Make the client's witness durable, and with it the replica list, which a new epoch resets."""
         async with self._record_lock:
-            witness, replica_list = self.client.witness, self.client.replica_list
             record = msgspec.structs.replace(
-                self.directory.record, witness=witness, replica_list=replica_list, **changes
+                self.directory.record,
+                witness=self.client.witness,
+                replica_list=self.client.replica_list,
+                last_sequence=self.last_sequence,
+                **changes,
             )
             if record != self.directory.record:
                 await asyncio.to_thread(self.directory.save_record, record)

@@ -46,6 +46,8 @@ class TrainerRecord(msgspec.Struct, frozen=True):
     """No later model was applied. None: no model later than the witness's head."""
     token: str | None = None
     """See `copy_detection`. Releases up to 0.6.0 saved none."""
+    last_sequence: int = 0
+    """The store's last sequence number of this trainer, which an empty or old directory has no acknowledgement of."""
 
     def get_replica_list(self) -> ReplicaList:
         return self.replica_list or ReplicaList(urls=frozenset(self.replica_urls))
@@ -185,10 +187,10 @@ class StateDirectory:
             delete_other_tokens(self.path, token)
 
     def get_last_sequence(self, outbox: Update | None) -> int:
-        """Return the highest sequence number that this directory has sent."""
+        """Return the highest sequence number that this directory has sent or knows of."""
         signed = self.record.witness.acknowledgement
         acknowledged_sequence = decode_object(signed.body, Acknowledgement).sequence if signed else 0
-        return max(acknowledged_sequence, outbox.header.sequence if outbox else 0)
+        return max(acknowledged_sequence, self.record.last_sequence, outbox.header.sequence if outbox else 0)
 
     def append_acknowledgement(self, acknowledgement: Signed) -> None:
         """Append one line to the log that `volary audit` checks, after ending a line that a crash cut short."""
@@ -251,12 +253,15 @@ class StateDirectory:
             sync_directory(self.path)
         except OSError as error:
             raise InputError(f"state_directory {self.path}: cannot load the residual: {error}") from error
-        if self.resume_version is None:
-            # The directory is an old copy, so a later process may have sent this work.
-            return VectorFile(file.path, size)
         if file.base_version is None and file.residual_version is None:
             file.base_version = self.resume_version
         return file
+
+    def discard_residual(self) -> None:
+        with contextlib.suppress(FileNotFoundError):
+            (self.path / "residual").unlink()
+            sync_directory(self.path)
+            logger.warning("discarding the saved work in %s: a later process may have sent it", self.path)
 
     def _list_markers(self) -> list[Path]:
         return list(self.path.glob(_MARKER_PREFIX + "?" * 64))
