@@ -19,7 +19,7 @@ from volary.identity.node_config import load_node_config
 from volary.operations.node_files import fill_chain_id, load_client_config, read_state_directory
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Role
-from volary.trainer.state import read_replica_urls
+from volary.trainer.state import read_replica_list
 
 T = TypeVar("T")
 
@@ -58,7 +58,7 @@ def run_as_member(path: Path, timeout: float, operation: Callable[[StoreClient],
 
     def run_operation(client: StoreClient) -> Awaitable[T]:
         if state_directory is not None:
-            client.replace_replica_list(ReplicaList(urls=read_replica_urls(state_directory)))
+            client.replace_replica_list(ReplicaList(urls=read_replica_list(state_directory).urls))
         return operation(client)
 
     return run_with_client(config, timeout, run_operation)

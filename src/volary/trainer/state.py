@@ -53,12 +53,12 @@ class TrainerRecord(msgspec.Struct, frozen=True):
         return self.replica_list or ReplicaList(urls=frozenset(self.replica_urls))
 
 
-def read_replica_urls(state_directory: Path) -> frozenset[str]:
-    """Return the URLs of the last roster that the trainer saved, or none if its record is unreadable. Takes no lock."""
+def read_replica_list(state_directory: Path) -> ReplicaList:
+    """Return the list that the trainer saved, or an empty one if its record is unreadable. Takes no lock."""
     try:
-        return decode_object((state_directory / _RECORD_FILE_NAME).read_bytes(), TrainerRecord).get_replica_list().urls
+        return decode_object((state_directory / _RECORD_FILE_NAME).read_bytes(), TrainerRecord).get_replica_list()
     except (OSError, IntegrityError):
-        return frozenset()
+        return ReplicaList()
 
 
 def _get_max_model_version(record: TrainerRecord) -> int | None:

@@ -24,6 +24,7 @@ from volary.protocol.errors import InputError
 from volary.trainer import events
 from volary.trainer.base import WaitCancelledError
 from volary.trainer.config import TrainerConfig
+from volary.trainer.state import read_replica_list
 from volary.trainer.trainer import Trainer
 
 logger = logging.getLogger(__name__)
@@ -40,6 +41,7 @@ class TrainConfig(TrainerConfig, frozen=True, kw_only=True):
 async def fetch_specification(config: TrainerConfig) -> tuple[ModelSpecification, str]:
     """Also return the hash of the genesis."""
     async with StoreClient(config, timeout=config.timeout_seconds) as client:
+        client.replace_replica_list(read_replica_list(config.state_directory))
         head = await client.poll_head()
         genesis = await fetch_genesis(client, head)
     if not genesis.application:
