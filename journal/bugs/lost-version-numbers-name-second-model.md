@@ -17,7 +17,7 @@ own key, because a replica of 0.6.0 would drop a new field of the control key.
 A restart between a reused number and the halt erases that head. So a replica's first commit after a start or a lost quorum
 also records a *branch point* in the ledger: the version and a random ID. A signed head lists the IDs of the last 64, and clients
 of any release return the signed bytes unchanged. The range starts at the first branch point after the last one that the lost head lists.
-A head from 0.6.0 lists none, so it descends from no branch point that was written while every replica ran a later release.
+A head from 0.6.0 lists none, and [only one branch point](old-replica-head-withdrew-pins.md) can count against it: the first, if all replicas left 0.6.0 at once.
 
 | Failed or rejected attempt | Reason |
 |---|---|

@@ -7,7 +7,7 @@ from tests.operations.test_recovery import RestorableStore
 from volary.protocol.encoding import decode_object
 from volary.protocol.messages import Head, Witness
 from volary.store.ledger import branch_points
-from volary.store.ledger.branch_points import BranchPoint, find_divergent_version
+from volary.store.ledger.branch_points import find_divergent_version
 
 
 def commit_with_restarts(store, count):
@@ -46,10 +46,40 @@ def test_head_from_release_0_6_0_reveals_the_numbers_that_were_reused_after_the_
     assert "Lost: versions 2 to 4." in run_volary("store recover admin.toml")
 
 
-def test_head_from_release_0_6_0_may_descend_from_a_commit_during_the_rolling_upgrade():
-    points = [BranchPoint(5, b"aaaa", False), BranchPoint(9, b"bbbb", True)]
-    assert find_divergent_version(points, None) == 9
-    assert find_divergent_version(points[:1], None) is None
+def test_head_from_release_0_6_0_may_descend_from_every_commit_after_a_rolling_upgrade():
+    points = branch_points.append_branch_point([], 5, is_upgraded=False)
+    assert find_divergent_version(branch_points.append_branch_point(points, 9, is_upgraded=True), None) is None
+
+
+@pytest.mark.parametrize(
+    ("is_upgraded_at_once", "is_old_replica_seen"),
+    [
+        (False, False),
+        (True, True),
+        pytest.param(True, False, marks=pytest.mark.xfail(strict=True, reason="it equals a restored backup of 0.6.0")),
+    ],
+)
+def test_head_from_a_replica_that_returned_to_release_0_6_0_withdraws_no_surviving_version(
+    cluster, run_volary, monkeypatch, is_upgraded_at_once, is_old_replica_seen
+):
+    store = RestorableStore(cluster)
+    with monkeypatch.context() as patch:
+        if is_upgraded_at_once:
+            patch.setattr("volary.store.ledger.transactions.append_branch_point", lambda *_: [])
+        commit_with_restarts(store, 1)
+    commit_with_restarts(store, 1)
+    with monkeypatch.context() as patch:
+        if is_old_replica_seen:
+            replica = cluster.replicas[0]
+            old_health = msgspec.structs.replace(replica.get_health(), member_id="old/store", rule_version=6)
+            patch.setattr(replica.committer, "_list_health", lambda: [replica.get_health(), old_health])
+        store.commit_versions()
+    store.create_backup()
+    head = decode_object(store.commit_versions(2).head.body, Head)
+    store.restore_backup()
+    store.halt_store(Witness(cluster.replicas[0].signer.sign(head)))
+    assert "Lost: versions 4 to 5." in run_volary("store recover admin.toml")
+    run_volary("export admin.toml model --version 2")
 
 
 def test_ids_that_a_head_has_dropped_do_not_withdraw_its_ancestors():

@@ -97,8 +97,10 @@ class Committer:
         parts = [(BlobKind.DELTA, result.delta), (BlobKind.CHAIN, result.record), (BlobKind.CHAIN, result.manifest)]
         blobs = [Blob(kind, compute_hash(data), memoryview(data)) for kind, data in parts]
         await map_concurrently(self._blobs.store_on_majority, blobs, len(blobs))
-        is_upgraded = all(health.rule_version == RULE_VERSION for health in self._list_health())
-        if await self._ledger.commit_version(seal, blobs[-1].name, is_upgraded):
+        rule_versions = {health.rule_version for health in self._list_health()}  # None if it is unreachable.
+        is_upgraded = rule_versions == {RULE_VERSION}
+        has_old_replica = bool(rule_versions - {None, RULE_VERSION})
+        if await self._ledger.commit_version(seal, blobs[-1].name, is_upgraded, has_old_replica):
             fields = {"version": seal.version, "hash": blobs[-1].name, "update_count": len(buffer.entries)}
             logger.info("committed", extra={**fields, "step_seconds": step_seconds, "seal_time": seal.time})
 

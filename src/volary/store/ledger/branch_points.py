@@ -17,11 +17,20 @@ class BranchPoint(msgspec.Struct, frozen=True, array_like=True):
     version: int
     id: bytes
     is_listed_by_all_replicas: bool
-    """No replica ran release 0.6.0, so every head that was signed from this version on lists IDs."""
+    """All replicas left release 0.6.0 at this version, as after a restore of its backup, and none has returned to it.
+
+    No other point has this flag: a backup cannot show that a replica of 0.6.0 signed heads after it was taken.
+    """
 
 
 def append_branch_point(points: Sequence[BranchPoint], version: int, is_upgraded: bool) -> list[BranchPoint]:
-    return [*points, BranchPoint(version, secrets.token_bytes(_ID_SIZE), is_upgraded)][-MAX_BRANCH_POINT_COUNT:]
+    follows_release_0_6_0 = not points and version > 1
+    point = BranchPoint(version, secrets.token_bytes(_ID_SIZE), is_upgraded and follows_release_0_6_0)
+    return [*points, point][-MAX_BRANCH_POINT_COUNT:]
+
+
+def clear_listing_flags(points: Sequence[BranchPoint]) -> list[BranchPoint]:
+    return [msgspec.structs.replace(point, is_listed_by_all_replicas=False) for point in points]
 
 
 def encode_branch_ids(points: Sequence[BranchPoint]) -> bytes:
