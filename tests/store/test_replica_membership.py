@@ -13,7 +13,8 @@ from volary.identity.signatures import Signer
 from volary.operations.administration import change_roster
 from volary.protocol.errors import UnavailableError
 from volary.protocol.roster import Member, Role
-from volary.store.supervisor.cluster_api import list_members
+from volary.store.supervisor.cluster_api import apply_operation, list_members
+from volary.store.supervisor.messages import AddLearner
 
 UNUSED_FINGERPRINT = "0" * 64
 
@@ -61,13 +62,15 @@ async def test_change_that_would_end_the_quorum_is_refused(tmp_path):
         await cluster.commit_versions()
 
 
-@pytest.mark.parametrize("is_restarted", [False, True])
-async def test_second_replica_that_never_ran_can_be_revoked(tmp_path, is_restarted):
+@pytest.mark.parametrize(("is_restarted", "is_learner"), [(False, False), (True, False), (True, True)])
+async def test_second_replica_that_never_ran_can_be_revoked(tmp_path, is_restarted, is_learner):
     async with Cluster(tmp_path, replica_count=2) as cluster:
         await edit_roster(cluster, lambda roster: revoke_members(roster, [cluster.replica_ids[1]]), replica_index=0)
         await cluster.stop_replica(1)
         new_replica = Member(Role.REPLICA, (UNUSED_FINGERPRINT,), cluster.reserve_url(), cluster.reserve_url())
         await edit_roster(cluster, lambda roster: add_members(roster, {"new/replica": new_replica}), replica_index=0)
+        if is_learner:
+            await apply_operation(cluster.replicas[0].supervisor._gateway, AddLearner(new_replica.peer_url))
         if is_restarted:
             await cluster.stop_replica(0)
             await cluster.start_replicas(0)

@@ -24,7 +24,7 @@ class LedgerCheck:
     def __init__(self, gateway: EtcdGateway, peers: SupervisorPeers) -> None:
         self.is_confirmed = False
         self.is_sole_survivor = False
-        """The only member after the loss of a majority, which does not run yet. It may be read, but not written."""
+        """The only voter, while the rest of a majority has not yet joined. It may be read, but not written."""
         self.confirmed_digest: LedgerDigest | None = None
         """The last one that a majority had."""
         self.wait_reason: str | None = None
@@ -57,12 +57,18 @@ class LedgerCheck:
         # Release 0.6.0 cannot compare, and must not keep the first upgraded replica from serving.
         equal_ids |= {key for key, report in reports.items() if report.is_serving and not report.instance_id}
         equal_ids |= {self._peers.member_id} & replica_ids
-        self.is_sole_survivor = len(own_state.etcd_ids) == 1 and len(reports) + 1 < majority and not differing
+        self.is_sole_survivor = not differing and await self._lacks_other_voters(own_state, reports, len(replica_ids))
         if len(equal_ids) >= majority:
             self.is_confirmed, self.confirmed_digest, self.wait_reason = True, digest, None
             self._peers.absent_ids = frozenset(replica_ids - reports.keys() - {self._peers.member_id})
         elif not self.is_confirmed or any(state.was_confirmed for state in differing.values()):
             self._set_wait_reason(f"{len(equal_ids)} replicas have this etcd's ledger, {majority} must", names)
+
+    async def _lacks_other_voters(self, state: LedgerState, reports: Mapping[str, Report], replica_count: int) -> bool:
+        if replica_count == 2 and not any(report.is_serving for report in reports.values()):
+            # The other replica may never get past being a learner, and its revocation needs the ledger.
+            return sum(not member.is_learner for member in await cluster_api.list_members(self._gateway)) == 1
+        return len(state.etcd_ids) == 1 and len(reports) + 1 < get_majority(replica_count)
 
     async def _check_confirmed_digest(self) -> None:
         if (digest := self.confirmed_digest) is None:
