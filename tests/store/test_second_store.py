@@ -1,7 +1,9 @@
 """A repeated `store init` on every founder creates no second store, also while no later replica runs."""
 
 import asyncio
+import re
 import shutil
+from pathlib import Path
 
 import pytest
 
@@ -50,3 +52,19 @@ async def test_deleting_the_founding_records_permits_a_new_store(tmp_path):
             assert initialize_store(config)
         await cluster.start_replicas(0, 1)
         assert cluster.replicas[0].ledger.view.head.version == 0
+
+
+async def test_replica_that_cannot_save_its_founding_record_logs_a_warning(tmp_path, caplog):
+    async with Cluster(tmp_path, replica_count=2) as cluster:
+        await cluster.stop_replica(0)
+        record_directory = get_founding_record_path(cluster.configs[0]).parent
+        shutil.rmtree(record_directory)
+        record_directory.touch()
+        await cluster.start_replicas(0)
+        assert any(item.levelname == "WARNING" and str(record_directory) in item.message for item in caplog.records)
+
+
+def test_shipped_unit_creates_a_writable_directory_for_the_founding_record():
+    unit = (Path(__file__).parents[2] / "deploy/volary-store.service").read_text()
+    assert re.search(r"^ExecStartPre=-\+.*mkdir -p /etc/volary/store\.founded$", unit, re.MULTILINE)
+    assert "ReadWritePaths=-/etc/volary/store.founded" in unit.splitlines()

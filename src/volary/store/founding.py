@@ -21,12 +21,17 @@ def get_founding_record_path(config: StoreConfig) -> Path:
     return config.credentials.private_key.with_suffix(".founded") / roster_hash[:16]
 
 
-def save_founding_record(config: StoreConfig, failure_level: int = logging.WARNING) -> None:
-    """Log a failure at `failure_level`, since the credentials may be on a read-only volume."""
+def save_founding_record(config: StoreConfig) -> None:
+    """Only log a failure, since the credentials may be on a read-only volume."""
     path = get_founding_record_path(config)
     try:
         if not path.exists():
             create_directory(path.parent)
             write_file_atomically(path, b"")
     except OSError as error:
-        logger.log(failure_level, "cannot save %s, which prevents a second `volary store init`: %s", path, error)
+        logger.warning(
+            "cannot save %s, without which a repeated `volary store init` can create a second store: %s; make that "
+            "directory writable, or run `volary store init` once while this replica is stopped and has its data",
+            path,
+            error,
+        )

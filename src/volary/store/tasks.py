@@ -126,7 +126,7 @@ class ReplicaTasks:
         if not replica.ledger.view.is_initialized:
             await replica.ledger.create_chain(compute_hash(manifest_data), compute_hash(roster_data))
         if replica.supervisor is not None:  # `volary store init` of release 0.6.0 saved no record.
-            await asyncio.to_thread(save_founding_record, replica.config, logging.DEBUG)
+            await asyncio.to_thread(save_founding_record, replica.config)
         await replica.rewinder.index_chain()
         replica.snapshots.load_snapshots()
         if 0 not in await replica.snapshots.list_intact_versions():
