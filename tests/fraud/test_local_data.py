@@ -170,7 +170,9 @@ def test_running_optimizer_follows_added_replaced_invalid_and_removed_files(tmp_
         expect_records(range(2000))
         write_records(first_path, range(2000, 3000))
         expect_records(range(1000, 3000))
-        first_path.write_bytes(b"PAR1")
+        # A write in place leaves the file empty at first, and an empty file counts as removed.
+        first_path.with_suffix(".tmp").write_bytes(b"PAR1")
+        first_path.with_suffix(".tmp").replace(first_path)
         train_until(resampling_optimizer, lambda: any(record.levelname == "ERROR" for record in caplog.records))
         assert str(first_path) in caplog.records[-1].error and not samples
         first_path.unlink()
