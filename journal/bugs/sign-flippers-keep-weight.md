@@ -26,6 +26,13 @@ Final AUPRC against the run without the attackers, with 6 banks of 4 trainers, o
 On real processes, with `scenarios/attack.toml` and a start after a tenth, three runs on `issuers` seed 3 lost at most 1.3 points
 (before: 5.5 and 3.3), and two on `profiles` seed 1 lost nothing (before: 3.1 and 2.5). Both seeds had been simulated during the work.
 
+**The largest trainers.** If the ten largest of 100 flipped signs after a tenth of the run, they cost 39 and 47 points on two seeds of `payments`,
+and 25 and 21 under rule version 6. Within two rounds they drive the model to where their own response is 0, and each test alone was
+too slow. A positive response score now gains the update's alignment score, in proportion to the typical response, and the limit on
+that score applies per update, not per round. Those runs and two others then lost at most 1.2 points. Adding the alignment to every response score
+rejected 18% of one honest trainer's updates where nobody responds, instead of 11%. With a smaller model and a start in the second round, the attackers
+still win that race, and cost 7 and 23 points. `tests/testbed/test_open_attacks.py` has the latter, which is expected to fail.
+
 **What remains.** Among 6 banks, a large trainer that starts late and submits at an honest pace can have a mean response near 0. In one
 of four such runs it kept its weight, and cost 6 points. A higher threshold for the response did not catch it.
 `tests/testbed/test_open_attacks.py` has that case, which is expected to fail. Late flippers also cost 4.6 points with `mlp` on

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from tests.support.steps import StepChain, name_trainers
+from volary.aggregation.evidence import score_responses
 from volary.aggregation.response import REFERENCE_COUNT
 from volary.codec.layout import Layout
 
@@ -62,6 +63,13 @@ def test_one_buffer_cannot_lower_the_trust_of_a_trainer():
     shifts[0] *= -1
     consortium.commit_buffer(range(0, TRAINER_COUNT, 3), {}, shifts)
     assert consortium.chain.get_trusts().min() == 1
+
+
+@pytest.mark.parametrize(("typical_responses", "expected_gain"), [([1, 1], 0.2), ([-1, 1], 0.0)])
+def test_alignment_adds_to_a_negative_response_only_if_others_respond(typical_responses, expected_gain):
+    responses, ones = np.array([-1.0, 1.0, *typical_responses * 5]), np.ones(12)
+    plain, aligned = (score_responses(responses, ones > 0, 0 * ones, ones, score * ones) for score in (0.0, 0.2))
+    assert (aligned - plain)[:2] == pytest.approx([expected_gain, 0])
 
 
 def test_references_of_small_buffers_span_a_round():

@@ -19,6 +19,7 @@ BASE = SimulationSettings(
     checkpoint_count=1,
 )
 WHOLE_BANKS = replace(BASE, placement=Placement.BANKS)
+LARGEST_TRAINERS = replace(BASE, seed=301, are_attackers_largest=True)
 SIX_BANKS = replace(
     BASE,
     seed=5,
@@ -54,6 +55,7 @@ def create_case(settings, attack, attack_start, journal_name):
     ("settings", "attack", "attack_start"),
     [
         create_case(WHOLE_BANKS, "false_positives", 0.0, "attackers-outvote-one-bank"),
+        create_case(LARGEST_TRAINERS, "sign_flip", 0.1, "sign-flippers-keep-weight"),
         create_case(SIX_BANKS, "sign_flip", 0.1, "sign-flippers-keep-weight"),
     ],
 )

@@ -65,26 +65,31 @@ def score_alignment(
     mean_spread = _update_average(mean_spread, spread, round_share)
     excesses = cosines - TOLERATED_ALIGNMENT_FACTOR * max(typical, 0.0)
     tolerances = TOLERATED_ALIGNMENT * max(spread, mean_spread) * np.sqrt(influences)
-    return np.minimum((divide_or_zero(excesses, tolerances) - 1) / 2, MAX_SCORE), mean_spread
+    return (divide_or_zero(excesses, tolerances) - 1) / 2, mean_spread
 
 
-def score_responses(responses: Table, is_known: NDArray[np.bool_], stale_shares: Table, votes: Table) -> Table:
+def score_responses(
+    responses: Table, is_known: NDArray[np.bool_], stale_shares: Table, votes: Table, alignment_scores: Table
+) -> Table:
     """Positive if the response is negative. Where the typical one is weak, it must be clearly negative.
 
     An honest response may be 0, if the movement did not concern the trainer's records, so that lowers the penalty.
 
     `stale_shares` are the updates' ages over their trainers' intervals. A trainer states its own age, so an old update
     is allowed a lower response but is not exempt.
+
+    Large sign flippers soon drive the model to where their response is 0. So a positive score gains the update's
+    positive alignment score, in proportion to the typical response.
     """
     votes = votes * is_known
     magnitude = compute_trimmed_mean(np.abs(responses), votes, TRIMMED_SHARE)
     relative = np.clip(divide_or_zero(responses, magnitude), -MAX_RESPONSE, MAX_RESPONSE)
     relative += STALE_RESPONSE_ALLOWANCE * (stale_shares > MAX_STALE_SHARE)
-    threshold = (
-        EXPECTED_RESPONSE_SHARE * float(compute_trimmed_mean(relative, votes, TRIMMED_SHARE)) - TOLERATED_RESPONSE
-    )
-    score_at_zero = min(threshold / (2 * MAX_RESPONSE), UNMEASURED_SCORE)
-    return np.where(is_known, score_at_zero - relative / (2 * MAX_RESPONSE), UNMEASURED_SCORE)
+    typical = float(compute_trimmed_mean(relative, votes, TRIMMED_SHARE))
+    score_at_zero = min((EXPECTED_RESPONSE_SHARE * typical - TOLERATED_RESPONSE) / (2 * MAX_RESPONSE), UNMEASURED_SCORE)
+    scores = score_at_zero - relative / (2 * MAX_RESPONSE)
+    scores += (scores > 0) * max(typical, 0.0) * np.maximum(alignment_scores, 0.0)
+    return np.where(is_known, np.minimum(scores, MAX_SCORE), UNMEASURED_SCORE)
 
 
 def _update_average(average: float, value: float, round_share: float) -> float:

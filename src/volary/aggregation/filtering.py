@@ -117,10 +117,11 @@ def _score_updates(
     alignment_scores, spread = score_alignment(
         comparison, votes, influences, state.alignment_spread, arrivals.round_share
     )
+    alignment_scores = np.minimum(alignment_scores * norms, MAX_SCORE)
     responses, has_response = measure_responses(comparison, state.references, histories, arrivals)
     stale_shares = inputs.staleness * arrivals.round_share / arrivals.intervals
-    response_scores = score_responses(responses, has_response, stale_shares, votes) * spent_shares
-    direction_scores = np.maximum(alignment_scores * norms, opposition_scores * spent_shares)
+    response_scores = score_responses(responses, has_response, stale_shares, votes, alignment_scores) * spent_shares
+    direction_scores = np.maximum(alignment_scores, opposition_scores * spent_shares)
     record_scores(histories, direction_scores, response_scores, state.elapsed_rounds)
 
     # The first steps are the largest, so a clearly opposed update is discounted before its trainer has a penalty.
