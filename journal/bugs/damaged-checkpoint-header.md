@@ -8,8 +8,8 @@ start raised `ForkError`.
 **Cause.** The file's hash covered only the values. `residual` has the same format. The hash of `outbox` covered only
 the payload, so a damaged header made an acknowledged update a new one, which would be merged a second time.
 
-**Fix.** The hash of `model` and `residual` includes the header's fields. A `model` of 0.6.0 still opens, and its
-position is compared with the chain. An empty file that is named after the update's ID verifies the outbox. A damaged
+**Fix.** The hash of `model` and `residual` includes the header's fields. A `model` of 0.6.0 still opens, since every
+position is [compared with the chain](model-file-of-another-consortium.md). An empty file that is named after the update's ID verifies the outbox. A damaged
 file is ignored with a warning.
 
 **Cost.** Release 0.6.0 takes the new `model` and `residual` files for damaged, so it downloads the model again.

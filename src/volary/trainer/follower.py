@@ -97,7 +97,7 @@ async def follow_roster(shared: SharedState, relay: Relay | None, confirmed: asy
         try:
             await client.follow_roster(roster_hash, relay.fetch_blob if relay and client.roster else None)
         except RefusalError as error:
-            raise _convert_missing_blob(error) from error
+            raise convert_missing_blob(error) from error
         return roster_hash
 
     async def confirm_periodically() -> None:
@@ -202,7 +202,7 @@ class ModelFollower:
                 await self._download_lookahead(head.manifest)
             await self._delete_expired_history()
         except RefusalError as error:
-            raise _convert_missing_blob(error) from error
+            raise convert_missing_blob(error) from error
 
     async def _download_lookahead(self, manifest: Manifest) -> None:
         """The model is at the version of `manifest`."""
@@ -304,7 +304,7 @@ class ModelFollower:
             raise UnavailableError(str(error)) from error
 
 
-def _convert_missing_blob(error: RefusalError) -> Exception:
+def convert_missing_blob(error: RefusalError) -> Exception:
     """A blob that retention deleted or that awaits repair calls for a new attempt, planned from the newest head."""
     if error.reason in (Reason.NOT_FOUND, Reason.NOT_RETAINED):
         return UnavailableError(str(error))

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import math
 import queue
 import threading
@@ -17,13 +18,15 @@ from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalEr
 from volary.trainer.config import TrainerConfig
 from volary.trainer.evaluation import HoldoutReporter
 from volary.trainer.events import Observer, ReadEvent
-from volary.trainer.follower import ModelFollower, follow_head, follow_roster
+from volary.trainer.follower import ModelFollower, convert_missing_blob, follow_head, follow_roster
 from volary.trainer.parameters import ParameterAdapter
 from volary.trainer.sender import UpdateSender
 from volary.trainer.shared import SharedState
 from volary.trainer.signals import defer_signals
 from volary.trainer.starvation import follow_starvation
 from volary.trainer.state import StateDirectory
+
+logger = logging.getLogger(__name__)
 
 _CALL_TIMEOUT_SECONDS = 10.0
 
@@ -121,8 +124,7 @@ class Session:
             self.model, file, has_checkpoint = shared.directory.load_model(genesis)
             parameters.check_layout(self.model.layout)
             parameters.check_overlap()
-            if file.has_unverified_header:
-                await shared.call_store("genesis", self._verify_position)
+            await shared.call_store("genesis", self._verify_position)
             if not has_checkpoint:
                 for name, tensor in self.model.layout.split(self.model.values).items():
                     tensor[...] = parameters.read_tensor(name)
@@ -164,11 +166,16 @@ class Session:
 
     async def _verify_position(self) -> None:
         """Forget the checkpoint's position unless the chain has it. Its values may still match a snapshot's chunks."""
-        position, manifests = self.model.position, list[bytes]()
-        if position is not None and 0 <= position.version <= self.shared.head.head.version:
-            with contextlib.suppress(RefusalError):
+        position, head, manifests = self.model.position, self.shared.head.head, list[bytes]()
+        if position is None or (position.version, position.hash) == (head.version, head.hash):
+            return
+        if 0 <= position.version < head.version:
+            try:
                 manifests = await self.shared.client.get_manifests(position.version, position.version)
-        if position is not None and position.hash not in map(compute_hash, manifests):
+            except RefusalError as error:
+                raise convert_missing_blob(error) from error
+        if position.hash not in map(compute_hash, manifests):
+            logger.warning("the model checkpoint is not version %d of this chain, so it is replaced", position.version)
             self.model.position = None
 
     def _explain_error(self, error: BaseException) -> BaseException:

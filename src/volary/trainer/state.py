@@ -109,7 +109,6 @@ class VectorFile:
         self._buffer = np.zeros(_HEADER_VALUE_COUNT + size, "<f4")
         self.values: FloatArray = self._buffer[_HEADER_VALUE_COUNT:]
         self._bytes = self._buffer.data.cast("B")
-        self.has_unverified_header = False
         self.rollback_version = 0
         """For a residual: the newest rollback before its work."""
         self.base_version: int | None = None
@@ -126,8 +125,7 @@ class VectorFile:
                 file.readinto(self._bytes)
             header = decode_object(self._bytes[1 : 1 + self._bytes[0]], _VectorHeader)
             values_hash = compute_hash(self._bytes[_HEADER_SIZE:])
-            self.has_unverified_header = header.values_hash == values_hash
-            if not self.has_unverified_header and header != _seal_header(header, values_hash):
+            if header.values_hash != values_hash and header != _seal_header(header, values_hash):
                 raise IntegrityError("the content does not match its hash")
         except FileNotFoundError:
             return None
