@@ -16,8 +16,6 @@ carries the rest. Two complete rounds of uploads then take as long as one did.
 **Cost.** Such trainers send 0.75% of the entries instead of 1.5% in those versions. A process's first upload has no
 measurement, and is full size.
 
-**Open.** An independent tester of the links (a model) later paused the two replicas 22 or 24 s after a commit, without relays. 3 of 14 pauses through a
-proxy and 1 of 6 without one gave gaps of 62 to 69 s. With relays, five pauses gave at most 50 s. The machine was overloaded, and the cause is not
-isolated. The suspect is a stall timeout that grows with congestion. No fix was tried, and no test shows it.
+Longer gaps on a congested link had [another cause](paused-replicas-held-slow-bank.md).
 
 **Test.** `test_slow_trainer_sends_a_smaller_update_to_a_starving_store` in `tests/trainer/test_starvation.py`.

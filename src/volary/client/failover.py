@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
 from volary.client.hedging import run_hedged
+from volary.client.liveness import LivenessCheck, UnresponsiveError
 from volary.client.transport import MIN_RESUMABLE_SIZE, STALL_TIMEOUT_SECONDS, HandshakeRefusedError, StallError
 from volary.concurrency import cancel_tasks
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError, VolaryError
@@ -68,6 +69,9 @@ class Endpoint:
             self.penalty_seconds = min(2 * self.penalty_seconds or self.initial_penalty_seconds, _MAX_PENALTY_SECONDS)
         self.penalty_end = now + add_jitter(self.penalty_seconds)
 
+    def is_stalled(self) -> bool:
+        return self.has_stalled and self.penalty_end > time.monotonic()
+
     def record_slowness(self) -> None:
         self.slowness_end = time.monotonic() + add_jitter(_MAX_PENALTY_SECONDS)
 
@@ -90,6 +94,7 @@ class ReplicaSet:
 
     def __init__(self, urls: Iterable[str]) -> None:
         self.failure_count = 0
+        self.liveness_check: LivenessCheck | None = None
         self._endpoints: dict[str, Endpoint] = {}
         self._stall_timeout = _DecayingMaximum(_TIMEOUT_HALF_LIFE_SECONDS)
         self._call_duration = _DecayingMaximum(_DURATION_HALF_LIFE_SECONDS)
@@ -131,12 +136,15 @@ class ReplicaSet:
             while True:
                 stall_timeout = self.get_stall_timeout()
                 try:
-                    return await attempt(endpoint.url, stall_timeout)
+                    call = attempt(endpoint.url, stall_timeout)
+                    if self.liveness_check is not None:
+                        call = self.liveness_check.watch_call(call, endpoint.url, self.urls, self._record_stall)
+                    return await call
                 except (UnavailableError, RefusalError) as error:
                     if isinstance(error, StallError):
                         self._stall_timeout.add_sample(stall_timeout * _STALL_TIMEOUT_GROWTH)
                     if is_transient(error) and not _is_busy(error):
-                        endpoint.record_failure(isinstance(error, StallError))
+                        endpoint.record_failure(isinstance(error, StallError | UnresponsiveError))
                         self.failure_count += 1
                     if not _is_busy(error) or backoff.is_expired:
                         raise
@@ -152,6 +160,8 @@ class ReplicaSet:
                     )
                 except (UnavailableError, RefusalError, IntegrityError) as error:
                     errors[endpoint.url] = error
+                    # Other calls and probes may have found more stalled replicas meanwhile.
+                    endpoints[index + 1 :] = sorted(endpoints[index + 1 :], key=Endpoint.is_stalled)
                     if _is_busy(error):
                         break
                     refusal_count = sum(isinstance(other, HandshakeRefusedError) for other in errors.values())
@@ -212,6 +222,10 @@ class ReplicaSet:
         finally:
             await cancel_tasks(running)
         return results, errors
+
+    def _record_stall(self, url: str) -> None:
+        if url in self._endpoints:
+            self._endpoints[url].record_failure(has_stalled=True)
 
     def get_stall_timeout(self) -> float:
         return max(STALL_TIMEOUT_SECONDS, min(self._stall_timeout.get_value(), _MAX_STALL_TIMEOUT_SECONDS))

@@ -46,6 +46,13 @@ class TransferMeter:
         self.is_download = False
         self.is_held = False
         """The server may hold the current request, so its duration says nothing about the server."""
+        self.hold_end = 0.0
+        """The monotonic time until which the server may send nothing."""
+        self.poll_count = 0
+        """The answered polls of an upload's progress, which a proxy hides from the kernel."""
+
+    def get_progress(self) -> tuple[int, int]:
+        return self.get_size(), self.poll_count
 
     def get_size(self) -> int:
         return self.finished_size + self.get_current_size()
@@ -63,8 +70,11 @@ class Attempt(Generic[Target, T]):
         context.run(current_meter.set, self.meter)
         self.task = asyncio.create_task(call(target), context=context)
 
+    def has_succeeded(self) -> bool:
+        return self.task.done() and self.task.exception() is None
+
     def has_response(self) -> bool:
-        return self.task.exception() is None if self.task.done() else not self.meter.is_silent()
+        return self.has_succeeded() if self.task.done() else not self.meter.is_silent()
 
     async def wait_until_overdue(self, seconds: float) -> None:
         """Return when the task is done or has transferred bytes for `seconds`."""

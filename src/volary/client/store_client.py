@@ -13,6 +13,7 @@ from urllib.parse import quote, urlencode
 import msgspec
 
 from volary.client.failover import ReplicaSet
+from volary.client.liveness import LivenessCheck
 from volary.client.proxied_upload import ProxiedUpload
 from volary.client.replica_list import ReplicaList
 from volary.client.transport import MAX_RESPONSE_SIZE, MIN_RESUMABLE_SIZE, Request, Transport
@@ -125,6 +126,16 @@ class StoreClient:
         finally:
             self._upload_path = None
             await transport.aclose()
+
+    def set_slow_link(self, is_slow: bool) -> None:
+        """For a trainer. Other clients send no probes, which would add to the load of an overloaded store."""
+
+        async def probe_replica(url: str) -> None:
+            with contextlib.suppress(RefusalError):
+                request = Request("POST", "/v1/warm-up", b"")
+                await self._transport.send_request(url, request, self.replicas.get_stall_timeout())
+
+        self.replicas.liveness_check = LivenessCheck(probe_replica) if is_slow else None
 
     async def submit_update(self, header: UpdateHeader, payload: Buffer, is_retry: bool = False) -> Acknowledgement:
         """Upload an update; its signed acknowledgement is then `witness.acknowledgement`. Idempotent.

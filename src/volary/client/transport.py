@@ -6,6 +6,7 @@ import errno
 import socket
 import ssl
 import struct
+import time
 from collections.abc import Callable, Collection
 from contextvars import ContextVar
 from dataclasses import dataclass
@@ -297,6 +298,7 @@ class Transport:
                 meter = current_meter.get(TransferMeter())
                 # A proxy would accept the whole body of a hedged call at once, and send it even if that is cancelled.
                 meter.is_held = request.wait_seconds > 0 or progress_path is not None
+                meter.hold_end = time.monotonic() + request.wait_seconds
                 meter.get_current_size = watchdog.get_transferred_size
                 meter.is_silent, meter.is_download = watchdog.is_silent, request.received is not None
                 try:
@@ -324,11 +326,13 @@ class Transport:
     async def _poll_progress(self, url: str, request: Request, watchdog: _Watchdog, stall_timeout: float) -> None:
         assert request.progress_path is not None
         poll = Request("GET", request.progress_path)
+        upload_meter = current_meter.get(TransferMeter())
         current_meter.set(TransferMeter())
         while True:
             await asyncio.sleep(_PROGRESS_POLL_SECONDS)
             with contextlib.suppress(VolaryError):
                 watchdog.reported_progress = await self.send_request(url, poll, stall_timeout)
+                upload_meter.poll_count += 1
                 request.on_progress(watchdog.reported_progress)
 
     async def _exchange(self, proxy: URL | None, url: str, request: Request, watchdog: _Watchdog) -> bytes:

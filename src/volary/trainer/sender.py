@@ -12,7 +12,7 @@ from volary.protocol.messages import Outcome, UpdateState
 from volary.trainer.base import UnmergedPayload
 from volary.trainer.events import AcknowledgementEvent, OutcomeEvent, RefusalEvent, SubmitEvent
 from volary.trainer.shared import SharedState
-from volary.trainer.starvation import REDUCED_DENSITY
+from volary.trainer.starvation import REDUCED_DENSITY, SLOW_UPLOAD_SECONDS
 from volary.trainer.state import Update, create_update
 
 LARGE_UPDATE_SIZE = 2**18
@@ -82,6 +82,7 @@ class UpdateSender:
                     is_reduced = len(update.payload) <= get_max_payload_size(self._layout, REDUCED_DENSITY)
                     factor = DEFAULT_DENSITY / REDUCED_DENSITY if is_reduced else 1
                     shared.upload_seconds = factor * (time.monotonic() - start_time)
+                    self._client.set_slow_link(shared.upload_seconds >= SLOW_UPLOAD_SECONDS)
             return acknowledgement.epoch
 
         start_version = shared.head.head.version
