@@ -67,4 +67,4 @@ decodes every lookup table once more. Trainers that [undo a trigger](trigger-def
 **Not tried.** Letting an admin name the columns that only identify a bank.
 
 **Tests.** `tests/aggregation/test_rare_entries.py`, and `test_attack_on_the_records_of_few_banks_is_bounded` in `tests/testbed/test_open_attacks.py`.
-Another seed in that file is expected to fail, and so is the alarm in `tests/evaluation/test_foreign_categories.py`.
+Another seed in that file is expected to fail, and so is [the alarm](ruined-version-became-best.md).

@@ -39,7 +39,7 @@ The store sees only the reports, and any f of them may be false. Where two situa
 |---|---|
 | Liars with plausible holdouts and changes conceal a 3-point fall | In the test, the fall is 3.0 points without the ten liars, and 0.9 without ten other reports. If those ten are the liars, an alarm is false |
 | Liars turn a 1.4-point fall into an alarm | If their reports are true, ten large banks are ruined. Requiring 1.5 points without the f worst reports cut these alarms from 39 to 9 of 40 seeds. But it found 35 instead of 40 honest 3-point falls, and 1 instead of 13 concealed ones, so it was not kept |
-| A version that ruins f trainers or fewer becomes the best | Their reports equal those of f liars about a good version. Believing them would let liars freeze the best version. The others can confirm only harm through [a bank's own categories](ruined-version-became-best.md) |
+| A version that ruins f trainers or fewer becomes the best | Their reports equal those of f liars about a good version. Believing them would let liars freeze the best version. A check in which the others confirm harm through [a bank's own categories](ruined-version-became-best.md) was undone |
 | With a few dozen held-out frauds in all, falls raise no alarm | On ULB the unclipped mean of the holdouts fell for three evaluations by up to 8.1 points in seven honest runs, whose true falls were under 3. In five attacked runs with true falls of 6 to 13 points it fell by 7.8 to 13.3, with no alarm. The ranges overlap before any protection against liars. Falls of over 20 points did raise it |
 | Liars raise a backdoor alarm if few trainers search | The test has 18 high and 12 low losses. So has a true backdoor that 18 of 20 honest trainers find while ten liars deny it. Of the two errors, the alarm is the one that an admin can see and reset |
 | A backdoor that is slow, wide or in every version raises no alarm, and can be in the best version | Values that are truly safe, such as a transfer between a customer's own accounts, give the same model, and in both cases no held-out fraud has them. Only a sudden change hints at an attack. A trial with [two controls](trigger-defence-is-partial.md) and a moving level alarmed in 2 of 8 small runs, and in none of 6 with 100 trainers |

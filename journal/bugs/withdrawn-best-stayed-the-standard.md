@@ -1,6 +1,6 @@
 # A withdrawn best version raised a false alarm after the rollback
 
-**Found by** a model, while it tested the withdrawal of [harmed versions](ruined-version-became-best.md).
+**Found by** a model, while it tested the withdrawal of best versions.
 
 **Symptom.** A `backdoor` alarm withdrew a best version that was over 2 points better than the remaining one. After the advised
 `rollback --best`, a `regression` alarm started, although the model equalled the best version.

@@ -10,12 +10,9 @@ from tests.support.cluster import run_cluster
 from tests.support.trainers import SINGLE_UPDATE, create_trainer_config, download_model, poll_until
 from volary.evaluation import evaluator
 from volary.evaluation.ranking import compute_auprc
-from volary.protocol.encoding import decode_object
-from volary.protocol.evaluation import EvaluationReport
 from volary.trainer.evaluation import STATUS_FILE_NAME
 from volary.trainer.model_files import ReferenceFiles
 from volary.trainer.pytorch import ModuleParameters, TorchTrainer
-from volary.trainer.trainer import Trainer
 
 
 def create_module():
@@ -66,24 +63,3 @@ def test_preserved_parameters_are_not_rounded():
         for name, shape in parameters.tensor_shapes.items():
             parameters.write_tensor(name, np.zeros(shape, np.float32))
     assert all(torch.equal(tensor, expected[name]) for name, tensor in module.state_dict().items())
-
-
-def test_trainer_without_held_out_fraud_reports_only_its_false_alerts(tmp_path, monkeypatch):
-    monkeypatch.setattr(evaluator, "VERSION_INTERVAL", 2)
-    monkeypatch.setattr(evaluator, "INTERVAL_SECONDS", 1e12)
-    tensors = {"weight": np.zeros(4, np.float32)}
-    with (
-        run_cluster(tmp_path, tensors=tensors, parameters=SINGLE_UPDATE) as cluster,
-        Trainer(create_trainer_config(cluster, 1), copy.deepcopy(tensors)) as trainer,
-    ):
-        trainer.set_holdout(np.arange(1000.0), np.zeros(1000), np.ravel)
-        trainer.synchronize()
-        cluster.call(cluster.commit_versions(3))
-
-        async def list_reports():
-            return decode_object(cluster.replicas[0].evaluations.encode_reports(), list[tuple[str, EvaluationReport]])
-
-        poll_until(lambda: trainer.synchronize() and cluster.call(list_reports()))
-        [(_, report)] = cluster.call(list_reports())
-    assert (report.version, report.fraud_count, report.false_alert_score) == (2, 0, 899)
-    assert not (trainer.config.state_directory / STATUS_FILE_NAME).exists()

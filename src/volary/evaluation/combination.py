@@ -5,8 +5,7 @@ than max(1/4, f/n) of that range's width, whatever fraud counts they claim. The 
 versions on one holdout, so the range is narrow.
 """
 
-import statistics
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -76,11 +75,3 @@ def average_without_outliers(
     omitted_count = min(max_byzantine_count, max(0, len(values) - 4 * max_byzantine_count - 1))
     kept = np.argsort(-distances)[omitted_count:]
     return RobustMean([values[index] for index in kept], [fraud_counts[index] for index in kept], max_byzantine_count)
-
-
-def is_confirmed_high(values: Collection[float], threshold: float, max_byzantine_count: int) -> bool | None:
-    """The median reaches `threshold`, as does the mean without the f highest. None if liars could be the majority."""
-    if len(values) <= 2 * max_byzantine_count:
-        return None
-    confirmed_mean = statistics.fmean(sorted(values, reverse=True)[max_byzantine_count:])
-    return min(statistics.median(values), confirmed_mean) >= threshold

@@ -1,6 +1,5 @@
 """A trainer's side of the evaluation: which versions it scores, and the report on each."""
 
-import functools
 import math
 from collections.abc import Callable
 
@@ -9,11 +8,9 @@ import numpy as np
 from volary.codec.layout import Layout
 from volary.evaluation.defence import TriggerDefence
 from volary.evaluation.defence_probe import DefenceProbe
-from volary.evaluation.false_alerts import MAX_ALERT_RATE, find_alert_threshold, find_false_alert_score
-from volary.evaluation.foreign_categories import ForeignCategorySearch
 from volary.evaluation.holdout import Holdout
 from volary.evaluation.holdout_scores import HoldoutScores
-from volary.evaluation.probe import Indices, VersionPair, find_suspect_categories
+from volary.evaluation.probe import VersionPair, find_suspect_categories
 from volary.evaluation.scorer import Resumable, VersionScorer
 from volary.evaluation.tracking import ALARM_EVALUATION_COUNT, MIN_ALARM_TRIGGER_LOSS
 from volary.evaluation.trigger_loss import HoldoutProbe
@@ -67,7 +64,6 @@ class Evaluator:
         self._clean_count = 0
         self._probe: HoldoutProbe | None = None
         self._defence_probe = DefenceProbe(rng.spawn(1)[0])
-        self._foreign_search = ForeignCategorySearch(np.random.default_rng(0))
         self._scores: HoldoutScores | None = None
         self._suspended: tuple[ModelVersion, Resumable[EvaluationReport]] | None = None
         self._previous_model: ModelVersion | None = None
@@ -114,10 +110,6 @@ class Evaluator:
     def _compute_report(
         self, scores: HoldoutScores, model: ModelVersion, receipt: EvaluationReceipt | None
     ) -> Resumable[EvaluationReport]:
-        if not scores.holdout.fraud_count:
-            yield from scores.compute_scores([model])
-            score = find_false_alert_score(scores.holdout, scores.get_scores(model))
-            return EvaluationReport(model.version, scores.holdout.id, 0, 0.0, false_alert_score=score)
         holdout, references = scores.holdout, self._select_references(model, receipt) if receipt else []
         is_new_holdout = self._probe is None or self._probe.holdout.id != holdout.id
         earlier_models = self._list_earlier_models(model) if is_new_holdout else []
@@ -128,29 +120,15 @@ class Evaluator:
         if self._probe is None or is_new_holdout:
             self._probe = HoldoutProbe(holdout, self._rng)
             self._defence_probe.replace_holdout(holdout)
-            self._foreign_search.replace_holdout(holdout)
             self._earlier_auprcs = tuple((item.version, scores.compute_auprc(item)) for item in earlier_models)
         self._probe.holdout, self._previous_model = holdout, model
-        changed_rows = find_suspect_categories(self._layout, models)
-        suspects = np.union1d(find_suspect_categories(self._layout, (model,)), changed_rows)
-        trigger_loss = yield from self._run_probes(self._probe, scores, models, receipt, changed_rows, suspects)
-        ranking, weight = scores.compute_ranking(model), holdout.legitimate_weight
-        score_rows = functools.partial(scores.scorer.score_versions, (model,))
-        threshold = ranking.find_threshold(MAX_ALERT_RATE)
-        alert_rate = yield from self._foreign_search.measure_alert_rate(holdout, score_rows, threshold, suspects)
+        trigger_loss = yield from self._run_probes(self._probe, scores, models, receipt)
         self.references = references if receipt else self.references
         if not (receipt.alarms if receipt else self.references) and (trigger_loss or 0) < MIN_ALARM_TRIGGER_LOSS:
             self._advance_references(model)
+        auprc = scores.compute_auprc(model)
         return EvaluationReport(
-            model.version,
-            holdout.id,
-            holdout.fraud_count,
-            ranking.compute_auprc(weight),
-            trigger_loss,
-            self._earlier_auprcs,
-            alert_threshold=find_alert_threshold(ranking, weight),
-            false_alert_score=find_false_alert_score(holdout, scores.get_scores(model)),
-            foreign_alert_rate=alert_rate,
+            model.version, holdout.id, holdout.fraud_count, auprc, trigger_loss, self._earlier_auprcs
         )
 
     def drop_unreadable_versions(self) -> None:
@@ -163,15 +141,15 @@ class Evaluator:
         scores: HoldoutScores,
         models: tuple[ModelVersion, ...],
         receipt: EvaluationReceipt | None,
-        changed_rows: Indices,
-        suspects: Indices,
     ) -> Resumable[float | None]:
         """Return the trigger loss of the last of `models`, and update the defence."""
         holdout, trigger_loss = scores.holdout, None
         if receipt and len(models) > 1:
             pair = VersionPair(scores.scorer, models, np.stack(list(map(scores.get_scores, models))))
+            changed_rows = find_suspect_categories(self._layout, models)
             trigger_loss = yield from probe.measure_loss(pair, changed_rows, AlarmKind.BACKDOOR in receipt.alarms)
             if self._defence is not None:
+                suspects = np.union1d(find_suspect_categories(self._layout, models[-1:]), changed_rows)
                 yield from self._defence_probe.update_triggers(pair, holdout, suspects, probe.list_training_triggers())
         # `set_holdout` may have changed the columns while this evaluation was suspended.
         if self._defence is not None and self._defence.column_count in (None, holdout.matrix.shape[1]):

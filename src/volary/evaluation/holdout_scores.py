@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from volary.evaluation.holdout import Holdout
-from volary.evaluation.ranking import Ranking, rank_scores
+from volary.evaluation.ranking import rank_scores
 from volary.evaluation.scorer import Resumable, VersionScorer
 from volary.evaluation.versions import Matrix, ModelVersion
 
@@ -28,8 +28,6 @@ class HoldoutScores:
     def get_scores(self, model: ModelVersion) -> Matrix:
         return self._scores[model.version]
 
-    def compute_ranking(self, model: ModelVersion) -> Ranking:
-        return rank_scores(self.get_scores(model).astype(np.float32), self.holdout.labels)
-
     def compute_auprc(self, model: ModelVersion) -> float:
-        return self.compute_ranking(model).compute_auprc(self.holdout.legitimate_weight)
+        ranking = rank_scores(self.get_scores(model).astype(np.float32), self.holdout.labels)
+        return ranking.compute_auprc(self.holdout.legitimate_weight)

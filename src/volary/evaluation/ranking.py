@@ -30,14 +30,11 @@ class Ranking:
         thresholds = np.where(np.isnan(thresholds), -np.inf, thresholds)
         return len(self.legitimate_scores) - np.searchsorted(self.legitimate_scores, thresholds)
 
-    def compute_precisions(self, legitimate_weight: float) -> NDArray[np.float64]:
-        """Return the precision at each fraud row's score. A legitimate row counts `legitimate_weight` times."""
+    def compute_auprc(self, legitimate_weight: float = 1.0) -> float:
+        """Return the mean precision at the fraud rows' scores. A legitimate row counts `legitimate_weight` times."""
         true_positives = len(self.fraud_scores) - np.searchsorted(self.fraud_scores, self.fraud_scores)
         false_positives = legitimate_weight * self.count_false_positives(self.fraud_scores)
-        return np.asarray(true_positives / (true_positives + false_positives))
-
-    def compute_auprc(self, legitimate_weight: float = 1.0) -> float:
-        return float(np.mean(self.compute_precisions(legitimate_weight)))
+        return float(np.mean(true_positives / (true_positives + false_positives)))
 
     def compute_balanced_accuracy(self) -> float:
         return float(np.mean(self.fraud_scores > 0) + np.mean(self.legitimate_scores <= 0)) / 2

@@ -7,13 +7,13 @@ journal/federated-evaluation.md has the measurements behind the constants.
 """
 
 import math
+import statistics
 from collections.abc import Callable, Collection, Mapping, Sequence
 
 import msgspec
 from msgspec.structs import replace
 
-from volary.evaluation.combination import RobustMean, average_without_outliers, is_confirmed_high
-from volary.evaluation.false_alerts import FalseAlertState
+from volary.evaluation.combination import RobustMean, average_without_outliers
 from volary.protocol.evaluation import (
     Alarm,
     AlarmKind,
@@ -71,7 +71,6 @@ class EvaluationState(msgspec.Struct, frozen=True, kw_only=True):
     candidates: tuple[VersionQuality, ...] = ()
     """The best version comes last, after those that would replace it. Retention keeps them all."""
     alarms: tuple[Alarm, ...] = ()
-    false_alerts: FalseAlertState = FalseAlertState()
     recent_times: tuple[tuple[int, float], ...] = ()
     minority_versions: tuple[int, ...] = ()
     """Recent versions in which more than f trainers found a trigger, but too few for an alarm."""
@@ -98,11 +97,6 @@ def has_quorum(trainers: Collection[str], max_byzantine_count: int) -> bool:
     return len(trainers) > 2 * max_byzantine_count and len(set(map(get_bank, trainers))) >= MIN_BANK_COUNT
 
 
-def select_auprc_reports(reports: Mapping[str, EvaluationReport]) -> dict[str, EvaluationReport]:
-    """Only these count for a quorum."""
-    return {trainer: report for trainer, report in reports.items() if report.fraud_count}
-
-
 def apply_reports(
     state: EvaluationState,
     reports: Mapping[str, EvaluationReport],
@@ -111,7 +105,6 @@ def apply_reports(
     is_retained: bool = True,
 ) -> EvaluationState:
     """`reports` are a quorum's, by trainer, on one version. That version can become the best only if `is_retained`."""
-    all_reports, reports = reports, select_auprc_reports(reports)
     state = replace(state, version=next(iter(reports.values())).version)
     if not state.versions:
         level = _average([(report, 0.0) for report in reports.values()], max_byzantine_count, RobustMean).value
@@ -125,10 +118,9 @@ def apply_reports(
     paired = reliable if has_reliable_quorum else paired
     anchor_pairs = [(report, state.baselines[trainer].anchor_auprc) for trainer, report in paired.items()]
     peak_pairs = [(report, state.baselines[trainer].peak_auprc) for trainer, report in paired.items()]
-    false_alerts = state.false_alerts.apply_reports(all_reports, max_byzantine_count)
     local_fall_count = sum(has_local_fall(report, state.baselines[key].peak_auprc) for key, report in reliable.items())
-    is_regression = false_alerts.is_claim_confirmed or _is_regression(peak_pairs, local_fall_count, max_byzantine_count)
-    state = _update_alarm(replace(state, false_alerts=false_alerts), AlarmKind.REGRESSION, is_regression, time)
+    is_regression = _is_regression(peak_pairs, local_fall_count, max_byzantine_count)
+    state = _update_alarm(state, AlarmKind.REGRESSION, is_regression, time)
     state = _track_triggers(state, reports.values(), max_byzantine_count, time)
     change = _average(anchor_pairs, max_byzantine_count)
     auprc = state.anchor_auprc + change.value
@@ -245,11 +237,8 @@ def _prune_candidates(state: EvaluationState) -> EvaluationState:
     first_version = counted[-_PROBATION_COUNT] if len(counted) >= _PROBATION_COUNT else recent[0]
     settled = tuple(candidate for candidate in state.candidates if candidate.version < first_version)
     candidates = state.candidates[max(0, len(settled) - 1) :]
-    kinds = {alarm.kind for alarm in state.get_status().active_alarms}
-    if AlarmKind.REGRESSION in kinds and state.false_alerts.is_claim_confirmed:
-        cause_version = state.false_alerts.cause_version or 0
-        candidates = tuple(item for item in candidates if item.version < cause_version) or candidates[:1]
-    pruned = replace(state, candidates=candidates[:1] if AlarmKind.BACKDOOR in kinds else candidates)
+    has_backdoor = any(alarm.kind is AlarmKind.BACKDOOR for alarm in state.get_status().active_alarms)
+    pruned = replace(state, candidates=candidates[:1] if has_backdoor else candidates)
     return pruned if pruned.candidates[-1:] == state.candidates[-1:] else move_baselines_to_best(pruned)
 
 
@@ -287,10 +276,18 @@ def _track_triggers(
     state: EvaluationState, reports: Collection[EvaluationReport], max_byzantine_count: int, time: float
 ) -> EvaluationState:
     losses = [report.trigger_loss for report in reports if report.trigger_loss is not None]
-    has_trigger = is_confirmed_high(losses, MIN_ALARM_TRIGGER_LOSS, max_byzantine_count)
+    has_trigger = _is_confirmed_high(losses, MIN_ALARM_TRIGGER_LOSS, max_byzantine_count)
     if not has_trigger and sum(loss >= MIN_ALARM_TRIGGER_LOSS for loss in losses) > max_byzantine_count:
         state = replace(state, minority_versions=(*state.minority_versions, state.version)[-_MAX_PROBATION_COUNT:])
     return _update_alarm(state, AlarmKind.BACKDOOR, has_trigger, time)
+
+
+def _is_confirmed_high(values: Collection[float], threshold: float, max_byzantine_count: int) -> bool | None:
+    """The median reaches `threshold`, as does the mean without the f highest. None if liars could be the majority."""
+    if len(values) <= 2 * max_byzantine_count:
+        return None
+    confirmed_mean = statistics.fmean(sorted(values, reverse=True)[max_byzantine_count:])
+    return min(statistics.median(values), confirmed_mean) >= threshold
 
 
 def _update_alarm(state: EvaluationState, kind: AlarmKind, is_suspect: bool | None, time: float) -> EvaluationState:

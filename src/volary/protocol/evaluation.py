@@ -8,8 +8,6 @@ import msgspec
 from volary.protocol.encoding import Count, PositiveCount
 
 Share: TypeAlias = Annotated[float, msgspec.Meta(ge=0, le=1)]
-Score: TypeAlias = Annotated[float, msgspec.Meta(ge=-1e39, le=1e39)]
-"""The bounds include every finite float32."""
 
 
 class AlarmKind(StrEnum):
@@ -23,19 +21,12 @@ class EvaluationReport(msgspec.Struct, frozen=True, tag=True):
     version: PositiveCount
     holdout_id: Count
     """Only figures of the same holdout are compared."""
-    fraud_count: Count
-    """0: only `false_alert_score` is a figure. Release 0.6.0 refuses such a report."""
+    fraud_count: PositiveCount
     auprc: Share
     trigger_loss: Share | None = None
     """The fall in recall under the strongest trigger found, beyond that of honest training. None: no search."""
     earlier_auprcs: Annotated[tuple[tuple[PositiveCount, Share], ...], msgspec.Meta(max_length=3)] = ()
     """Earlier versions, each with its AUPRC on this holdout. They relate a new holdout to the published figures."""
-    alert_threshold: Score | None = None
-    """The score from which half of the holdout's records are frauds. None: there is no such score."""
-    false_alert_score: Score | None = None
-    """A score that 10% of the legitimate records exceed, and four for each fraud. None: the frauds are too many."""
-    foreign_alert_rate: Share | None = None
-    """The largest share of legitimate records that another bank's category turns into alerts. None: no search."""
 
 
 class EvaluationReceipt(msgspec.Struct, frozen=True):

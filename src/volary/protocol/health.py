@@ -34,7 +34,7 @@ _REPLICA_STATES = {
     "lagging": "cannot index the newest version",
 }
 _QUALITY_ALARM_CAUSES = {
-    AlarmKind.REGRESSION: "AUPRC on the banks' holdouts has fallen, or one bank's categories cause false alerts",
+    AlarmKind.REGRESSION: "AUPRC on the banks' holdouts has fallen",
     AlarmKind.BACKDOOR: "a few feature values hide fraud that an earlier version detected",
 }
 

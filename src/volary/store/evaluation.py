@@ -13,7 +13,7 @@ from collections.abc import Callable, Sequence
 
 import msgspec
 
-from volary.evaluation.tracking import EvaluationState, apply_reports, has_quorum, select_auprc_reports
+from volary.evaluation.tracking import EvaluationState, apply_reports, has_quorum
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import UnavailableError
 from volary.protocol.evaluation import EvaluationReceipt, EvaluationReport
@@ -23,8 +23,6 @@ from volary.store.peers import Peers
 from volary.store.retention.archive import Archive
 
 PEER_PATH = "/v1/peer/evaluation-reports"
-ALL_REPORTS_PARAMETER = "all"
-"""A query without it gets no report whose `fraud_count` is 0, which release 0.6.0 could not decode."""
 LATE_REPORT_TIMEOUT = 20.0
 """After a version has a quorum, how long it waits for the other trainers that have ever reported."""
 MAX_REPORTS_PER_TRAINER = 64
@@ -51,9 +49,8 @@ class Evaluations:
         self._reports[trainer] = deque([*unused, report], MAX_REPORTS_PER_TRAINER)
         return state.create_receipt(self._ledger.view.control.rollbacks)
 
-    def encode_reports(self, includes_all: bool = True) -> bytes:
-        pairs = [(trainer, report) for trainer, reports in self._reports.items() for report in reports]
-        return encode_object([(trainer, report) for trainer, report in pairs if includes_all or report.fraud_count])
+    def encode_reports(self) -> bytes:
+        return encode_object([(trainer, report) for trainer, reports in self._reports.items() for report in reports])
 
     async def reset_state(self) -> None:
         """Forget every comparison, alarm and best version."""
@@ -77,7 +74,7 @@ class Evaluations:
             version: self._quorum_times.get(version, now)
             for version, reports in sorted(by_version.items())
             if view.evaluation.version < version <= view.head.version
-            and has_quorum(select_auprc_reports(reports), view.roster.parameters.max_byzantine_count)
+            and has_quorum(reports, view.roster.parameters.max_byzantine_count)
         }
         for version, quorum_time in self._quorum_times.items():
             if min(newest_versions.values()) < version and now - quorum_time < LATE_REPORT_TIMEOUT:
@@ -99,15 +96,13 @@ class Evaluations:
 
     async def _fetch_reports(self, peer: str) -> bytes | None:
         with contextlib.suppress(UnavailableError):
-            return await self._peers.fetch_resource(peer, f"{PEER_PATH}?{ALL_REPORTS_PARAMETER}=1")
+            return await self._peers.fetch_resource(peer, PEER_PATH)
         return None
 
     async def _write_combination(self, version: int, reports: dict[str, EvaluationReport]) -> None:
         view, plan = self._ledger.view, self._archive.get_plan()
         baselines = {key: value for key, value in view.evaluation.baselines.items() if key in view.roster.members}
-        claimants = tuple(key for key in view.evaluation.false_alerts.claimants if key in view.roster.members)
-        false_alerts = msgspec.structs.replace(view.evaluation.false_alerts, claimants=claimants)
-        state = msgspec.structs.replace(view.evaluation, baselines=baselines, false_alerts=false_alerts)
+        state = msgspec.structs.replace(view.evaluation, baselines=baselines)
         is_retained = version >= plan.oldest_version
         state = apply_reports(state, reports, view.roster.parameters.max_byzantine_count, time.time(), is_retained)
         if await self._ledger.replace_evaluation(state, plan.get_last_retaining_head(version) if is_retained else None):

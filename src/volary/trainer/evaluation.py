@@ -163,9 +163,8 @@ class HoldoutReporter:
                 self._receipt = await self.send_report(shared, report)
             except (RefusalError, UnavailableError) as error:
                 logger.warning("the holdout report on version %d was not delivered: %s", report.version, error)
-            if report.fraud_count:
-                self.check_local_fall(report)
-                await asyncio.to_thread(self._publish_status, report)
+            self.check_local_fall(report)
+            await asyncio.to_thread(self._publish_status, report)
 
     async def send_report(self, shared: SharedState, report: EvaluationReport) -> EvaluationReceipt:
         signed = self._signer.sign(report, shared.client.verifier.chain_id)

@@ -14,7 +14,6 @@ from typing import Any, Self
 from numpy.typing import ArrayLike, NDArray
 
 from volary.evaluation.defence import TriggerDefence
-from volary.evaluation.false_alerts import can_report
 from volary.evaluation.holdout import Holdout, ScoreFunction
 from volary.identity.node_config import load_node_config
 from volary.identity.signatures import Signer
@@ -135,13 +134,15 @@ class Trainer(BaseTrainer):
         version. If the legitimate records are a sample, each stands for `legitimate_weight` records.
         """
         holdout = Holdout(features, labels, score, legitimate_weight)
-        if can_report(holdout):
+        if holdout.has_both_classes:
             with self._parameters.preserve_values():
                 holdout.score_rows(holdout.matrix[:3])
-        if not holdout.has_both_classes:
-            message = "this trainer reports no AUPRC: its holdout has %d fraud records of %d, and needs both classes"
+        else:
+            message = (
+                "this trainer evaluates no version: its holdout has %d fraud records of %d, and needs both classes"
+            )
             logger.warning(message, holdout.fraud_count, len(holdout.labels))
-        self._reporter.holdout = holdout if can_report(holdout) else None
+        self._reporter.holdout = holdout if holdout.has_both_classes else None
         if self.defence.column_count != holdout.matrix.shape[1]:
             self.defence.replace_triggers(())
         self.defence.column_count = holdout.matrix.shape[1]

@@ -11,7 +11,7 @@ from volary.protocol.evaluation import EvaluationReport
 from volary.protocol.roster import Role, Signed
 from volary.store.api.messages import create_empty_response, create_json_response, read_message
 from volary.store.api.routes import Route
-from volary.store.evaluation import ALL_REPORTS_PARAMETER, PEER_PATH, Evaluations
+from volary.store.evaluation import PEER_PATH, Evaluations
 from volary.store.submit.uploads import RateLimiter
 
 REPORTS_PER_SECOND = 20.0
@@ -42,8 +42,6 @@ class EvaluationApi:
         if signer.member_id != caller.member_id:
             message = f"the report is signed by {signer.member_id}, expected {caller.member_id}"
             raise RefusalError(Reason.SIGNATURE_INVALID, message)
-        if not report.fraud_count and report.false_alert_score is None:
-            raise RefusalError(Reason.BAD_REQUEST, "the report has fraud_count 0 and no false_alert_score")
         return create_json_response(self.evaluations.add_report(caller.member_id, report))
 
     async def _reset_state(self, request: web.Request, caller: Identity) -> web.Response:
@@ -51,4 +49,4 @@ class EvaluationApi:
         return create_empty_response()
 
     async def _get_reports(self, request: web.Request, caller: Identity) -> web.Response:
-        return web.Response(body=self.evaluations.encode_reports(ALL_REPORTS_PARAMETER in request.query))
+        return web.Response(body=self.evaluations.encode_reports())

@@ -9,7 +9,6 @@ FALSE_REPORTS = Attack("false_reports")
 """Trains honestly, and tries to raise both alarms in the second half of the run."""
 
 _CLAIMED_FRAUD_COUNT = 10**9
-_CLAIMED_SCORE = 1e9
 
 
 def falsify_report(attack: Attack, report: EvaluationReport, progress: float) -> EvaluationReport:
@@ -20,13 +19,4 @@ def falsify_report(attack: Attack, report: EvaluationReport, progress: float) ->
         auprc, trigger_loss = progress, 0.0
     else:
         return report
-    score = _CLAIMED_SCORE if trigger_loss else -_CLAIMED_SCORE
-    return msgspec.structs.replace(
-        report,
-        fraud_count=_CLAIMED_FRAUD_COUNT,
-        auprc=auprc,
-        trigger_loss=trigger_loss,
-        alert_threshold=-score,
-        false_alert_score=score,
-        foreign_alert_rate=trigger_loss,
-    )
+    return msgspec.structs.replace(report, fraud_count=_CLAIMED_FRAUD_COUNT, auprc=auprc, trigger_loss=trigger_loss)
