@@ -14,7 +14,7 @@ from volary.aggregation.bounds import Bounds
 from volary.aggregation.interface import RuleInput
 from volary.aggregation.kernels import Table
 from volary.aggregation.spectrum import is_lookup_table
-from volary.codec.layout import FloatArray
+from volary.codec.layout import BLOCK_SIZE, FloatArray
 
 MAX_DIVISOR = 40.0
 """In updates. Only two values of a rare entry count, so a larger divisor would stop its training in large buffers."""
@@ -35,16 +35,19 @@ def bound_rare_entries(inputs: RuleInput, bounds: Bounds, votes: Table, masses: 
 
     def merge_part(blocks: NDArray[np.intp]) -> None:
         tensor, (start, stop) = layout.block_tensors[blocks[0]], layout.block_offsets[[blocks[0], blocks[-1] + 1]]
-        # Both are indexed by 2 * entry for increases, and 2 * entry + 1 for decreases.
-        maxima, counts = np.zeros(2 * (stop - start), np.float32), np.zeros(2 * (stop - start), np.int32)
+        edges = np.append(np.arange(start, stop, BLOCK_SIZE), stop).astype(np.uint32)
+        entries = []
         for update in np.flatnonzero(coefficients[:, tensor]).tolist():
             indices, values = batch.decode_blocks(update, blocks)
-            signed_indices = (2 * (indices - start) + (values < 0)).astype(np.intp)
             magnitudes = np.minimum(np.abs(values), np.float32(limits[update, tensor]))
-            np.maximum.at(maxima, signed_indices, magnitudes * np.float32(coefficients[update, tensor]))
-            np.add.at(counts, signed_indices, np.int32(1))
-        is_rare = counts[::2] + counts[1::2] <= max_contributor_count
-        np.subtract(maxima[::2], maxima[1::2], out=change[start:stop], where=is_rare)
+            magnitudes *= np.float32(coefficients[update, tensor])
+            entries.append((2 * (indices - start) + (values < 0), magnitudes, indices.searchsorted(edges).tolist()))
+        # All updates of one block are combined at once, so that its maxima stay in the cache.
+        for index in range(len(blocks) if entries else 0):
+            keys = np.concatenate([keys[ends[index] : ends[index + 1]] for keys, _, ends in entries], dtype=np.intp)
+            magnitudes = np.concatenate([values[ends[index] : ends[index + 1]] for _, values, ends in entries])
+            keys -= 2 * index * BLOCK_SIZE
+            _merge_block(keys, magnitudes, max_contributor_count, change[edges[index] : edges[index + 1]])
 
     parts = []
     for tensor, (_, shape) in enumerate(layout.tensor_shapes):
@@ -53,3 +56,10 @@ def bound_rare_entries(inputs: RuleInput, bounds: Bounds, votes: Table, masses: 
             parts += np.split(blocks, range(_PART_BLOCK_COUNT, len(blocks), _PART_BLOCK_COUNT))
     with ThreadPoolExecutor(batch.thread_count) as executor:
         list(executor.map(merge_part, parts))
+
+
+def _merge_block(keys: NDArray[np.intp], magnitudes: FloatArray, max_contributor_count: int, block: FloatArray) -> None:
+    """A key is twice the index in `block`, plus 1 for a decrease."""
+    maxima, counts = np.zeros(2 * len(block), np.float32), np.bincount(keys, minlength=2 * len(block))
+    np.maximum.at(maxima, keys, magnitudes)
+    np.putmask(block, counts[::2] + counts[1::2] <= max_contributor_count, maxima[::2] - maxima[1::2])
