@@ -98,6 +98,16 @@ def test_consortium_of_release_0_5_trains_and_exports(tmp_path, caplog):
     assert "1.projection" in caplog.text
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the chain never held the buffers' values")
+def test_export_of_a_consortium_of_release_0_5_gives_the_trained_outputs(tmp_path):
+    torch.manual_seed(0)
+    trained, fresh = (nn.Sequential(nn.Linear(WIDTH, WIDTH, bias=False), Buffers()) for _ in range(2))
+    path = train_and_export(tmp_path, trained, trained, {"0.weight": np.eye(WIDTH, dtype=np.float32)})
+    load_exported_model(fresh, path)
+    inputs = torch.randn(32, WIDTH)
+    assert torch.equal(fresh.eval()(inputs), trained.eval()(inputs))
+
+
 def test_changed_or_missing_constant_is_refused():
     parameters = ModuleParameters(module := Buffers())
     parameters.load_application(application := parameters.encode_application())
