@@ -38,3 +38,39 @@ def test_idle_connections_are_bounded_and_lock_no_peer_out(tmp_path, member_id):
                 stack.enter_context(context.wrap_socket(connection, server_hostname=get_relay_dns_name("alpha")))
         assert cluster.call(request_lease()) == b""
         poll_until(lambda: count_accepted_connections() <= MAX_CONNECTIONS_PER_ACCOUNT, 20)
+
+
+LEASE_REQUEST = b"DELETE /v1/upload-lease HTTP/1.1\r\nHost: relay\r\n"
+
+
+@pytest.fixture
+def relay_stream(tmp_path):
+    with run_cluster(tmp_path, trainer_ids=("alpha/one", "alpha/two")) as cluster:
+        url, context = cluster.reserve_url(), create_client_context(cluster.consortium.credentials["alpha/two"])
+        with (
+            RecordedTrainer(cluster, relay=RelayConfig(url=url, peer_urls=(url,))),
+            socket.create_connection(parse_url(url), timeout=8) as connection,  # aiohttp drops an idle body after 10 s.
+            context.wrap_socket(connection, server_hostname=get_relay_dns_name("alpha")) as stream,
+        ):
+            yield stream
+
+
+@pytest.mark.parametrize(
+    "data",
+    [
+        LEASE_REQUEST + b"Name: " + b"x" * 8000 + b"\r\n\r\n",
+        LEASE_REQUEST + b"Transfer-Encoding: chunked\r\n\r\n" + b"1\r\nx\r\n" * 1500,
+        (LEASE_REQUEST + b"\r\n") * 200,
+    ],
+    ids=["header", "body", "pipelined"],
+)
+def test_connection_with_many_unanswered_bytes_is_aborted(relay_stream, data):
+    relay_stream.sendall(data)
+    with contextlib.suppress(ConnectionResetError):
+        assert relay_stream.recv(4096) == b""
+
+
+def test_connection_serves_any_number_of_consecutive_requests(relay_stream):
+    for _ in range(200):
+        relay_stream.sendall(LEASE_REQUEST + b"\r\n")
+        assert relay_stream.recv(4096).startswith(b"HTTP/1.1 200")

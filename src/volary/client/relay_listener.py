@@ -1,4 +1,4 @@
-"""Accepts a relay's TLS connections, and bounds their number so that they cannot use up the trainer's descriptors."""
+"""Accepts a relay's TLS connections, and bounds the descriptors and the memory that they can take from the trainer."""
 
 import asyncio
 import contextlib
@@ -7,16 +7,42 @@ import ssl
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable
 
+from aiohttp import web
+
 from volary.concurrency import cancel_tasks
 from volary.forks import close_on_fork
 from volary.protocol.errors import InputError, VolaryError
 
 MAX_CONNECTIONS_PER_ACCOUNT = 48
 """Each trainer of the bank has an account, and all other clients share one. A further one replaces the oldest."""
+MAX_UNANSWERED_BYTES = 4096
+"""A trainer sends one request of a few hundred bytes at a time, without a body."""
 
 _ANONYMOUS_ACCOUNT = ""
 _ACCEPT_RETRY_SECONDS = 0.1
 _BACKLOG = 1024
+
+
+class BoundedRequestHandler(web.RequestHandler):
+    """Aborts a connection that sends over MAX_UNANSWERED_BYTES between two responses.
+
+    aiohttp would queue 32 requests with 1 MB of headers each, and keep reading during a graceful close.
+    """
+
+    _unanswered_size = 0
+
+    def data_received(self, data: bytes) -> None:
+        self._unanswered_size += len(data)
+        if self._unanswered_size <= MAX_UNANSWERED_BYTES:
+            super().data_received(data)
+        elif self.transport is not None:
+            self.transport.abort()
+
+    async def finish_response(
+        self, request: web.BaseRequest, resp: web.StreamResponse, start_time: float | None
+    ) -> tuple[web.StreamResponse, bool]:
+        self._unanswered_size = 0
+        return await super().finish_response(request, resp, start_time)
 
 
 class RelayListener:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import re
 import ssl
 import time
@@ -13,7 +14,7 @@ from typing import Protocol
 import msgspec
 from aiohttp import web
 
-from volary.client.relay_listener import RelayListener
+from volary.client.relay_listener import BoundedRequestHandler, RelayListener
 from volary.client.store_client import StoreClient
 from volary.concurrency import Notifier, cancel_tasks
 from volary.configuration import Credentials
@@ -171,12 +172,19 @@ class RelayServer:
 
     @contextlib.asynccontextmanager
     async def listen(self, credentials: Credentials, host: str, port: int) -> AsyncIterator[None]:
-        server = web.Server(self._handle_request, access_log=None)
+        server = web.Server(self._handle_request)
+        create_handler = functools.partial(
+            BoundedRequestHandler,
+            server,
+            loop=asyncio.get_running_loop(),
+            access_log=None,  # type: ignore[arg-type]
+            auto_decompress=False,
+        )
         runner = web.ServerRunner(server, shutdown_timeout=0.1)
         context = create_server_context(credentials, require_certificate=True)
         await runner.setup()
         try:
-            async with RelayListener(server, context, self._authorize_peer).listen(host, port):
+            async with RelayListener(create_handler, context, self._authorize_peer).listen(host, port):
                 yield
         finally:
             for connection in server.connections:
