@@ -1,6 +1,7 @@
 """A reverted disk beside a replica that ran without the last writes, and the return of their only holder."""
 
 import asyncio
+import dataclasses
 from unittest.mock import AsyncMock, Mock
 
 import psutil
@@ -9,6 +10,8 @@ import pytest
 from tests.store.test_reverted_disk import revert_directory
 from tests.support.cluster import wait_until
 from tests.support.etcd import EtcdCluster
+from volary.store.supervisor.decisions import is_unvouched_start
+from volary.store.supervisor.messages import DirectoryState, Report
 
 
 async def test_start_waits_for_the_holder_although_an_isolated_replica_kept_running(tmp_path):
@@ -45,6 +48,21 @@ async def test_restart_does_not_wait_for_a_replica_that_the_running_one_knew_to_
         assert await restarted.read_keys() == {"saved"}
 
 
+async def test_restart_waits_for_a_replica_that_may_have_returned_since_the_last_quorum(tmp_path):
+    async with EtcdCluster(tmp_path, unvouched_start_seconds=600) as cluster:
+        restarted, running, stopped = await cluster.start()
+        await stopped.kill()
+        await wait_until(lambda: running.supervisor._peers.absent_ids == {stopped.member_id})
+        await running.put("saved")
+        await restarted.kill()
+        await wait_until(lambda: not running.supervisor._create_report().is_serving)
+        running.supervisor._settings = dataclasses.replace(running.supervisor._settings, unvouched_start_seconds=0)
+        restarted.start()
+        await wait_until(lambda: "whose log may be newer" in (restarted.supervisor.wait_reason or ""))
+        stopped.start()
+        assert await restarted.read_keys() == {"saved"}
+
+
 @pytest.mark.parametrize(("lost_count", "later_count"), [(60, 1), (1, 60)])
 async def test_holder_at_a_cold_start_adds_no_entry_and_reports_the_loss(tmp_path, lost_count, later_count):
     async with EtcdCluster(tmp_path, rejoin_delay=0, max_cold_start_seconds=1) as cluster:
@@ -78,3 +96,14 @@ async def test_holder_at_a_cold_start_adds_no_entry_and_reports_the_loss(tmp_pat
         for replica in cluster:
             assert await replica.read_keys() == {"later"}
         loss_reporter.report_lost_write.assert_awaited()
+
+
+def test_only_a_serving_majority_ends_the_wait_for_a_silent_replica():
+    replica_ids = ["own", "second", "third", "fourth", "silent"]
+    stopped = Report(directory_state=DirectoryState.TRUSTED)
+    serving = Report(
+        directory_state=DirectoryState.TRUSTED, is_serving=True, has_voted=True, last_peer_ids=frozenset(replica_ids)
+    )
+    reports = {"own": stopped, "second": serving, "third": serving, "fourth": stopped}
+    assert is_unvouched_start("own", replica_ids, reports)
+    assert not is_unvouched_start("own", replica_ids, reports | {"fourth": serving})

@@ -94,13 +94,11 @@ def is_unvouched_start(member_id: str, replica_ids: Collection[str], reports: Ma
         return False
     silent_ids = set(replica_ids) - set(reports)
     commit_index = max(report.commit_index for report in trusted.values())
+    # A single report does not show a quorum: a process that was paused keeps its leader for an election timeout.
+    if sum(report.is_serving for report in trusted.values()) >= get_majority(len(replica_ids)):
+        return False
     return not any(
-        report.is_serving
-        or (
-            report.has_voted
-            and report.position.last_index >= commit_index
-            and report.last_peer_ids.isdisjoint(silent_ids)
-        )
+        report.has_voted and report.position.last_index >= commit_index and report.last_peer_ids.isdisjoint(silent_ids)
         for report in trusted.values()
     )
 

@@ -215,6 +215,9 @@ class EtcdSupervisor:
 
     def _create_report(self) -> Report:
         is_running = self._member is not None
+        # After its own wait at the gate, an absent replica may have formed a quorum without this one.
+        is_absence_recent = time.monotonic() - self._peers.absence_time < self._settings.unvouched_start_seconds
+        absent_ids = self._peers.absent_ids if is_absence_recent else frozenset()
         return Report(
             directory_state=DirectoryState.TRUSTED if is_running else self._directory.state,
             position=self._directory.summary.position,
@@ -228,7 +231,7 @@ class EtcdSupervisor:
             fingerprint=self._fingerprint,
             commit_index=self._directory.summary.commit_index,
             has_voted=self._has_voted or (self._member is not None and self._member.has_voted),
-            last_peer_ids=frozenset(self._peers.get_peer_urls().keys() - self._peers.absent_ids),
+            last_peer_ids=frozenset(self._peers.get_peer_urls().keys() - absent_ids),
             was_confirmed=self._directory.marker.ledger_digest is not None,
             has_waited=self._has_waited and not (self._member is not None and self._member.has_voted),
         )
