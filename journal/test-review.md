@@ -66,3 +66,30 @@ The four expected failures of `test_open_attacks.py` lose 5 to 20 points of AUPR
 **Fixed later.** The download case of `test_transfer_moves_from_a_slow_replica_to_a_fast_one`, which is older, failed in one of three runs with
 twelve test processes on three cores: the transfer stayed at the slow replica for 44 s. Its trials last 0.3 s instead of the product's 1.5 s,
 and [included the second transfer's setup](bugs/setup-outlasted-the-trial.md). Its timing was left as it is.
+
+## Second review
+
+Another independent reviewer (a model) compared the tests that changed after that review, and the repairs above, with their earlier forms.
+
+| Test or fixture | Change | Verdict |
+|---|---|---|
+| `test_attack_costs_at_most_two_points` | The expected failures `label_flip` and `broad_backdoor` were removed. A new test has another seed and a limit of 5 points | **Weaker.** On the original seed `label_flip` still costs 2.4 points, and `broad_backdoor` 0.9 to 1.8, by OpenBLAS kernel. Both are back with the limit of 5, and `label_flip` as an expected failure with the limit of 2 |
+| `test_attack_on_the_records_of_few_banks_is_bounded` | New | It holds for its seed only: `false_positives` costs 0.6 points there, and 14 on the seed that is expected to fail |
+| `test_trainers_undo_a_trigger_backdoor_on_other_data` | This expected failure was replaced by one with a numeric trigger | Accepted, but its case is not fixed with a margin. Its worst batch seed lost 11.8 or 9.0 points, by kernel, against a limit of 10. The new case loses 18 or 36 |
+| `test_ten_digit_date_is_never_a_unix_time` | One text value is no longer refused by `Scorer` | **Weaker**, because [the product changed](bugs/ten-digit-date-was-unix-time.md). The case is an expected failure |
+| `test_default_rule_withstands_an_attack_that_breaks_the_unfiltered_run` | The unfiltered control gets an attack of scale 10 instead of 3 | As strict: the default rule must withstand both. The earlier control still loses 14 points, against a required 10 |
+| `test_long_scoring_is_spread_over_calls_and_gives_the_same_figure` | Batches have no fixed size | As strict: one batch per call, each row once, and the same figure |
+| `test_foreign_categories.py` | Most tests were removed with [the code that was undone](bugs/ruined-version-became-best.md) | The case of the open bug is an expected failure again, with its earlier assertions |
+| `test_crash_during_a_catch_up_resumes_at_no_lower_version` | It disables the detection of copies | As strict, since its copy stands for the original directory |
+| Expected failures in `test_restart.py` and `test_warm_start.py` | Replaced | The first case passes in `test_lagging_trainer.py`. The second now uses trained models, and still fails |
+| `test_recovery.py`, `test_replica_membership.py`, `test_evaluator.py` | Expected failures now pass | The same assertions, or more. A timeout of 5 s, which only shortened the failure, is gone |
+| `halt_store`, `classify_transaction`, `test_later_replicas.py`, `test_local_data.py`, `test_model.py`, the golden hash | They follow a new field, record or signature | As strict. The hash belongs to the unreleased rule version 7 |
+
+**Expected failures.** Those of the changed files, outside `tests/testbed`, ran without their marks. Each of the 19 failed for its stated reason.
+
+**New tests can fail.** Against the source before these fixes, 135 of 160 new or changed cases failed. The others are controls, or describe
+behaviour that did not change. Eight files import new modules. For six of them a function of the fix was disabled instead, and each file then failed.
+
+**Intermittent failure.** `test_running_optimizer_follows_added_replaced_invalid_and_removed_files` failed once with ten test processes on five cores.
+It overwrote a data file in place, and the sampler, which polls every 5 ms in that test, saw the empty file as a removal. A pause inside the write
+reproduces that. The test now replaces the file atomically, with the same assertions.

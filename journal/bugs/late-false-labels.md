@@ -22,6 +22,6 @@ rounds, and no later rejection undoes it. The attackers' updates are unusually a
 [move like one trainer](attackers-outvote-one-bank.md), and the reference trainer's [weight decay](../weight-decay.md) keeps undoing the rest.
 [Robustness](../../docs/robustness.md#results) compares the result with release 0.6.0.
 
-**What remains.** The largest trainers can still cost over 2 points. Trainers of 0.6.0 and other models do not apply that decay.
+**What remains.** The largest trainers can still cost over 2 points, and whole banks cost 2.4 on one seed. Trainers of 0.6.0 and other models do not apply that decay.
 
 **Tests.** `tests/testbed/test_open_attacks.py`.

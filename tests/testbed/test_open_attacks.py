@@ -38,6 +38,7 @@ def limit_test_rows(monkeypatch):
     monkeypatch.setattr("volary.testbed.simulator.workload.SKEWED_TEST_ROW_COUNT", 60_000)
 
 
+@functools.cache
 def measure_loss(settings, attack, attack_start):
     reference = run_cached_simulation(replace(settings, are_attackers_removed=True))
     attacked = run_simulation(replace(settings, attack=attack, attack_start=attack_start))
@@ -68,3 +69,16 @@ def test_attack_costs_at_most_two_points(settings, attack, attack_start):
 def test_attack_on_the_records_of_few_banks_is_bounded(attack, attack_start):
     """Without the bound on rare entries and the weight decay, these cost 14 and 18 points."""
     assert measure_loss(replace(WHOLE_BANKS, seed=2), attack, attack_start) < 0.05
+
+
+@pytest.mark.xdist_group("open_attacks")
+@pytest.mark.parametrize(("attack", "attack_start"), [("label_flip", 0.1), ("broad_backdoor", 0.0)])
+def test_false_labels_of_whole_banks_are_bounded(attack, attack_start):
+    assert measure_loss(WHOLE_BANKS, attack, attack_start) < 0.05
+
+
+@pytest.mark.xdist_group("open_attacks")
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bugs/late-false-labels.md")
+def test_late_false_labels_of_whole_banks_cost_at_most_two_points():
+    """The loss exceeds MAX_LOSS by less than results differ between OpenBLAS kernels, so the mark is not strict."""
+    assert measure_loss(WHOLE_BANKS, "label_flip", 0.1) < MAX_LOSS
