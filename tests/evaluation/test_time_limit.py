@@ -116,3 +116,19 @@ def test_interval_follows_alternating_durations_but_no_single_outlier(
     bank.reporter._durations.extend(durations)
     bank.reporter._finish_time = bank.now
     assert set(np.diff(select_versions(bank, range(1, 1000)))) == {2 * expected_interval}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/scoring-exceeded-time-share.md")
+def test_scoring_keeps_its_time_share_in_the_first_ten_minutes(tmp_path, monkeypatch):
+    create_rng = np.random.default_rng
+    monkeypatch.setattr(np.random, "default_rng", lambda seed=0: create_rng(seed))
+    bank, version = SlowBank(tmp_path, monkeypatch, 0.008), 0
+    bank.refresh_holdout(300)
+    bank.reporter.holdout = bank.holdout
+    while bank.now < 600:
+        bank.now += STEP_SECONDS
+        selected_versions = select_versions(bank, range(version + 1, (version := int(2 * bank.now)) + 1))
+        if selected_versions:
+            bank.reporter.copy_version(selected_versions[-1], np.array(GOOD, np.float32))
+        bank.reporter.score_due_version(LAYOUT)
+    assert bank.row_seconds * sum(bank.batch_sizes) / bank.now <= 0.08
