@@ -58,11 +58,11 @@ AUPRC on `payments`, with whole banks as attackers, on two tuning seeds:
 Omitting the record weights from these entries helped against the largest trainers, but cost honest runs 1 to 1.5 points.
 [Robustness](../../docs/robustness.md#results) has other seeds.
 
-**What remains.** If the attackers are all trainers of the bank, nobody pushes back. Its scores then still rise slowly, which has cost up to 15 points of
+**What remains.** If the attackers are all trainers of the bank, nobody pushes back. Its scores then still rise slowly, which has cost up to 21 points of
 balanced accuracy at the default threshold.
 
 **Cost.** Rare categories are learned more slowly, so 100 honest trainers are 1 to 3 points lower after 600 s from this bound alone. The step
-decodes every lookup table once more. Trainers that [undo a trigger](trigger-defence-is-partial.md) also count as one, and needed a higher rate.
+decodes every lookup table once more: about 8 s of CPU time for 480 full updates at 50M parameters, extrapolated from 2M on a loaded machine, where the rest took 2 s. Trainers that [undo a trigger](trigger-defence-is-partial.md) also count as one, and needed a higher rate.
 
 **Not tried.** Letting an admin name the columns that only identify a bank.
 

@@ -24,7 +24,7 @@ trainers of another small network, the most in 12 runs was 11%, by the response 
 | Ignore responses while the typical trainer shows none | Removes a few short penalties, but late flippers under AdamW cost 2 more points |
 
 **Cost.** Sign flippers that start in a long descent keep more weight: with `mlp` 0.6 to 0.8 instead of 0.1 to 0.2, which cost
-1 and 2 more points in two runs.
+1 to 5 more points in four runs. Rule version 6 lost more than either.
 
 **What remains.** The copy rule still leaves an honest trainer about 70% of its weight if its updates are much more alike than the others'.
 

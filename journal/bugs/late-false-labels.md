@@ -22,6 +22,6 @@ rounds, and no later rejection undoes it. The attackers' updates are unusually a
 [move like one trainer](attackers-outvote-one-bank.md), and the reference trainer's [weight decay](../weight-decay.md) keeps undoing the rest.
 [Robustness](../../docs/robustness.md#results) compares the result with release 0.6.0.
 
-**What remains.** The largest trainers can still cost over 2 points, and whole banks cost 2.4 on one seed. Trainers of 0.6.0 and other models do not apply that decay.
+**What remains.** The largest trainers still cost up to 9 points of AUPRC and 15 of balanced accuracy, and attackers of `mlp` 6. and whole banks cost 2.4 on one seed. Trainers of 0.6.0 and other models do not apply that decay.
 
-**Tests.** `tests/testbed/test_open_attacks.py`.
+**Tests.** `test_attack_on_the_records_of_few_banks_is_bounded` in `tests/testbed/test_open_attacks.py`. A case with the largest trainers there is expected to fail.

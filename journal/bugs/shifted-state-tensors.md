@@ -19,7 +19,7 @@ median along each tensor's four principal directions, and the mean in the rest. 
 since one of the signed values was correlated with the mean. The same test shifts the statistics by less than 0.1.
 
 **What remains.** In simulations of `mlp` the gain is within the noise: with 36 trainers, four runs lost 0.3 to 1.9 points of balanced accuracy
-with the medians, and 0 to 2.4 without. One lost 2.5 points of AUPRC either way. Honest banks' statistics differ along few directions too, and
+with the medians, and 0 to 2.4 without. One lost 2.5 points of AUPRC either way, and a new seed 4.0 of balanced accuracy (rule version 6: 12.5). Honest banks' statistics differ along few directions too, and
 attackers can stay within that spread, or use more than four directions.
 
 **Cost.** Runs without attackers changed by at most 0.4 points in either direction.
