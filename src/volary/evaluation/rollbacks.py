@@ -34,7 +34,11 @@ def _end_cured_alarms(state: EvaluationState, rollback_version: int, restored_ve
     cured = [alarm for alarm in state.get_status().active_alarms if alarm.version < rollback_version]
     cured_kinds = state.suspect_counts if state.version < rollback_version else [alarm.kind for alarm in cured]
     if state.version < rollback_version:
-        baselines = {key: item for key, item in state.baselines.items() if key not in state.provisional_trainers}
+        baselines = {
+            trainer: baseline
+            for trainer, baseline in state.baselines.items()
+            if trainer not in state.provisional_trainers and baseline.first_version <= restored_version
+        }
         state = replace(state, baselines=baselines, provisional_trainers=())
     return replace(
         state,

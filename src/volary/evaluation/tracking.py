@@ -6,6 +6,7 @@ without the f most favourable reports, so liars cannot accumulate their bias fro
 journal/federated-evaluation.md has the measurements behind the constants.
 """
 
+import bisect
 import math
 import statistics
 from collections.abc import Callable, Collection, Mapping, Sequence
@@ -46,6 +47,8 @@ _MAX_PROBATION_COUNT = 2 * _PROBATION_COUNT
 _MAX_VERSION_COUNT = 128
 _MAX_ALARM_COUNT = 16
 _RECENT_TIME_COUNT = 9
+_GAIN_UNIT = 1e-4
+"""Of `excess_gains`. An integer takes at most 3 bytes, and all baselines must fit in one metadata transaction."""
 
 
 class Baseline(msgspec.Struct, frozen=True, array_like=True):
@@ -55,6 +58,10 @@ class Baseline(msgspec.Struct, frozen=True, array_like=True):
     fraud_count: int
     anchor_auprc: float
     peak_auprc: float
+    first_version: int = 0
+    """The version of this trainer's first baseline, on any holdout. Its AUPRC on earlier versions is an estimate."""
+    excess_gains: tuple[int, ...] = ()
+    """For each of `gain_versions`: this trainer's gain over the previous best version, minus the consortium's."""
 
 
 class EvaluationState(msgspec.Struct, frozen=True, kw_only=True):
@@ -64,6 +71,8 @@ class EvaluationState(msgspec.Struct, frozen=True, kw_only=True):
     anchor_auprc: float = 0.0
     peak_auprc: float = 0.0
     baselines: dict[str, Baseline] = msgspec.field(default_factory=dict)
+    gain_versions: tuple[int, ...] = ()
+    """The versions that became the best after the first of `candidates`."""
     provisional_trainers: tuple[str, ...] = ()
     """Their baselines derive from a harmed version. Harm differs between banks, so these can be far off."""
     suspect_counts: dict[AlarmKind, int] = msgspec.field(default_factory=dict)
@@ -200,8 +209,14 @@ def _set_baselines(
     provisional = [trainer for trainer in state.provisional_trainers if trainer in baselines and trainer not in pairs]
     for trainer, (figure, own_auprc) in pairs.items():
         report, offset = reports[trainer], own_auprc - figure
+        previous = baselines.get(trainer)
         baselines[trainer] = Baseline(
-            report.holdout_id, report.fraud_count, state.anchor_auprc + offset, state.peak_auprc + offset
+            report.holdout_id,
+            report.fraud_count,
+            state.anchor_auprc + offset,
+            state.peak_auprc + offset,
+            first_version=previous.first_version if previous else report.version,
+            excess_gains=previous.excess_gains if previous else (0,) * len(state.gain_versions),
         )
         if _is_harmed(state, figure):
             provisional.append(trainer)
@@ -218,9 +233,13 @@ def _record_best(
 ) -> EvaluationState:
     baselines = {}
     for trainer, baseline in state.baselines.items():
-        auprc = reports[trainer].auprc if trainer in reports else baseline.peak_auprc + quality.auprc - state.peak_auprc
+        expected_auprc = baseline.peak_auprc + quality.auprc - state.peak_auprc
+        auprc = reports[trainer].auprc if trainer in reports else expected_auprc
         baselines[trainer] = replace(
-            baseline, anchor_auprc=auprc if is_anchor else baseline.anchor_auprc, peak_auprc=auprc
+            baseline,
+            anchor_auprc=auprc if is_anchor else baseline.anchor_auprc,
+            peak_auprc=auprc,
+            excess_gains=(*baseline.excess_gains, round((auprc - expected_auprc) / _GAIN_UNIT)),
         )
     return replace(
         state,
@@ -228,6 +247,7 @@ def _record_best(
         peak_auprc=quality.auprc,
         baselines=baselines,
         candidates=(*state.candidates, quality),
+        gain_versions=(*state.gain_versions, quality.version),
     )
 
 
@@ -239,16 +259,27 @@ def _prune_candidates(state: EvaluationState) -> EvaluationState:
     candidates = state.candidates[max(0, len(settled) - 1) :]
     has_backdoor = any(alarm.kind is AlarmKind.BACKDOOR for alarm in state.get_status().active_alarms)
     pruned = replace(state, candidates=candidates[:1] if has_backdoor else candidates)
-    return pruned if pruned.candidates[-1:] == state.candidates[-1:] else move_baselines_to_best(pruned)
+    if pruned.candidates[-1:] != state.candidates[-1:]:
+        pruned = move_baselines_to_best(pruned)
+    return _prune_gains(pruned)
+
+
+def _prune_gains(state: EvaluationState) -> EvaluationState:
+    """Keep the gains after the first candidate, up to the best version."""
+    first, last = (state.candidates[0].version, state.candidates[-1].version) if state.candidates else (0, 0)
+    kept = slice(bisect.bisect(state.gain_versions, first), bisect.bisect(state.gain_versions, last))
+    baselines = {key: replace(item, excess_gains=item.excess_gains[kept]) for key, item in state.baselines.items()}
+    return replace(state, baselines=baselines, gain_versions=state.gain_versions[kept])
 
 
 def move_baselines_to_best(state: EvaluationState) -> EvaluationState:
     """A version that is no longer the best must not remain the standard of the regression alarm."""
-    auprc, baselines = state.candidates[-1].auprc, {}
+    best, baselines = state.candidates[-1], {}
     for trainer, baseline in state.baselines.items():
-        own_auprc = baseline.peak_auprc + auprc - state.peak_auprc
+        excess_gain = _GAIN_UNIT * sum(baseline.excess_gains[bisect.bisect(state.gain_versions, best.version) :])
+        own_auprc = baseline.peak_auprc + best.auprc - state.peak_auprc - excess_gain
         baselines[trainer] = replace(baseline, anchor_auprc=own_auprc, peak_auprc=own_auprc)
-    return replace(state, anchor_auprc=auprc, peak_auprc=auprc, baselines=baselines)
+    return _prune_gains(replace(state, anchor_auprc=best.auprc, peak_auprc=best.auprc, baselines=baselines))
 
 
 def has_local_fall(report: EvaluationReport, baseline_auprc: float) -> bool:

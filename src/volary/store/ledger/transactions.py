@@ -11,6 +11,7 @@ from collections.abc import Awaitable, Callable, Sequence
 import msgspec
 
 from volary.concurrency import Batcher, Notifier
+from volary.evaluation.rollbacks import remove_lost_versions
 from volary.evaluation.tracking import EvaluationState
 from volary.protocol.chain import Rollback, Seal
 from volary.protocol.encoding import decode_object, encode_object
@@ -359,7 +360,7 @@ class Ledger:
         first_version, last_version = min(loss.first_version, version + 1), max(loss.last_version, lost_head.version)
         losses[control.epoch] = replace(loss, first_version=first_version, last_version=last_version)
         seal = replace(view.seal, version=version, cut=lost_head.cut, roster_hash=roster_hash, rollback=msgspec.UNSET)
-        candidates = tuple(item for item in view.evaluation.candidates if item.version <= version)
+        evaluation = remove_lost_versions(view.evaluation, ((version + 1, lost_head.version),))
         return await self._write(
             view.require_unchanged(HEAD_KEY, SEAL_KEY, ROSTER_KEY, CONTROL_KEY, PINS_KEY, EVALUATION_KEY),
             (HEAD_KEY, encode_versioned(LedgerHead(version, manifest_hash, lost_head.cut))),
@@ -369,5 +370,5 @@ class Ledger:
             (CONTROL_KEY, encode_object(control)),
             (LOSSES_KEY, encode_object([losses[epoch] for epoch in sorted(losses)])),
             (PINS_KEY, encode_object([pin for pin in view.pins if pin <= version])),
-            (EVALUATION_KEY, encode_object(replace(view.evaluation, candidates=candidates))),
+            (EVALUATION_KEY, encode_object(evaluation)),
         )
