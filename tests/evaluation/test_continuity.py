@@ -11,6 +11,7 @@ from tests.support.cluster import OBSERVER_ID, Cluster
 from tests.support.evaluation import evaluate_next_version
 from volary.codec.layout import Layout
 from volary.evaluation.holdout import BATCH_ROW_COUNT, Holdout
+from volary.evaluation.holdout_scores import round_auprc
 from volary.evaluation.probe import draw_substitutions
 from volary.evaluation.ranking import compute_auprc
 from volary.evaluation.rollbacks import apply_rollbacks
@@ -209,7 +210,7 @@ def test_long_scoring_is_spread_over_calls_and_gives_the_same_figure(tmp_path, m
         assert len(batch_sizes) - batch_count == (not is_finished) and not LAYOUT.flatten(bank.tensors).any()
     assert max(batch_sizes) <= BATCH_ROW_COUNT and sum(batch_sizes) == len(holdout.labels)
     expected_auprc = compute_auprc(holdout.matrix[:, :2].sum(axis=1), holdout.labels)
-    assert bank.reporter._reports.pop().auprc == pytest.approx(expected_auprc)
+    assert bank.reporter._reports.pop().auprc == round_auprc(expected_auprc, holdout.fraud_count)
 
 
 def test_replica_with_a_wrong_clock_adds_at_most_its_own_intervals(tmp_path):

@@ -4,6 +4,7 @@ import pytest
 from volary.codec.layout import Layout
 from volary.evaluation.evaluator import Evaluator, is_evaluation_due
 from volary.evaluation.holdout import Holdout
+from volary.evaluation.holdout_scores import round_auprc
 from volary.evaluation.ranking import compute_auprc, rank_scores
 from volary.evaluation.tracking import ALARM_EVALUATION_COUNT, MIN_ALARM_TRIGGER_LOSS
 from volary.evaluation.versions import ModelVersion
@@ -101,7 +102,7 @@ def test_version_with_nan_scores_has_the_auprc_of_chance():
     model = ProbedModel()
     model.measure_loss(20)
     broken = ModelVersion(21, np.full(LAYOUT.size, np.nan, np.float32))
-    assert model.evaluator.evaluate_version(model.holdout, broken, NO_ALARM).auprc == pytest.approx(0.04)
+    assert model.evaluator.evaluate_version(model.holdout, broken, NO_ALARM).auprc == round_auprc(0.04, 40)
 
 
 def test_call_whose_time_is_exhausted_scores_at_most_one_batch():

@@ -9,6 +9,7 @@ import torch
 from tests.support.cluster import run_cluster
 from tests.support.trainers import SINGLE_UPDATE, create_trainer_config, download_model, poll_until
 from volary.evaluation import evaluator
+from volary.evaluation.holdout_scores import round_auprc
 from volary.evaluation.ranking import compute_auprc
 from volary.trainer.evaluation import STATUS_FILE_NAME
 from volary.trainer.model_files import ReferenceFiles
@@ -45,7 +46,8 @@ def test_trainers_score_the_exact_version_and_keep_their_local_work(tmp_path, mo
         values = cluster.call(download_model(cluster, 8))
     for name, tensor in cluster.layout.split(values).items():
         parameters.write_tensor(name, tensor)
-    expected_auprc = pytest.approx(compute_auprc(expected(features)[:, 0].detach().numpy(), labels.numpy()), abs=1e-4)
+    exact_auprc = compute_auprc(expected(features)[:, 0].detach().numpy(), labels.numpy())
+    expected_auprc = pytest.approx(round_auprc(exact_auprc, int(labels.sum())), abs=1e-4)
     assert [(item.version, item.auprc) for item in view.evaluation.versions] == [(8, expected_auprc)]
     assert json.loads((directory / STATUS_FILE_NAME).read_text())["auprc"] == expected_auprc
     [reference] = ReferenceFiles(directory, cluster.layout).open_references()

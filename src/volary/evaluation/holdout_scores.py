@@ -9,6 +9,14 @@ from volary.evaluation.ranking import rank_scores
 from volary.evaluation.scorer import Resumable, VersionScorer
 from volary.evaluation.versions import Matrix, ModelVersion
 
+_AUPRC_STEPS_PER_FRAUD = 16
+
+
+def round_auprc(auprc: float, fraud_count: int) -> float:
+    """With few frauds, an exact AUPRC determines the rank of each, which estimates that record's score."""
+    step_count = _AUPRC_STEPS_PER_FRAUD * fraud_count
+    return round(auprc * step_count) / step_count
+
 
 class HoldoutScores:
     """One holdout's scores under a few versions."""
@@ -30,4 +38,4 @@ class HoldoutScores:
 
     def compute_auprc(self, model: ModelVersion) -> float:
         ranking = rank_scores(self.get_scores(model).astype(np.float32), self.holdout.labels)
-        return ranking.compute_auprc(self.holdout.legitimate_weight)
+        return round_auprc(ranking.compute_auprc(self.holdout.legitimate_weight), self.holdout.fraud_count)

@@ -45,9 +45,12 @@ def _estimate_loss_from_age(pair: VersionPair) -> float:
 
 
 def _estimate_loss_from_scores(pair: VersionPair) -> float:
-    """What honest training learns about frequent categories changes the holdout's scores, and a backdoor does not."""
+    """What honest training learns about frequent categories changes the holdout's scores, and a backdoor does not.
+
+    The result is rounded, so that no report is an exact equation in the scores.
+    """
     correlation = np.nan_to_num(np.corrcoef(pair.holdout_scores).min())
-    return _HONEST_LOSS_PER_SCORE_CHANGE * math.sqrt(1 - correlation**2)
+    return round(_HONEST_LOSS_PER_SCORE_CHANGE * math.sqrt(1 - correlation**2), 2)
 
 
 _ANY_VALUES = _Calibration(_estimate_loss_from_age, min_divisor=1.0)
