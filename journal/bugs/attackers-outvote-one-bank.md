@@ -62,7 +62,7 @@ Omitting the record weights from these entries helped against the largest traine
 balanced accuracy at the default threshold.
 
 **Cost.** Rare categories are learned more slowly, so 100 honest trainers are 1 to 3 points lower after 600 s from this bound alone. The step
-decodes every lookup table once more: about 8 s of CPU time for 480 full updates at 50M parameters, extrapolated from 2M on a loaded machine, where the rest took 2 s. Trainers that [undo a trigger](trigger-defence-is-partial.md) also count as one, and needed a higher rate.
+decodes every lookup table once more: 480 full updates at 50M parameters take 6.8 s instead of about 2, on a loaded machine. Four threads were slower than one. Trainers that [undo a trigger](trigger-defence-is-partial.md) also count as one, and needed a higher rate.
 
 **Not tried.** Letting an admin name the columns that only identify a bank.
 

@@ -12,7 +12,8 @@ updates as `opposed`. Release 0.6.0 also fails.
 - *Opposition.* In a long descent, a bank that has reached its own minimum opposes the others.
 
 **Fix.** Opposition counts only in the first two rounds, and only those can end in a suspension. A later penalty lowers the weight while
-the scores stay high, and no longer. In 12 simulations of the tester's data, no trainer had over 4% of its updates rejected. With 30
+the scores stay high, and no longer. On real processes, the tester's run then had two rejections in all, and a lowest mean weight of 0.95.
+In 12 simulations of that data, no trainer had over 4% of its updates rejected. With 30
 trainers of another small network, the most in 12 runs was 11%, by the response test, instead of 46%. Late attackers gain little by this, since they returned after a suspension anyway.
 
 **Failed attempts.**

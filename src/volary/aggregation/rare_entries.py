@@ -4,8 +4,6 @@ Attackers can be the majority of those updates. Such an entry is therefore its l
 decrease: f attackers change it no more than one, and one trainer that reads it can push back as hard as all of them.
 """
 
-from concurrent.futures import ThreadPoolExecutor
-
 import numpy as np
 from numpy.typing import NDArray
 
@@ -49,13 +47,12 @@ def bound_rare_entries(inputs: RuleInput, bounds: Bounds, votes: Table, masses: 
             keys -= 2 * index * BLOCK_SIZE
             _merge_block(keys, magnitudes, max_contributor_count, change[edges[index] : edges[index + 1]])
 
-    parts = []
+    # The calls are short, so threads would only contend for the interpreter lock.
     for tensor, (_, shape) in enumerate(layout.tensor_shapes):
         if is_lookup_table(shape):
             blocks = np.flatnonzero(layout.block_tensors == tensor)
-            parts += np.split(blocks, range(_PART_BLOCK_COUNT, len(blocks), _PART_BLOCK_COUNT))
-    with ThreadPoolExecutor(batch.thread_count) as executor:
-        list(executor.map(merge_part, parts))
+            for part in np.split(blocks, range(_PART_BLOCK_COUNT, len(blocks), _PART_BLOCK_COUNT)):
+                merge_part(part)
 
 
 def _merge_block(keys: NDArray[np.intp], magnitudes: FloatArray, max_contributor_count: int, block: FloatArray) -> None:
