@@ -84,12 +84,20 @@ Another independent reviewer (a model) compared the tests that changed after tha
 | Expected failures in `test_restart.py` and `test_warm_start.py` | Replaced | The first case passes in `test_lagging_trainer.py`. The second now uses trained models, and still fails |
 | `test_recovery.py`, `test_replica_membership.py`, `test_evaluator.py` | Expected failures now pass | The same assertions, or more. A timeout of 5 s, which only shortened the failure, is gone |
 | `halt_store`, `classify_transaction`, `test_later_replicas.py`, `test_local_data.py`, `test_model.py`, the golden hash | They follow a new field, record or signature | As strict. The hash belongs to the unreleased rule version 7 |
+| `test_continuity.py`, `test_evaluator.py`, `test_sdk_evaluation.py` | They expect the rounded AUPRC | As strict for what a report holds. `test_report_privacy.py` fixes the rounding with literal values |
 
 **Expected failures.** Those of the changed files, outside `tests/testbed`, ran without their marks. Each of the 19 failed for its stated reason.
 
 **New tests can fail.** Against the source before these fixes, 135 of 160 new or changed cases failed. The others are controls, or describe
 behaviour that did not change. Eight files import new modules. For six of them a function of the fix was disabled instead, and each file then failed.
 
-**Intermittent failure.** `test_running_optimizer_follows_added_replaced_invalid_and_removed_files` failed once with ten test processes on five cores.
+**Intermittent failures.** The changed files outside `tests/aggregation` and `tests/testbed` ran eight times, and two tests failed.
+
+`test_running_optimizer_follows_added_replaced_invalid_and_removed_files` failed once with ten test processes on five cores.
 It overwrote a data file in place, and the sampler, which polls every 5 ms in that test, saw the empty file as a removal. A pause inside the write
 reproduces that. The test now replaces the file atomically, with the same assertions.
+
+**Cause unknown (open).** `test_store_is_reached_through_the_proxy_and_errors_omit_the_password` once counted two tunnels instead of one, although
+every request succeeded. By its files' times it took 0.5 s, which is less than any stall timeout. It then passed over 2,000 times: alone, in new
+processes, with pauses of the event loop, and with forced garbage collections. One run with such collections failed, but its message was lost and it did not recur.
+Delays in the proxy and in the replica produced no second tunnel. The test is unchanged.
