@@ -23,6 +23,7 @@ precaution; no record was solved from it.
 **What remains.** Ranks near the top are what AUPRC measures, so they still show. For the 4% of those frauds whose rounded figure ever
 changed, the error was 0.85. This is no formal guarantee, and no stronger solver was tried. Trainers of release 0.6.0 send exact figures.
 
-**Cost.** A rounding error of at most 1 / (32 × `fraud_count`), far below the sampling error. No format changes.
+**Cost.** A rounding error of at most 1 / (32 × `fraud_count`), far below the sampling error. In eight ULB replays, the best version was up to 1.6
+points below the true best, instead of 1.2. No format changes.
 
 **Test.** `tests/evaluation/test_report_privacy.py`.

@@ -37,6 +37,19 @@ Two of them need no attacker, so they were worse than the bug.
 **Other failed attempts.** The cause alone froze the best version of honest consortia. Measuring the cause at the claim's threshold confirmed
 it late, and the best version was up to 12 points low. Without the withdrawal it was up to 7 points low.
 
+**Without the check.** The same six simulations, with the rule's bound. No run raised an alarm. With false reports too, the best version was at
+most 0.6 points below the highest. The benchmark's `measure_run` replayed them: 25 banks of four trainers, 30,000 records on average, 600 s. The
+last three attacks start at 40% of the run.
+
+| Seed | 2421 | 2422 | 2423 | 2424 | 2425 | 2426 |
+|---|---|---|---|---|---|---|
+| Highest of any version | 57.4 | 48.1 | 55.1 | 57.2 | 55.0 | 49.3 |
+| The best version | 57.1 | 47.7 | 55.1 | 57.2 | 55.0 | 49.3 |
+| The best version, with no attacker | 56.8 | 47.0 | 54.6 | 56.8 | 54.3 | 47.8 |
+
+The bound does not cover every such attack. In the tester's run of the fourth fault, one of seven real SDK trainers raises the weight of a category
+that one slowly training bank has in all its records. The best version still fell from 37.7 to 16.2, with no alarm. The other three faults are gone.
+
 **For another attempt.** No report may hold a score, a quantile or any other smooth function of a few records. Rounding only delays the
 solver, since reports never end. A condition that one trainer can meet must not block the best version. Where honest training has learned a
 foreign category, one liar's reports equal those of a true victim.

@@ -10,7 +10,8 @@ rollback, the gain that two of seven banks had from the withdrawn version never 
 **Cause.** The trainers' baselines stayed at the withdrawn version.
 
 **Failed attempt.** Moving all baselines by the change of the consortium's figure. That figure is clipped, so it hardly shows a gain at a few
-banks. Those banks kept their high baselines, and more than f of them saw a large fall on the best version itself.
+banks. Those banks kept their high baselines, and more than f of them saw a large fall on the best version itself. With seven real SDK trainers,
+a plain rollback to an earlier best version raised an alarm that did not end.
 
 **Fix.** Each baseline records its trainer's own gain at each best version that can still be withdrawn. A withdrawal, a rollback and a rewind
 after lost blobs subtract these gains. They carry over to a new holdout as an estimate. A rollback to the best version or an earlier one also
