@@ -28,5 +28,5 @@ outweighed [the only bank with a pattern](bugs/bank-with-own-pattern.md) for eve
 
 **Other runs.** Six trainers were stable for 24,000 s (53.9, then 52.5 from the middle on). At 1M parameters they gained 0.8.
 
-**Cost.** Up to 2.6 points with 100 honest trainers, as above. The defence against a trigger is slower on `clusters`: in the ten rounds
+**Cost.** A [numeric pattern of one bank](bugs/weight-decay-erases-numeric-pattern.md) is not learned, which cost that bank 11 points. Up to 2.6 points with 100 honest trainers, as above. The defence against a trigger is slower on `clusters`: in the ten rounds
 after the attack's start, recall on triggered fraud falls by 15 points instead of 3.

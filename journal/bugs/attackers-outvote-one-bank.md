@@ -61,8 +61,8 @@ Omitting the record weights from these entries helped against the largest traine
 **What remains.** If the attackers are all trainers of the bank, nobody pushes back. Its scores then still rise slowly, which has cost up to 21 points of
 balanced accuracy at the default threshold.
 
-**Cost.** Rare categories are learned more slowly, so 100 honest trainers are 1 to 3 points lower after 600 s from this bound alone. The step
-decodes every lookup table once more: 480 full updates at 50M parameters take 6.8 s instead of about 2, on a loaded machine. Four threads were slower than one. Trainers that [undo a trigger](trigger-defence-is-partial.md) also count as one, and needed a higher rate.
+**Cost.** Rare categories are learned more slowly, so 100 honest trainers are 1 to 3 points lower after 600 s from this bound alone.
+[Other models lose more](sparse-updates-slow-embeddings.md). The step [decodes every lookup table once more](rare-entry-bound-slows-the-step.md): 480 full updates at 50M parameters take 6.8 s instead of about 2, on a loaded machine. Four threads were slower than one. Trainers that [undo a trigger](trigger-defence-is-partial.md) also count as one, and needed a higher rate.
 
 **Not tried.** Letting an admin name the columns that only identify a bank.
 

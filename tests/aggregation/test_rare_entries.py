@@ -52,6 +52,23 @@ def test_rare_entries_keep_their_rate_in_a_larger_buffer():
     assert changes[0] == pytest.approx(changes[1], rel=0.05)
 
 
+def measure_shared_entry_change(rule):
+    """Return the total change of 8 table entries. Each of 8 trainers increases one per round, and all in 8 rounds."""
+    chain, rng = StepChain(LAYOUT, name_trainers(8), 1, rule), np.random.default_rng(0)
+    for round_index in range(24):
+        updates = np.zeros((8, LAYOUT.size), np.float32)
+        updates[:, WEIGHT] = rng.normal(0, 0.1, (8, 2000))
+        updates[np.arange(8), (np.arange(8) + round_index) % 8] = 1
+        for buffer in (range(4), range(4, 8)):
+            chain.commit_updates({index: updates[index] for index in buffer})
+    return chain.model[:8].sum()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/sparse-updates-slow-embeddings.md")
+def test_entry_that_all_trainers_change_in_turn_keeps_its_rate():
+    assert measure_shared_entry_change("default") / measure_shared_entry_change("unfiltered") > 0.6
+
+
 @pytest.mark.parametrize(("part_block_count", "thread_count"), [(32, 1), (1, 3)])
 def test_delta_has_the_same_bytes_everywhere(monkeypatch, part_block_count, thread_count):
     """If a change to the rule alters this hash, raise RULE_VERSION."""

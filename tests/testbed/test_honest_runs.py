@@ -104,3 +104,23 @@ def test_only_bank_with_a_pattern_keeps_its_weight():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bank-with-own-pattern.md")
 def test_pattern_of_one_bank_is_learned_in_40_rounds():
     assert simulate_bank_with_own_pattern().average_metric("balanced_accuracy", "final") > 0.98
+
+
+def generate_outlier_records(rng, row_count, has_own_pattern):
+    """With `has_own_pattern`, 2% of the records have an outlier in the column `noise`, and 90% of those are frauds."""
+    records = generate_noisy_records(rng, row_count)
+    if has_own_pattern:
+        is_outlier = rng.random(row_count) < 0.02
+        records.numeric[is_outlier, 1] -= 6
+        is_fraud = is_outlier & (rng.random(row_count) < 0.9)
+        records.labels[is_fraud], records.patterns[is_fraud] = True, 1
+    return records
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/weight-decay-erases-numeric-pattern.md")
+def test_numeric_pattern_of_one_bank_is_learned():
+    rng = np.random.default_rng(0)
+    datasets = [generate_outlier_records(rng, 100_000, index == 0) for index in range(8)]
+    test = generate_outlier_records(rng, 30_000, True)
+    fields = {"bank_count": 8, "trainers_per_bank": 1, "duration_seconds": 2000.0, "checkpoint_count": 1}
+    assert simulate_banks(datasets, test, **fields).average_metric("slow_recall", "final") > 0.6
