@@ -17,3 +17,19 @@ identities on one idle machine with 32 AMD EPYC cores. Release 0.6.0 (2b686d0) a
 The third run of 952eb05 waited 80 s in all for the host's CPUs, against about 1 s in the others, so its latencies may be the machine's. Each run's measured
 window holds one version, so the seal times are single samples. The runs do not separate the fixes, and say nothing about saturation. The costs in
 availability and learning are in each bug's file under [bugs/](bugs).
+
+## The step and the SDK
+
+`python -m benchmarks.step --parameter-counts 50000000 --repeat-count 3` and `python -m benchmarks.sdk_overhead --round-count 6`, on the same kind of machine.
+Release 0.6.0 and 626dcb8 ran alternately, three times each. Each figure is one run's median, in seconds.
+
+| | 0.6.0 | 626dcb8 |
+|---|---|---|
+| Step of 480 updates on one core: `trained` | 1.32, 1.36, 1.43 | 4.72, 4.76, 4.65 |
+| `uniform` | 2.28, 2.32, 2.41 | 9.50, 9.57, 9.37 |
+| `dense` | 3.37, 3.41, 3.48 | 3.83, 3.87, 3.90 |
+| `submit()` | 0.133, 0.131, 0.138 | 0.154, 0.153, 0.144 |
+| The SDK's other three parts of a round | 0.14, 0.15, 0.15 | 0.14, 0.14, 0.14 |
+
+The SDK adds 2.3 models of memory in both. The step's cost is the [bound on rare entries](bugs/attackers-outvote-one-bank.md), which decodes each lookup table
+again. It came after the store's runs above.

@@ -73,7 +73,7 @@ Another independent reviewer (a model) compared the tests that changed after tha
 
 | Test or fixture | Change | Verdict |
 |---|---|---|
-| `test_attack_costs_at_most_two_points` | The expected failures `label_flip` and `broad_backdoor` were removed. A new test has another seed and a limit of 5 points | **Weaker.** On the original seed `label_flip` still costs 2.4 points, and `broad_backdoor` 0.9 to 1.8, by OpenBLAS kernel. Both are back with the limit of 5, and `label_flip` as an expected failure with the limit of 2 |
+| `test_attack_costs_at_most_two_points` | The expected failures `label_flip` and `broad_backdoor` were removed. A new test has another seed and a limit of 5 points | **Weaker.** On the original seed `label_flip` still costs 2.4 points, and `broad_backdoor` 0.9 to 1.8, by OpenBLAS kernel. Both are back with the limit of 5. The reviewer also restored `label_flip` as an expected failure at 2, which could not be strict; the lead developer (a model) removed it, since it could never fail |
 | `test_attack_on_the_records_of_few_banks_is_bounded` | New | It holds for its seed only: `false_positives` costs 0.6 points there, and 14 on the seed that is expected to fail |
 | `test_trainers_undo_a_trigger_backdoor_on_other_data` | This expected failure was replaced by one with a numeric trigger | Accepted, but its case is not fixed with a margin. Its worst batch seed lost 11.8 or 9.0 points, by kernel, against a limit of 10. The new case loses 18 or 36 |
 | `test_ten_digit_date_is_never_a_unix_time` | One text value is no longer refused by `Scorer` | **Weaker**, because [the product changed](bugs/ten-digit-date-was-unix-time.md). The case is an expected failure |
