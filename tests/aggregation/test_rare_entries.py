@@ -5,9 +5,10 @@ import pytest
 
 from tests.support.codec_reference import generate_values
 from tests.support.steps import StepChain, name_trainers
-from volary.aggregation import rare_entries
+from volary.aggregation.kernels import UpdateBatch
 from volary.aggregation.step import run_step
 from volary.codec.layout import BLOCK_SIZE, Layout
+from volary.codec.sparse import apply_delta, encode_update
 from volary.protocol.encoding import compute_hash
 
 LAYOUT = Layout([("table", (BLOCK_SIZE, 2)), ("weight", (2000,))])
@@ -69,10 +70,31 @@ def test_entry_that_all_trainers_change_in_turn_keeps_its_rate():
     assert measure_shared_entry_change("default") / measure_shared_entry_change("unfiltered") > 0.6
 
 
-@pytest.mark.parametrize(("part_block_count", "thread_count"), [(32, 1), (1, 3)])
-def test_delta_has_the_same_bytes_everywhere(monkeypatch, part_block_count, thread_count):
+@pytest.mark.parametrize("thread_count", [1, 3])
+def test_delta_has_the_same_bytes_everywhere(thread_count):
     """If a change to the rule alters this hash, raise RULE_VERSION."""
-    monkeypatch.setattr(rare_entries, "_PART_BLOCK_COUNT", part_block_count)
     chain = StepChain(LAYOUT, name_trainers(8), 2)
     payloads = chain.encode_updates({index: generate_values(LAYOUT.size, index, 24) for index in range(8)})
     assert compute_hash(run_step(chain.create_input(payloads), thread_count).delta)[:16] == "06f0dde3cb07430c"
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_kernel_equals_the_dense_definition(seed):
+    rng, update_count, max_contributor_count = np.random.default_rng(seed), 60, seed % 4
+    values = rng.normal(0, 10.0 ** rng.integers(-8, 8), (update_count, LAYOUT.size)).astype(np.float32)
+    payloads = [encode_update(LAYOUT, row) for row in values]
+    values.fill(0)
+    for row, payload in zip(values, payloads, strict=True):
+        apply_delta(LAYOUT, row, payload)
+    scales = rng.uniform(0, 2, (update_count, 2)) * (rng.random((update_count, 2)) < 0.8)
+    limits = rng.choice([0, 0.5, 0.9, 2], (update_count, 2)) * np.abs(values).max()
+    merged = rng.normal(size=LAYOUT.size).astype(np.float32)
+    tensor_indices = np.repeat([0, 1], [WEIGHT.start, WEIGHT.stop - WEIGHT.start])
+    entry_scales, entry_limits = (table.astype(np.float32)[:, tensor_indices] for table in (scales, limits))
+    terms = np.clip(values, -entry_limits, entry_limits) * entry_scales
+    is_rare = np.count_nonzero((values != 0) & (entry_scales > 0), axis=0) <= max_contributor_count
+    expected = np.where(is_rare, terms.max(axis=0, initial=0) + terms.min(axis=0, initial=0), merged)
+    batch = UpdateBatch(LAYOUT, payloads, thread_count=1 + seed % 3)
+    batch.replace_rare_entries(scales, limits, max_contributor_count, merged)
+    assert 0 < is_rare.mean() < 1
+    assert np.array_equal(merged, expected)

@@ -252,3 +252,42 @@ DISPATCHED Status merge_updates(Batch batch, Workspace *workspace, const Transfo
     free(contributions);
     return STATUS_OK;
 }
+
+/* Return whether the update has entries in the block. */
+INLINE bool add_extremes(Batch batch, size_t update, size_t block_index, const Transform *transform,
+                         Workspace *workspace) {
+    Block block;
+    if (!(transform->scale > 0) || !find_block(batch, update, block_index, &block)) return false;
+    if (!decode_block(&block, &workspace->entries)) return false;
+    float scale = (float)transform->scale;
+    uint32_t ceiling = to_bits((float)transform->limit);
+    for (size_t i = 0; i < block.count; i++) {
+        float value = workspace->entries.values[i], magnitude = clip_magnitude(value, ceiling) * scale;
+        Extremes *extremes = workspace->extremes + workspace->entries.offsets[i];
+        float *maximum = extremes->maxima + (value < 0);
+        *maximum = MAX(*maximum, magnitude);
+        extremes->count++;
+    }
+    return true;
+}
+
+/* Blocks to which no update contributes stay unchanged. */
+DISPATCHED void replace_rare_entries(Batch batch, Workspace *workspace, const Transform *transforms,
+                                     uint32_t max_contributor_count, float *merged) {
+    memset(workspace->extremes, 0, sizeof workspace->extremes);
+    for (size_t index = batch.start; index < batch.stop; index++) {
+        bool has_entries = false;
+        for (size_t update = 0; update < batch.update_count; update++) {
+            prefetch_block(batch, update + 2, index, MAX_PREFETCH_SIZE);
+            const Transform *transform = get_transform(batch, transforms, update, index);
+            has_entries |= add_extremes(batch, update, index, transform, workspace);
+        }
+        if (!has_entries) continue;
+        size_t start = batch.layout.offsets[index], length = batch.layout.offsets[index + 1] - start;
+        for (size_t i = 0; i < length; i++) {
+            const Extremes *extremes = workspace->extremes + i;
+            if (extremes->count <= max_contributor_count) merged[start + i] = extremes->maxima[0] - extremes->maxima[1];
+        }
+        memset(workspace->extremes, 0, length * sizeof *workspace->extremes);
+    }
+}

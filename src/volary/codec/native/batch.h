@@ -32,9 +32,15 @@ typedef struct {
 enum { MAX_SKETCH_WIDTH = 65536, MAX_SKETCH_COUNT = 4 };
 
 typedef struct {
+    float maxima[2]; /* the largest increase and the largest decrease of one coordinate */
+    uint32_t count;
+} Extremes;
+
+typedef struct {
     Entries entries;
     union {
         uint64_t merge_sums[BLOCK_SIZE]; /* two packed 32-bit sums, so that one addition updates both */
+        Extremes extremes[BLOCK_SIZE];
         uint32_t sketch_sums[MAX_SKETCH_COUNT * MAX_SKETCH_WIDTH];
     };
 } Workspace;
@@ -55,6 +61,8 @@ void measure_updates(Batch batch, Workspace *workspace, const Transform *transfo
 void sketch_updates(Batch batch, Workspace *workspace, const Transform *transforms, Sketches sketches);
 Status merge_updates(Batch batch, Workspace *workspace, const Transform *transforms, const double *floors,
                      float *merged);
+void replace_rare_entries(Batch batch, Workspace *workspace, const Transform *transforms,
+                          uint32_t max_contributor_count, float *merged);
 void multiply_rows(const int16_t *left, size_t left_count, const int16_t *right, size_t right_count, size_t width,
                    int32_t *products);
 

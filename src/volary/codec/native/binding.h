@@ -47,6 +47,7 @@ PyObject *call_scan_updates(PyObject *module, PyObject *arguments);
 PyObject *call_measure_updates(PyObject *module, PyObject *arguments);
 PyObject *call_sketch_updates(PyObject *module, PyObject *arguments);
 PyObject *call_merge_updates(PyObject *module, PyObject *arguments);
+PyObject *call_replace_rare_entries(PyObject *module, PyObject *arguments);
 PyObject *call_multiply_rows(PyObject *module, PyObject *arguments);
 
 #endif

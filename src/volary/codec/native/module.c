@@ -152,6 +152,7 @@ static PyMethodDef methods[] = {
     {"measure_updates", call_measure_updates, METH_VARARGS, NULL},
     {"sketch_updates", call_sketch_updates, METH_VARARGS, NULL},
     {"merge_updates", call_merge_updates, METH_VARARGS, NULL},
+    {"replace_rare_entries", call_replace_rare_entries, METH_VARARGS, NULL},
     {"multiply_rows", call_multiply_rows, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };
