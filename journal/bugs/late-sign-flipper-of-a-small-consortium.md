@@ -1,0 +1,19 @@
+# A late sign flipper of a small consortium keeps all its weight (open)
+
+**Found by** an independent tester of the fixes (a model), on real processes, as a lead.
+
+**Symptom.** One SDK trainer under Adam starts to negate its updates at version 10, with K = 4 and f = 1. Its mean weight was 1.0 in three of three runs.
+While opposition still counted after the second round, it was 0.18 to 0.74. Under SGD it was 1.0 in both cases. AUPRC of single runs:
+
+| Run | Attacker absent | With late opposition | Now |
+|---|---|---|---|
+| 8 banks, version 50 | 9.2 | 8.5 | 5.6 |
+| 8 banks, at the end | 11.9 | 11.5 | 10.5 |
+| 5 banks, at the end | 10.9 | 5.8 | 9.0 |
+
+The final loss was within 2 points, but that at version 50 was not.
+
+**Likely cause.** Opposition counts only in the first two rounds, because it [suspended honest banks](honest-trainer-of-a-skewed-bank-rejected.md) later on.
+The response test [can miss such a trainer](sign-flippers-keep-weight.md).
+
+**Test.** None for this model. The case `sign_flip-fastest` in `tests/testbed/test_open_attacks.py` has a late flipper among six banks, and is expected to fail.
