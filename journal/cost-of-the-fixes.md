@@ -32,4 +32,9 @@ Release 0.6.0 and 626dcb8 ran alternately, three times each. Each figure is one 
 | The SDK's other three parts of a round | 0.14, 0.15, 0.15 | 0.14, 0.14, 0.14 |
 
 The SDK adds 2.3 models of memory in both. The step's cost is the [bound on rare entries](bugs/attackers-outvote-one-bank.md), which decodes each lookup table
-again. It came after the store's runs above.
+again. It came after the store's runs above, and then [moved into C](bugs/rare-entry-bound-slows-the-step.md). Measured in the same way, on a slower machine:
+
+| | 0.6.0 | 64d5ca4 |
+|---|---|---|
+| `trained` | 1.74, 1.59, 1.79 | 2.32, 2.19, 2.02 |
+| `uniform` | 2.96, 2.70, 2.97 | 5.33, 4.35, 5.23 |
