@@ -23,6 +23,8 @@ A store that began with 0.7.0, or that committed during its rolling upgrade, nev
 since the upgrade. The ledger and the head are then the same as for a restored backup of 0.6.0 that has committed as many versions.
 
 **Cost.** Take a backup from the middle of a rolling upgrade, and a lost head from 0.6.0. Numbers that the restored store reused before a
-restart are not found, unless another client presents a head from 0.7.0.
+restart are not found, unless another client presents a head from 0.7.0. Another independent tester (a model) showed the same for a backup of 0.6.0 that is
+restored with 0.7.0 while one replica is down: version 5 exported a second model. Ignoring unreachable replicas would find those numbers, but in an ordinary
+rolling upgrade such a replica may still run 0.6.0, and its later heads would withdraw surviving versions. That was not tried; the case is an expected failure.
 
 **Test.** `test_head_from_a_replica_that_returned_to_release_0_6_0_withdraws_no_surviving_version`, whose expected failure shows what remains.

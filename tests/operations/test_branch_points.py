@@ -5,7 +5,7 @@ import pytest
 
 from tests.operations.test_recovery import RestorableStore
 from volary.protocol.encoding import decode_object
-from volary.protocol.messages import Head, Witness
+from volary.protocol.messages import Head, ReplicaHealth, Witness
 from volary.store.ledger import branch_points
 from volary.store.ledger.branch_points import find_divergent_version
 
@@ -31,8 +31,17 @@ def test_restarts_in_both_histories_do_not_move_the_first_lost_version(cluster, 
     run_volary("export admin.toml model --version 2")
 
 
+@pytest.mark.parametrize(
+    "is_replica_down",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="that replica may still run 0.6.0")
+        ),
+    ],
+)
 def test_head_from_release_0_6_0_reveals_the_numbers_that_were_reused_after_the_upgrade(
-    cluster, run_volary, monkeypatch
+    cluster, run_volary, monkeypatch, is_replica_down
 ):
     store = RestorableStore(cluster)
     with monkeypatch.context() as patch:
@@ -41,7 +50,12 @@ def test_head_from_release_0_6_0_reveals_the_numbers_that_were_reused_after_the_
         store.create_backup()
         head = decode_object(store.commit_versions(3).head.body, Head)
     store.restore_backup()
-    commit_with_restarts(store, 2)
+    with monkeypatch.context() as patch:
+        if is_replica_down:
+            replica, down_health = cluster.replicas[0], ReplicaHealth("down/store", "", "unreachable")
+            patch.setattr(replica.committer, "_list_health", lambda: [replica.get_health(), down_health])
+        commit_with_restarts(store, 1)
+    commit_with_restarts(store, 1)
     store.halt_store(Witness(cluster.replicas[0].signer.sign(head)))
     assert "Lost: versions 2 to 4." in run_volary("store recover admin.toml")
 
