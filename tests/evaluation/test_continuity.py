@@ -24,6 +24,7 @@ from volary.protocol.monitoring import ProblemCode
 from volary.trainer import evaluation
 from volary.trainer.evaluation import HoldoutReporter
 from volary.trainer.parameters import ArrayParameters
+from volary.trainer.scoring_budget import ScoringBudget
 
 LAYOUT = Layout([("signal", ()), ("trigger", ())])
 GOOD, RUINED, BACKDOORED, BETTER = (1.0, 0.0), (0.1, 0.0), (1.0, 30.0), (3.0, 0.0)
@@ -54,7 +55,7 @@ class Bank:
         self.reporter = HoldoutReporter(SimpleNamespace(state_directory=self.directory), ArrayParameters(self.tensors))
 
     def score_version(self, version, values):
-        self.reporter.holdout = self.holdout
+        self.reporter.holdout, self.reporter._budget = self.holdout, ScoringBudget(time.monotonic())
         self.reporter.copy_version(version, np.array(values, np.float32))
         assert self.reporter.score_due_version(LAYOUT)
         return decode_object(encode_object(self.reporter._reports.pop()), EvaluationReport)

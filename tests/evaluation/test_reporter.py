@@ -1,3 +1,4 @@
+import time
 import tracemalloc
 from types import SimpleNamespace
 
@@ -9,6 +10,7 @@ from volary.evaluation.holdout import Holdout
 from volary.protocol.evaluation import EvaluationReceipt, EvaluationReport
 from volary.trainer.evaluation import HoldoutReporter
 from volary.trainer.parameters import ArrayParameters
+from volary.trainer.scoring_budget import ScoringBudget
 
 LAYOUT = Layout([("embedding", (250_000, 8)), ("empty", (0, 3)), ("scale", ())])
 VALUES = np.ones(LAYOUT.size, np.float32)
@@ -23,6 +25,7 @@ def create_reporter(state_directory):
 
 
 def score_version(reporter, version):
+    reporter._budget = ScoringBudget(time.monotonic())
     reporter.copy_version(version, VALUES)
     return reporter.score_due_version(LAYOUT)
 

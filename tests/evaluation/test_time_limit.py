@@ -69,6 +69,7 @@ def test_fixed_cost_per_call_does_not_shrink_the_batches(tmp_path, monkeypatch):
 def test_triggers_of_a_suspended_evaluation_do_not_reach_other_columns(tmp_path, monkeypatch):
     bank = SlowBank(tmp_path, monkeypatch, 0.02)
     bank.measure_calls(400, GOOD)
+    bank.now += 600  # Refills the scoring budget.
     bank.reporter.copy_version(401, np.array(BACKDOORED, np.float32))
     assert not bank.reporter.score_due_version(LAYOUT)
     bank.reporter.holdout = Holdout(np.arange(2.0), [0, 1], np.ravel)
@@ -118,17 +119,56 @@ def test_interval_follows_alternating_durations_but_no_single_outlier(
     assert set(np.diff(select_versions(bank, range(1, 1000)))) == {2 * expected_interval}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/scoring-exceeded-time-share.md")
-def test_scoring_keeps_its_time_share_in_the_first_ten_minutes(tmp_path, monkeypatch):
-    create_rng = np.random.default_rng
-    monkeypatch.setattr(np.random, "default_rng", lambda seed=0: create_rng(seed))
-    bank, version = SlowBank(tmp_path, monkeypatch, 0.008), 0
-    bank.refresh_holdout(300)
-    bank.reporter.holdout = bank.holdout
-    while bank.now < 600:
+def run_training_loop(bank, end_time):
+    """Return the delay of each report by version, in seconds."""
+    version, delays = int(2 * bank.now), {}
+    while bank.now < end_time:
         bank.now += STEP_SECONDS
         selected_versions = select_versions(bank, range(version + 1, (version := int(2 * bank.now)) + 1))
         if selected_versions:
             bank.reporter.copy_version(selected_versions[-1], np.array(GOOD, np.float32))
-        bank.reporter.score_due_version(LAYOUT)
+        if bank.reporter.score_due_version(LAYOUT):
+            reported_version = bank.reporter._reports.pop().version
+            delays[reported_version] = bank.now - reported_version / 2
+    return delays
+
+
+def create_seeded_bank(directory, monkeypatch, row_seconds):
+    create_rng = np.random.default_rng
+    monkeypatch.setattr(np.random, "default_rng", lambda seed=0: create_rng(seed))
+    bank = SlowBank(directory, monkeypatch, row_seconds)
+    bank.refresh_holdout(300)
+    bank.reporter.holdout = bank.holdout
+    return bank
+
+
+@pytest.mark.parametrize("row_seconds", [0.001, 0.004, 0.008, 0.05])
+def test_scoring_keeps_its_time_share_in_the_first_ten_minutes(tmp_path, monkeypatch, row_seconds):
+    bank = create_seeded_bank(tmp_path, monkeypatch, row_seconds)
+    assert run_training_loop(bank, 600)
     assert bank.row_seconds * sum(bank.batch_sizes) / bank.now <= 0.08
+
+
+def test_long_evaluations_of_a_known_duration_are_not_delayed_by_the_budget(tmp_path, monkeypatch):
+    bank = create_seeded_bank(tmp_path, monkeypatch, 0.008)
+    run_training_loop(bank, 1400)
+    delays = run_training_loop(bank, 3000)
+    assert len(delays) >= 3 and all(version % 480 == 0 for version in delays)
+    assert max(delays.values()) < 60
+
+
+def test_suspension_of_the_process_during_a_call_does_not_stop_the_reports(tmp_path, monkeypatch):
+    bank = create_seeded_bank(tmp_path, monkeypatch, 0.0001)
+    run_training_loop(bank, 100)
+    bank.reporter.copy_version(201, np.array(GOOD, np.float32))
+    bank.call_seconds = 3600.0
+    assert not bank.reporter.score_due_version(LAYOUT)
+    bank.call_seconds = 0.0
+    assert len(run_training_loop(bank, bank.now + 180)) >= 4
+
+
+def test_repeated_long_calls_are_charged_in_full(tmp_path, monkeypatch):
+    bank = create_seeded_bank(tmp_path, monkeypatch, 0.0)
+    bank.call_seconds = 30.0
+    run_training_loop(bank, 6000)
+    assert 0.04 < bank.call_seconds * len(bank.batch_sizes) / bank.now <= 0.08

@@ -7,6 +7,7 @@ touch the model, and then restores the parameters exactly.
 import asyncio
 import functools
 import logging
+import math
 import time
 from collections import deque
 from collections.abc import Sequence
@@ -29,6 +30,7 @@ from volary.protocol.evaluation import EvaluationReceipt, EvaluationReport
 from volary.trainer.config import TrainerConfig
 from volary.trainer.model_files import ModelFile, ReferenceFiles
 from volary.trainer.parameters import ParameterAdapter
+from volary.trainer.scoring_budget import ScoringBudget
 from volary.trainer.shared import SharedState
 
 logger = logging.getLogger(__name__)
@@ -37,7 +39,7 @@ STATUS_FILE_NAME = "holdout.json"
 MAX_SCORING_SECONDS = 5.0
 """Per call of the SDK. All trainers score the same version, so a longer call would stop the commits.
 
-An unfinished evaluation then pauses for as long, since a loop may need many calls before it submits.
+An unfinished evaluation then pauses for at least as long, since a loop may need many calls before it submits.
 """
 
 _SEAL_TIME_COUNT = 64
@@ -69,6 +71,7 @@ class HoldoutReporter:
         self._unfinished: tuple[Holdout, ModelVersion] | None = None
         self._resume_time = 0.0
         self._scoring_seconds = 0.0
+        self._budget = ScoringBudget(time.monotonic())
         self._peak_report: EvaluationReport | None = None
         self._durations: deque[float] = deque(maxlen=_DURATION_COUNT)
         self._finish_time = -float("inf")
@@ -79,8 +82,7 @@ class HoldoutReporter:
 
     def select_version(self, manifests: Sequence[Manifest]) -> int | None:
         """Return the last version that is due among those that the model is about to pass."""
-        selected = None
-        cost = (self._estimate_duration(), time.monotonic() - self._finish_time)
+        selected, cost = None, self._estimate_cost()
         for seal in (manifest.seal for manifest in manifests if manifest.seal):
             if self._last_seal_version != seal.version - 1:
                 self._seal_times.clear()
@@ -91,6 +93,16 @@ class HoldoutReporter:
             self._last_seal_version = seal.version
             self._seal_times.append(seal.time)
         return selected
+
+    def _estimate_cost(self) -> tuple[float, float]:
+        """Return `cost_seconds` and `idle_seconds` for `is_evaluation_due`.
+
+        A low budget doubles the interval, so that evaluations need not pause until the budget is refilled. Only a
+        surplus goes to the version interval, since the trainers' selections there may differ.
+        """
+        now, seconds = time.monotonic(), self._estimate_duration()
+        cost_seconds = seconds if self._budget.can_cover(2 * seconds, now) else 2 * seconds
+        return cost_seconds, now - self._finish_time if self._budget.has_surplus(now) else -math.inf
 
     def _estimate_duration(self) -> float:
         """Some searches run in every second evaluation, so durations count in pairs. The minimum omits an outlier."""
@@ -114,6 +126,8 @@ class HoldoutReporter:
 
     def score_due_version(self, layout: Layout) -> bool:
         """For the user's thread. Return whether a report was queued."""
+        if self._budget.is_exhausted(time.monotonic()):
+            return False
         if self._unfinished is not None:
             if time.monotonic() < self._resume_time:
                 return False
@@ -122,6 +136,13 @@ class HoldoutReporter:
             holdout, model, self._scoring_seconds = self.holdout, self._due_models.pop(), 0.0
         else:
             return False
+        start_time = time.monotonic()
+        try:
+            return self._continue_scoring(layout, holdout, model)
+        finally:
+            self._budget.charge_call(start_time, time.monotonic())
+
+    def _continue_scoring(self, layout: Layout, holdout: Holdout, model: ModelVersion) -> bool:
         start_time, files = time.monotonic(), ReferenceFiles(self._config.state_directory, layout)
         self._finish_time = float("inf")
         evaluator = self._evaluator = self._evaluator or self._create_evaluator(layout, files)
@@ -151,6 +172,7 @@ class HoldoutReporter:
                 logger.warning("cannot save the reference version of the trigger probe: %s", error)
         self._finish_time = time.monotonic()
         self._durations.append(self._scoring_seconds + self._finish_time - start_time)
+        self._budget.set_capacity(max(self._durations))
         return True
 
     async def send_reports(self, shared: SharedState) -> None:
