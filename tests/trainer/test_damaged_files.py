@@ -10,8 +10,10 @@ from tests.support.cluster import run_cluster
 from tests.support.trainers import SINGLE_UPDATE, RecordedTrainer, download_model
 from volary.client.download import Position
 from volary.protocol.encoding import compute_hash, encode_object
+from volary.protocol.errors import InputError
+from volary.protocol.messages import UpdateState
 from volary.trainer.follower import ModelFollower
-from volary.trainer.state import StateDirectory, VectorFile, create_update
+from volary.trainer.state import StateDirectory, TrainerRecord, VectorFile, create_update
 
 
 def flip_each_byte(path):
@@ -57,3 +59,54 @@ def test_position_of_an_old_checkpoint_is_verified(tmp_path, monkeypatch, damage
         with trainer:
             assert trainer.synchronize(discard_work=True) == 2
         assert np.array_equal(trainer.flat, values)
+
+
+@pytest.fixture
+def stopped_trainer(tmp_path):
+    """Its record holds the head of version 1 and an acknowledgement."""
+    with run_cluster(tmp_path, parameters=SINGLE_UPDATE) as cluster:
+        with RecordedTrainer(cluster, 1) as trainer:
+            assert merge_update(trainer) == 1
+        yield trainer
+
+
+def merge_update(trainer):
+    trainer.synchronize()
+    trainer.flat[0] += 1
+    trainer.submit()
+    outcome = trainer.flush()
+    assert outcome.state is UpdateState.MERGED
+    return outcome.version
+
+
+def test_no_flipped_bit_changes_the_record(stopped_trainer):
+    def load_record():
+        with contextlib.closing(StateDirectory(path, member_id)) as directory:
+            return msgspec.structs.replace(directory.record, content_hash=None)
+
+    path, member_id = stopped_trainer.config.state_directory, stopped_trainer.member_id
+    record = load_record()
+    assert record.witness.head and record.witness.acknowledgement
+    for _ in flip_each_byte(path / "record"):
+        assert load_record() in (record, TrainerRecord(member_id))
+
+
+@pytest.mark.parametrize("field", [b"member_id", b"genesis_hash", b"signature", None])
+def test_trainer_with_a_damaged_record_continues(stopped_trainer, caplog, field):
+    data = bytearray((path := stopped_trainer.config.state_directory / "record").read_bytes())
+    if field is None:
+        data.clear()
+    else:
+        data[data.index(field) + len(field) + 8] ^= 1
+    path.write_bytes(data)
+    with stopped_trainer:
+        assert merge_update(stopped_trainer) == 2
+    assert f"ignoring the damaged file {path}" in caplog.text
+
+
+def test_record_without_a_hash_is_loaded_and_may_be_damaged(tmp_path):
+    (tmp_path / "record").write_bytes(encode_object({"member_id": "bank/trainer", "genesis_hash": "1" * 64}))
+    with contextlib.closing(StateDirectory(tmp_path, "bank/trainer")) as directory:
+        directory.check_genesis("1" * 64)
+        with pytest.raises(InputError, match=r"another consortium; or its file `record`, .* is damaged"):
+            directory.check_genesis("2" * 64)

@@ -14,7 +14,7 @@ from volary.client.relay import Relay
 from volary.client.store_client import StoreClient
 from volary.event_loop import create_event_loop
 from volary.protocol.encoding import compute_hash
-from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError, UnavailableError, VolaryError
+from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError, VolaryError
 from volary.trainer.config import TrainerConfig
 from volary.trainer.evaluation import HoldoutReporter
 from volary.trainer.events import Observer, ReadEvent
@@ -194,6 +194,6 @@ def _create_client(config: TrainerConfig, directory: StateDirectory) -> StoreCli
     try:
         client = StoreClient(config, timeout, directory.record.witness)
     except IntegrityError as error:
-        raise InputError(f"state_directory {directory.path} belongs to another consortium: {error}") from error
+        raise directory.create_owner_error(f"another consortium: {error}") from error
     client.replace_replica_list(directory.record.get_replica_list())
     return client

@@ -31,6 +31,7 @@ ACKNOWLEDGEMENTS_FILE_NAME = "acknowledgements.jsonl"
 _RECORD_FILE_NAME = "record"
 _MARKER_PREFIX = "update-"
 """An empty file with this prefix and the update's ID verifies the outbox's header. Release 0.6.0 wrote none."""
+_HASH_LENGTH = 64
 _HEADER_SIZE = 256
 _HEADER_VALUE_COUNT = _HEADER_SIZE // 4
 
@@ -48,15 +49,29 @@ class TrainerRecord(msgspec.Struct, frozen=True):
     """See `copy_detection`. Releases up to 0.6.0 saved none."""
     last_sequence: int = 0
     """The store's last sequence number of this trainer, which an empty or old directory has no acknowledgement of."""
+    content_hash: str | None = None
+    """The last field, so the file ends with the hash of its other bytes. Releases up to 0.6.0 saved none."""
 
     def get_replica_list(self) -> ReplicaList:
         return self.replica_list or ReplicaList(urls=frozenset(self.replica_urls))
 
 
+def _encode_record(record: TrainerRecord) -> bytes:
+    content = encode_object(msgspec.structs.replace(record, content_hash="0" * _HASH_LENGTH))[:-_HASH_LENGTH]
+    return content + compute_hash(content).encode()
+
+
+def _decode_record(data: bytes) -> TrainerRecord:
+    record = decode_object(data, TrainerRecord)
+    if record.content_hash not in (None, compute_hash(data[:-_HASH_LENGTH])):
+        raise IntegrityError("the content does not match its hash")
+    return record
+
+
 def read_replica_list(state_directory: Path) -> ReplicaList:
     """Return the list that the trainer saved, or an empty one if its record is unreadable. Takes no lock."""
     try:
-        return decode_object((state_directory / _RECORD_FILE_NAME).read_bytes(), TrainerRecord).get_replica_list()
+        return _decode_record((state_directory / _RECORD_FILE_NAME).read_bytes()).get_replica_list()
     except (OSError, IntegrityError):
         return ReplicaList()
 
@@ -164,6 +179,8 @@ class StateDirectory:
             stack.enter_context(close_on_fork(self._lock_descriptor))
             self._acquire_lock()
             self.record = self._load_record(member_id)
+            if self.record.member_id != member_id:
+                raise self.create_owner_error(f"{self.record.member_id}, not to {member_id}")
             self.resume_version = _get_max_model_version(self.record)
             """An earlier process may have loaded this version, so no lower one may be loaded. None: unknown."""
             self.may_be_copy = not has_token(path, self.record.token)
@@ -175,12 +192,19 @@ class StateDirectory:
 
     def check_genesis(self, genesis_hash: str) -> None:
         if self.record.genesis_hash not in (None, genesis_hash):
-            raise InputError(f"state_directory {self.path} belongs to another consortium")
+            raise self.create_owner_error("another consortium")
+
+    def create_owner_error(self, owner: str) -> InputError:
+        """For a record that does not match the configuration. Without `content_hash`, damage has the same effect."""
+        message = f"state_directory {self.path} belongs to {owner}"
+        if self.record.content_hash is None:
+            message += f"; or its file `{_RECORD_FILE_NAME}`, which has no checksum, is damaged and must be deleted"
+        return InputError(message)
 
     def save_record(self, record: TrainerRecord) -> None:
         if record != self.record:
             record = msgspec.structs.replace(record, token=(token := create_token(self.path)))
-            write_file_atomically(self.path / _RECORD_FILE_NAME, encode_object(record))
+            write_file_atomically(self.path / _RECORD_FILE_NAME, _encode_record(record))
             self.record = record
             delete_other_tokens(self.path, token)
 
@@ -277,11 +301,11 @@ class StateDirectory:
     def _load_record(self, member_id: str) -> TrainerRecord:
         path = self.path / _RECORD_FILE_NAME
         try:
-            record = decode_object(path.read_bytes(), TrainerRecord)
+            return _decode_record(path.read_bytes())
         except FileNotFoundError:
             return TrainerRecord(member_id)
         except (OSError, IntegrityError) as error:
-            raise InputError(f"{path}: {error}; move the file away to start without the last signed head") from error
-        if record.member_id != member_id:
-            raise InputError(f"state_directory {self.path} belongs to {record.member_id}, not to {member_id}")
-        return record
+            if isinstance(error, OSError) and not is_data_lost(error):
+                raise InputError(f"state_directory {self.path}: cannot read the record: {error}") from error
+            logger.warning("ignoring the damaged file %s, with its signed head and replica list: %s", path, error)
+            return TrainerRecord(member_id)
