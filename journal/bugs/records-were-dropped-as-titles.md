@@ -15,8 +15,13 @@ text in the first field alone is a title, and every skipped row of the header's 
 **Undone.** A first value of one word with a digit, as in `t1,,,`, was taken for an identifier and refused. An independent
 tester of that fix (a model) showed that it also refuses `Sheet1`, `2024-03-01` and `export_2024.csv`, which 0.6.0 reads.
 
-**Still open.** A record with only its first field, like `t1,,,` or `Smith,,,`, has exactly the form in which a spreadsheet
-saves a title, so it only gets the warning (an expected failure).
+**Numbered identifiers.** `t1,,,` is an error only if the record below the header starts with the same letters and another number,
+such as `t2`. A title such as `Sheet1` or `Q1` is not numbered like the records.
+
+**Still open.** Any other record with only its first field, like `Smith,,,`, gets only the warning (an expected failure). No
+reader can tell: a spreadsheet saves the same bytes for a report that is titled `Smith`. The only remaining choice is to refuse
+every padded title until an option is set. That stops each titled export that 0.6.0 scored, in order to protect a record
+that has at most one feature, in a file whose header was moved below that record alone.
 
 **Cost.** A title that fills a row is refused and must be deleted. Where labels are not read, so is one with a valid feature
 value after its first field, such as `Report,,2024-03-01 10:00` above a timestamp column: it is also a valid record.

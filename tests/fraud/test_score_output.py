@@ -140,13 +140,20 @@ def test_sparse_labelled_record_above_the_header_is_refused(tmp_path):
         count_records_with_first_row(tmp_path, "t1,,,,1", has_labels=True)
 
 
-@pytest.mark.xfail(strict=True, reason="a record with only its first field has the form of a padded title")
-def test_record_without_features_above_the_header_is_refused(tmp_path):
+AMBIGUOUS_ROW = pytest.mark.xfail(strict=True, reason="a record with only its first field has the form of a title")
+
+
+@pytest.mark.parametrize(
+    ("above", "below"),
+    [("t1", "t2"), ('"TX-2024-009"', '"TX-2024-010"'), pytest.param("Smith", "Jones", marks=AMBIGUOUS_ROW)],
+)
+def test_record_without_features_above_the_header_is_refused(tmp_path, above, below):
+    (path := tmp_path / "a.csv").write_text(f"{above},,,\r\nid,amount,merchant,note\r\n{below},2,b,\r\n")
     with pytest.raises(InputError, match="row 1 seems to be a record"):
-        count_records_with_first_row(tmp_path, "t1,,,,")
+        list(stream_dataset(path, FeatureSchema(numeric_columns=("amount",)), has_labels=False))
 
 
-@pytest.mark.parametrize("title", ["Sheet1", "2024-03-01", "2024-03-01 10:00", "export_2024.csv", "t1"])
+@pytest.mark.parametrize("title", ["Sheet1", "2024-03-01", "2024-03-01 10:00", "export_2024.csv", "Q1", "t2"])
 @pytest.mark.parametrize("first_column", ["id", "merchant", "time", "amount"])
 def test_title_in_the_first_field_is_skipped_with_a_warning(tmp_path, caplog, title, first_column):
     schema = FeatureSchema(

@@ -30,6 +30,7 @@ _MAX_HEADER_ROW = 50
 _HEADER_CHARACTER_COUNT = 100_000
 _EMPTY_LINE_PATTERN = re.compile(rb"(?:^|(?<=\n)|(?<=\r)(?!\n))(?=[\r\n])")
 _NUMBER_PATTERN = re.compile(r"[-+(]?\d[\d.,]*\)?")
+_IDENTIFIER_PATTERN = re.compile(r"([a-z]+[-_]?)\d[-_\d]*", re.IGNORECASE)
 
 
 class CsvFile:
@@ -71,10 +72,13 @@ class CsvFile:
                 earlier_rows.append(row)
             if best_count == len(expected_names):
                 break
+        first_value = text[self._header_end :].partition(self.delimiter or "\n")[0].strip().strip(quote)
         for number, row in enumerate(title_rows, 1):
             if _resembles_record(row, len(self.column_names)) or _count_names(row, expected_names) > best_count / 2:
                 self.reject_title(number)
             if len(row) == len(self.column_names):
+                if row and _is_same_series(row[0].strip(), first_value):
+                    self.reject_title(number)
                 self.padded_titles[number] = row
         if not best_count:
             raise InputError(
@@ -180,6 +184,12 @@ def _resembles_record(row: list[str], column_count: int) -> bool:
     if not values or len(row) != column_count:
         return False
     return len(values) > min(2, column_count / 2) or bool(_NUMBER_PATTERN.fullmatch(values[0]))
+
+
+def _is_same_series(first: str, second: str) -> bool:
+    """Return whether the values are distinct numbered identifiers with one prefix, such as TX-001 and TX-017."""
+    first_match, second_match = (_IDENTIFIER_PATTERN.fullmatch(value) for value in (first, second))
+    return bool(first_match and second_match and first_match[1] == second_match[1] and first != second)
 
 
 def _find_records(table: pa.Table) -> NDArray[np.bool_]:
