@@ -19,6 +19,8 @@ records only that a column is a timestamp, and cannot record more, because banks
 |---|---|
 | Require `timestamp_format` for all ten-digit values | Fails at the upgrade instead of by the calendar, but for every bank with Unix seconds, and 0.6.0 does not know the value `unix` |
 | Compare with the clock or the file's time | The same file would be read on one day and refused on another |
+| `Scorer` counts the values of all its calls | The first 99 dates would still be misread, and a service with rounded Unix seconds would fail depending on its earlier requests and its last restart |
+| `Scorer` refuses only dates whose hour differs from that of the Unix time | The two readings almost never agree, so this is the first fix again |
 | One value that is no date proves Unix seconds | One invalid date would turn a column of dates into Unix times |
 | Multiples of 60 are rounded Unix seconds | `1803150000`, `1803150300` and `1803150600` are five minutes apart, or three hours as dates. The midnight `1803081600` is also 16:00 on 8 March 2018 |
 
