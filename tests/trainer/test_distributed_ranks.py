@@ -10,6 +10,7 @@ import torch.distributed as dist
 
 from tests.support.cluster import run_cluster
 from tests.support.trainers import SINGLE_UPDATE, create_trainer_config, download_model
+from volary import InputError
 from volary.trainer.pytorch import TorchTrainer, save_initial_model
 
 RANK_COUNT = 2
@@ -17,7 +18,7 @@ STEP_COUNT = 40
 STEPS_PER_UPDATE = 10
 
 
-def run_rank(rank, directory, config, is_broadcast):
+def run_rank(rank, directory, config, collective):
     dist.init_process_group("gloo", f"file://{directory}/rendezvous", rank=rank, world_size=RANK_COUNT)
     torch.manual_seed(rank + 1)
     model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(4, 1))
@@ -26,8 +27,10 @@ def run_rank(rank, directory, config, is_broadcast):
         for step in range(1, STEP_COUNT + 1):
             if trainer:
                 trainer.synchronize()
-            for parameter in model.parameters() if is_broadcast else ():
+            for parameter in model.parameters() if collective == "broadcast" else ():
                 dist.broadcast(parameter.detach(), 0)
+            if collective == "barrier":
+                dist.barrier()
             weights.append(model.module.weight.detach().clone())
             features = torch.randn(64, 4)
             optimizer.zero_grad()
@@ -36,27 +39,56 @@ def run_rank(rank, directory, config, is_broadcast):
             if trainer and step % STEPS_PER_UPDATE == 0:
                 trainer.submit()
                 trainer.flush()
+        dist.barrier()
+        dist.destroy_process_group()
+        if trainer:
+            trainer.flush()
     torch.save(torch.stack(weights), directory / f"weights-{rank}")
+
+
+def run_rank_without_broadcast(rank, directory, config):
+    dist.init_process_group("gloo", f"file://{directory}/rendezvous", rank=rank, world_size=RANK_COUNT)
+    model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(4, 1))
+    for module in (model, torch.compile(model, backend="eager")):
+        with TorchTrainer(config, module) if rank == 0 else contextlib.nullcontext() as trainer:
+            for _ in range(2):
+                if trainer:
+                    trainer.synchronize()
+                    trainer.submit()
+                    trainer.flush()
+                    with torch.no_grad():
+                        module(torch.ones(1, 4))
+                    with pytest.raises(InputError, match="no broadcast followed"):
+                        module(torch.ones(1, 4))
+                for parameter in model.parameters():
+                    dist.broadcast(parameter.detach(), 0)
+                module(torch.ones(1, 4)).sum().backward()
+        assert not model._forward_pre_hooks
+    dist.barrier()
     dist.destroy_process_group()
 
 
-def train_on_ranks(directory, is_broadcast):
-    """Return each rank's weights at each step, and the weight of the last version."""
-    torch.manual_seed(0)
-    save_initial_model(torch.nn.Linear(4, 1), directory / "model.safetensors")
-    tensors = safetensors.numpy.load_file(directory / "model.safetensors")
-    with run_cluster(directory, parameters=SINGLE_UPDATE, tensors=tensors) as cluster:
-        torch.multiprocessing.spawn(run_rank, (directory, create_trainer_config(cluster), is_broadcast), RANK_COUNT)
-        weight = cluster.layout.split(cluster.call(download_model(cluster)))["weight"]
-    return [torch.load(directory / f"weights-{rank}") for rank in range(RANK_COUNT)], weight
-
-
-@pytest.mark.parametrize(
-    "is_broadcast",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="the other ranks call no SDK function"))],
-)
-def test_ranks_stay_equal_and_the_version_learns(tmp_path, monkeypatch, is_broadcast):
+@pytest.fixture
+def cluster(tmp_path, monkeypatch):
     monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
-    (first, second), weight = train_on_ranks(tmp_path, is_broadcast)
+    torch.manual_seed(0)
+    save_initial_model(torch.nn.Linear(4, 1), tmp_path / "model.safetensors")
+    tensors = safetensors.numpy.load_file(tmp_path / "model.safetensors")
+    with run_cluster(tmp_path, parameters=SINGLE_UPDATE, tensors=tensors) as cluster:
+        yield cluster
+
+
+UNDETECTED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="any collective call counts as the broadcast")
+
+
+@pytest.mark.parametrize("collective", ["broadcast", pytest.param("barrier", marks=UNDETECTED)])
+def test_ranks_stay_equal_and_the_version_learns(tmp_path, cluster, collective):
+    torch.multiprocessing.spawn(run_rank, (tmp_path, create_trainer_config(cluster), collective), RANK_COUNT)
+    first, second = (torch.load(tmp_path / f"weights-{rank}") for rank in range(RANK_COUNT))
+    weight = cluster.layout.split(cluster.call(download_model(cluster)))["weight"]
     assert torch.equal(first, second)
     assert np.allclose(weight, 1, atol=0.05)
+
+
+def test_training_without_a_broadcast_is_refused(tmp_path, cluster):
+    torch.multiprocessing.spawn(run_rank_without_broadcast, (tmp_path, create_trainer_config(cluster)), RANK_COUNT)

@@ -27,11 +27,13 @@ from volary.trainer.parameters import ParameterAdapter
 from volary.trainer.torch_constants import encode_constants, is_constant, load_constants, read_bytes
 from volary.trainer.torch_modules import (
     describe_memory,
+    find_distributed_wrapper,
     find_tensors,
     remove_distributed_wrapper,
     remove_wrapper_names,
     separate_elements,
 )
+from volary.trainer.torch_ranks import BroadcastCheck
 from volary.trainer.trainer import Trainer
 
 logger = logging.getLogger(__name__)
@@ -153,15 +155,23 @@ class TorchTrainer(Trainer):
         self._module_parameters = ModuleParameters(module)
         super().__init__(config, self._module_parameters, observer)
         self._module = module
+        self._wrapper, self._broadcast_check = find_distributed_wrapper(module), BroadcastCheck()
 
     def __enter__(self) -> Self:
         super().__enter__()
         try:
             self._module_parameters.load_application(self.genesis.application)
+            if self._wrapper is not None:
+                self._resources.callback(self._wrapper.register_forward_pre_hook(self._broadcast_check).remove)
         except BaseException as error:
             self.__exit__(type(error))
             raise
         return self
+
+    def _record_version(self, version: int) -> None:
+        super()._record_version(version)
+        if self._wrapper is not None:
+            self._broadcast_check.expect_broadcast(self._wrapper)
 
     def set_holdout(
         self, features: Any, labels: Any, score: ScoreFunction | None = None, legitimate_weight: float = 1.0

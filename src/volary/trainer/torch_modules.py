@@ -69,10 +69,14 @@ def find_tensors(root: torch.nn.Module) -> ModuleTensors:
     return found
 
 
+def find_distributed_wrapper(module: torch.nn.Module) -> torch.nn.parallel.DistributedDataParallel | None:
+    uncompiled = getattr(module, "_orig_mod", module)
+    return uncompiled if isinstance(uncompiled, torch.nn.parallel.DistributedDataParallel) else None
+
+
 def remove_distributed_wrapper(module: torch.nn.Module) -> torch.nn.Module:
     """Return a module that one rank can call alone. DistributedDataParallel's forward pass waits for all ranks."""
-    uncompiled = getattr(module, "_orig_mod", module)
-    return uncompiled.module if isinstance(uncompiled, torch.nn.parallel.DistributedDataParallel) else module
+    return module if (wrapper := find_distributed_wrapper(module)) is None else wrapper.module
 
 
 def separate_elements(tensor: torch.Tensor) -> torch.Tensor:
