@@ -11,6 +11,7 @@ from tests.support.cluster import run_cluster
 from tests.support.trainers import SINGLE_UPDATE, RecordedTrainer, poll_until
 from volary.protocol.messages import UpdateState
 from volary.store.commit import pacing
+from volary.trainer import copy_detection
 from volary.trainer.base import WaitCancelledError
 from volary.trainer.events import OutcomeEvent
 from volary.trainer.follower import ModelFollower
@@ -87,9 +88,34 @@ def test_old_copy_waits_for_the_head_even_if_the_store_starves(cluster, restore_
         assert trainer.synchronize() == 1
 
 
+@pytest.fixture
+def shared_memory(tmp_path, monkeypatch):
+    """Restored files keep their inode and ctime, as after a revert of a snapshot."""
+    monkeypatch.setattr(copy_detection, "_describe_token", lambda path: path.name)
+    monkeypatch.setattr(copy_detection, "SHARED_MEMORY_DIRECTORY", directory := tmp_path / "shared-memory")
+    directory.mkdir()
+    return directory
+
+
+@pytest.mark.parametrize("memory_state", ["kept", "cleared", "unavailable"])
+def test_reverted_disk_waits_for_the_head_even_if_the_store_starves(cluster, shared_memory, memory_state):
+    trainer = restore_old_copy(cluster, replace_directory)
+    if memory_state != "kept":
+        shutil.rmtree(shared_memory)
+    if memory_state == "cleared":
+        shared_memory.mkdir()
+    for _ in range(2):
+        with trainer:
+            wait_for_request(cluster, trainer)
+            assert try_synchronize(trainer) is None
+    cluster.is_link_down = False
+    with trainer:
+        assert trainer.synchronize() == 1
+
+
 @pytest.mark.parametrize(
     "is_starving",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="a snapshot looks like a restart"))],
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="a memory snapshot looks like a restart"))],
 )
 def test_reverted_snapshot_waits_for_the_head(cluster, monkeypatch, is_starving):
     monkeypatch.setattr("volary.trainer.state.has_token", lambda *_: True)

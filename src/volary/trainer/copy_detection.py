@@ -1,30 +1,45 @@
-"""Tells a state directory from a copy of it. Each record names a new token file with its inode and ctime.
+"""Tells a state directory from a copy or a snapshot of it. Each record names a new token file with its inode and ctime.
 
-No copy or restore of files preserves both. A snapshot of the file system or the machine does.
+No copy or restore of files preserves both. A snapshot of the disk or the file system does, so a file with the token's
+name must also exist in shared memory, which such a snapshot does not include.
 """
 
+import contextlib
+import os
 import secrets
 from pathlib import Path
+
+from volary.protocol.encoding import compute_hash
+
+SHARED_MEMORY_DIRECTORY = Path("/dev/shm")
 
 _PREFIX = "token-"
 _SUFFIX_LENGTH = 16
 
 
 def create_token(directory: Path) -> str:
-    """Return the new token's description. It is durable once the directory is fsynced."""
+    """Return the new token's description. Without writable shared memory, `has_token` never accepts it."""
     path = directory / (_PREFIX + secrets.token_hex(_SUFFIX_LENGTH // 2))
     path.touch(0o600, exist_ok=False)
+    with contextlib.suppress(OSError):
+        (volatile_directory := _get_volatile_directory(directory)).mkdir(0o700, exist_ok=True)
+        (volatile_directory / path.name).touch(0o600, exist_ok=False)
     return _describe_token(path)
 
 
 def has_token(directory: Path, token: str | None) -> bool:
-    return any(_describe_token(path) == token for path in _list_tokens(directory))
+    volatile_names = {path.name for path in _list_tokens(_get_volatile_directory(directory))}
+    return any(path.name in volatile_names and _describe_token(path) == token for path in _list_tokens(directory))
 
 
-def delete_other_tokens(directory: Path, token: str) -> None:
-    for path in _list_tokens(directory):
-        if _describe_token(path) != token:
-            path.unlink()
+def delete_other_tokens(directory: Path, token: str | None) -> None:
+    for path in _list_tokens(_get_volatile_directory(directory)) + _list_tokens(directory):
+        if token is None or not token.startswith(path.name):
+            path.unlink(missing_ok=True)
+
+
+def _get_volatile_directory(directory: Path) -> Path:
+    return SHARED_MEMORY_DIRECTORY / f"volary-{os.geteuid()}-{compute_hash(os.fsencode(directory.resolve()))}"
 
 
 def _list_tokens(directory: Path) -> list[Path]:

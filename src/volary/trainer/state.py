@@ -185,6 +185,7 @@ class StateDirectory:
             """An earlier process may have loaded this version, so no lower one may be loaded. None: unknown."""
             self.may_be_copy = not has_token(path, self.record.token)
             """If so, a process that this directory knows nothing of may have loaded any version up to the head."""
+            delete_other_tokens(path, self.record.token)  # A crash in `save_record` leaves the previous token valid.
             self._resources = stack.pop_all()
 
     def close(self) -> None:

@@ -236,7 +236,7 @@ class Trainer(BaseTrainer):
     def _select_first_version(self, head_version: int) -> int:
         """A restarted trainer that is far behind resumes at the version that it had, but only if commits depend on it.
 
-        A reverted snapshot of the state directory cannot be recognized, and the head is then the only safe version.
+        A reverted snapshot of the machine's memory cannot be recognized, and the head is then the only safe version.
         """
         model, directory = self._session.model, self._session.shared.directory
         resume_version = None if directory.may_be_copy else directory.resume_version
