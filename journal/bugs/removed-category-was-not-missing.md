@@ -35,6 +35,10 @@ categories left a mean gap of 0.8, 0.7 and 0.7 against 1.1, so the recipe, on wh
 The mean input over a sample would contradict the rule that a removed column counts as missing. The earlier expected failure
 set the weights by hand such that no successor could satisfy both it and that rule. One with trained models replaces it.
 
+Hiding every category in at least a quarter or half of the draws does not help either. With five seeds of the optimizer, the successor then flags
+81-98% or 88-99%, against 84-99% with the current recipe and 67-77% without the column. The successor itself has no freedom, since it must score as its
+predecessor does with the column missing.
+
 **Cost.** Such a table has about a million parameters, even if the predecessor is smaller.
 
 **Test.** `test_removed_and_rescaled_columns_count_as_missing`, which replaces the wrong test, and the two tests of

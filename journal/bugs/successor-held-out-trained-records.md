@@ -14,6 +14,9 @@ format 3, because 0.6.0 cannot decode it, and must be able to train successors o
 one. Treating every present record as trained was rejected, since it leaves no holdout for evaluation or calibration.
 `create-successor` reports when the columns select another holdout.
 
+No rule without state can do better. It sees only the remaining columns, so it may hold out a record only if the predecessor held it out for
+every value that the removed column could have had. With n such values, that is one record in 10^n, and none for an amount or a merchant.
+
 **Second fix, undone.** At its first start, a successor's trainer looked for its member's splits in the sibling state
 directories, read its files with the old and the new columns, and stored the predecessor's held-out records under their new
 fingerprints. An independent tester of that fix (a model) found six faults, with 20,000 records:
