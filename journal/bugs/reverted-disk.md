@@ -24,11 +24,7 @@ need only K other trainers. Acknowledging only what all three hold would prevent
 ## Fix
 
 1. **Wait as long as [the 60 s allow](cold-start-misses-commit-bound.md).** A member that could complete a majority waits 10 s more for the replicas that do
-   not answer. It does not wait if one process has run since it was in a quorum and has every entry that the others know
-   to be committed, and the silent replicas were already absent from that quorum. So a restart beside a running replica is as
-   fast as before, unless a partition may have hidden writes from that replica. That absence counts for only 10 s, the wait of
-   the absent replica's own start. A trial (by a model) lost a write without this limit: B was down, C was paused, B returned and served with A,
-   and C then vouched for the reverted A. Just after its pause C also still reports a leader, so only a serving majority skips the wait.
+   not answer, unless a majority already serves. A single running replica cannot vouch for the start (see below).
 2. **Halt on evidence.** Before a returning member starts, it sends the hashes of its last committed entry and its last
    committed write to a serving majority, which looks them up in its log. If the write is missing, the store halts, with
    the member's head as a seen version. The evidence comes from the checksummed log, so a damaged database cannot halt the
@@ -44,14 +40,18 @@ need only K other trainers. Acknowledging only what all three hold would prevent
 |---|---|
 | Wait without a limit | Stopping all replicas in turn and starting two of three would stop the store until the third returns |
 | Wait only if the logs end at different entries | Snapshots that were taken while the store was stopped end together |
+| Skip the wait beside a running replica C that has every committed entry | A partition may have hidden writes from C |
+| Skip it if B was absent from C's last quorum | C was paused, B returned and served with A, and C then vouched for the reverted A |
+| Trust that absence for 10 s, the wait of B's own start | A B that was only paused needs no start. In a trial (by a model), C's etcd hung, B resumed and acknowledged an update with A, and A was reverted. The update was lost in 2 of 2 runs, although B returned 9 s after A |
 | Compare terms | Both histories elected the same term in the tester's run |
 | Let the intact replica overrule the majority | The majority may have acknowledged updates too |
 
 **What remains.** If B stays down beyond the wait, the update is lost. So it is if A reaches neither B nor C when it starts, and the
-partition of C ends first. That is reported by a halt when B or the update's trainer returns. Until then a version number can be used a
+partition of C ends first, or if C was cut off just after a wait of its own, since [the replicas wait only once](cold-start-misses-commit-bound.md). That is reported by a halt when B or the update's trainer returns. Until then a version number can be used a
 second time. Step 4 needs a start: it does not cover a B whose etcd ran in isolation throughout, and returns while C is down.
 
-**Cost.** After an outage of a majority, unless it is a quick restart beside a running replica, a majority without the rest waits about 15 s instead of 3 s. A restart
+**Cost.** A start that completes a majority without the other replicas waits 13 s, or up to 18 s if one of them hangs, instead of 3 s. That includes an
+immediate restart beside a running replica. A restart
 [searches the log](restart-with-long-wal.md) at the member and at one peer, and a cold start at every member.
 
 **Tests.** `tests/store/test_reverted_disk.py`, whose expected failure is the loss that remains, and

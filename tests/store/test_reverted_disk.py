@@ -16,7 +16,6 @@ from volary.store.supervisor.decisions import is_unvouched_start
 from volary.store.supervisor.directory import Marker, MemberDirectory
 from volary.store.supervisor.messages import DirectoryState, GetReport, Report
 from volary.store.supervisor.settings import SupervisorSettings
-from volary.store.supervisor.wal import LogPosition
 
 
 def revert_directory(path, backup):
@@ -84,20 +83,15 @@ def test_waits_of_a_cold_start_leave_time_for_uploads_and_a_step():
     assert wait_seconds + election_seconds + upload_seconds + step_seconds < 60
 
 
-def test_only_a_process_that_kept_running_and_missed_nothing_vouches_for_a_start():
-    def create_report(last_index, has_voted=False):
-        position = LogPosition(1, last_index)
-        return Report(
-            directory_state=DirectoryState.TRUSTED, position=position, commit_index=last_index, has_voted=has_voted
-        )
+def test_start_is_unvouched_if_it_completes_a_majority_while_a_replica_is_silent():
+    stopped = Report(directory_state=DirectoryState.TRUSTED)
 
     def is_unvouched(**reports):
-        return is_unvouched_start("own", ["own", "second", "third"], {"own": create_report(5), **reports})
+        return is_unvouched_start("own", ["own", "second", "third"], {"own": stopped, **reports})
 
-    assert is_unvouched(second=create_report(5))
-    assert is_unvouched(second=create_report(4, has_voted=True))
-    assert not is_unvouched(second=create_report(5, has_voted=True))
-    assert not is_unvouched(second=create_report(4), third=Report(directory_state=DirectoryState.EMPTY))
+    assert is_unvouched(second=stopped)
+    assert is_unvouched(second=Report(directory_state=DirectoryState.TRUSTED, is_running=True, is_serving=True))
+    assert not is_unvouched(second=stopped, third=Report(directory_state=DirectoryState.EMPTY))
     assert not is_unvouched()
 
 

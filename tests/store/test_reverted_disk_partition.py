@@ -1,7 +1,6 @@
 """A reverted disk beside a replica that ran without the last writes, and the return of their only holder."""
 
 import asyncio
-import dataclasses
 from unittest.mock import AsyncMock, Mock
 
 import psutil
@@ -18,7 +17,6 @@ async def test_start_waits_for_the_holder_although_an_isolated_replica_kept_runn
     settings = {"unvouched_start_seconds": 600, "stall_timeout": 600, "max_unanswered_polls": 10_000}
     async with EtcdCluster(tmp_path, **settings) as cluster:
         reverted, intact, isolated = await cluster.start()
-        await wait_until(lambda: not isolated.supervisor._peers.absent_ids)
         backup = reverted.copy_directory()
         for _ in range(2):
             await isolated.read_keys()
@@ -36,31 +34,30 @@ async def test_start_waits_for_the_holder_although_an_isolated_replica_kept_runn
             assert await replica.read_keys() == {"saved"}
 
 
-async def test_restart_does_not_wait_for_a_replica_that_the_running_one_knew_to_be_down(tmp_path):
+async def test_start_waits_for_a_holder_that_was_absent_from_the_last_quorum_of_the_running_replica(tmp_path):
     async with EtcdCluster(tmp_path, unvouched_start_seconds=600) as cluster:
-        restarted, running, stopped = await cluster.start()
-        await stopped.kill()
-        await wait_until(lambda: running.supervisor._peers.absent_ids == {stopped.member_id})
-        await running.put("saved")
-        await restarted.kill()
-        await wait_until(lambda: not running.supervisor._create_report().is_serving)
-        restarted.start()
-        assert await restarted.read_keys() == {"saved"}
-
-
-async def test_restart_waits_for_a_replica_that_may_have_returned_since_the_last_quorum(tmp_path):
-    async with EtcdCluster(tmp_path, unvouched_start_seconds=600) as cluster:
-        restarted, running, stopped = await cluster.start()
-        await stopped.kill()
-        await wait_until(lambda: running.supervisor._peers.absent_ids == {stopped.member_id})
-        await running.put("saved")
-        await restarted.kill()
-        await wait_until(lambda: not running.supervisor._create_report().is_serving)
-        running.supervisor._settings = dataclasses.replace(running.supervisor._settings, unvouched_start_seconds=0)
-        restarted.start()
-        await wait_until(lambda: "whose log may be newer" in (restarted.supervisor.wait_reason or ""))
-        stopped.start()
-        assert await restarted.read_keys() == {"saved"}
+        reverted, running, holder = await cluster.start()
+        backup = reverted.copy_directory()
+        # The holder answers no supervisor, as if it were paused, and its etcd votes without another start.
+        holder.is_silent = True
+        for _ in range(2):
+            digest = running.supervisor._member.ledger_check.confirmed_digest
+            await wait_until(lambda old=digest: running.supervisor._member.ledger_check.confirmed_digest is not old)
+        process = psutil.Process(running.supervisor.pid or -1)
+        process.suspend()
+        await reverted.put("saved")
+        await asyncio.gather(reverted.kill(), holder.kill())
+        process.kill()
+        revert_directory(reverted.directory, backup)
+        reverted.start()
+        await wait_until(
+            lambda: reverted.supervisor.pid or "whose log may be newer" in (reverted.supervisor.wait_reason or "")
+        )
+        assert reverted.supervisor.pid is None
+        holder.is_silent = False
+        holder.start()
+        for replica in cluster:
+            assert await replica.read_keys() == {"saved"}
 
 
 @pytest.mark.parametrize(("lost_count", "later_count"), [(60, 1), (1, 60)])
@@ -101,9 +98,7 @@ async def test_holder_at_a_cold_start_adds_no_entry_and_reports_the_loss(tmp_pat
 def test_only_a_serving_majority_ends_the_wait_for_a_silent_replica():
     replica_ids = ["own", "second", "third", "fourth", "silent"]
     stopped = Report(directory_state=DirectoryState.TRUSTED)
-    serving = Report(
-        directory_state=DirectoryState.TRUSTED, is_serving=True, has_voted=True, last_peer_ids=frozenset(replica_ids)
-    )
+    serving = Report(directory_state=DirectoryState.TRUSTED, is_serving=True)
     reports = {"own": stopped, "second": serving, "third": serving, "fourth": stopped}
     assert is_unvouched_start("own", replica_ids, reports)
     assert not is_unvouched_start("own", replica_ids, reports | {"fourth": serving})

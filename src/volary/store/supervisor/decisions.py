@@ -82,9 +82,8 @@ def decide_start(
 def is_unvouched_start(member_id: str, replica_ids: Collection[str], reports: Mapping[str, Report]) -> bool:
     """Return whether this member could complete a majority that lacks a write, if one of its disks was reverted.
 
-    That write is then on a replica that does not answer. A process that has not restarted since it voted, and has
-    every entry that the others know to be committed, vouches for their logs. It cannot if the silent replica was
-    part of its last quorum: a partition may have hidden that replica's later writes. The replicas wait only once, so
+    That write is then on a replica that does not answer. Only a serving majority vouches for the start: a single
+    running replica may have been paused or partitioned while the silent one voted. The replicas wait only once, so
     one that starts late does not prolong an outage.
     """
     if any(report.has_waited for report in reports.values()):
@@ -92,15 +91,7 @@ def is_unvouched_start(member_id: str, replica_ids: Collection[str], reports: Ma
     trusted = {key: report for key, report in reports.items() if report.directory_state is DirectoryState.TRUSTED}
     if member_id not in trusted or len(trusted) < get_majority(len(replica_ids)) or set(replica_ids) <= set(reports):
         return False
-    silent_ids = set(replica_ids) - set(reports)
-    commit_index = max(report.commit_index for report in trusted.values())
-    # A single report does not show a quorum: a process that was paused keeps its leader for an election timeout.
-    if sum(report.is_serving for report in trusted.values()) >= get_majority(len(replica_ids)):
-        return False
-    return not any(
-        report.has_voted and report.position.last_index >= commit_index and report.last_peer_ids.isdisjoint(silent_ids)
-        for report in trusted.values()
-    )
+    return sum(report.is_serving for report in trusted.values()) < get_majority(len(replica_ids))
 
 
 def collect_founder_nonces(reports: Mapping[str, Report]) -> frozenset[str]:

@@ -7,7 +7,6 @@ cluster. Raft alone does not ensure that: it assumes that no member's files chan
 import asyncio
 import contextlib
 import logging
-import time
 from collections.abc import Mapping
 
 from volary.protocol.errors import IntegrityError, UnavailableError
@@ -46,7 +45,6 @@ class LedgerCheck:
         if not own_state.hash:
             return
         digest = LedgerDigest(own_state.revision, own_state.hash)
-        report_time = time.monotonic()
         reports = await self._peers.collect_reports()
         states = await self._collect_states(reports, digest.revision)
         differing = select_differing_states(digest, await self.read_state(digest.revision), states)
@@ -62,8 +60,6 @@ class LedgerCheck:
         self.is_sole_survivor = not differing and await self._lacks_other_voters(own_state, reports, len(replica_ids))
         if len(equal_ids) >= majority:
             self.is_confirmed, self.confirmed_digest, self.wait_reason = True, digest, None
-            self._peers.absent_ids = frozenset(replica_ids - reports.keys() - {self._peers.member_id})
-            self._peers.absence_time = report_time
         elif not self.is_confirmed or any(state.was_confirmed for state in differing.values()):
             self._set_wait_reason(f"{len(equal_ids)} replicas have this etcd's ledger, {majority} must", names)
 

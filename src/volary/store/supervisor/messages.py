@@ -40,10 +40,6 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     """Of the certificate that the process uses. Empty from releases before 0.7.0."""
     commit_index: int = 0
     """Current unless `is_serving`."""
-    has_voted: bool = False
-    """This process has run its directory in a quorum, so no revert of the disk lies between then and now."""
-    last_peer_ids: frozenset[str] = frozenset()
-    """The replicas that answered when a majority last confirmed this process's ledger, if recently; otherwise all."""
     was_confirmed: bool = False
     """A majority has confirmed this directory's ledger since its creation, or since `volary etcd trust`."""
     has_waited: bool = False

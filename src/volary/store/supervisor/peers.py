@@ -42,10 +42,6 @@ class SupervisorPeers:
         self.member_id = member_id
         self.instance_id = secrets.token_hex(16)
         self.get_replicas = get_replicas
-        self.absence_time = float("-inf")
-        """Monotonic time at which `absent_ids` was observed."""
-        self.absent_ids: frozenset[str] = frozenset()
-        """The replicas that did not answer when a majority last confirmed this process's ledger."""
         self._call_peer = call_peer
         self._settings = settings
 

@@ -104,7 +104,7 @@ class EtcdSupervisor:
         self._is_inspected = False
         self._failure_count = self._stall_count = self._unfinished_rejoin_count = 0
         self._removal_time = -math.inf
-        self._has_voted = self._has_waited = False
+        self._has_waited = False
         self._log_check = LogCheck(self._gateway, self._directory, self._peers)
         self._sole_writer_count = 0
         self._logged_reasons: set[str] = set()
@@ -215,9 +215,6 @@ class EtcdSupervisor:
 
     def _create_report(self) -> Report:
         is_running = self._member is not None
-        # After its own wait at the gate, an absent replica may have formed a quorum without this one.
-        is_absence_recent = time.monotonic() - self._peers.absence_time < self._settings.unvouched_start_seconds
-        absent_ids = self._peers.absent_ids if is_absence_recent else frozenset()
         return Report(
             directory_state=DirectoryState.TRUSTED if is_running else self._directory.state,
             position=self._directory.summary.position,
@@ -230,8 +227,6 @@ class EtcdSupervisor:
             instance_id=self._peers.instance_id,
             fingerprint=self._fingerprint,
             commit_index=self._directory.summary.commit_index,
-            has_voted=self._has_voted or (self._member is not None and self._member.has_voted),
-            last_peer_ids=frozenset(self._peers.get_peer_urls().keys() - absent_ids),
             was_confirmed=self._directory.marker.ledger_digest is not None,
             has_waited=self._has_waited and not (self._member is not None and self._member.has_voted),
         )
@@ -351,7 +346,7 @@ class EtcdSupervisor:
                 self._logged_reasons.clear()
                 cause = await member.supervise(process, proxy.process, self._stall_count)
         if member.has_voted:
-            self._stall_count, self._has_voted, self._has_waited = 0, True, False
+            self._stall_count, self._has_waited = 0, False
             if cause is ExitCause.REPLACE:
                 self._removal_time = time.monotonic()
         if member.ledger_check.confirmed_digest is not None:
