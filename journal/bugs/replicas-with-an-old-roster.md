@@ -27,4 +27,4 @@ is older than `store init`, and every later replica is down, their files and mes
 
 **Cost.** A first start takes 2.5 s longer. Replicas of release 0.6.0 announce no URL.
 
-**Tests.** `tests/store/test_later_replicas.py` and `tests/store/test_second_store.py`.
+**Tests.** `tests/store/test_later_replicas.py` and `tests/store/test_second_store.py`, whose expected failure shows what remains.
