@@ -20,6 +20,10 @@ inspection of the WAL, and each process waited anew.
 
 Replicas report that they have waited, so one that starts later does not wait again. The slow bank's case now takes 40 s.
 
+A restart beside a hung replica waits as long. With six trainers of 50M parameters behind one 2 Mbit/s link, seven restarts (by two models) led to a commit after 31 to 43 s:
+2 s for the process, 15 to 17 s for the waits and the election, 2 s for the comparison of the ledgers, and 11 to 24 s for transfers and the step.
+The two commits around such a restart were up to 63 s apart. That includes the 27 s before the kill, which left one of three replicas up and discarded the uploads to the killed one.
+
 **Cost.** After a reverted disk, the only other holder of a write has about 15 s to return instead of 50 s. After that the write is
 lost, and the store halts when the holder returns. The bound applies to every power loss; the loss also needs a revert without
 `volary etcd distrust`, and a write that the third replica missed.
