@@ -1,11 +1,15 @@
 """The first lost version is found after restarts in both histories, and for a head that release 0.6.0 signed."""
 
+import random
+from types import SimpleNamespace
+
 import msgspec
 import pytest
 
 from tests.operations.test_recovery import RestorableStore
 from volary.protocol.encoding import decode_object
-from volary.protocol.messages import Head, ReplicaHealth, Witness
+from volary.protocol.messages import Head, ReplicaHealth, TracedHead, Witness
+from volary.store.commit.rule_adoption import runs_earlier_release
 from volary.store.ledger import branch_points
 from volary.store.ledger.branch_points import find_divergent_version
 
@@ -31,15 +35,7 @@ def test_restarts_in_both_histories_do_not_move_the_first_lost_version(cluster, 
     run_volary("export admin.toml model --version 2")
 
 
-@pytest.mark.parametrize(
-    "is_replica_down",
-    [
-        False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="that replica may still run 0.6.0")
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_replica_down", [False, True])
 def test_head_from_release_0_6_0_reveals_the_numbers_that_were_reused_after_the_upgrade(
     cluster, run_volary, monkeypatch, is_replica_down
 ):
@@ -60,9 +56,18 @@ def test_head_from_release_0_6_0_reveals_the_numbers_that_were_reused_after_the_
     assert "Lost: versions 2 to 4." in run_volary("store recover admin.toml")
 
 
+@pytest.mark.parametrize(
+    ("state", "rule_version", "expected"),
+    [("ready", None, True), ("starting", 6, True), ("starting", None, False), ("unreachable", None, False)],
+)
+def test_only_a_replica_that_answers_counts_as_an_earlier_release(state, rule_version, expected):
+    assert runs_earlier_release(ReplicaHealth("bank/store", "", state, rule_version=rule_version)) == expected
+
+
 def test_head_from_release_0_6_0_may_descend_from_every_commit_after_a_rolling_upgrade():
-    points = branch_points.append_branch_point([], 5, is_upgraded=False)
-    assert find_divergent_version(branch_points.append_branch_point(points, 9, is_upgraded=True), None) is None
+    points = branch_points.append_branch_point([], 5, has_old_replica=True)
+    points = branch_points.append_branch_point(points, 9, has_old_replica=False)
+    assert find_divergent_version(points, TracedHead(0, 12, "")) is None
 
 
 @pytest.mark.parametrize(
@@ -70,7 +75,11 @@ def test_head_from_release_0_6_0_may_descend_from_every_commit_after_a_rolling_u
     [
         (False, False),
         (True, True),
-        pytest.param(True, False, marks=pytest.mark.xfail(strict=True, reason="it equals a restored backup of 0.6.0")),
+        pytest.param(
+            True,
+            False,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a restored backup of 0.6.0"),
+        ),
     ],
 )
 def test_head_from_a_replica_that_returned_to_release_0_6_0_withdraws_no_surviving_version(
@@ -96,25 +105,41 @@ def test_head_from_a_replica_that_returned_to_release_0_6_0_withdraws_no_survivi
     run_volary("export admin.toml model --version 2")
 
 
-def test_ids_that_a_head_has_dropped_do_not_withdraw_its_ancestors():
+@pytest.mark.parametrize("is_clock_random", [False, True])
+def test_ids_that_a_head_has_dropped_do_not_withdraw_its_ancestors(monkeypatch, is_clock_random):
+    if is_clock_random:
+        monkeypatch.setattr(branch_points, "time", SimpleNamespace(time=random.Random(0).random))
     history = []
     for version in range(1, 3 * branch_points.MAX_BRANCH_POINT_COUNT):
-        history.append(branch_points.append_branch_point(history[-1] if history else [], version, True))
-    lost_ids = branch_points.encode_branch_ids(history[-1])
-    assert [find_divergent_version(points, lost_ids) for points in history] == [None] * len(history)
+        history.append(branch_points.append_branch_point(history[-1] if history else [], version, False))
+    lost_head = branch_points.create_traced_head(Head(0, len(history), ""), history[-1], 0)
+    assert [find_divergent_version(points, lost_head) for points in history] == [None] * len(history)
     restored_points = history[-branch_points.MAX_BRANCH_POINT_COUNT]
     reused_point = msgspec.structs.replace(restored_points[-1], version=restored_points[-1].version + 1, id=b"next")
-    assert find_divergent_version([*restored_points, reused_point], lost_ids) == reused_point.version
+    assert find_divergent_version([*restored_points, reused_point], lost_head) == reused_point.version
 
 
-@pytest.mark.xfail(strict=True, reason="the lost head lists no branch point that the backup has")
-def test_reused_number_is_found_after_more_restarts_than_a_head_lists(cluster, run_volary, monkeypatch):
+@pytest.mark.parametrize(
+    "is_clock_behind",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither an ID nor a time differs"),
+        ),
+    ],
+)
+def test_reused_number_is_found_after_more_restarts_than_a_head_lists(
+    cluster, run_volary, monkeypatch, is_clock_behind
+):
     monkeypatch.setattr(branch_points, "MAX_BRANCH_POINT_COUNT", 2)
     store = RestorableStore(cluster)
     store.commit_versions()
     store.create_backup()
     witness = commit_with_restarts(store, 2)
     store.restore_backup()
+    if is_clock_behind:
+        monkeypatch.setattr(branch_points, "time", SimpleNamespace(time=lambda: 0.0))
     commit_with_restarts(store, 1)
     store.halt_store(witness)
     assert "Lost: versions 2 to 3." in run_volary("store recover admin.toml")

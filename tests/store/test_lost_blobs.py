@@ -21,8 +21,8 @@ from volary.operations.recovery import Recovery
 from volary.operations.rollback import roll_back
 from volary.protocol.blobs import BlobKind
 from volary.protocol.errors import RefusalError, UnavailableError
-from volary.protocol.messages import RollbackRequest, TracedHead, Witness
-from volary.store.ledger.branch_points import encode_branch_ids
+from volary.protocol.messages import Head, RollbackRequest, Witness
+from volary.store.ledger.branch_points import create_traced_head
 from volary.store.retention.plan import RetentionPlan
 from volary.store.supervisor.administration import trust_member
 
@@ -62,7 +62,7 @@ async def halt_store(cluster, lost_version):
     await asyncio.gather(*map(cluster.stop_replica, range(len(cluster.configs))))
     await cluster.start_replicas(*range(len(cluster.configs)))
     replica = cluster.replicas[0]
-    lost_head = TracedHead(0, lost_version, "0" * 64, encode_branch_ids(replica.ledger.view.branch_points))
+    lost_head = create_traced_head(Head(0, lost_version, "0" * 64), replica.ledger.view.branch_points, -1)
     with pytest.raises(RefusalError, match="lost confirmed data"):
         await replica.witnesses.check_witness(Witness(replica.signer.sign(lost_head)))
 

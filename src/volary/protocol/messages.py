@@ -72,6 +72,8 @@ class TracedHead(Head, frozen=True, tag="Head"):
     """Of the newest branch points up to this version (`volary.store.ledger.branch_points`). None from 0.6.0."""
     roster_number: int = -1
     """Of the store's roster. It reveals a lost roster through a client of release 0.6.0, which states none."""
+    branch_time: float | None = None
+    """Of the oldest branch point in `branch_ids`, if that list is full."""
 
 
 class UpdateState(StrEnum):

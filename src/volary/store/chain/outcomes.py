@@ -117,7 +117,7 @@ class WitnessChecker:
     def _find_first_lost_version(self, head: TracedHead) -> int:
         view = self._ledger.view
         first_version = min(head.version, view.head.version + 1)
-        return min(first_version, find_divergent_version(view.branch_points, head.branch_ids) or first_version)
+        return min(first_version, find_divergent_version(view.branch_points, head) or first_version)
 
     async def _check_acknowledgement(self, acknowledgement: Acknowledgement, roster_number: int) -> None:
         update_id, epoch, base_version = acknowledgement.update_id, acknowledgement.epoch, acknowledgement.base_version

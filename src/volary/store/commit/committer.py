@@ -24,7 +24,7 @@ from volary.store.blobs.directory import Blob
 from volary.store.blobs.replication import BlobMissingError, ReplicatedBlobs
 from volary.store.chain.index import ChainIndex
 from volary.store.commit.pacing import Pacing
-from volary.store.commit.rule_adoption import check_rule_adopted
+from volary.store.commit.rule_adoption import check_rule_adopted, runs_earlier_release
 from volary.store.commit.step_process import StepProcess
 from volary.store.ledger.transactions import Ledger
 from volary.store.submit.payload_repair import PayloadRepair
@@ -97,10 +97,8 @@ class Committer:
         parts = [(BlobKind.DELTA, result.delta), (BlobKind.CHAIN, result.record), (BlobKind.CHAIN, result.manifest)]
         blobs = [Blob(kind, compute_hash(data), memoryview(data)) for kind, data in parts]
         await map_concurrently(self._blobs.store_on_majority, blobs, len(blobs))
-        rule_versions = {health.rule_version for health in self._list_health()}  # None if it is unreachable.
-        is_upgraded = rule_versions == {RULE_VERSION}
-        has_old_replica = bool(rule_versions - {None, RULE_VERSION})
-        if await self._ledger.commit_version(seal, blobs[-1].name, is_upgraded, has_old_replica):
+        has_old_replica = any(map(runs_earlier_release, self._list_health()))
+        if await self._ledger.commit_version(seal, blobs[-1].name, has_old_replica):
             fields = {"version": seal.version, "hash": blobs[-1].name, "update_count": len(buffer.entries)}
             logger.info("committed", extra={**fields, "step_seconds": step_seconds, "seal_time": seal.time})
 

@@ -12,12 +12,12 @@ from dataclasses import dataclass
 from volary.concurrency import RETRYABLE_ERRORS, Notifier
 from volary.identity.signatures import Signer
 from volary.protocol.errors import UnavailableError
-from volary.protocol.messages import Head, HeadQuery, TracedHead
+from volary.protocol.messages import Head, HeadQuery
 from volary.protocol.roster import Signed
 from volary.store.chain.index import ChainIndex
 from volary.store.commit.commit_times import CommitTimes
 from volary.store.commit.pacing import Pacing
-from volary.store.ledger.branch_points import encode_branch_ids
+from volary.store.ledger.branch_points import create_traced_head
 from volary.store.ledger.transactions import Ledger
 
 MAX_VIEW_AGE_SECONDS = 2.0
@@ -75,8 +75,7 @@ class Publisher:
         if self.publication is None or self.publication.head != head:
             self._lag_start_time = min(self._lag_start_time, time.monotonic())
             view = self._ledger.view
-            branch_ids = encode_branch_ids(view.branch_points)
-            traced_head = TracedHead(head.epoch, head.version, head.hash, branch_ids, view.roster.number)
+            traced_head = create_traced_head(head, view.branch_points, view.roster.number)
             await self._chain.catch_up()
             [manifest] = self._chain.get_manifests(head.version, head.version)
             self._observe_merges(self.publication.head.version if self.publication else 0)

@@ -267,18 +267,15 @@ class Ledger:
             seal, (SEAL_KEY, encode_versioned(amended)), *self._create_rule_version_puts(amended)
         )
 
-    async def commit_version(
-        self, seal: Seal, manifest_hash: str, is_upgraded: bool = False, has_old_replica: bool = False
-    ) -> bool:
+    async def commit_version(self, seal: Seal, manifest_hash: str, has_old_replica: bool = False) -> bool:
         """The commit point. The manifest, record and delta are already on a majority.
 
-        `is_upgraded` is true if every replica is known to run a release after 0.6.0, and `has_old_replica` if one is
-        known not to.
+        `has_old_replica` is true if a replica is known to run release 0.6.0 or earlier.
         """
         puts = [(HEAD_KEY, encode_versioned(LedgerHead(seal.version, manifest_hash, seal.cut)))]
         points = clear_listing_flags(self.view.branch_points) if has_old_replica else list(self.view.branch_points)
         if (reconnection_time := self.reconnection_time) != self._recorded_reconnection_time:
-            points = append_branch_point(points, seal.version, is_upgraded)
+            points = append_branch_point(points, seal.version, has_old_replica)
         if tuple(points) != self.view.branch_points:
             puts.append((BRANCH_POINTS_KEY, encode_object(points)))
         if is_committed := await self._write_if_sealed(seal, *puts):
