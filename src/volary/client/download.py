@@ -149,6 +149,8 @@ class _ChainSegment:
         if first < self._first_version:
             encoded = await self._client.get_manifests(first, self._first_version - 1)
             if compute_hash(encoded[-1]) != self._entries[0][1].parent:
+                if (epoch := (await self._client.poll_head()).head.epoch) > self._epoch:
+                    raise UnavailableError(f"a recovery of the store began epoch {epoch} during the download")
                 raise ForkError(f"the manifest of version {self._first_version - 1} is not an ancestor of the head")
             self._entries[:0] = [
                 (Position(self._epoch, version, compute_hash(data)), decode_object(data, Manifest))
