@@ -163,3 +163,18 @@ async def test_upload_through_the_proxy_moves_only_to_a_faster_replica(tmp_path,
             assert client.replicas.rank_endpoints()[0].url not in demoted_urls
         for proxy in proxies:
             await proxy.kill()
+
+
+async def test_slow_tunnel_beside_a_refused_direct_route_lengthens_the_timeout(tmp_path, monkeypatch):
+    async def open_tunnel_slowly(reader, writer):
+        await asyncio.sleep(1)
+        writer.write(b"HTTP/1.1 200 OK\r\n\r\n")
+        await path._forward_connection(reader, writer)
+
+    monkeypatch.setattr(failover, "STALL_TIMEOUT_SECONDS", 0.4)
+    async with Cluster(tmp_path) as cluster, Proxy(cluster.urls[0]) as path:
+        credentials = cluster.consortium.credentials[cluster.admin_id]
+        config = ClientConfig(credentials=credentials, replica_urls=(cluster.reserve_url(),))
+        async with serve_proxy(monkeypatch, open_tunnel_slowly), StoreClient(config, timeout=30) as client:
+            assert (await client.poll_head()).head.version == 0
+            assert client.replicas.failure_count > 0

@@ -276,7 +276,9 @@ class Transport:
             return await self._send_through(other_proxies[0], url, request, stall_timeout, connected)
         except (UnavailableError, IntegrityError) as error:
             # One route may always end at an inspecting proxy, so its certificate must not make an outage final.
-            error_type = type(first_error if isinstance(error, IntegrityError) else error)
+            # A stall of either route must lengthen the stall timeout, since the other route may always be refused.
+            is_first_decisive = isinstance(error, IntegrityError) or isinstance(first_error, StallError)
+            error_type = type(first_error if is_first_decisive else error)
             direct_error, proxy_error = (first_error, error) if first_proxy is None else (error, first_error)
             raise error_type(f"direct: {direct_error}, through HTTPS_PROXY: {proxy_error}") from None
         finally:
