@@ -11,6 +11,7 @@ import volary
 from tests.fraud.test_commands import SPECIFICATION, create_config
 from tests.support.cluster import run_cluster
 from tests.support.trainers import SINGLE_UPDATE, RecordedTrainer, poll_until
+from volary.client.store_client import StoreClient
 from volary.fraud.model.network import FraudModel, encode_specification
 from volary.fraud.training.node import run_node
 from volary.trainer.events import OutcomeEvent
@@ -64,3 +65,52 @@ def test_repeated_call_waits_for_the_store_again(tmp_path):
                 trainer.flush()
         assert time.monotonic() - start_time >= 1.5
         cluster.call(cluster.start_replicas(0))
+
+
+@pytest.mark.parametrize(("owner", "name"), [(ModelFollower, "_fetch_blob"), (StoreClient, "submit_update")])
+@pytest.mark.parametrize("keeps_failing", [False, True])
+def test_slow_transfer_after_a_failure_is_no_outage(tmp_path, monkeypatch, owner, name, keeps_failing):
+    async def fail_and_stall(*_):
+        attempts.append(name)
+        if keeps_failing or len(attempts) == 1:
+            raise volary.UnavailableError("injected")
+        await stall_download()
+
+    attempts = []
+    with (
+        run_cluster(tmp_path, parameters=SINGLE_UPDATE) as cluster,
+        RecordedTrainer(cluster, timeout_seconds=1) as trainer,
+    ):
+        trainer.synchronize()
+        monkeypatch.setattr(owner, name, fail_and_stall)
+        trainer.flat[0] += 1
+        trainer.submit()
+        poll_until(lambda: len(attempts) > 1)
+        if keeps_failing:
+            with pytest.raises(volary.UnavailableError, match="injected"):
+                trainer.flush()
+        else:
+            assert trainer.flush(timeout=1.5) is None
+
+
+def test_successful_poll_ends_the_outage_of_a_download(tmp_path, monkeypatch):
+    async def fail_and_stall(*_):
+        attempts.append(None)
+        if len(attempts) == 1:
+            raise volary.UnavailableError("injected")
+        await stall_download()
+
+    async def fail_poll(*_):
+        raise volary.UnavailableError("injected")
+
+    attempts = []
+    with run_cluster(tmp_path, parameters=SINGLE_UPDATE) as cluster, RecordedTrainer(cluster, 1) as trainer:
+        trainer.synchronize()
+        shared = trainer._session.shared
+        monkeypatch.setattr(ModelFollower, "_fetch_blob", fail_and_stall)
+        cluster.call(cluster.commit_versions())
+        poll_until(lambda: len(attempts) > 1)
+        with monkeypatch.context() as patch:
+            patch.setattr(shared.client, "poll_head", fail_poll)
+            poll_until(lambda: shared.outages.keys() == {"download", "poll"})
+        poll_until(lambda: not shared.outages)

@@ -87,10 +87,12 @@ class Session:
             if predicate():
                 return True
             now = time.monotonic()
-            for outage_start_time, error in self.shared.outages.values() if needs_store else ():
-                if now - max(outage_start_time, self._failure_time) >= self._config.timeout_seconds:
+            for activity, (start_time, failure_time, error) in self.shared.outages.items() if needs_store else ():
+                # A repeated transfer may have been progressing since its last failure. A poll has no such phase.
+                outage_end_time = now if activity == "poll" else failure_time
+                if outage_end_time - max(start_time, self._failure_time) >= self._config.timeout_seconds:
                     self._failure_time = now
-                    raise UnavailableError(f"gave up after {now - outage_start_time:.0f} s: {error}") from error
+                    raise UnavailableError(f"gave up after {now - start_time:.0f} s: {error}") from error
             if now >= end_time:
                 return False
             with contextlib.suppress(queue.Empty):

@@ -44,8 +44,8 @@ class SharedState:
         """The duration of the last upload, scaled to the default density: 0 before the first, and for a small model."""
         self.upload_version_counts = (0, 0)
         """The versions that committed during each of the last two uploads. A single outage lengthens only one."""
-        self.outages: dict[str, tuple[float, UnavailableError]] = {}
-        """By activity: when it began to fail, and its last error."""
+        self.outages: dict[str, tuple[float, float, UnavailableError]] = {}
+        """By activity: when it began to fail, when it last failed, and its last error."""
         self.error: BaseException | None = None
         self.notifications: queue.SimpleQueue[None] = queue.SimpleQueue()
         """Wakes the user's thread. Unlike a Condition, it has no lock that a KeyboardInterrupt could leave held."""
@@ -93,7 +93,7 @@ class SharedState:
                 if activity not in self.outages:
                     logger.warning("%s failed and will be retried: %s", activity, error)
                 start_time = self.outages.get(activity, (time.monotonic() - self.client.timeout,))[0]
-                self.outages = {**self.outages, activity: (start_time, error)}
+                self.outages = {**self.outages, activity: (start_time, time.monotonic(), error)}
                 self.notify_change()
                 raise
 
@@ -103,5 +103,6 @@ class SharedState:
             self.clear_outage(activity)
 
     def clear_outage(self, activity: str) -> None:
+        """The end of an outage of the polls ends all others: their next failure would have a new cause."""
         if activity in self.outages:
-            self.outages = {name: outage for name, outage in self.outages.items() if name != activity}
+            self.outages = {name: outage for name, outage in self.outages.items() if activity not in (name, "poll")}
