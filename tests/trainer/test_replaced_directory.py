@@ -1,13 +1,15 @@
 """Saved work after a start on an empty state directory, or on an old copy of one."""
 
+import asyncio
 import shutil
 
 import numpy as np
 import pytest
 
 from tests.support.cluster import run_cluster
-from tests.support.trainers import SINGLE_UPDATE, RecordedTrainer, read_merged_values
-from volary.protocol.errors import InputError
+from tests.support.trainers import SINGLE_UPDATE, RecordedTrainer, poll_until, read_merged_values
+from volary.client.store_client import StoreClient
+from volary.protocol.errors import InputError, Reason, RefusalError
 from volary.protocol.messages import UpdateState
 from volary.trainer.parameters import ArrayParameters
 
@@ -61,3 +63,53 @@ def test_work_of_an_old_copy_is_not_sent_again_after_a_failed_start(cluster, mon
         patch.setattr(ArrayParameters, "check_layout", refuse_layout)
         save_work(cluster, 2)
     assert submit_work(cluster, 3) == {3}
+
+
+def save_work_with_outbox(cluster, monkeypatch, is_delivered):
+    """Stop with work at index 0 in the outbox, whose acknowledgement has not arrived, and at index 1 unsubmitted."""
+
+    async def withhold_acknowledgement(*arguments):
+        results.append(await submit_update(*arguments) if is_delivered else None)
+        await asyncio.Event().wait()
+
+    submit_update, results = StoreClient.submit_update, []
+    monkeypatch.setattr("volary.trainer.trainer._CLOSE_TIMEOUT_SECONDS", 0)
+    with monkeypatch.context() as patch, RecordedTrainer(cluster) as trainer:
+        patch.setattr(StoreClient, "submit_update", withhold_acknowledgement)
+        trainer.synchronize()
+        trainer.flat[0] += 1
+        trainer.submit()
+        poll_until(lambda: results)
+        trainer.flat[1] += 1
+    return trainer.config.state_directory
+
+
+def submit_after_outbox(cluster, index):
+    """Like `submit_work`, but first wait for the end of the update in the outbox."""
+    with RecordedTrainer(cluster) as trainer:
+        trainer.flush(30)
+        trainer.flat[index] += 1
+        update_id = trainer.submit()
+        assert trainer.flush(30).state is UpdateState.MERGED
+    return set(read_merged_values(cluster, update_id)[1].nonzero()[0])
+
+
+def test_work_saved_beside_an_accepted_outbox_is_sent(cluster, monkeypatch):
+    save_work_with_outbox(cluster, monkeypatch, is_delivered=True)
+    assert {1, 2} <= submit_after_outbox(cluster, 2)
+
+
+def test_work_saved_beside_a_refused_outbox_is_not_sent_again(cluster, monkeypatch):
+    async def refuse_outbox(client, header, *arguments):
+        if header.nonce.encode() in outbox:
+            raise RefusalError(Reason.TOO_STALE, "injected")
+        return await submit_update(client, header, *arguments)
+
+    directory = save_work_with_outbox(cluster, monkeypatch, is_delivered=False)
+    backup = shutil.copytree(directory, cluster.directory / "backup")
+    submit_update, outbox = StoreClient.submit_update, (directory / "outbox").read_bytes()
+    monkeypatch.setattr(StoreClient, "submit_update", refuse_outbox)
+    assert submit_after_outbox(cluster, 2) == {1, 2}
+    shutil.rmtree(directory)
+    backup.rename(directory)
+    assert submit_after_outbox(cluster, 3) == {3}

@@ -15,6 +15,7 @@ from volary.client.store_client import StoreClient
 from volary.event_loop import create_event_loop
 from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError, VolaryError
+from volary.protocol.messages import UpdateState
 from volary.trainer.config import TrainerConfig
 from volary.trainer.evaluation import HoldoutReporter
 from volary.trainer.events import Observer, ReadEvent
@@ -155,7 +156,7 @@ class Session:
         shared, directory = self.shared, self.shared.directory
         head = await shared.call_store("poll", shared.client.poll_head)
         directory.check_genesis(head.manifest.genesis_hash)
-        if head.response.last_sequence > directory.get_last_sequence(shared.outbox):
+        if not await self._is_known_sequence(head.response.last_sequence):
             # The directory is an old copy, so a later version than `resume_version` may have been loaded.
             directory.resume_version, directory.may_be_copy = None, True
         if directory.resume_version is None:
@@ -165,6 +166,17 @@ class Session:
         await shared.save_record(genesis_hash=head.manifest.genesis_hash, max_model_version=max_version)
         shared.head = head
         shared.emit_event(ReadEvent(head.head.version, head.head.hash, head.head.epoch))
+
+    async def _is_known_sequence(self, sequence: int) -> bool:
+        """Return whether the state directory knows the update that the store accepted as number `sequence`."""
+        shared, update = self.shared, self.shared.outbox
+        if sequence <= shared.directory.get_last_sequence():
+            return True
+        if update is None or sequence > update.header.sequence:
+            return False
+        # If the store refused the outbox, a later process gave its number to another update.
+        outcome = await shared.call_store("submit", lambda: shared.client.get_outcome(update.update_id))
+        return outcome.state is not UpdateState.UNKNOWN
 
     async def _verify_position(self) -> None:
         """Forget the checkpoint's position unless the chain has it. Its values may still match a snapshot's chunks."""

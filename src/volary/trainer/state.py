@@ -209,11 +209,11 @@ class StateDirectory:
             self.record = record
             delete_other_tokens(self.path, token)
 
-    def get_last_sequence(self, outbox: Update | None) -> int:
-        """Return the highest sequence number that this directory has sent or knows of."""
+    def get_last_sequence(self) -> int:
+        """Return the highest sequence number that the record knows the store to have accepted."""
         signed = self.record.witness.acknowledgement
         acknowledged_sequence = decode_object(signed.body, Acknowledgement).sequence if signed else 0
-        return max(acknowledged_sequence, self.record.last_sequence, outbox.header.sequence if outbox else 0)
+        return max(acknowledged_sequence, self.record.last_sequence)
 
     def append_acknowledgement(self, acknowledgement: Signed) -> None:
         """Append one line to the log that `volary audit` checks, after ending a line that a crash cut short."""
