@@ -2,7 +2,9 @@ import json
 
 import pytest
 
+from tests.support.cluster import OBSERVER_ID
 from tests.support.evaluation import evaluate_next_version
+from volary.client.transport import Request
 from volary.protocol.errors import InputError, VolaryError
 
 
@@ -23,3 +25,15 @@ def test_status_export_and_reset(cluster, run_volary):
     status = json.loads(run_volary("status observer.toml --json"))
     assert status["pinned_versions"] == [1]
     assert (status["evaluation"]["best"]["version"], status["evaluation"]["alarms"]) == (5, [])
+
+
+def test_status_shows_no_auprc_from_few_frauds(cluster, run_volary):
+    cluster.call(evaluate_next_version(cluster, 0.987, fraud_count=11))
+    status = " ".join(run_volary("status observer.toml").split())
+    assert "fewer than 100 held-out frauds" in status and "0.987" not in status
+    observer = cluster.call(cluster.connect(OBSERVER_ID))
+    metrics = cluster.call(observer._call(Request("GET", "/metrics"))).decode()
+    assert {"volary_best_version 1.0", "volary_evaluated_auprc NaN", "volary_best_auprc NaN"} <= set(
+        metrics.splitlines()
+    )
+    assert "Wrote version 1 " in run_volary("export observer.toml best.safetensors --best")

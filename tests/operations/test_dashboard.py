@@ -245,3 +245,12 @@ async def test_tile_counts_mergeable_updates_and_a_lower_best_version_is_explain
     async with open_dashboard(client) as page:
         await page.wait_for_text("#buffer-fill", "^2 / 4$")
         assert "without its f most favourable reports" in await page.read_text("#quality")
+
+
+async def test_auprc_from_few_frauds_is_not_shown(open_dashboard):
+    quality = VersionQuality(7, 4.0, 0.987, 3)
+    client = create_fixed_client(evaluation=EvaluationStatus((quality,), quality, has_few_frauds=True), age_seconds=0.0)
+    async with open_dashboard(client) as page:
+        await page.wait_for_text("#quality", "too few held-out frauds")
+        text = await page.read_text("#quality")
+        assert "Best: version 7" in text and "0.987" not in text

@@ -2,12 +2,16 @@
 
 import time
 
-from volary.evaluation.tracking import MIN_BANK_COUNT
+from volary.evaluation.tracking import MIN_BANK_COUNT, MIN_FRAUD_COUNT
 from volary.protocol.errors import VolaryError
 from volary.protocol.messages import Status
 
 _SHOWN_VERSION_COUNT = 6
 _BEST_VERSION_RULE = "a higher figure must hold without its f most favourable reports, and while no alarm is suspected"
+_FEW_FRAUDS_EXPLANATION = (
+    f"not shown, since it is based on fewer than {MIN_FRAUD_COUNT} held-out frauds, so an alarm needs a large fall"
+    " (enlarge the holdouts, then run `volary reset-evaluation`)"
+)
 
 
 def describe_quality(status: Status) -> dict[str, str]:
@@ -16,11 +20,16 @@ def describe_quality(status: Status) -> dict[str, str]:
         return {"Holdout AUPRC": f"unknown until {status.replica} has caught up"}
     if not versions:
         return {"Holdout AUPRC": _explain_absence(status)}
+    source = f"from {versions[-1].reporter_count} trainers, {max(0, time.time() - versions[-1].time):.0f} s ago"
+    if status.evaluation.has_few_frauds:
+        return {
+            "Holdout AUPRC": f"{_FEW_FRAUDS_EXPLANATION}; reports on version {versions[-1].version} {source}",
+            "Best": f"version {best.version}" if best else "",
+        }
     figures = ", ".join(f"{quality.auprc:.3f} (v{quality.version})" for quality in versions[-_SHOWN_VERSION_COUNT:])
-    age = max(0, time.time() - versions[-1].time)
     remark = f"; {_BEST_VERSION_RULE}" if best and best.auprc < versions[-1].auprc else ""
     return {
-        "Holdout AUPRC": f"{figures}; the last from {versions[-1].reporter_count} trainers, {age:.0f} s ago",
+        "Holdout AUPRC": f"{figures}; the last {source}",
         "Best": f"version {best.version}, AUPRC {best.auprc:.3f}{remark}" if best else "",
     }
 

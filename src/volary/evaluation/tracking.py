@@ -27,6 +27,8 @@ from volary.protocol.roster import get_bank
 
 MIN_BANK_COUNT = 3
 """With two banks, each could compute the other's figure from the published one."""
+MIN_FRAUD_COUNT = 100
+"""In all holdouts together. With a few dozen, the figure can be 20 points off."""
 MIN_ALARM_FALL = 0.02
 MIN_ALARM_TRIGGER_LOSS = 0.2
 ALARM_EVALUATION_COUNT = 3
@@ -83,10 +85,11 @@ class EvaluationState(msgspec.Struct, frozen=True, kw_only=True):
     recent_times: tuple[tuple[int, float], ...] = ()
     minority_versions: tuple[int, ...] = ()
     """Recent versions in which more than f trainers found a trigger, but too few for an alarm."""
+    has_few_frauds: bool = False
 
     def get_status(self) -> EvaluationStatus:
         best = self.candidates[-1] if self.candidates else None
-        return EvaluationStatus(self.versions, best, self.alarms, self.recent_times)
+        return EvaluationStatus(self.versions, best, self.alarms, self.recent_times, self.has_few_frauds)
 
     def list_recent_times(self) -> tuple[tuple[int, float], ...]:
         """A state that release 0.6.0 wrote has only `versions`."""
@@ -141,8 +144,9 @@ def apply_reports(
     is_improved |= _average(peak_pairs, max_byzantine_count, RobustMean).is_positive_without_clipping()
     is_best = is_improved and is_retained and not any(state.suspect_counts.values())
     is_anchor = is_best and change.is_confirmed_above(_MIN_ANCHOR_IMPROVEMENT)
+    level = _estimate_level(state, reports, change.value, max_byzantine_count)
+    state = replace(state, has_few_frauds=_has_few_frauds(state, auprc - level, max_byzantine_count))
     if is_anchor:
-        level = _estimate_level(state, reports, change.value, max_byzantine_count)
         auprc = min(max(auprc, level - _MAX_LEVEL_ERROR), level + _MAX_LEVEL_ERROR)
     quality = VersionQuality(state.version, time, round(min(max(auprc, 0.0), 1.0), 4), len(paired))
     if is_best:
@@ -179,6 +183,13 @@ def _estimate_level(
         reports[key].auprc if key in reports else item.anchor_auprc + change for key, item in state.baselines.items()
     ]
     return RobustMean(values, [item.fraud_count for item in state.baselines.values()], max_byzantine_count).value
+
+
+def _has_few_frauds(state: EvaluationState, level_error: float, max_byzantine_count: int) -> bool:
+    """The f largest holdouts count as much as the next. Larger holdouts do not correct an earlier `level_error`."""
+    counts = sorted((baseline.fraud_count for baseline in state.baselines.values()), reverse=True)
+    fraud_count = sum(min(count, counts[max_byzantine_count]) for count in counts)
+    return fraud_count < MIN_FRAUD_COUNT or (state.has_few_frauds and abs(level_error) > _MAX_LEVEL_ERROR)
 
 
 def _has_baseline(state: EvaluationState, trainer: str, report: EvaluationReport) -> bool:

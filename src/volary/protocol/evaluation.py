@@ -69,6 +69,8 @@ class EvaluationStatus(msgspec.Struct, frozen=True):
     """The most recent alarms, oldest first."""
     recent_times: tuple[tuple[int, float], ...] = ()
     """The version and Unix time of the last evaluations, also of those that a rollback or a reset has removed."""
+    has_few_frauds: bool = False
+    """If true, each `auprc` derives from so few frauds that it is no estimate of the quality. Do not show it."""
 
     @property
     def active_alarms(self) -> tuple[Alarm, ...]:

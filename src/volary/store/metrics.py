@@ -69,6 +69,7 @@ def _read_store_gauges(status: Status) -> dict[str, tuple[str, float | None]]:
 def _read_training_gauges(status: Status) -> dict[str, tuple[str, float | None]]:
     evaluation, rates, activity = status.evaluation, status.rates, status.activity
     newest, best = evaluation.versions[-1] if evaluation.versions else None, evaluation.best
+    has_auprc = not evaluation.has_few_frauds
     return {
         "head_version": ("Newest committed version.", status.head.version if status.head else None),
         "seconds_since_commit": ("Age of the last merging version.", status.seconds_since_commit),
@@ -80,8 +81,8 @@ def _read_training_gauges(status: Status) -> dict[str, tuple[str, float | None]]
         "active_trainers": ("Trainers that are neither silent nor idle.", activity.active_count if activity else None),
         "holdout_alarms": ("Active holdout alarms.", len(evaluation.active_alarms)),
         "evaluated_version": ("Newest evaluated version.", newest.version if newest else None),
-        "evaluated_auprc": ("AUPRC of the newest evaluated version.", newest.auprc if newest else None),
+        "evaluated_auprc": ("AUPRC of the newest evaluated version.", newest.auprc if newest and has_auprc else None),
         "evaluation_reports": ("Reports in the last evaluation.", newest.reporter_count if newest else None),
         "best_version": ("Best validated version.", best.version if best else None),
-        "best_auprc": ("AUPRC of the best validated version.", best.auprc if best else None),
+        "best_auprc": ("AUPRC of the best validated version.", best.auprc if best and has_auprc else None),
     }

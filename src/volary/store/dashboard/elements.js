@@ -2,6 +2,8 @@
 
 const BEST_VERSION_RULE =
   "A higher figure becomes the best only if it holds without its f most favourable reports, and no alarm is suspected.";
+const FEW_FRAUDS_EXPLANATION =
+  "AUPRC is not shown, since it is based on too few held-out frauds. An alarm needs a large fall.";
 
 export function createElement(tag, properties, ...children) {
   const element = Object.assign(document.createElement(tag), properties);
@@ -69,9 +71,15 @@ export function renderColumns(id, columns, digitCount) {
   );
 }
 
-export function renderQuality(id, { versions, best, alarms }, now) {
+export function renderQuality(id, { versions, best, alarms, has_few_frauds: hasFewFrauds }, now) {
   if (!versions.length) return setContent(id, "No version has been evaluated yet");
   const [first, last] = [versions[0], versions.at(-1)];
+  const source = `from ${last.reporter_count} trainers, ${formatDuration(now - last.time)} ago`;
+  if (hasFewFrauds) {
+    const bestText = best ? createText("healthy", `Best: version ${best.version}`) : "";
+    const caption = createCaption(`Reports on version ${last.version} ${source}`, bestText);
+    return setContent(id, caption, FEW_FRAUDS_EXPLANATION);
+  }
   const tenths = versions.map(({ auprc }) => Math.min(9, Math.floor(10 * auprc)));
   const [minimum, maximum] = [Math.min(...tenths) / 10, (Math.max(...tenths) + 1) / 10];
   const points = versions.map(({ version, auprc }) => {
@@ -87,7 +95,7 @@ export function renderQuality(id, { versions, best, alarms }, now) {
   setContent(
     id,
     createCaption(
-      `Newest ${formatNumber(last.auprc, 3)}, from ${last.reporter_count} trainers, ${formatDuration(now - last.time)} ago`,
+      `Newest ${formatNumber(last.auprc, 3)}, ${source}`,
       best ? createText("healthy", `Best ${formatNumber(best.auprc, 3)}, version ${best.version}`) : "",
     ),
     createElement("div", { className: "points" }, createTick(minimum, "0"), createTick(maximum, "100%"), ...points),

@@ -1,0 +1,54 @@
+"""Holdouts with very few frauds."""
+
+import numpy as np
+import pytest
+
+from volary.evaluation.holdout_scores import round_auprc
+from volary.evaluation.tracking import EvaluationState, apply_reports
+from volary.protocol.encoding import decode_object, encode_object
+from volary.protocol.evaluation import EvaluationReport
+
+LIAR_COUNT = 2
+SMALL_HOLDOUTS = [(2, 1.0)] * 11 + [(2, 0.3)] * 4
+"""The fraud count and AUPRC of each. The mean AUPRC is 0.81, and the median 1."""
+
+
+def evaluate_holdouts(state, holdouts, holdout_id=0):
+    reports = {
+        f"bank{index}/trainer": EvaluationReport(state.version + 1, holdout_id, fraud_count, auprc)
+        for index, (fraud_count, auprc) in enumerate(holdouts)
+    }
+    return decode_object(encode_object(apply_reports(state, reports, LIAR_COUNT, 0.0)), EvaluationState)
+
+
+@pytest.mark.parametrize(
+    ("holdouts", "expected"),
+    [
+        (SMALL_HOLDOUTS, True),
+        ([(10**9, 1.0)] * LIAR_COUNT + SMALL_HOLDOUTS, True),
+        ([(1, 0.5)] * LIAR_COUNT + [(20, 0.5)] * 5, False),
+    ],
+)
+def test_few_frauds_are_detected_whatever_counts_liars_claim(holdouts, expected):
+    assert evaluate_holdouts(EvaluationState(), holdouts).get_status().has_few_frauds == expected
+
+
+def test_missing_reports_do_not_hide_the_figure():
+    state = evaluate_holdouts(EvaluationState(), [(10, 0.5)] * 15)
+    assert not evaluate_holdouts(state, [(10, 0.5)] * 5).has_few_frauds
+
+
+@pytest.mark.parametrize(("auprc", "expected"), [(0.8, True), (0.95, False)])
+def test_larger_holdouts_show_the_figure_only_if_they_confirm_its_level(auprc, expected):
+    state = evaluate_holdouts(EvaluationState(), SMALL_HOLDOUTS)
+    for _ in range(3):
+        state = evaluate_holdouts(state, [(50, auprc)] * len(SMALL_HOLDOUTS), holdout_id=1)
+    assert (state.versions[-1].auprc, state.has_few_frauds) == (1.0, expected)
+
+
+@pytest.mark.parametrize("fraud_count", [1, 2, 3])
+def test_rounding_keeps_the_order_and_the_bounds_of_the_auprc(fraud_count):
+    exact = np.linspace(0, 1, 1001)
+    rounded = np.array([round_auprc(value, fraud_count) for value in exact.tolist()])
+    assert (rounded[0], rounded[-1]) == (0, 1) and np.diff(rounded).min() == 0
+    assert np.abs(rounded - exact).max() <= 1 / (32 * fraud_count) + 1e-12
