@@ -87,6 +87,9 @@ OTHER_CATEGORIES = st.sampled_from(
         ([None, np.nan], ["", "NULL", "\\N", "#N/A"]),
         ([Decimal("0.5")], [".5", "0,50", "5e-01"]),
         ([Decimal("1234.5")], ["1.234,50", "1 234,5", "1\u2019234.5"]),
+        ([742], ["+00742.", "   742.", "\ufeff742"]),
+        ([5411], ["+5,411.00", "+5.411,00", "+5 411."]),
+        (["acme"], ["\ufeffAcme", "Ac\u200bme"]),
         (["12e3"], ["12E3"]),
     ]
 )
@@ -139,7 +142,9 @@ def test_letter_codes_differ_from_digits(boolean_letters, expected):
 
 @pytest.mark.parametrize("category_format", [None, 2])
 @pytest.mark.parametrize("write_texts", [write_csv, write_hive])
-@pytest.mark.parametrize(("text", "number"), [("2.10", 2.1), ("5411,0000", 5411), ("1.2345678E7", 12345678)])
+@pytest.mark.parametrize(
+    ("text", "number"), [("2.10", 2.1), ("5411,0000", 5411), ("+00742.", 742), ("1.2345678E7", 12345678)]
+)
 def test_earlier_format_needs_the_meaning_of_a_decimal(tmp_path, category_format, write_texts, text, number):
     schema, path = create_schema(category_format), write_texts(tmp_path, [text])
     with pytest.raises(InputError, match=r"column 'code', row \d: .*`decimal_categories`"):
@@ -153,7 +158,7 @@ def test_earlier_format_needs_the_meaning_of_a_decimal(tmp_path, category_format
 
 @pytest.mark.parametrize("category_format", [None, 2])
 def test_earlier_format_keeps_the_keys_of_ordinary_text(tmp_path, category_format):
-    texts = ["großmarkt", "οδος", "k\u0131r", "2.1", "01.10", "12e3", "1.2.0", "7-eleven"]
+    texts = ["großmarkt", "οδος", "k\u0131r", "2.1", "01.10", "12e3", "1.2.0", "7-eleven", "+49 170 123 456"]
     expected = hash_categories("code", np.array(list(map(compute_text_key, texts)), np.uint64)).tolist()
     assert read_hashes(write_csv(tmp_path, texts), create_schema(category_format)) == expected
 

@@ -15,11 +15,12 @@ from volary.fraud.input.schema import FeatureSchema
 
 _ALIASES = {**dict.fromkeys(MISSING_TEXTS, ""), **BOOLEAN_WORDS}
 _ASCII_PUNCTUATION = str.maketrans("\u2018\u2019\u201c\u201d\u2010\u2013\u2014\u2212", "''\"\"----")
-_NUMBER_PATTERN = re.compile(r"[+-]?(\d+|\d*[.,]\d+|\d+[.,]\d+e\d{1,3}|\d+([.,]\d+)?e[+-]\d{1,3})", re.ASCII)
+_INVISIBLE_CHARACTERS = str.maketrans("", "", "\ufeff\u200b")
+_NUMBER_PATTERN = re.compile(r"[+-]?(\d+\.?|\d*[.,]\d+|\d+[.,]\d+e\d{1,3}|\d+([.,]\d+)?e[+-]\d{1,3})", re.ASCII)
 """A code such as 12E3 is not a number: an unsigned exponent needs a fraction, as in Java's 1.2E7."""
 _GROUPED_NUMBER_PATTERNS = (
-    (re.compile(r"-?[1-9]\d{0,2}([,' ]\d{3})+(\.\d+)?", re.ASCII), "[,' ]"),
-    (re.compile(r"-?[1-9]\d{0,2}([.' ]\d{3})+,\d+", re.ASCII), "[.' ]"),
+    (re.compile(r"(-|\+(?=.*\.))?[1-9]\d{0,2}([,' ]\d{3})+(\.\d*)?", re.ASCII), "[,' ]"),
+    (re.compile(r"[-+]?[1-9]\d{0,2}([.' ]\d{3})+,\d+", re.ASCII), "[.' ]"),
 )
 _SCIENTIFIC_NOTATION = "the category is in scientific notation, which loses digits; save it as text"
 
@@ -67,7 +68,7 @@ def find_number_text(text: str) -> str | None:
 def _trim_text(text: str) -> str:
     """Also unwrap ="0742", with which an export keeps a spreadsheet from dropping leading zeros."""
     if not text.isascii():
-        text = unicodedata.normalize("NFKD", text).translate(_ASCII_PUNCTUATION)
+        text = unicodedata.normalize("NFKD", text.translate(_INVISIBLE_CHARACTERS)).translate(_ASCII_PUNCTUATION)
     text = text.replace("\0", " ").strip()
     return text[2:-1].strip() if text.startswith('="') and text.endswith('"', 2) else text
 
