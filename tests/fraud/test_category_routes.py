@@ -206,3 +206,14 @@ def test_scorer_of_an_earlier_format_needs_the_meaning_of_a_decimal(tmp_path):
 def test_format_1_normalizes_code_points_of_recent_unicode_versions(category_format, text, canonical):
     schema = FeatureSchema(categorical_columns=("value",), category_format=category_format)
     assert compute_category_key(text, schema) == compute_text_key(canonical)
+
+
+def test_scorer_refuses_a_widened_float32(tmp_path, scorer):
+    def compute_hashes(value):
+        return hash_categories("code", scorer.encode_records([{"code": value}])["categories"][:, 0]).tolist()
+
+    values = pa.array([17.1, 17.25, 742, 2**24], pa.float32())
+    expected = read_hashes(write_parquet(tmp_path, values), scorer.schema)
+    assert [compute_hashes(value)[0] for value in [np.float32(17.1), *values.to_pylist()[1:]]] == expected
+    with pytest.raises(InputError, match=r"numpy\.float32"):
+        compute_hashes(values[0].as_py())

@@ -22,6 +22,7 @@ _AMBIGUOUS_GROUPS_PATTERN = re.compile(r"[1-9]\d{0,2}([.,'\u2019]\d{3}){1,2}|[-+
 """In a CSV file, "2.066" may be code 2066 as a spreadsheet formats it, and "-2,066" may be -2.066 or -2066. Three
 groups are left to IP addresses."""
 _MAX_KEY_DIGIT_COUNT = 20
+_MAX_FRACTIONAL_FLOAT32 = 2**23
 _INEXACT_FLOAT = "the category is a float too large to hold every digit; save it as text or as an integer"
 _AMBIGUOUS_DECIMAL = (
     "the category has one key as text and another as a number in the model's `category_format`; set"
@@ -65,6 +66,16 @@ def compute_category_key(
     if decimal_categories is None:
         raise CellError(0, _AMBIGUOUS_DECIMAL)
     return number_key
+
+
+def check_float_width(value: object) -> None:
+    """Raise CellError for a float that may be a widened float32, as from `to_pylist`, and has another text as one."""
+    if isinstance(value, float) and abs(value) < _MAX_FRACTIONAL_FLOAT32:
+        narrow_value = np.float32(value)
+        if float(narrow_value) == value != float(str(narrow_value)):
+            raise CellError(
+                0, "the float may stem from a float32 column; pass the category as numpy.float32 or as text"
+            )
 
 
 def _compute_key(value: object, schema: FeatureSchema) -> int:

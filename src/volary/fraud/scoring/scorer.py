@@ -11,7 +11,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from volary.fraud.input.categories import compute_category_key
+from volary.fraud.input.categories import check_float_width, compute_category_key
 from volary.fraud.input.columns import CellError
 from volary.fraud.input.dataset import Dataset, allocate_dataset
 from volary.fraud.input.numbers import convert_number
@@ -66,7 +66,11 @@ class Scorer:
         self._detected_columns = () if timestamp_format else schema.timestamp_columns
         self._offsets, self._units = schema.list_scalings()
         self._salts = compute_column_salts(schema.categorical_columns)
-        convert_category = partial(compute_category_key, schema=schema, decimal_categories=decimal_categories)
+
+        def convert_category(value: object) -> int:
+            check_float_width(value)
+            return compute_category_key(value, schema, decimal_categories)
+
         self._converters: dict[str, Callable[[Any], float]] = {
             **dict.fromkeys(schema.numeric_columns, convert_number),
             **dict.fromkeys(schema.timestamp_columns, partial(convert_timestamp, timestamp_format=timestamp_format)),
