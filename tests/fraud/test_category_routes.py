@@ -169,6 +169,8 @@ def test_successor_inherits_the_category_settings_or_adopts_a_format(tmp_path):
     assert load_new_schema(path, predecessor) == predecessor
     path.write_text('categorical_columns = ["code"]\ncategory_format = 3')
     assert load_new_schema(path, predecessor) == create_schema(3, boolean_letters=False)
+    successor = load_new_schema(path, predecessor := create_schema(2))
+    assert all(compute_category_key(text, successor) == compute_category_key(text, predecessor) for text in "tfTF")
 
 
 @pytest.mark.parametrize("decimal_type", [pa.decimal32, pa.decimal64])

@@ -123,3 +123,11 @@ def test_new_holdout_is_reported(tmp_path, capsys, columns, category_format, is_
     (schema_path := tmp_path / "schema.toml").write_text(f"categorical_columns = {columns.split()}")
     _load_warm_start(None, export_path, schema_path, None, [])
     assert ("holds out other records" in capsys.readouterr().out) == is_reported
+
+
+@pytest.mark.parametrize(("setting", "is_reported"), [("", False), ("category_format = 3", True)])
+def test_changed_keys_are_reported(tmp_path, capsys, setting, is_reported):
+    save_model(export_path := tmp_path / "model", create_model(create_schema("", "a", category_format=2)), 0)
+    (schema_path := tmp_path / "schema.toml").write_text(f'categorical_columns = ["a"]\n{setting}')
+    _load_warm_start(None, export_path, schema_path, None, [])
+    assert ("changes the keys" in capsys.readouterr().out) == is_reported

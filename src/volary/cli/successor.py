@@ -79,6 +79,15 @@ def _report_new_holdout(old_schema: FeatureSchema, schema: FeatureSchema) -> Non
             "The successor holds out other records than its predecessor, most of which were trained on. Its evaluation"
             " and calibration are optimistic until newer records replace them."
         )
+    elif schema.categorical_columns and _get_key_settings(old_schema) != _get_key_settings(schema):
+        typer.echo(
+            "`category_format` or `boolean_letters` changes the keys of some spellings. Those categories are learned"
+            " again, and records with them may be held out although they were trained on."
+        )
+
+
+def _get_key_settings(schema: FeatureSchema) -> tuple[int, bool | None]:
+    return schema.category_format or 1, schema.boolean_letters
 
 
 def _load_warm_start(

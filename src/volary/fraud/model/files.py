@@ -53,7 +53,11 @@ def load_new_schema(path: Path, predecessor: FeatureSchema | None = None) -> Fea
     if predecessor is not None and schema.category_format is None:
         schema = replace(schema, category_format=predecessor.category_format or 1)
     if predecessor is not None and schema.boolean_letters is None:
-        schema = replace(schema, boolean_letters=predecessor.boolean_letters)
+        is_default_changed = (predecessor.category_format, schema.category_format) == (2, 3)
+        boolean_letters = (
+            predecessor.boolean_letters is not False if is_default_changed else predecessor.boolean_letters
+        )
+        schema = replace(schema, boolean_letters=boolean_letters)
     try:
         return prepare_new_schema(schema)
     except ValueError as error:
