@@ -119,7 +119,18 @@ def test_end_of_a_file_of_one_column_is_no_record(tmp_path, monkeypatch, content
     assert sum(map(len, batches)) == len(content.split()) - 1
 
 
-@pytest.mark.parametrize("row", ["t1,,,12.5,", "t1,Acme,,,", ",Acme,,,", ',Acme,,"12,500",', "t1,,3/1/24 9:30,,"])
+@pytest.mark.parametrize(
+    "row",
+    [
+        "t1,,,12.5,",
+        "t1,Acme,,,",
+        ",Acme,,,",
+        ',Acme,,"12,500",',
+        "t1,,3/1/24 9:30,,",
+        "t1,Acme,,12.5",
+        "t1,Acme,,12.5,0,",
+    ],
+)
 def test_sparse_record_above_the_header_is_refused(tmp_path, row):
     with pytest.raises(InputError, match="row 1 seems to be a record"):
         count_records_with_first_row(tmp_path, row)
@@ -130,7 +141,7 @@ def test_padded_title_is_no_labelled_record(tmp_path, row):
     assert count_records_with_first_row(tmp_path, row, has_labels=True) == 1
 
 
-@pytest.mark.parametrize("row", ["Report 2024,,,,", ",,Report 2024,,", ",Acme,,in euros,"])
+@pytest.mark.parametrize("row", ["Report 2024,,,,", ",,Report 2024,,", ",Acme,,in euros,", "Account,1234,Currency,EUR"])
 def test_padded_title_without_valid_features_is_no_record(tmp_path, row):
     assert count_records_with_first_row(tmp_path, row) == 1
 

@@ -270,3 +270,19 @@ def test_other_rows_never_change_the_meaning_of_a_number(tmp_path, delimiter, te
     except InputError as error:
         outcome = str(error)
     assert outcome == 12.5 or "set `decimal_mark`" in str(outcome)
+
+
+@pytest.mark.parametrize("line_end", ["\x85", "\u2028", "\x1e"])
+def test_unsupported_line_end_is_refused(tmp_path, line_end):
+    (path := tmp_path / "a.csv").write_bytes(CLEAN.replace("\n", f",note{line_end}").encode())
+    with pytest.raises(InputError, match="convert the line ends"):
+        read_dataset(path, SCHEMA)
+
+
+@pytest.mark.parametrize(("name", "compress"), [("a.csv", bytes), ("a.csv.gz", gzip.compress)])
+def test_byte_order_mark_that_contradicts_the_encoding_is_refused(tmp_path, name, compress):
+    content = "".join(f"id,{line}\n" for line in CLEAN.splitlines()).encode("utf-8-sig")
+    (path := tmp_path / name).write_bytes(compress(content))
+    assert len(read_dataset(path, SCHEMA, ReadOptions(encoding="UTF8"))) == 3
+    with pytest.raises(InputError, match="byte order mark of UTF-8, but `encoding` is cp1252"):
+        read_dataset(path, SCHEMA, ReadOptions(encoding="cp1252"))

@@ -1,5 +1,6 @@
 """CSV files as batches of text columns."""
 
+import codecs
 import csv
 import io
 import re
@@ -30,6 +31,7 @@ _MAX_HEADER_ROW = 50
 _HEADER_CHARACTER_COUNT = 100_000
 _EMPTY_LINE_PATTERN = re.compile(rb"(?:^|(?<=\n)|(?<=\r)(?!\n))(?=[\r\n])")
 _NUMBER_PATTERN = re.compile(r"[-+(]?\d[\d.,]*\)?")
+_OTHER_LINE_END_PATTERN = re.compile("[\v\f\x1c-\x1e\x85\u2028\u2029]")
 _IDENTIFIER_PATTERN = re.compile(r"([a-z]+[-_]?)\d[-_\d]*", re.IGNORECASE)
 
 
@@ -40,13 +42,23 @@ class CsvFile:
         self.delimiter = ""
         self.column_names: list[str] = []
         self.padded_titles: dict[int, list[str]] = {}
-        """By row number, the rows above the header that have its field count."""
+        """By row number, the rows above the header that have its field count, or a value for most of its columns."""
         self._path = path
         self._options = options
         self._header_row = 0
         self._header_end = 0
         """In characters."""
+        self._check_byte_order_mark()
         self._find_header(expected_columns)
+
+    def _check_byte_order_mark(self) -> None:
+        if not codecs.lookup(encoding := self._options.encoding).name.startswith("utf-8"):
+            with open_decompressed(self._path) as file:
+                if file.read(len(codecs.BOM_UTF8)) == codecs.BOM_UTF8:
+                    raise InputError(
+                        f"{describe_path(self._path)}: the file starts with the byte order mark of UTF-8, but"
+                        f" `encoding` is {encoding}; save all files in one encoding"
+                    )
 
     def _open_text(self) -> TextIO:
         return io.TextIOWrapper(open_decompressed(self._path), self._options.encoding, newline="")
@@ -72,6 +84,11 @@ class CsvFile:
                 earlier_rows.append(row)
             if best_count == len(expected_names):
                 break
+        if not text[self._header_end :].strip() and any(map(_OTHER_LINE_END_PATTERN.search, self.column_names)):
+            raise InputError(
+                f"{describe_path(self._path)}: the lines seem to end in another character than CR or LF, such as the"
+                " NEL of a mainframe; convert the line ends"
+            )
         first_value = text[self._header_end :].partition(self.delimiter or "\n")[0].strip().strip(quote)
         for number, row in enumerate(title_rows, 1):
             if _resembles_record(row, len(self.column_names)) or _count_names(row, expected_names) > best_count / 2:
@@ -79,6 +96,8 @@ class CsvFile:
             if len(row) == len(self.column_names):
                 if row and _is_same_series(row[0].strip(), first_value):
                     self.reject_title(number)
+                self.padded_titles[number] = row
+            elif _has_many_values(row, len(self.column_names)):
                 self.padded_titles[number] = row
         if not best_count:
             raise InputError(
@@ -184,6 +203,10 @@ def _resembles_record(row: list[str], column_count: int) -> bool:
     if not values or len(row) != column_count:
         return False
     return len(values) > min(2, column_count / 2) or bool(_NUMBER_PATTERN.fullmatch(values[0]))
+
+
+def _has_many_values(row: list[str], column_count: int) -> bool:
+    return sum(bool(value.strip()) for value in row) > max(2, column_count / 2)
 
 
 def _is_same_series(first: str, second: str) -> bool:

@@ -102,14 +102,14 @@ class TableFile:
         return normalize_column_name(column) in map(normalize_column_name, self.column_names)
 
     def check_titles(self, is_record: Callable[[dict[str, str]], bool]) -> list[int]:
-        """Return the numbers of the rows above the header that have its field count and a value.
+        """Return the numbers of the rows above the header that have a value and about its field count.
 
         Raise InputError if `is_record` accepts the fields of one, by normalized column name.
         """
         if not isinstance(self._file, CsvFile):
             return []
         for number, row in self._file.padded_titles.items():
-            if is_record(dict(zip(map(normalize_column_name, self.column_names), row, strict=True))):
+            if is_record(dict(zip(map(normalize_column_name, self.column_names), row, strict=False))):
                 self._file.reject_title(number)
         return [number for number, row in self._file.padded_titles.items() if any(map(str.strip, row))]
 
