@@ -5,7 +5,9 @@ import os
 import uuid
 from pathlib import Path
 
+import pyarrow.csv
 import pyarrow.dataset
+import pyarrow.parquet
 import pytest
 
 from volary.fraud.input import discovery
@@ -152,3 +154,22 @@ def test_only_the_metadata_of_iceberg_marks_a_table(tmp_path, name):
     write_files(tmp_path, f"metadata/{name}")
     with pytest.raises(InputError, match="Iceberg"):
         list_files(tmp_path / "data/a.csv")
+
+
+@pytest.mark.parametrize("pattern", PATTERNS)
+def test_lost_and_found_is_skipped(tmp_path, pattern):
+    write_files(tmp_path, "day=1/a.csv", "lost+found/a.csv")
+    assert list_names(tmp_path, pattern) == ["day=1/a.csv"]
+
+
+@pytest.mark.parametrize("suffix", [".csv", ".parquet"])
+def test_name_that_is_not_utf_8_is_read_and_escaped(tmp_path, suffix):
+    path, table = (
+        tmp_path / os.fsdecode(b"M\xe4rz" + suffix.encode()),
+        {"amount": [1], "merchant": ["a"], "is_fraud": [0]},
+    )
+    with path.open("wb") as file:
+        (pyarrow.csv.write_csv if suffix == ".csv" else pyarrow.parquet.write_table)(pyarrow.table(table), file)
+    assert len(read_dataset(tmp_path, SCHEMA)) == 1
+    with pytest.raises(InputError, match=r"M\\xe4rz"):
+        read_dataset(tmp_path, FeatureSchema(numeric_columns=("amount", "age")))

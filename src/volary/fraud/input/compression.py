@@ -3,6 +3,7 @@
 import bz2
 import io
 import lzma
+import os
 from pathlib import Path
 from typing import Any, BinaryIO, cast
 
@@ -12,6 +13,11 @@ CODECS = {".gz": "gzip", ".gzip": "gzip", ".bz2": "bz2", ".zst": "zstd", ".zstd"
 _READ_SIZE = 64 << 10
 
 
+def open_native_file(path: Path) -> pa.OSFile:
+    """pyarrow accepts a name that is not UTF-8 only as bytes."""
+    return pa.OSFile(os.fsencode(path))
+
+
 def open_decompressed(path: Path) -> BinaryIO:
     """The suffix selects the codec. pyarrow lacks xz, and fails on an empty bz2 stream."""
     codec = CODECS.get(path.suffix.lower())
@@ -19,7 +25,7 @@ def open_decompressed(path: Path) -> BinaryIO:
         return io.BufferedReader(_StreamReader(path, lzma.LZMADecompressor, padding=b"\0"))
     if codec == "bz2":
         return io.BufferedReader(_StreamReader(path, bz2.BZ2Decompressor, padding=b""))
-    return cast(BinaryIO, pa.input_stream(path, codec))
+    return cast(BinaryIO, pa.input_stream(open_native_file(path), codec))
 
 
 class _StreamReader(io.RawIOBase):

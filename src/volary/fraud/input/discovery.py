@@ -15,8 +15,8 @@ from volary.protocol.errors import InputError
 Pattern: TypeAlias = tuple[str, ...]
 """The components of a glob that remain to be matched. Empty matches a whole tree."""
 
-_HIDDEN_NAME_PATTERN = re.compile(r"\..*|_[^=]*", re.DOTALL)
-"""Hidden files, and the markers and staging directories of Spark and Hadoop."""
+_HIDDEN_NAME_PATTERN = re.compile(r"\..*|_[^=]*|lost\+found", re.DOTALL)
+"""Hidden files, the markers and staging directories of Spark and Hadoop, and the directory of fsck's fragments."""
 _TEMPORARY_SUFFIX_PATTERN = re.compile(
     r"(\.(crc|tmp|part|partial|filepart|_copying_|~\d+~)|_\$folder\$|~)+\Z", re.IGNORECASE
 )
@@ -55,7 +55,8 @@ def list_files(path: Path) -> list[FileRevision]:
         return files
     if not any(file.size for file in files):
         raise InputError(
-            f"{describe_path(path)}: there is no data file; empty files and names that start with . or _ are ignored"
+            f"{describe_path(path)}: there is no data file;"
+            " empty files, names that start with . or _, and temporary names such as *.tmp or *.part are ignored"
         )
     return [file for file in files if file.size]
 
@@ -74,10 +75,11 @@ def describe_path(path: Path) -> str:
             for name in path.parts
         )
     )
+    text = os.fsencode(masked_path).decode(errors="backslashreplace")
     if masked_path != path:
         with contextlib.suppress(OSError):
-            return f"{masked_path} (inode {path.lstat().st_ino})"
-    return str(masked_path)
+            return f"{text} (inode {path.lstat().st_ino})"
+    return text
 
 
 def _read_revision(path: Path) -> FileRevision:

@@ -16,7 +16,7 @@ import pyarrow as pa
 import pyarrow.parquet
 
 from volary.fraud.input.columns import RawBatch
-from volary.fraud.input.compression import CODECS
+from volary.fraud.input.compression import CODECS, open_native_file
 from volary.fraud.input.csv_files import CsvFile, EmptyRows
 from volary.fraud.input.discovery import describe_path, parse_partitions
 from volary.fraud.input.options import ReadOptions
@@ -54,18 +54,22 @@ _BUFFER_SIZE = 256 << 10
 class ParquetFile:
     def __init__(self, path: Path) -> None:
         self._path = path
-        self.column_names: list[str] = pyarrow.parquet.read_schema(path).names
+        with open_native_file(path) as source:
+            self.column_names: list[str] = pyarrow.parquet.read_schema(source).names
 
     def read_batches(self, indices: dict[str, int]) -> Iterator[RawBatch]:
         names = {column: self.column_names[index] for column, index in indices.items()}
         row_count = 0
-        with pyarrow.parquet.ParquetFile(
-            self._path,
-            buffer_size=_BUFFER_SIZE,
-            pre_buffer=False,
-            page_checksum_verification=True,
-            coerce_int96_timestamp_unit="ms",  # Nanoseconds overflow outside the years 1677 to 2262.
-        ) as file:
+        with (
+            open_native_file(self._path) as source,
+            pyarrow.parquet.ParquetFile(
+                source,
+                buffer_size=_BUFFER_SIZE,
+                pre_buffer=False,
+                page_checksum_verification=True,
+                coerce_int96_timestamp_unit="ms",  # Nanoseconds overflow outside the years 1677 to 2262.
+            ) as file,
+        ):
             for batch in file.iter_batches(_BATCH_ROW_COUNT, columns=list(names.values()), use_threads=False):
                 columns = {column: self._decode_column(name, batch[name]) for column, name in names.items()}
                 yield RawBatch(columns, row_count + 1 + np.arange(len(batch)))
