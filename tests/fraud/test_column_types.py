@@ -220,3 +220,19 @@ def test_scorer_reads_unix_seconds_that_resemble_a_date(tmp_path):
         assert Scorer(path, timestamp_format="%y%m%d%H%M").score_record({"time": value}) == expected
     with pytest.raises(InputError, match="timestamp_format"):
         Scorer(path, timestamp_format="%Y")
+
+
+@pytest.mark.parametrize("timestamp_format", ["%d/%m/%Y à %H:%M", "%Y년 %m월 %d일 %H시 %M분"])
+def test_stated_format_may_have_composed_letters(tmp_path, timestamp_format):
+    text = datetime.datetime(2024, 3, 1, 22, 30).strftime(timestamp_format)
+    actual = read_column(tmp_path, TIMESTAMP, [text], ReadOptions(timestamp_format=timestamp_format))
+    np.testing.assert_array_equal(actual, read_column(tmp_path, TIMESTAMP, ["2024-03-01 22:30"]))
+
+
+@pytest.mark.parametrize(
+    ("text", "timestamp_format", "expected"),
+    [("1.70933E+12", "unix_ms", "scientific notation"), ("1709332200", "spreadsheet", "after the year 9999")],
+)
+def test_value_that_cannot_have_the_stated_format_is_refused(tmp_path, text, timestamp_format, expected):
+    with pytest.raises(InputError, match=expected):
+        read_column(tmp_path, TIMESTAMP, [text], ReadOptions(timestamp_format=timestamp_format))

@@ -97,3 +97,22 @@ def test_few_rounded_unix_times_are_read(tmp_path):
 def test_scorer_refuses_one_ten_digit_date(tmp_path):
     with pytest.raises(InputError, match="`timestamp_format`"):
         Scorer(write_model(tmp_path, TIMESTAMP)).score_record({"value": DATES[0]})
+
+
+@pytest.mark.parametrize("convert", [str, int, float])
+@pytest.mark.parametrize("timestamp_format", ["1%y%m%d%H%M%S", "1%y%m%d%H%M%S250", "%d%m%Y%H%M%S25"])
+def test_longer_packed_dates_are_refused(tmp_path, timestamp_format, convert):
+    times = [datetime.datetime(2027, 3, 15) + datetime.timedelta(seconds=61 * index) for index in range(200)]
+    values = [convert(time.strftime(timestamp_format)) for time in times]
+    with pytest.raises(InputError, match="`timestamp_format`"):
+        read_column(tmp_path, TIMESTAMP, values)
+    with pytest.raises(InputError, match="`timestamp_format`"):
+        Scorer(write_model(tmp_path, TIMESTAMP)).score_records({"value": value} for value in values)
+
+
+@pytest.mark.parametrize("unit", [10**3, 10**6])
+@pytest.mark.parametrize(("start", "count"), [(DATE_LIKE_SECOND, 1), (1270301000, 200)])
+def test_unix_times_in_smaller_units_are_read(tmp_path, unit, start, count):
+    seconds = start + np.arange(count)
+    expected = read_column(tmp_path, TIMESTAMP, pa.array(seconds).cast(pa.timestamp("s")))
+    np.testing.assert_array_equal(read_column(tmp_path, TIMESTAMP, seconds * unit), expected)

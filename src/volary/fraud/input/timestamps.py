@@ -4,6 +4,7 @@ import contextlib
 import datetime
 import math
 import re
+import unicodedata
 from collections.abc import Callable
 from decimal import Decimal
 from typing import Any
@@ -29,6 +30,11 @@ _UNAMBIGUOUS_UNIX_SECONDS = (1_262_304_000, 2_000_000_000)
 """2010 to 2033. MMDDhhmmss is below this range, and YYYYMMDDhh and YYMMDDhhmm since 2020 are above it."""
 _MAX_UNIX_SECONDS = 253_402_387_200
 """A day after the end of 9999, which databases write for "never" in any time zone."""
+_MAX_SPREADSHEET_DAYS = 2_958_466
+"""The end of 9999."""
+_ROUNDED_NUMBER_PATTERN = r"^\s*\d(?:[.,]\d{1,5})?E\+\d\d\s*$"
+"""A spreadsheet saves six digits of a long number."""
+_ROUNDED_NUMBER = "the timestamp is in scientific notation, which loses digits; save it as text"
 _MONTH = r"(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\.?"
 _DATE_PATTERN = (
     r"(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,? )?(?:\d{1,4}[-/.] ?(?:\d\d?|[a-z]{3})[-/.] ?\d{1,4}"
@@ -72,6 +78,7 @@ def _convert_time(value: datetime.datetime | datetime.time) -> float:
 
 
 def _parse_with_format(text: str, timestamp_format: str) -> float:
+    text, timestamp_format = unicodedata.normalize("NFKD", text), unicodedata.normalize("NFKD", timestamp_format)
     if text.isdecimal():  # Stored as a number, 013000 has lost its leading zero, and would be read as 13:00:0.
         text = text.zfill(len(_EXAMPLE.strftime(timestamp_format.removesuffix("%f"))))
     if not re.search("%[yYGcx]", timestamp_format):  # The default year has no 29 February.
@@ -160,11 +167,14 @@ def convert_timestamps(values: pa.Array, timestamp_format: str | None = None) ->
         raise CellError(0, f"the column's type {values.type} cannot hold a timestamp")
     with np.errstate(invalid="ignore"):
         if timestamp_format in UNIX_FORMATS:
+            if is_text(values.type):
+                reject_cells(match_pattern(values.cast(pa.string()), _ROUNDED_NUMBER_PATTERN), _ROUNDED_NUMBER)
             numbers, units_per_second = convert_numbers(values, "."), UNIX_FORMATS[timestamp_format]
             reject_cells(numbers / units_per_second > _MAX_UNIX_SECONDS, _WRONG_UNIT)
             return np.asarray(_convert_unix_times(numbers, units_per_second))
         if timestamp_format == SPREADSHEET_FORMAT:
             days = convert_numbers(values, find_decimal_mark([values]), is_inferred=True)
+            reject_cells(days > _MAX_SPREADSHEET_DAYS, _WRONG_UNIT)
             return np.asarray(_convert_unix_times(np.rint(days % 1 * 60 * _MINUTES_PER_DAY), 1))
         if values.type == pa.float64():
             values = pa.array(convert_numbers(values, "."), from_pandas=True).cast(pa.int64(), safe=False)
