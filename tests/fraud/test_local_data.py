@@ -1,5 +1,6 @@
 """Sampling, the holdout split and the refresh of a running trainer. A record's amount is its index."""
 
+import datetime
 import os
 import time
 from unittest import mock
@@ -12,7 +13,7 @@ import pytest
 
 from volary.fraud.input import local_data
 from volary.fraud.input.dataset import encode_columns
-from volary.fraud.input.holdout import compute_fingerprints
+from volary.fraud.input.holdout import HoldoutSplit, compute_fingerprints, save_split
 from volary.fraud.input.local_data import DataConfig, LocalData, ResamplingOptimizer
 from volary.fraud.input.sampling import draw_sample
 from volary.fraud.input.schema import FeatureSchema, hash_categories
@@ -193,3 +194,31 @@ def test_change_of_decimal_categories_holds_out_no_trained_record(tmp_path, sett
             assert len(holdout) > 200
             assert not holdout & trained
             trained |= training
+
+
+@pytest.mark.parametrize("is_upgrade", [False, True])
+def test_change_of_timestamp_format_holds_out_no_trained_record(tmp_path, is_upgrade):
+    def split_with_format(timestamp_format):
+        config = DataConfig(path=path, timestamp_format=timestamp_format)
+        sample = LocalData(config, schema, np.random.default_rng(0), tmp_path / "state").draw_sample()
+        return get_indices(sample.training), get_indices(sample.holdout)
+
+    schema = FeatureSchema(numeric_columns=("amount", "time"), timestamp_columns=("time",))
+    times = [datetime.datetime(2018, 3, 15) + datetime.timedelta(minutes=index) for index in range(3000)]
+    path = write_records(tmp_path / "a.csv", range(3000), time=[f"{value:%y%m%d%H%M}" for value in times])
+    training, _ = split_with_format("unix")
+    if is_upgrade:
+        save_split(tmp_path / "state", HoldoutSplit())
+    for _ in range(2):
+        _, holdout = split_with_format("%y%m%d%H%M")
+        assert holdout and not holdout & training
+
+
+@pytest.mark.parametrize(("new_encoding", "is_converted"), [("utf-8", False), ("utf-16", True)])
+def test_change_of_encoding_holds_out_no_trained_record(tmp_path, new_encoding, is_converted):
+    path = write_records(tmp_path / "a.csv", range(3000), merchant=[f"café {index}" for index in range(3000)])
+    training, old_holdout = split_records(path, tmp_path / "state", encoding="utf-8" if is_converted else "cp1252")
+    path.write_bytes(path.read_bytes().decode().encode(new_encoding))
+    _, holdout = split_records(path, tmp_path / "state", encoding=new_encoding)
+    assert holdout and not holdout & training
+    assert (holdout == old_holdout) == is_converted

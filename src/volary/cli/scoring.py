@@ -31,7 +31,7 @@ from volary.files import write_file_atomically
 from volary.fraud.evaluation.metrics import DEFAULT_FALSE_POSITIVE_RATE
 from volary.fraud.input.dataset import Dataset
 from volary.fraud.input.discovery import list_files
-from volary.fraud.input.holdout import load_split, resolve_decimal_categories
+from volary.fraud.input.holdout import load_split, resolve_decimal_categories, select_read_options
 from volary.fraud.input.tabular import stream_dataset, stream_sourced_batches
 from volary.fraud.model.files import save_model_with_metadata
 from volary.fraud.model.network import Floats
@@ -192,6 +192,10 @@ def calibrate_model(
     if split.decimal_categories != resolve_decimal_categories(scorer.schema, config.data):
         raise InputError(
             "`data.decimal_categories` differs from that of the holdout split; restart `volary train` first"
+        )
+    if split.read_options not in (None, select_read_options(scorer.schema, config.data)):
+        raise InputError(
+            "the read options in `data` differ from those of the holdout split; restart `volary train` first"
         )
     batches = stream_dataset(config.data.path, scorer.schema, config.data)
     scores, labels = score_batches(scorer, (batch.select_rows(split.is_held_out(batch)) for batch in batches))

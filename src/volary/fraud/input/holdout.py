@@ -7,8 +7,8 @@ features, so it survives any change of files, row order or labels. See journal/h
 import logging
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field, replace
-from itertools import zip_longest
 from pathlib import Path
+from typing import TypeAlias
 
 import msgspec
 import numpy as np
@@ -16,12 +16,16 @@ from numpy.typing import NDArray
 
 from volary.files import create_directory, write_file_atomically
 from volary.fraud.input.dataset import Dataset
+from volary.fraud.input.discovery import list_files
 from volary.fraud.input.options import DecimalCategories, ReadOptions
 from volary.fraud.input.schema import FeatureSchema, hash_categories, mix_bits
+from volary.fraud.input.timestamps import UNIX_DETECTION_FORMAT
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import InputError, IntegrityError
 
 logger = logging.getLogger(__name__)
+
+StreamBatches: TypeAlias = Callable[[Path, ReadOptions], Iterable[Dataset]]
 
 DEFAULT_HOLDOUT_FRACTION = 0.1
 SPLIT_FILE_NAME = "holdout_split"
@@ -52,6 +56,8 @@ class HoldoutSplit:
     """The read option that determines the category keys in the fingerprints."""
     column_indices: list[int] | None = None
     """`FeatureSchema.list_holdout_indices`, which is not stored. None selects every column."""
+    read_options: ReadOptions | None = None
+    """From `select_read_options`. They determine the values in the fingerprints. None: unknown."""
 
     def is_held_out(self, dataset: Dataset) -> NDArray[np.bool_]:
         fingerprints = compute_fingerprints(dataset, self.column_indices)
@@ -67,11 +73,21 @@ class _StoredSplit(msgspec.Struct, frozen=True):
     trained_fingerprints: bytes
     decimal_categories: DecimalCategories = "text"
     """Absent up to release 0.6.0, which read such categories as text."""
+    read_options: ReadOptions | None = None
+    """Absent up to release 0.6.0."""
 
 
 def resolve_decimal_categories(schema: FeatureSchema, options: ReadOptions) -> DecimalCategories:
     """Return "text" unless the option changes keys: None refuses every category that "number" would read otherwise."""
     return "text" if schema.category_format == 3 else options.decimal_categories or "text"
+
+
+def select_read_options(schema: FeatureSchema, options: ReadOptions) -> ReadOptions:
+    """Return the fields of `ReadOptions`, with defaults replaced by settings that read the same values."""
+    fields = {name: getattr(options, name) for name in ReadOptions.__struct_fields__}
+    fields["decimal_categories"] = resolve_decimal_categories(schema, options)
+    fields["timestamp_format"] = options.timestamp_format or UNIX_DETECTION_FORMAT
+    return ReadOptions(**fields)
 
 
 def load_split(state_directory: Path, column_indices: list[int] | None = None) -> HoldoutSplit | None:
@@ -84,6 +100,7 @@ def load_split(state_directory: Path, column_indices: list[int] | None = None) -
             np.frombuffer(stored.trained_fingerprints, "<u8"),
             stored.decimal_categories,
             column_indices,
+            stored.read_options,
         )
     except FileNotFoundError:
         return None
@@ -92,19 +109,23 @@ def load_split(state_directory: Path, column_indices: list[int] | None = None) -
 
 
 def plan_split(
-    state_directory: Path,
-    split: HoldoutSplit,
-    data_path: Path,
-    stream_batches: Callable[[DecimalCategories], Iterable[Dataset]],
+    state_directory: Path, split: HoldoutSplit, data_path: Path, stream_batches: StreamBatches
 ) -> HoldoutSplit:
     """Return `split` without the records that were trained on. The data is read only if `split` may hold some."""
+    options = split.read_options
+    assert options is not None
     if (previous := load_split(state_directory, split.column_indices)) is not None:
         split = replace(split, trained_fingerprints=previous.trained_fingerprints)
-    batches = stream_batches(split.decimal_categories)
+    batches = stream_batches(data_path, options)
     lock_path = state_directory / "lock"  # Created at the trainer's first start and never written.
-    if previous is not None and previous.decimal_categories != split.decimal_categories:
-        old_batches = stream_batches(previous.decimal_categories)
-        split = _exclude_records(split, _omit_previous_holdout(batches, old_batches, previous))
+    if previous is not None and _get_previous_options(previous, options) != options:
+        files = list_files(data_path)
+        batches = (
+            batch for file in files for batch in _omit_previous_holdout(file.path, options, previous, stream_batches)
+        )
+        split = _exclude_records(split, batches)
+        if not set(files) <= set(list_files(data_path)):
+            raise InputError("the files of `data.path` changed while they were read; start the trainer again")
     elif previous is not None and split.fraction > previous.fraction:
         split = _exclude_records(split, (batch.select_rows(~previous.is_held_out(batch)) for batch in batches))
     elif previous is None and lock_path.exists():
@@ -119,7 +140,10 @@ def save_split(state_directory: Path, split: HoldoutSplit) -> None:
     try:
         create_directory(state_directory)
         stored = _StoredSplit(
-            split.fraction, split.trained_fingerprints.astype("<u8").tobytes(), split.decimal_categories
+            split.fraction,
+            split.trained_fingerprints.astype("<u8").tobytes(),
+            split.decimal_categories,
+            split.read_options,
         )
         write_file_atomically(state_directory / SPLIT_FILE_NAME, encode_object(stored))
         (state_directory / _MARKER_FILE_NAME).touch()
@@ -127,14 +151,33 @@ def save_split(state_directory: Path, split: HoldoutSplit) -> None:
         raise InputError(f"state_directory {state_directory}: {error}") from error
 
 
+def _get_previous_options(previous: HoldoutSplit, options: ReadOptions) -> ReadOptions:
+    """For a split of release 0.6.0, assume that each option which the upgrade can require was unset."""
+    return previous.read_options or msgspec.structs.replace(
+        options,
+        decimal_categories=previous.decimal_categories,
+        escape_scope=options.escape_scope and "all",
+        timestamp_format=UNIX_DETECTION_FORMAT,
+    )
+
+
 def _omit_previous_holdout(
-    batches: Iterable[Dataset], old_batches: Iterable[Dataset], previous: HoldoutSplit
+    path: Path, options: ReadOptions, previous: HoldoutSplit, stream_batches: StreamBatches
 ) -> Iterable[Dataset]:
-    """Yield the training records of `previous`. `old_batches` holds the same records with the keys of that split."""
-    for batch, old_batch in zip_longest(batches, old_batches):
-        if batch is None or old_batch is None or not np.array_equal(batch.numeric, old_batch.numeric, equal_nan=True):
-            raise InputError("the files of `data.path` changed while they were read; start the trainer again")
-        yield batch.select_rows(~previous.is_held_out(old_batch))
+    """Yield the records of one file that `previous` gives to training under its own read options."""
+    try:
+        old_batches = stream_batches(path, _get_previous_options(previous, options))
+        was_held_out = np.frombuffer(b"".join(previous.is_held_out(batch).tobytes() for batch in old_batches), np.bool_)
+    except InputError:  # The file was written for the new options, so its records have the values that they had before.
+        yield from (batch.select_rows(~previous.is_held_out(batch)) for batch in stream_batches(path, options))
+        return
+    record_count = 0
+    for batch in stream_batches(path, options):
+        record_count += len(batch)
+        if record_count <= len(was_held_out):
+            yield batch.select_rows(~was_held_out[record_count - len(batch) : record_count])
+    if record_count != len(was_held_out):  # Other quoting has merged or split rows, so no record can be matched.
+        yield from stream_batches(path, options)
 
 
 def _omit_index_holdout(batches: Iterable[Dataset], fraction: float) -> Iterable[Dataset]:
@@ -150,8 +193,10 @@ def _exclude_records(split: HoldoutSplit, trained_batches: Iterable[Dataset]) ->
         compute_fingerprints(batch.select_rows(split.is_held_out(batch)), split.column_indices)
         for batch in trained_batches
     ]
-    logger.warning(
-        "records that were already trained on stay out of the holdout; it reaches `holdout_fraction` with new records",
-        extra={"excluded_record_count": sum(map(len, parts))},
-    )
+    if record_count := sum(map(len, parts)):
+        logger.warning(
+            "records that were already trained on stay out of the holdout;"
+            " it reaches `holdout_fraction` with new records",
+            extra={"excluded_record_count": record_count},
+        )
     return replace(split, trained_fingerprints=np.unique(np.concatenate([split.trained_fingerprints, *parts])))

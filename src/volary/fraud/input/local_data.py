@@ -19,8 +19,9 @@ from volary.fraud.input.holdout import (
     plan_split,
     resolve_decimal_categories,
     save_split,
+    select_read_options,
 )
-from volary.fraud.input.options import DecimalCategories, ReadOptions
+from volary.fraud.input.options import ReadOptions
 from volary.fraud.input.sampling import DEFAULT_SAMPLE_BYTE_COUNT, Sample, Sampler
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.input.tabular import stream_dataset
@@ -64,12 +65,11 @@ class LocalData:
             config.holdout_fraction,
             decimal_categories=resolve_decimal_categories(schema, config),
             column_indices=schema.list_holdout_indices(),
+            read_options=select_read_options(schema, config),
         )
 
-        def stream_batches(decimal_categories: DecimalCategories) -> Iterator[Dataset]:
-            return stream_dataset(
-                config.path, schema, msgspec.structs.replace(config, decimal_categories=decimal_categories)
-            )
+        def stream_batches(path: Path, options: ReadOptions) -> Iterator[Dataset]:
+            return stream_dataset(path, schema, options)
 
         if state_directory is not None:
             self._split = plan_split(state_directory, self._split, config.path, stream_batches)
