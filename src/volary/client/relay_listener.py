@@ -68,7 +68,7 @@ class RelayListener:
                 listeners = [socket.fromfd(bound.fileno(), bound.family, bound.type) for bound in server.sockets]
             for listener in listeners:
                 listener.listen(_BACKLOG)
-        except OSError as error:
+        except (OSError, UnicodeError) as error:
             raise InputError(f"relay.url: cannot listen on {host}:{port}: {error}") from error
         async with contextlib.AsyncExitStack() as stack:
             stack.push_async_callback(self._close_connections)
