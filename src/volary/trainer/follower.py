@@ -198,11 +198,17 @@ class ModelFollower:
                 if (route := await self._plan_route(head)) is None:
                     return
                 await self._download_head(head, route)
+                if self._is_undone(head):
+                    return
             if self._model.lookahead is None:
                 await self._download_lookahead(head.manifest)
             await self._delete_expired_history()
         except RefusalError as error:
             raise convert_missing_blob(error) from error
+
+    def _is_undone(self, head: VerifiedHead) -> bool:
+        """Return whether a rollback followed `head`, so that its remaining deltas may be useless."""
+        return self._shared.head.response.rollback_version > head.head.version
 
     async def _download_lookahead(self, manifest: Manifest) -> None:
         """The model is at the version of `manifest`."""
@@ -272,6 +278,8 @@ class ModelFollower:
                         await self._save_max_version(min(version + 1, head.head.version))
                         await self._copy_for_evaluation(head, version, version == due_version)
                     await self._save_checkpoint_if_due()
+                    if self._model.position is not None and self._is_undone(head):
+                        break
         self._snapshot_version = None
         if route.start is not None:
             await asyncio.to_thread(self.save_checkpoint)
