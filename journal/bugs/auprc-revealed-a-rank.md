@@ -24,6 +24,7 @@ precaution; no record was solved from it.
 changed, the error was 0.85. This is no formal guarantee, and no stronger solver was tried. Trainers of release 0.6.0 send exact figures.
 
 **Cost.** A rounding error of at most 1 / (32 × `fraud_count`), far below the sampling error. In eight ULB replays, the best version was up to 1.6
-points below the true best, instead of 1.2. No format changes.
+points below the true best, instead of 1.2. In 56 further replays, with about two frauds per holdout, it was over 6 points low in 17 instead
+of 16. The rate of [alarms](missed-and-false-alarms.md#honest-reports-miss-a-fall-of-3-points-open) is unchanged. No format changes.
 
 **Test.** `tests/evaluation/test_report_privacy.py`.

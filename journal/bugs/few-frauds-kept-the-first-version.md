@@ -22,8 +22,8 @@ In eight attacked ULB runs the best version was at most 2.3 points low, before a
 
 **Rejected.** Preferring the later of two equal figures. Under `label_flip`, a version that had lost 17 points had the same figure as the first.
 
-**Still open.** A gain at f holdouts or fewer equals a lie, so it does not count. With the current rule and trainer, replays of seeds 1 and 2
-kept a version 7.2 and 6.1 points low. The [level](few-frauds-gave-a-wrong-auprc.md) is not shown. [Falls of up to 13 points](missed-and-false-alarms.md#still-open) raise no alarm.
+**Still open.** A gain at f holdouts or fewer equals a lie, so it does not count. One missing report on the first version can therefore decide. Under rule
+version 7, these seven seeds were replayed with eight draws of the missing reports. The best version was 6.1 to 7.3 points low in 17 of the 56 replays. The [level](few-frauds-gave-a-wrong-auprc.md) is not shown. [Falls of up to 13 points](missed-and-false-alarms.md#still-open) raise no alarm.
 
 **Cost.** The best version's figure can be equal to an earlier one's, or slightly lower. No format changes.
 

@@ -29,6 +29,40 @@ without outliers missed half of the honest 3-point falls of the first two runs.
 
 **Test.** `test_liars_do_not_conceal_a_fall_that_varies_between_banks` in `tests/evaluation/test_tracking.py`.
 
+## Honest reports miss a fall of 3 points (open)
+
+**Symptom.** After the bound on rare entries and the rounding of reports, the benchmark's four falls raised one alarm instead of three.
+
+**No regression was found.** Each holdout's exact AUPRC was recorded for the benchmark's runs, with three directions of the parameter noise
+instead of one. Each cell counts the falls that raised an alarm within seven evaluations, over several draws of the missing reports.
+
+| Runs | Exact reports | Rounded reports |
+|---|---|---|
+| The benchmark's seeds, earlier rule and trainer | 19 of 36 | 20 of 36 |
+| The same seeds, with the bound and the weight decay | 21 of 36 | 18 of 36 |
+| Seeds 2451 to 2456, with the bound and the weight decay | 101 of 144 | 99 of 144 |
+
+The falls have the same size and speed in all rows, since the noise is scaled to 3 points in every version. They lie close to the alarm's threshold,
+so four runs can give either count.
+
+**Cause.** A few large holdouts carry most of such a fall. Without the ten that lost most, the 13 missed falls of the new seeds were between
+a loss of 0.7 points and a gain of 1.0. Ten liars can send the same reports about a harmless version.
+
+**Failed attempts.** Each adds a condition: the unclipped mean has fallen by the threshold, and a test without the f worst reports agrees. They were
+chosen on other seeds. The table has one draw of the missing reports on seeds 2451 to 2456. A 1-point fall scales the recorded changes, and its liars
+report an AUPRC of 0.
+
+| Test without the f worst reports | Alarms for 3 points, of 36 | False alarms for 1 point with liars, of 36 |
+|---|---|---|
+| No added condition (kept) | 23 | 5 |
+| The clipped mean has fallen by a quarter of the threshold | 28 | 14 |
+| The clipped mean has fallen at all | 29 | 24 |
+| The unclipped mean has fallen by a quarter of the threshold | 25 | 16 |
+| A sign test, at 1.5 standard deviations | 26 | 7 |
+
+None raised a false alarm with honest reports. In 40 synthetic consortia, the sign test let liars turn a fall of 0.5 points into 5 alarms instead
+of none, and a fall of 1 point into 22 instead of 12. A false alarm freezes the best version, while these missed falls left it within 0.8 points of the true best.
+
 ## Still open
 
 `tests/evaluation/test_open_alarm_faults.py` has a test for each, which is expected to fail.

@@ -11,6 +11,18 @@ from volary.protocol.evaluation import EvaluationReport
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/missed-and-false-alarms.md")
 
 
+def test_honest_reports_raise_an_alarm_for_a_fall_of_three_points_that_differs_between_banks():
+    missed_seeds = []
+    for seed in range(1, 9):
+        consortium = Consortium()
+        consortium.evaluate_versions(0.6)
+        falls = np.random.default_rng(seed).normal(0, np.hypot(0.07, 0.25 / np.sqrt(consortium.fraud_counts)))
+        falls += 0.03 - np.average(falls, weights=consortium.fraud_counts)
+        if not consortium.evaluate_versions(0.6 - falls, 8).alarms:
+            missed_seeds.append(seed)
+    assert not missed_seeds
+
+
 def test_liars_with_plausible_reports_do_not_conceal_a_fall_of_three_points():
     consortium = Consortium()
     consortium.evaluate_versions(0.6, lie=(0.6, 0.0))
@@ -37,6 +49,15 @@ def test_fall_of_five_points_raises_an_alarm_with_few_held_out_frauds():
         reports = {f"bank{index}/trainer": EvaluationReport(version, 0, 2, auprc) for index in range(24)}
         state = apply_reports(state, reports, 2, 0.0)
     assert state.alarms
+
+
+def test_best_version_follows_three_small_holdouts_of_which_one_missed_the_first_version():
+    state = EvaluationState()
+    for version, difficult_auprcs in enumerate([[0.4] * 2] + [[0.7] * 3] * 8, 1):
+        auprcs = [1.0] * 12 + difficult_auprcs
+        reports = {f"bank{i}/trainer": EvaluationReport(version, 0, 2, auprc) for i, auprc in enumerate(auprcs)}
+        state = apply_reports(state, reports, 2, 0.0)
+    assert state.get_status().best.version > 1
 
 
 def test_liars_raise_no_backdoor_alarm_if_few_trainers_search():
