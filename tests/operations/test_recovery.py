@@ -375,6 +375,20 @@ def test_revocation_that_conflicts_with_a_newer_roster_is_reported(store, run_vo
     run_volary("consortium revoke admin.toml bank3")
 
 
+def test_admin_that_was_added_after_the_backup_recovers_the_store(store, run_volary):
+    run_volary("consortium request second/admin-1")
+    run_volary("consortium add admin.toml second/admin-1.csr --bank second --role admin")
+    run_volary(f"consortium revoke second/admin-1.toml {store.cluster.admin_id}")
+    witness, roster = store.commit_versions(), store.view.roster
+    store.restore_backup()
+    store.halt_store(witness)
+    run_volary("store recover second/admin-1.toml")
+    assert (store.view.roster, store.poll_head().epoch) == (roster, 1)
+    with pytest.raises(RefusalError, match=Reason.NOT_A_MEMBER):
+        run_volary("store recover admin.toml")
+    assert store.view.roster == roster
+
+
 def test_client_reveals_a_roster_that_the_admin_lacks_and_follows_later_ones(store, run_volary):
     client = store.connect(store.cluster.trainer_ids[0])
 

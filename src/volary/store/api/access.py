@@ -171,10 +171,8 @@ class AccessControl:
             self._publisher.check_ready()
             await self._ledger.refresh(barrier=False)
         if not self._membership.has_certificate(caller.member_id, caller.role, fingerprint):
-            is_admin = caller.role is Role.ADMIN and caller.member_id in self._membership.roster.select_members(
-                Role.ADMIN
-            )
-            if is_admin and (request.method, request.path) == ("PUT", RESTORED_ROSTER_PATH):
+            # The store may have lost this admin's addition or renewal. The roster needs a listed admin's signature.
+            if caller.role is Role.ADMIN and (request.method, request.path) == ("PUT", RESTORED_ROSTER_PATH):
                 return caller
             raise _create_unlisted_error(caller)
         connection.admit_member(caller, fingerprint)
