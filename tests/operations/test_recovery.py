@@ -1,5 +1,6 @@
 """A store that was restored from an older backup: the halt, `store recover`, and what both report."""
 
+import re
 import shutil
 import time
 from datetime import timedelta
@@ -373,6 +374,23 @@ def test_revocation_that_conflicts_with_a_newer_roster_is_reported(store, run_vo
     store.call(change_roster(admin, Signer(store.admin_credentials), lambda roster: roster))
     assert "Repeat the lost roster change: revoke bank3/trainer." in run_volary("store recover admin.toml")
     run_volary("consortium revoke admin.toml bank3")
+
+
+def test_only_the_lost_changes_of_a_conflicting_roster_are_listed(store, run_volary):
+    first, second, third, fourth = store.cluster.trainer_ids[:4]
+    for command in ("set admin.toml -S 50 --max-trainers-per-bank 4", f"revoke admin.toml {third} {fourth}"):
+        run_volary(f"consortium {command}")
+    store.restore_backup()
+
+    def edit_roster(roster):
+        members = {key: member for key, member in roster.members.items() if key not in (first, third)}
+        members["bank9/trainer"] = replace(members[second], fingerprints=("0" * 64,))
+        parameters = replace(roster.parameters, max_trainers_per_bank=4, downlink_bytes_per_second=1000)
+        return replace(roster, members=members, parameters=parameters)
+
+    store.call(change_roster(store.connect(store.cluster.admin_id), Signer(store.admin_credentials), edit_roster))
+    changes = re.findall(r"Repeat the lost roster change: (.*)\.", run_volary("store recover admin.toml"))
+    assert changes == [f"revoke {fourth}", "set --max-staleness 50"]
 
 
 def test_admin_that_was_added_after_the_backup_recovers_the_store(store, run_volary):

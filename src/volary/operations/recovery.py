@@ -7,6 +7,8 @@ import contextlib
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 
+from msgspec.structs import asdict
+
 from volary.aggregator.recomputation import fetch_manifest
 from volary.client.store_client import StoreClient
 from volary.configuration import Credentials
@@ -118,7 +120,12 @@ class Recovery:
         current, _ = await self.client.get_roster()
         if lost_rosters:
             self._report_loss(f"Roster {lost_rosters[0].number} and its successors are lost: {error}")
-            for command in _list_lost_changes(current, lost_rosters[-1]):
+            if (base_number := lost_rosters[0].number - 1) in change_log.list_numbers("roster"):
+                base = decode_object(change_log.read_roster(base_number).body, Roster)
+            else:
+                base = lost_rosters[0]
+                self.print_line(f"The change of roster {base.number} is unknown, since its parent was not saved.")
+            for command in _list_lost_changes(base, lost_rosters[-1], current):
                 self.print_line(f"Repeat the lost roster change: {command}.")
             for roster in reversed(lost_rosters):
                 change_log.delete_entry("roster", roster.number)
@@ -166,13 +173,18 @@ class Recovery:
                 change_log.delete_entry("rollback", version)
 
 
-def _list_lost_changes(current: Roster, lost: Roster) -> Iterator[str]:
-    for member_id in sorted(current.members.keys() | lost.members.keys()):
-        if member_id not in lost.members:
+def _list_lost_changes(base: Roster, lost: Roster, current: Roster) -> Iterator[str]:
+    """Yield the changes from `base` to its descendant `lost` that `current` lacks."""
+    for member_id in sorted(base.members.keys() | lost.members.keys()):
+        member = lost.members.get(member_id)
+        if member in (base.members.get(member_id), current.members.get(member_id)):
+            continue
+        if member is None:
             yield f"revoke {member_id}"
-        elif member_id not in current.members:
-            yield f"add {member_id}"
-        elif current.members[member_id] != lost.members[member_id]:
+        elif member_id in current.members:
             yield f"update the certificates, URLs or record count of {member_id}"
-    if current.parameters != lost.parameters:
-        yield f"set {lost.parameters}"
+        elif member_id not in base.members:
+            yield f"add {member_id}"
+    for name, value in asdict(lost.parameters).items():
+        if value not in (getattr(base.parameters, name), getattr(current.parameters, name)):
+            yield f"set --{name.replace('_', '-')} {value}"
