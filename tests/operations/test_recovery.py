@@ -407,6 +407,21 @@ def test_admin_that_was_added_after_the_backup_recovers_the_store(store, run_vol
     assert store.view.roster == roster
 
 
+def test_pin_of_a_number_that_a_late_witness_withdraws_is_reported(store, run_volary):
+    early_witness, late_witness = store.commit_versions(), store.commit_versions(3)
+    store.restore_backup()
+    store.halt_store(early_witness)
+    run_volary("store recover admin.toml")
+    store.commit_versions()
+    for version in (1, 4):
+        run_volary(f"pin admin.toml {version}")
+    store.call(store.connect(OBSERVER_ID, witness=late_witness).poll_head())
+    assert store.call(store.connect(OBSERVER_ID).get_status()).pinned_versions == (1,)
+    assert "The pin of version 4 is lost" in run_volary("store recover admin.toml")
+    store.restart_replica()
+    assert store.view.pins == (1,)
+
+
 def test_client_reveals_a_roster_that_the_admin_lacks_and_follows_later_ones(store, run_volary):
     client = store.connect(store.cluster.trainer_ids[0])
 

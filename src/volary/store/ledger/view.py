@@ -169,6 +169,8 @@ class LedgerView:
         if any(entry.key in (CONTROL_KEY, EVALUATION_KEY) for entry in changes.entries):
             self.evaluation = apply_rollbacks(self.evaluation, self.control.rollbacks)
             self.evaluation = remove_lost_versions(self.evaluation, self.get_lost_versions())
+        if any(entry.key in (PINS_KEY, LOSSES_KEY) for entry in changes.entries):
+            self.pins = tuple(pin for pin in self.pins if not self.is_version_lost(pin))
         if self.head.cut != previous_cut:
             self.pending = {key: entry for key, entry in self.pending.items() if entry.revision > self.head.cut}
         self.revision = changes.revision
