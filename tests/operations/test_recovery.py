@@ -1,9 +1,11 @@
 """A store that was restored from an older backup: the halt, `store recover`, and what both report."""
 
+import errno
 import re
 import shutil
 import time
 from datetime import timedelta
+from pathlib import Path
 from types import SimpleNamespace
 
 import numpy as np
@@ -420,6 +422,24 @@ def test_pin_of_a_number_that_a_late_witness_withdraws_is_reported(store, run_vo
     assert "The pin of version 4 is lost" in run_volary("store recover admin.toml")
     store.restart_replica()
     assert store.view.pins == (1,)
+
+
+def test_read_only_change_log_hides_no_loss(store, run_volary, monkeypatch):
+    store.commit_versions()
+    for command in ("pin admin.toml 2", "rollback admin.toml 1"):
+        run_volary(command)
+    store.restore_backup()
+    unlink = Path.unlink
+
+    def unlink_writable_file(path, **options):
+        if ".changes" in str(path):
+            raise OSError(errno.EROFS, "Read-only file system")
+        unlink(path, **options)
+
+    monkeypatch.setattr(Path, "unlink", unlink_writable_file)
+    output = run_volary("store recover admin.toml")
+    assert "The pin of version 2 is lost" in output
+    assert "The rollback to version 1 in version 3 is lost" in output
 
 
 def test_client_reveals_a_roster_that_the_admin_lacks_and_follows_later_ones(store, run_volary):

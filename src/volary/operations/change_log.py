@@ -63,7 +63,13 @@ class ChangeLog:
             raise InputError(f"{path} is damaged; delete it: {error}") from error
 
     def delete_entry(self, kind: str, number: int) -> None:
-        self._get_path(kind, number).unlink(missing_ok=True)
+        """As in `save_entry`, a failure does not fail the command."""
+        try:
+            self._get_path(kind, number).unlink(missing_ok=True)
+        except OSError as error:
+            logger.warning(
+                "`store recover` may report %s %d as lost, since it was not deleted: %s", kind, number, error
+            )
 
     def _get_path(self, kind: str, number: int) -> Path:
         return self.directory / f"{number}.{kind}"
