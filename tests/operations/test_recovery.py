@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from tests.support.cluster import OBSERVER_ID
+from tests.support.cluster import OBSERVER_ID, wait_until
 from volary.client.download import LocalModel, download_version, fetch_genesis, follow_route, plan_route
 from volary.evaluation.tracking import EvaluationState
 from volary.identity import certificates
@@ -21,6 +21,7 @@ from volary.identity.roster import renew_member, revoke_old_certificates
 from volary.identity.signatures import Signer, sign_object
 from volary.operations.administration import change_roster
 from volary.operations.change_log import ChangeLog
+from volary.protocol.blobs import BlobKind
 from volary.protocol.errors import InputError, Reason, RefusalError, UnavailableError
 from volary.protocol.evaluation import VersionQuality
 from volary.protocol.messages import Head, Witness
@@ -440,6 +441,26 @@ def test_read_only_change_log_hides_no_loss(store, run_volary, monkeypatch):
     output = run_volary("store recover admin.toml")
     assert "The pin of version 2 is lost" in output
     assert "The rollback to version 1 in version 3 is lost" in output
+
+
+def test_unrecoverable_best_version_does_not_block_a_reset_of_the_evaluation(store, run_volary, monkeypatch):
+    monkeypatch.setattr("volary.store.tasks.INVENTORY_INTERVAL", 0.05)
+    store.commit_versions()
+    replica = store.cluster.replicas[0]
+    figures = (VersionQuality(2, time.time(), 0.5, 3),)
+    assert store.call(
+        replica.ledger.replace_evaluation(EvaluationState(version=2, versions=figures, candidates=figures))
+    )
+    delta_hash = replica.chain.get_recent_versions(1)[0][0].delta_hash
+    store.restart_replica((replica.blobs.directory.root / BlobKind.DELTA / delta_hash).unlink)
+    observer = store.connect(OBSERVER_ID)
+
+    async def list_unrecoverable_versions():
+        return (await observer.get_status()).unrecoverable_versions
+
+    store.call(wait_until(list_unrecoverable_versions))
+    assert "no replica can rebuild version 2" in run_volary("reset-evaluation admin.toml --timeout 1")
+    assert (store.view.evaluation.candidates, store.view.pins) == ((), ())
 
 
 def test_client_reveals_a_roster_that_the_admin_lacks_and_follows_later_ones(store, run_volary):

@@ -22,10 +22,11 @@ from volary.client.download import download_version
 from volary.client.progress import show_progress
 from volary.client.store_client import StoreClient
 from volary.operations.change_log import ChangeLog, open_change_log
+from volary.operations.lost_parameters import pin_recoverable_version
 from volary.operations.model_files import write_version
 from volary.operations.rollback import roll_back
 from volary.protocol.encoding import encode_object
-from volary.protocol.errors import InputError, UnavailableError
+from volary.protocol.errors import InputError, Reason, RefusalError, UnavailableError
 
 BestOption = Annotated[bool, typer.Option("--best", help="The best version on the banks' holdouts.")]
 VersionArgument = Annotated[int, typer.Argument(min=0)]
@@ -110,8 +111,14 @@ def reset_evaluation(config: AdminConfigArgument, timeout: TimeoutOption = DEFAU
 
     async def pin_and_reset(client: StoreClient, change_log: ChangeLog) -> None:
         if (best := (await client.get_status()).evaluation.best) is not None:
-            await _save_pin(client, change_log, best.version)
-            typer.echo(f"Pinned version {best.version}, the best so far.")
+            try:
+                await _save_pin(client, change_log, best.version)
+            except RefusalError as error:
+                if error.reason is not Reason.NOT_RETAINED:
+                    raise
+                typer.echo(f"The best version so far cannot be pinned: {error.message}.")
+            else:
+                typer.echo(f"Pinned version {best.version}, the best so far.")
         await client.reset_evaluation()
 
     _run_with_change_log(config, timeout, pin_and_reset)
@@ -119,7 +126,7 @@ def reset_evaluation(config: AdminConfigArgument, timeout: TimeoutOption = DEFAU
 
 
 async def _save_pin(client: StoreClient, change_log: ChangeLog, version: int) -> None:
-    await client.pin_version(version)
+    await pin_recoverable_version(client, version)
     if version > 0:  # The store always retains version 0, and does not list it as a pin.
         change_log.save_entry("pin", version)
         with contextlib.suppress(UnavailableError):

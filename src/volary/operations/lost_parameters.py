@@ -1,4 +1,4 @@
-"""The last step of `store recover`: a rollback, if the head's parameters need a blob that is on no disk."""
+"""Versions that need a blob that is on no disk: the rollback that ends `store recover`, and the refusal of a pin."""
 
 import contextlib
 
@@ -44,6 +44,16 @@ async def restore_lost_parameters(client: StoreClient) -> str | None:
     if version not in status.pinned_versions:
         await client.unpin_version(version)
     return message
+
+
+async def pin_recoverable_version(client: StoreClient, version: int) -> None:
+    """Raise `not_retained` if the pin times out because no replica can rebuild `version`."""
+    try:
+        await client.pin_version(version)
+    except UnavailableError as error:
+        if subtract_ranges([(version, version)], (await client.get_status()).unrecoverable_versions):
+            raise
+        raise RefusalError(Reason.NOT_RETAINED, f"no replica can rebuild version {version}") from error
 
 
 async def _wait_for_head(client: StoreClient) -> VerifiedHead:

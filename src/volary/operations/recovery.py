@@ -13,7 +13,7 @@ from volary.aggregator.recomputation import fetch_manifest
 from volary.client.store_client import StoreClient
 from volary.configuration import Credentials
 from volary.operations.change_log import ChangeLog, open_change_log
-from volary.operations.lost_parameters import restore_lost_parameters
+from volary.operations.lost_parameters import pin_recoverable_version, restore_lost_parameters
 from volary.protocol.encoding import decode_object
 from volary.protocol.errors import Reason, RefusalError, UnavailableError, VolaryError
 from volary.protocol.messages import Loss, Witness
@@ -152,7 +152,7 @@ class Recovery:
                 change_log.delete_entry("pin", version)
             else:
                 try:
-                    await self.client.pin_version(version)
+                    await pin_recoverable_version(self.client, version)
                 except RefusalError as error:
                     self._report_loss(f"The pin of version {version} is lost: {error.message}")
                     change_log.delete_entry("pin", version)
