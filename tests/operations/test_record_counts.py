@@ -3,6 +3,7 @@ from pathlib import Path
 
 import pytest
 
+from volary.operations.record_counts import read_record_counts
 from volary.protocol.encoding import encode_object
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Member, Role
@@ -10,6 +11,15 @@ from volary.protocol.roster import Member, Role
 
 def test_member_without_a_record_count_keeps_its_encoding():
     assert encode_object(Member(Role.TRAINER, ("a",))) == b"\x01\x82\xa4role\xa7trainer\xacfingerprints\x91\xa1a"
+
+
+def test_empty_rows_of_a_spreadsheet_are_skipped_but_counted(tmp_path):
+    path = tmp_path / "counts.csv"
+    path.write_bytes(content := b",\r\ntrainer,record_count\r\n\r\nnew/a,7\r\n,\r\n , \r\n")
+    assert read_record_counts(path) == {"new/a": 7}
+    path.write_bytes(content + b"new/b,x\r\n")
+    with pytest.raises(InputError, match="row 7"):
+        read_record_counts(path)
 
 
 def test_record_counts_are_added_changed_and_validated(cluster, run_volary):
