@@ -1,6 +1,9 @@
 """Configuration of `volary store`."""
 
 from pathlib import Path
+from typing import Annotated
+
+import msgspec
 
 from volary.configuration import Credentials, Section
 from volary.protocol.encoding import Count, PositiveCount
@@ -32,7 +35,7 @@ class StoreConfig(Section, frozen=True, kw_only=True):
     genesis_directory: Path
     """Written by `volary.identity.genesis.write_genesis_directory`. Keep it outside `data_directory`."""
     listen_host: str = "0.0.0.0"
-    listen_port: int = 7443
+    listen_port: Annotated[int, msgspec.Meta(ge=0, le=65535)] = 7443
     etcd: EtcdConfig | None = None
     """None: a one-replica store on embedded SQLite."""
     retention: RetentionConfig = RetentionConfig()

@@ -33,7 +33,7 @@ async def accept_connections(
 
     try:
         server = await loop.create_server(create_protocol, host, port, backlog=_BACKLOG)
-    except OSError as error:
+    except (OSError, UnicodeError) as error:
         raise InputError(f"cannot listen on {host}:{port}: {error}") from error
     async with contextlib.AsyncExitStack() as stack:
         stack.push_async_callback(lambda: asyncio.gather(asyncio.sleep(0), *tasks))
