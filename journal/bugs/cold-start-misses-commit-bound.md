@@ -18,7 +18,7 @@ inspection of the WAL, and each process waited anew.
 | Step | 10 |
 | Slack | 4 |
 
-Replicas report that they have waited, so one that starts later does not wait again. The slow bank's case now takes 40 s.
+Replicas report that they have waited. One that starts later does not wait again if [a majority](reverted-disk.md) reports it. The slow bank's case now takes 40 s.
 
 A restart beside a hung replica waits as long. With six trainers of 50M parameters behind one 2 Mbit/s link, seven restarts (by two models) led to a commit after 31 to 43 s:
 2 s for the process, 15 to 17 s for the waits and the election, 2 s for the comparison of the ledgers, and 11 to 24 s for transfers and the step.

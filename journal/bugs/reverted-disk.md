@@ -43,11 +43,12 @@ need only K other trainers. Acknowledging only what all three hold would prevent
 | Skip the wait beside a running replica C that has every committed entry | A partition may have hidden writes from C |
 | Skip it if B was absent from C's last quorum | C was paused, B returned and served with A, and C then vouched for the reverted A |
 | Trust that absence for 10 s, the wait of B's own start | A B that was only paused needs no start. In a trial (by a model), C's etcd hung, B resumed and acknowledged an update with A, and A was reverted. The update was lost in 2 of 2 runs, although B returned 9 s after A |
+| Skip the wait if any replica has waited and not voted since | An independent tester of the core (a model) paused C between its wait and the election. A and B served, and C later cancelled the wait of the reverted A. Only a majority's wait counts now, since it shares a replica with every later quorum |
 | Compare terms | Both histories elected the same term in the tester's run |
 | Let the intact replica overrule the majority | The majority may have acknowledged updates too |
 
 **What remains.** If B stays down beyond the wait, the update is lost. So it is if A reaches neither B nor C when it starts, and the
-partition of C ends first, or if C was cut off just after a wait of its own, since [the replicas wait only once](cold-start-misses-commit-bound.md). That is reported by a halt when B or the update's trainer returns. Until then a version number can be used a
+partition of C ends first. That is reported by a halt when B or the update's trainer returns. Until then a version number can be used a
 second time. Step 4 needs a start: it does not cover a B whose etcd ran in isolation throughout, and returns while C is down.
 
 **Cost.** A start that completes a majority without the other replicas waits 13 s, or up to 18 s if one of them hangs, instead of 3 s. That includes an

@@ -60,6 +60,26 @@ async def test_replica_that_starts_late_does_not_wait_again(tmp_path):
         await wait_until(lambda: late.supervisor.pid is not None)
 
 
+async def test_earlier_wait_of_a_minority_does_not_shorten_a_start(tmp_path):
+    async with EtcdCluster(tmp_path, unvouched_start_seconds=600) as cluster:
+        restarted, waiting, _ = await cluster.start()
+        await asyncio.gather(*(replica.kill() for replica in cluster))
+        settings = cluster.settings
+        # These finish the first wait at once, and never start etcd.
+        cluster.settings = dataclasses.replace(
+            settings, unvouched_start_seconds=0, cold_start_seconds=600, max_cold_start_seconds=600
+        )
+        restarted.start()
+        waiting.start()
+        await wait_until(lambda: waiting.supervisor._has_waited)
+        await restarted.kill()
+        cluster.settings = settings
+        restarted.start()
+        supervisor = restarted.supervisor
+        await wait_until(lambda: supervisor.pid or "whose log may be newer" in (supervisor.wait_reason or ""))
+        assert supervisor.pid is None
+
+
 @pytest.mark.xfail(
     strict=True, reason="two replicas cannot tell this from a plain restart, after which they must serve"
 )

@@ -79,14 +79,22 @@ def decide_start(
     return Action.REJOIN if has_quorum else Action.WAIT
 
 
+def is_wait_finished(member_id: str, replica_ids: Collection[str], reports: Mapping[str, Report]) -> bool:
+    """A member that starts late does not prolong an outage for which a majority has waited.
+
+    The wait of a minority does not count: the others may have had a quorum since then.
+    """
+    waited_count = sum(report.has_waited for report in reports.values())
+    return reports[member_id].has_waited or waited_count >= get_majority(len(replica_ids))
+
+
 def is_unvouched_start(member_id: str, replica_ids: Collection[str], reports: Mapping[str, Report]) -> bool:
     """Return whether this member could complete a majority that lacks a write, if one of its disks was reverted.
 
     That write is then on a replica that does not answer. Only a serving majority vouches for the start: a single
-    running replica may have been paused or partitioned while the silent one voted. The replicas wait only once, so
-    one that starts late does not prolong an outage.
+    running replica may have been paused or partitioned while the silent one voted.
     """
-    if any(report.has_waited for report in reports.values()):
+    if is_wait_finished(member_id, replica_ids, reports):
         return False
     trusted = {key: report for key, report in reports.items() if report.directory_state is DirectoryState.TRUSTED}
     if member_id not in trusted or len(trusted) < get_majority(len(replica_ids)) or set(replica_ids) <= set(reports):

@@ -43,7 +43,7 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     was_confirmed: bool = False
     """A majority has confirmed this directory's ledger since its creation, or since `volary etcd trust`."""
     has_waited: bool = False
-    """Since the last quorum, this process or a peer has waited `unvouched_start_seconds` for a silent replica."""
+    """Since it last voted, this process or a majority has waited `unvouched_start_seconds` for a silent replica."""
 
 
 class EntryDigest(msgspec.Struct, frozen=True):

@@ -32,6 +32,7 @@ from volary.store.supervisor.decisions import (
     find_required_version,
     is_first_start,
     is_unvouched_start,
+    is_wait_finished,
 )
 from volary.store.supervisor.directory import MemberDirectory, get_directory_path
 from volary.store.supervisor.log_check import LogCheck, LossReporter
@@ -241,7 +242,8 @@ class EtcdSupervisor:
             waited_seconds = time.monotonic() - start_time
             reports = await self._peers.collect_reports() | {self._peers.member_id: self._create_report()}
             has_quorum = any(report.is_serving for report in reports.values())
-            self._has_waited = not has_quorum and any(report.has_waited for report in reports.values())
+            replica_ids = self._peers.get_peer_urls().keys()
+            self._has_waited = not has_quorum and is_wait_finished(self._peers.member_id, replica_ids, reports)
             try:
                 await self._log_check.check_common_history(reports)
                 if reason := self._describe_unvouched_start(reports):
