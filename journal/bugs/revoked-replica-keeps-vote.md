@@ -12,9 +12,12 @@ the voter at least 5 s later. That removal needs a majority of the old voters.
 
 1. It counts the replicas that serve and stay valid in the new roster. They must be its majority.
 2. It removes the members of earlier revocations.
-3. If those replicas are no majority of the current voters, it removes the revoked member first, because the roster change
-   closes that member's connections. A removed voter waits 20 s before it rejoins, so it cannot overtake step 4.
+3. If the removal lowers the voters' majority, as from four to three, it removes the revoked member first, because the roster change
+   closes that member's connections. Stopped members go before running ones. A removed voter waits 20 s before it rejoins, so it cannot overtake step 4.
 4. It replaces the roster, and answers only when etcd has no unlisted member. A repeated request repeats this wait.
+
+At first, step 3 ran only if the remaining replicas were no majority of the current voters. An independent tester of the core (a model) revoked one of
+four healthy replicas, and killed another just after the roster change. Two of four voters remained, and the store stayed down until that disk returned.
 
 A replica cannot confirm its own removal, so it answers `unavailable`, and the client asks another. The leader's periodic
 removal stays, for a request that was interrupted or that a replica of release 0.6.0 served.
@@ -23,4 +26,4 @@ removal stays, for a request that was interrupted or that a replica of release 0
 one. Steps 1 to 3 are not atomic: two admins who revoke different replicas within one round trip, while a third replica
 is down, could each remove a voter.
 
-**Test.** `test_revoked_replica_can_be_stopped_as_soon_as_the_request_returns`.
+**Tests.** `test_revoked_replica_can_be_stopped_as_soon_as_the_request_returns` and the next two in `tests/store/test_replica_membership.py`.

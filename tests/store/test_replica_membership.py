@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -13,8 +14,10 @@ from volary.identity.signatures import Signer
 from volary.operations.administration import change_roster
 from volary.protocol.errors import UnavailableError
 from volary.protocol.roster import Member, Role
+from volary.retry import retry_operation
 from volary.store.supervisor.cluster_api import apply_operation, list_members
 from volary.store.supervisor.messages import AddLearner
+from volary.store.supervisor.voters import Voters
 
 UNUSED_FINGERPRINT = "0" * 64
 
@@ -43,6 +46,29 @@ async def test_revoked_replica_can_be_stopped_as_soon_as_the_request_returns(tmp
         assert expected_urls in [{member.peer_url for member in members} for members in member_lists]
         await cluster.stop_replica(0)
         await cluster.commit_versions()
+
+
+async def test_one_crash_just_after_the_roster_change_of_a_revocation_leaves_a_quorum(tmp_path, monkeypatch):
+    async with Cluster(tmp_path, replica_count=4) as cluster:
+        # Nothing removes a member after the roster change, as if the crash had come first.
+        monkeypatch.setattr(Voters, "remove_unlisted_members", AsyncMock())
+        monkeypatch.setattr(Voters, "remove_if_confirmed", AsyncMock())
+        await edit_roster(cluster, lambda roster: revoke_members(roster, [cluster.replica_ids[0]]))
+        await asyncio.gather(cluster.stop_replica(0), cluster.stop_replica(1))
+        await cluster.commit_versions()
+
+
+async def test_running_and_stopped_replica_can_be_revoked_together_while_a_third_is_down(tmp_path):
+    async with EtcdCluster(tmp_path, 5) as cluster:
+        first, second, *others = await cluster.start()
+        members = [member.peer_url for member in await first.list_members()]
+        # etcd lists the running replica before the stopped one.
+        running, stopped, down = sorted(others, key=lambda item: members.index(cluster.roster[item.member_id].peer_url))
+        await asyncio.gather(stopped.kill(), down.kill())
+        replicas = {item.member_id: cluster.roster[item.member_id] for item in (first, second, down)}
+        await retry_operation(lambda: first.supervisor.prepare_roster_change(replicas), 60)
+        await running.kill()
+        await first.put("saved")
 
 
 async def test_change_that_would_end_the_quorum_is_refused(tmp_path):

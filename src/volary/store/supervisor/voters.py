@@ -84,6 +84,7 @@ class Voters:
         """Raise UnavailableError unless the store keeps a quorum from the moment at which the roster has `replicas`."""
         current_replicas = self._peers.get_replicas()
         reports = await self._collect_reports()
+        serving_ids = {key for key, report in reports.items() if report.is_serving}
         remaining_ids = select_remaining_replicas(current_replicas, replicas, reports)
         # A store of one replica has no other way to grow than to wait for the second.
         majority = 1 if len(current_replicas) == 1 else get_majority(len(replicas))
@@ -98,12 +99,14 @@ class Voters:
             )
         await self.remove_unlisted_members()
         voters = [member for member in await cluster_api.list_members(self._gateway) if not member.is_learner]
-        if len(remaining_ids) < get_majority(len(voters)):
-            # The roster change closes the replica's connections, and its removal still needs its vote.
-            peer_urls = {member.peer_url for member in replicas.values()}
-            for member in voters:
-                if member.peer_url not in peer_urls:
-                    await self._remove_member(member)
+        peer_urls = {member.peer_url for member in replicas.values()}
+        revoked_voters = [member for member in voters if member.peer_url not in peer_urls]
+        if get_majority(len(voters) - len(revoked_voters)) < get_majority(len(voters)):
+            # The roster change disconnects these voters. Until their removal, the quorum would need more of the others
+            # than the new roster's majority. Stopped ones go first, since that may need the votes of the running ones.
+            serving_urls = {item.peer_url for key, item in current_replicas.items() if key in serving_ids}
+            for member in sorted(revoked_voters, key=lambda member: member.peer_url in serving_urls):
+                await self._remove_member(member)
 
     async def _remove_member(self, member: EtcdMember) -> None:
         async def attempt_removal() -> None:
