@@ -131,3 +131,12 @@ def test_slow_trainer_submits_partial_work_before_it_is_stale(cluster):
             stop.set()
     for future in futures:
         future.result()
+
+
+def test_export_never_overwrites_its_configuration_or_credentials(cluster, tmp_path):
+    save_config(path := tmp_path / "trainer.toml", config := create_config(cluster, 0))
+    for output_path in (path, config.credentials.private_key):
+        with pytest.raises(InputError, match="overwrite"):
+            run_command("export", path, output_path)
+    (model_path := tmp_path / "model.safetensors").touch()
+    assert "Wrote version 0" in run_command("export", path, model_path)

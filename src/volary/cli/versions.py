@@ -5,6 +5,7 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Annotated
 
+import msgspec
 import typer
 
 from volary.cli.common import (
@@ -24,6 +25,7 @@ from volary.client.store_client import StoreClient
 from volary.operations.change_log import ChangeLog, open_change_log
 from volary.operations.lost_parameters import pin_recoverable_version
 from volary.operations.model_files import write_version
+from volary.operations.node_files import load_client_config
 from volary.operations.rollback import roll_back
 from volary.protocol.encoding import encode_object
 from volary.protocol.errors import InputError, Reason, RefusalError, UnavailableError
@@ -50,6 +52,11 @@ def export_version(
     """Download a retained version, verify it, and write it as safetensors."""
     if output.is_dir() or not output.parent.is_dir():
         raise InputError(f"{output} must name a file in an existing directory")
+    if output.exists():
+        with report_system_errors():
+            input_paths = [config, *msgspec.structs.astuple(load_client_config(config).credentials)]
+            if any(map(output.samefile, input_paths)):
+                raise InputError(f"the output {output} would overwrite {config} or one of its credentials")
     if best:
         if version is not None:
             raise InputError("give either --best or --version, not both")

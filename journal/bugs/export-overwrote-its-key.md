@@ -1,0 +1,13 @@
+# `volary export` overwrote the key that it had just used
+
+**Found by** an independent tester of the file connectors (a model).
+
+**Symptom.** With the member's private key as its output, the command replaced it with the model and exited with 0.
+
+**Cause.** Unlike `score` and `calibrate`, it did not compare the output with its inputs.
+
+**Fix.** It refuses its configuration file and the three files of `credentials`.
+
+**Cost.** None.
+
+**Test.** `test_export_never_overwrites_its_configuration_or_credentials` in `tests/fraud/test_commands.py`.
