@@ -43,6 +43,10 @@ def test_unix_seconds_are_read_in_every_period(tmp_path, step_seconds, data_type
         np.testing.assert_array_equal(read_column(tmp_path, TIMESTAMP, seconds.cast(data_type)), expected)
 
 
+def test_fractional_unix_seconds_are_no_dates(tmp_path):
+    assert len(read_column(tmp_path, TIMESTAMP, [DATE_LIKE_SECOND + index / 4 for index in range(40)])) == 40
+
+
 def test_small_files_of_unix_seconds_are_judged_together(tmp_path):
     for index in range(10):
         write_file(tmp_path / f"{index}.csv", [DATE_LIKE_SECOND + 10 * index])

@@ -69,8 +69,10 @@ class DigitCounter:
         """`values` are valid timestamps."""
         if self.counts.value_count >= CONCLUSIVE_VALUE_COUNT or pa.types.is_temporal(values.type):
             return
-        if pa.types.is_floating(values.type):  # Their text has an exponent from 11 digits.
-            values = pc.if_else(pc.is_finite(values), values, None).cast(pa.int64(), safe=False)
+        if pa.types.is_floating(values.type):  # Their text has an exponent from 11 digits. A fraction is never a date.
+            is_integer = pc.and_(pc.is_finite(values), pc.equal(pc.floor(values), values))
+            integers = pc.if_else(is_integer, values, None).cast(pa.int64(), safe=False)
+            values = pc.coalesce(integers.cast(pa.string()), values.cast(pa.string()))
         texts = pc.utf8_trim_whitespace(values.cast(pa.string()))
         texts = texts.filter(match_pattern(texts, _TEN_DIGITS_PATTERN))
         self._texts = pc.unique(pa.concat_arrays([self._texts, texts]))
