@@ -13,7 +13,8 @@ record: a column that is read has a value, and no number, timestamp or required 
 text in the first field alone is a title, and every skipped row of the header's width is named in a warning.
 
 A later tester (a model) put records with one field more or fewer above the header, and they vanished without a warning. A row with another field
-count is now checked in the same way if it has at least three values, and one for most of the header's columns.
+count is now checked in the same way if it has at least three values, and one for most of the header's columns. One that lacks two fields or more only gets
+the warning, since a line of a report's preamble can end before every column that would show it to be no record.
 
 **Undone.** A first value of one word with a digit, as in `t1,,,`, was taken for an identifier and refused. An independent
 tester of that fix (a model) showed that it also refuses `Sheet1`, `2024-03-01` and `export_2024.csv`, which 0.6.0 reads.

@@ -182,7 +182,10 @@ def test_label_in_the_first_field_is_no_title(tmp_path):
         list(stream_dataset(path, FeatureSchema(numeric_columns=("amount",))))
 
 
-@pytest.mark.parametrize(("row", "is_reported"), [("Report,,,,", True), ("Report", False), (",,,,", False)])
+@pytest.mark.parametrize(
+    ("row", "is_reported"),
+    [("Report,,,,", True), ("Report,Acme,2024-03-01 10:00", True), ("Report", False), (",,,,", False)],
+)
 def test_skipped_row_that_could_be_a_record_is_reported(tmp_path, caplog, row, is_reported):
     assert count_records_with_first_row(tmp_path, row) == 1
     assert ("rows [1] are above the header" in caplog.text) == is_reported

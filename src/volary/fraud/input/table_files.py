@@ -113,7 +113,9 @@ class TableFile:
         if not isinstance(self._file, CsvFile):
             return []
         for number, row in self._file.padded_titles.items():
-            if is_record(dict(zip(map(normalize_column_name, self.column_names), row, strict=False))):
+            fields = dict(zip(map(normalize_column_name, self.column_names), row, strict=False))
+            # A much shorter row may end before every column that could show it to be invalid.
+            if len(row) >= len(self.column_names) - 1 and is_record(fields):
                 self._file.reject_title(number)
         return [number for number, row in self._file.padded_titles.items() if any(map(str.strip, row))]
 
