@@ -101,3 +101,23 @@ reproduces that. The test now replaces the file atomically, with the same assert
 every request succeeded. By its files' times it took 0.5 s, which is less than any stall timeout. It then passed over 2,000 times: alone, in new
 processes, with pauses of the event loop, and with forced garbage collections. One run with such collections failed, but its message was lost and it did not recur.
 Delays in the proxy and in the replica produced no second tunnel. The test is unchanged.
+
+## Third review
+
+An independent reviewer (a model) compared the tests of f6582bf with those of 61c4455. No limit, seed or expected hash changed.
+
+| Test or fixture | Change | Verdict |
+|---|---|---|
+| Two restart tests in `test_reverted_disk_partition.py` | Removed | **Weaker.** The first was wrong, since the wait that it forbade [prevents a loss](bugs/reverted-disk.md). But both also checked that a restart beside a running replica serves again. `test_restart_beside_a_running_replica_serves_after_its_wait` restores that |
+| `test_start_is_unvouched_if_it_completes_a_majority_while_a_replica_is_silent` | Replaces a test of the same exemption | The earlier test expected the bug |
+| `test_continuity.py`, `test_reporter.py` | They reset the scoring budget for each version | As strict. `test_time_limit.py` checks the budget with a simulated clock, at four speeds instead of one |
+| `test_title_in_the_first_field_is_skipped_with_a_warning` | The title `t1` was replaced | That case contradicted an expected failure, whose row is now refused |
+| `test_delta_has_the_same_bytes_everywhere` | The native kernel has no part size to set | The same hash and thread counts |
+| Expected failures in `test_branch_points.py`, `test_distributed_ranks.py` and `test_score_output.py` | Narrowed | Each earlier case passes or is refused, and each remaining one is strict |
+| `test_late_false_labels_of_whole_banks_cost_at_most_two_points` | Removed | It could not fail. The limit of 5 points remains |
+
+**Files in `/dev/shm`.** Each trainer's state directory left a directory there. `tests/conftest.py` now deletes it, unless the test has
+deleted or moved the state directory.
+
+**New tests can fail.** For 32 of the 33 fixes, a new test failed without the fix. Three of those tests need new names, so only the behaviour
+was undone. Without the check for a broadcast, `test_training_without_a_broadcast_is_refused` had not ended when its run was stopped after 100 s.

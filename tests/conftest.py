@@ -1,10 +1,14 @@
 import functools
 import logging
+import os
+import shutil
+from pathlib import Path
 
 import pytest
 
 from volary.store.supervisor import supervisor
 from volary.store.supervisor.settings import SupervisorSettings
+from volary.trainer import copy_detection
 
 REAL_TIME_FILES = {"test_attack_run.py", "test_faults.py", "test_machines.py", "test_runs.py", "test_walkthrough.py"}
 """Each runs a consortium of processes on a real-time schedule, and can saturate two cores."""
@@ -19,6 +23,26 @@ def pytest_collection_modifyitems(items):
     items.sort(key=lambda item: item.path.name not in REAL_TIME_FILES)
     for item in items:
         item.add_marker(pytest.mark.xdist_group("real_time" if item.path.name in REAL_TIME_FILES else item.path.stem))
+
+
+def delete_volatile_directories(root):
+    """Delete the directory in /dev/shm of each state directory under `root`, also of trainers in other processes."""
+    for directory, _, file_names in os.walk(root):
+        if "lock" in file_names:
+            shutil.rmtree(copy_detection._get_volatile_directory(Path(directory)), ignore_errors=True)
+
+
+@pytest.fixture
+def tmp_path(tmp_path):
+    yield tmp_path
+    delete_volatile_directories(tmp_path)
+
+
+@pytest.fixture(autouse=True, scope="session")
+def clean_shared_memory(tmp_path_factory):
+    """Covers the state directories of module-scoped fixtures, which are under no `tmp_path`."""
+    yield
+    delete_volatile_directories(tmp_path_factory.getbasetemp())
 
 
 @pytest.fixture(autouse=True)

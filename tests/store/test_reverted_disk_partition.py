@@ -60,6 +60,21 @@ async def test_start_waits_for_a_holder_that_was_absent_from_the_last_quorum_of_
             assert await replica.read_keys() == {"saved"}
 
 
+@pytest.mark.parametrize("is_stopped_replica_restarted", [False, True])
+async def test_restart_beside_a_running_replica_serves_after_its_wait(tmp_path, is_stopped_replica_restarted):
+    async with EtcdCluster(tmp_path, unvouched_start_seconds=600 if is_stopped_replica_restarted else 2) as cluster:
+        restarted, running, stopped = await cluster.start()
+        await stopped.kill()
+        await running.put("saved")
+        await restarted.kill()
+        await wait_until(lambda: not running.supervisor._create_report().is_serving)
+        restarted.start()
+        if is_stopped_replica_restarted:
+            await wait_until(lambda: "whose log may be newer" in (restarted.supervisor.wait_reason or ""))
+            stopped.start()
+        assert await restarted.read_keys() == {"saved"}
+
+
 @pytest.mark.parametrize(("lost_count", "later_count"), [(60, 1), (1, 60)])
 async def test_holder_at_a_cold_start_adds_no_entry_and_reports_the_loss(tmp_path, lost_count, later_count):
     async with EtcdCluster(tmp_path, rejoin_delay=0, max_cold_start_seconds=1) as cluster:
