@@ -157,6 +157,9 @@ class Loss(msgspec.Struct, frozen=True):
     recovery_request_id: str = ""
     earlier_ranges: VersionRanges = ()
     """Lost numbers below `first_version`, with versions in between that no witness has proven to be lost."""
+    recovery_roster_hash: str = ""
+    recovery_version: int = 0
+    """The first number after the lost ones when an admin ended `epoch`, under the roster `recovery_roster_hash`."""
 
     @property
     def version_ranges(self) -> VersionRanges:

@@ -100,7 +100,7 @@ class Replica:
     def _create_services(self, layout: Layout) -> None:
         config, ledger, chain, blobs = self.config, self.ledger, self.chain, self.blobs
         self.outcomes = Outcomes(ledger, chain)
-        self.witnesses = WitnessChecker(ledger, chain, self.outcomes, self.verifier)
+        self.witnesses = WitnessChecker(ledger, chain, blobs, self.outcomes, self.verifier)
         if self.supervisor is not None:
             self.supervisor.set_loss_reporter(self.witnesses)
         self.submissions = Submissions(layout, ledger, self.outcomes, blobs)

@@ -55,7 +55,7 @@ class SimulatedReplica:
         index_path = Path(member_id, schedule.rng.choice(["index", "other index"]))
         self.chain = chain = ChainIndex(index_path, compute_hash(GENESIS), ledger, blobs, peers)
         self.outcomes = Outcomes(ledger, chain)
-        self.witnesses = WitnessChecker(ledger, chain, self.outcomes, SIGNATURES)
+        self.witnesses = WitnessChecker(ledger, chain, blobs, self.outcomes, SIGNATURES)
         self.submissions = Submissions(LAYOUT, ledger, self.outcomes, blobs)
         self.roster_changes = RosterChanges(ledger, blobs, SIGNATURES, embedded_replica_id=None, list_health=list)
         pacing = Pacing(ledger, schedule.loop.time)

@@ -74,7 +74,7 @@ class HeadApi:
 
     async def _check_witness(self, request: web.Request, caller: Identity) -> web.Response:
         try:
-            await self.witnesses.check_witness(await read_message(request, Witness), self.own_certificate)
+            await self.witnesses.check_witness(await read_message(request, Witness), self.own_certificate, caller)
         finally:
             # A trainer gets no further while the store is halted, and the admin needs to see who has reconnected.
             if caller.role is Role.TRAINER and self.ledger.view.control.is_halted:

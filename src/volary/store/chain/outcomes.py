@@ -6,14 +6,19 @@ from msgspec.structs import replace
 
 from volary.identity.certificates import Identity, is_renewal_of, read_fingerprint
 from volary.identity.signatures import Verifier
+from volary.protocol.blobs import BlobKind
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from volary.protocol.messages import Acknowledgement, Head, Loss, Outcome, TracedHead, UpdateState, Witness
-from volary.protocol.roster import Role, Signed
+from volary.protocol.roster import Role, Roster, Signed, decode_roster
 from volary.protocol.version_ranges import format_ranges, merge_ranges
+from volary.store.blobs.replication import BlobDestroyedError, ReplicatedBlobs
 from volary.store.chain.index import ChainIndex
 from volary.store.ledger.branch_points import find_divergent_version
 from volary.store.ledger.transactions import Ledger
 from volary.store.ledger.view import InboxEntry, LedgerView
+
+MAX_REVOKED_SIGNER_VERSION_COUNT = 1024
+"""A head whose signer was revoked after a recovery withdraws at most this many numbers after that recovery."""
 
 logger = logging.getLogger(__name__)
 
@@ -58,19 +63,27 @@ class Outcomes:
 class WitnessChecker:
     """Halts the store when a client proves that a head or acknowledgement is gone, and lets an admin resume it."""
 
-    def __init__(self, ledger: Ledger, chain: ChainIndex, outcomes: Outcomes, verifier: Verifier) -> None:
+    def __init__(
+        self, ledger: Ledger, chain: ChainIndex, blobs: ReplicatedBlobs, outcomes: Outcomes, verifier: Verifier
+    ) -> None:
         self._ledger = ledger
+        self._blobs = blobs
         self._chain = chain
         self._outcomes = outcomes
         self._verifier = verifier
 
-    async def check_witness(self, witness: Witness, own_certificate: bytes | None = None) -> None:
+    async def check_witness(
+        self, witness: Witness, own_certificate: bytes | None = None, caller: Identity | None = None
+    ) -> None:
         """With `own_certificate`, this replica's, a signature under a lost renewal of it counts too."""
         try:
             if (signed := witness.head) is not None:
                 head, signer = self._verifier.verify(signed, TracedHead, Role.REPLICA)
-                if not self._is_known_head(head) and self._is_trusted_signer(signer, signed, own_certificate):
-                    await self._check_head(head, max(head.roster_number, witness.roster_number))
+                if not self._is_known_head(head):
+                    if self._is_trusted_signer(signer, signed, own_certificate):
+                        await self._check_head(head, max(head.roster_number, witness.roster_number))
+                    elif caller is not None:
+                        await self._check_revoked_signer_head(head, signed, caller)
             if (signed := witness.acknowledgement) is not None:
                 acknowledgement, signer = self._verifier.verify(signed, Acknowledgement, Role.REPLICA)
                 if not self._is_known_update(acknowledgement) and self._is_trusted_signer(
@@ -83,12 +96,35 @@ class WitnessChecker:
 
     def _is_trusted_signer(self, signer: Identity, signed: Signed, own_certificate: bytes | None) -> bool:
         """A revoked key must not be able to halt the store."""
-        replicas = self._ledger.view.roster.select_members(Role.REPLICA)
-        if any(read_fingerprint(signed.certificate) in member.fingerprints for member in replicas.values()):
+        roster = self._ledger.view.roster
+        if _is_listed_replica(roster, signed):
             return True
-        if own_certificate is None or signer.member_id not in replicas:
+        if own_certificate is None or signer.member_id not in roster.select_members(Role.REPLICA):
             return False
         return is_renewal_of(signed.certificate, own_certificate)
+
+    async def _check_revoked_signer_head(self, head: TracedHead, signed: Signed, caller: Identity) -> None:
+        """Accept a late witness of a recovered loss, although its signer was revoked after that recovery.
+
+        The revoked key may have forged it. So it withdraws only the first numbers after the recovery, and counts only
+        from an admin of that time, or a trainer of that time that has submitted nothing since.
+        """
+        view, loss = self._ledger.view, self._get_loss(head.epoch)
+        if head.epoch >= view.control.epoch or not loss.recovery_roster_hash:
+            return
+        if not 0 <= head.version - loss.recovery_version < MAX_REVOKED_SIGNER_VERSION_COUNT:
+            return
+        entry = view.inbox.get(caller.member_id)
+        if caller.role not in (Role.TRAINER, Role.ADMIN) or (
+            entry and entry.update.base_version >= loss.recovery_version
+        ):
+            return
+        try:
+            roster = decode_roster(await self._blobs.read_blob(BlobKind.CHAIN, loss.recovery_roster_hash))
+        except BlobDestroyedError:
+            return
+        if caller.member_id in roster.select_members(caller.role) and _is_listed_replica(roster, signed):
+            await self._check_head(head, roster_number=0, first_lost_version=loss.recovery_version)
 
     def _is_known_head(self, head: Head) -> bool:
         view = self._ledger.view
@@ -102,13 +138,15 @@ class WitnessChecker:
             return True
         return self._outcomes.get_cached_outcome(acknowledgement.update_id).state is not UpdateState.UNKNOWN
 
-    async def _check_head(self, head: TracedHead, roster_number: int) -> None:
+    async def _check_head(self, head: TracedHead, roster_number: int, first_lost_version: int | None = None) -> None:
         await self._ledger.refresh()
         await self._chain.catch_up()
         if self._is_known_head(head):
             return
         await self._chain.verify_entries(head.version)
-        lost_version = None if self._chain.get_hash(head.version) == head.hash else self._find_first_lost_version(head)
+        lost_version = None
+        if self._chain.get_hash(head.version) != head.hash:
+            lost_version = first_lost_version or self._find_first_lost_version(head)
         if await self._record_loss(head.epoch, head.version, lost_version, roster_number):
             logger.critical(
                 "a client holds proof of a lost version", extra={"version": head.version, "hash": head.hash}
@@ -187,9 +225,15 @@ class WitnessChecker:
             loss = replace(self._get_loss(control.epoch), recovery_request_id=request_id)
             if view.head.version + 1 < control.min_version:  # A replica of release 0.6.0 may have halted the store.
                 loss = _extend_loss(loss, view.head.version + 1, control.min_version - 1)
+            loss = replace(loss, recovery_roster_hash=view.roster_hash, recovery_version=loss.last_version + 1)
             if await self._ledger.replace_control(replace(control, epoch=control.epoch + 1, is_halted=False), loss):
                 return loss
             view = self._ledger.view
+
+
+def _is_listed_replica(roster: Roster, signed: Signed) -> bool:
+    fingerprint = read_fingerprint(signed.certificate)
+    return any(fingerprint in member.fingerprints for member in roster.select_members(Role.REPLICA).values())
 
 
 def _extend_loss(loss: Loss, first_version: int, last_version: int) -> Loss:
