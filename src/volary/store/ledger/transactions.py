@@ -297,7 +297,8 @@ class Ledger:
 
     async def replace_pins(self, pins: Sequence[int], max_head_version: int | None = None) -> bool:
         """`max_head_version` is the last head at which retention still keeps a newly pinned version."""
-        puts = [(PINS_KEY, encode_object(sorted(pins)))]
+        lost_pins = set(self.view.saved_pins) - set(self.view.pins)
+        puts = [(PINS_KEY, encode_object(sorted({*pins, *lost_pins})))]
         if unpinned_versions := set(self.view.pins) - set(pins):
             counts = dict(self.view.unpin_counts)
             for version in unpinned_versions:

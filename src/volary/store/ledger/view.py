@@ -120,7 +120,9 @@ class LedgerView:
         self.control = Control()
         self.losses: tuple[Loss, ...] = ()
         """In ascending order of epoch."""
+        self.saved_pins: tuple[int, ...] = ()
         self.pins: tuple[int, ...] = ()
+        """`saved_pins` without the lost numbers."""
         self.unpin_counts: tuple[tuple[int, int], ...] = ()
         """As in `Status`, in the order of the last unpin."""
         self.evaluation = EvaluationState()
@@ -170,7 +172,7 @@ class LedgerView:
             self.evaluation = apply_rollbacks(self.evaluation, self.control.rollbacks)
             self.evaluation = remove_lost_versions(self.evaluation, self.get_lost_versions())
         if any(entry.key in (PINS_KEY, LOSSES_KEY) for entry in changes.entries):
-            self.pins = tuple(pin for pin in self.pins if not self.is_version_lost(pin))
+            self.pins = tuple(pin for pin in self.saved_pins if not self.is_version_lost(pin))
         if self.head.cut != previous_cut:
             self.pending = {key: entry for key, entry in self.pending.items() if entry.revision > self.head.cut}
         self.revision = changes.revision
@@ -201,7 +203,7 @@ class LedgerView:
         elif entry.key == LOSSES_KEY:
             self.losses = decode_object(entry.value, tuple[Loss, ...])
         elif entry.key == PINS_KEY:
-            self.pins = decode_object(entry.value, tuple[int, ...])
+            self.saved_pins = decode_object(entry.value, tuple[int, ...])
         elif entry.key == UNPINS_KEY:
             self.unpin_counts = decode_object(entry.value, tuple[tuple[int, int], ...])
         elif entry.key == EVALUATION_KEY:
