@@ -66,9 +66,36 @@ async def test_running_and_stopped_replica_can_be_revoked_together_while_a_third
         running, stopped, down = sorted(others, key=lambda item: members.index(cluster.roster[item.member_id].peer_url))
         await asyncio.gather(stopped.kill(), down.kill())
         replicas = {item.member_id: cluster.roster[item.member_id] for item in (first, second, down)}
-        await retry_operation(lambda: first.supervisor.prepare_roster_change(replicas), 60)
+        await retry_operation(lambda: first.supervisor.prepare_roster_change(replicas, AsyncMock()), 60)
         await running.kill()
         await first.put("saved")
+
+
+async def test_second_revocation_removes_no_voter_while_the_first_is_in_progress(tmp_path, monkeypatch):
+    async with Cluster(tmp_path, replica_count=4) as cluster:
+        await stop_and_fail_over(cluster, 3)
+        remove_member, removed_urls, may_remove = Voters._remove_member, set(), asyncio.Event()
+
+        async def delay_removal(voters, member):
+            removed_urls.add(member.peer_url)
+            if len(removed_urls) > 1:
+                raise UnavailableError("a second voter would be removed")
+            await may_remove.wait()
+            await remove_member(voters, member)
+
+        def revoke_replica(index, **options):
+            return edit_roster(cluster, lambda roster: revoke_members(roster, [cluster.replica_ids[index]]), **options)
+
+        monkeypatch.setattr(Voters, "_remove_member", delay_removal)
+        first_revocation = asyncio.create_task(revoke_replica(1, replica_index=0))
+        await wait_until(lambda: removed_urls)
+        with pytest.raises(UnavailableError):
+            await revoke_replica(0, replica_index=2, timeout=2)
+        may_remove.set()
+        await first_revocation
+        assert removed_urls == {cluster.replica_specs[1].peer_url}
+        await cluster.stop_replica(1)
+        await cluster.commit_versions()
 
 
 async def test_change_that_would_end_the_quorum_is_refused(tmp_path):

@@ -1,6 +1,7 @@
 """The procedure that replaces the roster."""
 
 import contextlib
+import functools
 import logging
 from collections.abc import Callable, Mapping, Sequence
 
@@ -57,15 +58,16 @@ class RosterChanges:
             replicas = roster.select_members(Role.REPLICA)
             supervisor = None if replicas == view.roster.select_members(Role.REPLICA) else self._supervisor
             blob = Blob(BlobKind.CHAIN, roster_hash, memoryview(data))
+            claim_removal = functools.partial(self._ledger.claim_voter_removal, parent_hash)
             with contextlib.ExitStack() as stack:
                 if supervisor is not None and await self._is_undoing_growth(supervisor, replicas):
                     await self._blobs.store_locally(blob)
-                    await supervisor.prepare_roster_change(replicas)
+                    await supervisor.prepare_roster_change(replicas, claim_removal)
                     stack.enter_context(supervisor.allow_sole_writes())
                 else:
                     await self._blobs.store_on_majority(blob)
                     if supervisor is not None:
-                        await supervisor.prepare_roster_change(replicas)
+                        await supervisor.prepare_roster_change(replicas, claim_removal)
                 is_replaced = await self._ledger.replace_roster(parent_hash, roster_hash, is_restored)
             if is_replaced:
                 logger.info("roster changed", extra={"number": roster.number, "hash": roster_hash})

@@ -15,7 +15,7 @@ from volary.evaluation.rollbacks import remove_lost_versions
 from volary.evaluation.tracking import EvaluationState
 from volary.protocol.chain import Rollback, Seal
 from volary.protocol.encoding import decode_object, encode_object
-from volary.protocol.errors import Reason, RefusalError
+from volary.protocol.errors import Reason, RefusalError, UnavailableError
 from volary.protocol.messages import Loss
 from volary.protocol.roster import Role, Roster, Signed
 from volary.protocol.update import UpdateHeader
@@ -35,12 +35,14 @@ from volary.store.ledger.view import (
     SEAL_KEY,
     UNPINS_KEY,
     VERIFICATION_PREFIX,
+    VOTER_REMOVAL_KEY,
     WITHDRAWAL_PREFIX,
     Control,
     InboxEntry,
     InboxValue,
     LedgerHead,
     LedgerView,
+    VoterRemoval,
     encode_versioned,
     require_version_at_least,
     require_version_at_most,
@@ -294,6 +296,19 @@ class Ledger:
             return False
         comparisons = self.view.require_unchanged(ROSTER_KEY, CONTROL_KEY)
         return await self._write(comparisons, (ROSTER_KEY, encode_object(roster_hash)))
+
+    async def claim_voter_removal(self, parent_hash: str, member_ids: Sequence[str]) -> None:
+        """Raise UnavailableError unless no other running voters have been claimed under the roster `parent_hash`."""
+        view, removal = self.view, VoterRemoval(parent_hash, tuple(sorted(member_ids)))
+        if view.voter_removal.roster_hash == parent_hash and view.voter_removal != removal:
+            raise UnavailableError(
+                f"the revocation of {', '.join(view.voter_removal.member_ids)} has begun; if it was interrupted, "
+                "repeat it, or make any other roster change first"
+            )
+        comparisons = view.require_unchanged(ROSTER_KEY, VOTER_REMOVAL_KEY)
+        put = (VOTER_REMOVAL_KEY, encode_object(removal))
+        if view.roster_hash != parent_hash or not await self._write(comparisons, put):
+            raise UnavailableError("another roster change is in progress")
 
     async def replace_pins(self, pins: Sequence[int], max_head_version: int | None = None) -> bool:
         """`max_head_version` is the last head at which retention still keeps a newly pinned version."""

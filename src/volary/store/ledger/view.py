@@ -27,6 +27,7 @@ BRANCH_POINTS_KEY = KEY_PREFIX + "branch_points"
 """Written only together with HEAD_KEY."""
 SEAL_KEY = KEY_PREFIX + "seal"
 ROSTER_KEY = KEY_PREFIX + "roster"
+VOTER_REMOVAL_KEY = KEY_PREFIX + "voter_removal"
 CONTROL_KEY = KEY_PREFIX + "control"
 LOSSES_KEY = KEY_PREFIX + "losses"
 """Written only together with CONTROL_KEY, whose value a replica of release 0.6.0 rewrites without unknown fields."""
@@ -52,6 +53,13 @@ class LedgerHead(msgspec.Struct, frozen=True):
     version: int
     hash: str
     cut: int
+
+
+class VoterRemoval(msgspec.Struct, frozen=True):
+    """The only running etcd voters that may be removed while the roster is `roster_hash`."""
+
+    roster_hash: str = ""
+    member_ids: tuple[str, ...] = ()
 
 
 class Control(msgspec.Struct, frozen=True):
@@ -118,6 +126,7 @@ class LedgerView:
         self.head = LedgerHead(-1, "", 0)
         self.branch_points: tuple[BranchPoint, ...] = ()
         self.control = Control()
+        self.voter_removal = VoterRemoval()
         self.losses: tuple[Loss, ...] = ()
         """In ascending order of epoch."""
         self.saved_pins: tuple[int, ...] = ()
@@ -196,6 +205,8 @@ class LedgerView:
         elif entry.key == ROSTER_KEY:
             self.roster_hash = decode_object(entry.value, str)
             self.roster = rosters[self.roster_hash]
+        elif entry.key == VOTER_REMOVAL_KEY:
+            self.voter_removal = decode_object(entry.value, VoterRemoval)
         elif entry.key == CONTROL_KEY:
             self.control = decode_object(entry.value, Control)
         elif entry.key == RULE_VERSION_KEY:

@@ -61,6 +61,7 @@ from volary.store.supervisor.process import (
 from volary.store.supervisor.rejoin import Rejoin
 from volary.store.supervisor.running import RunningMember
 from volary.store.supervisor.settings import SupervisorSettings
+from volary.store.supervisor.voters import ClaimRemoval
 
 logger = logging.getLogger(__name__)
 
@@ -177,9 +178,9 @@ class EtcdSupervisor:
         """Make the replica `member_id` etcd's leader. Only the leader may call this."""
         await cluster_api.transfer_leadership(self._gateway, self._peers.get_peer_urls().get(member_id))
 
-    async def prepare_roster_change(self, replicas: Mapping[str, Member]) -> None:
+    async def prepare_roster_change(self, replicas: Mapping[str, Member], claim_removal: ClaimRemoval) -> None:
         """Raise UnavailableError unless the store keeps a quorum from the moment at which the roster has `replicas`."""
-        await self._get_voting_member().voters.prepare_roster_change(replicas)
+        await self._get_voting_member().voters.prepare_roster_change(replicas, claim_removal)
 
     async def remove_unlisted_members(self) -> None:
         """Return when no revoked replica is an etcd member, or raise UnavailableError."""

@@ -5,7 +5,7 @@ replica's member. etcd's own check is off (see process.py).
 """
 
 import logging
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 
 from volary.protocol.errors import UnavailableError
 from volary.protocol.roster import Member
@@ -32,6 +32,9 @@ logger = logging.getLogger(__name__)
 
 _REMOVAL_TIMEOUT = 4.0
 """The removal of the leader is followed by an election."""
+
+ClaimRemoval = Callable[[Sequence[str]], Awaitable[None]]
+"""Gets the member IDs of running voters. Raises UnavailableError if a concurrent roster change removes others."""
 
 
 class Voters:
@@ -80,11 +83,10 @@ class Voters:
 
         await retry_operation(attempt_removal, _REMOVAL_TIMEOUT, max_delay=0.2)
 
-    async def prepare_roster_change(self, replicas: Mapping[str, Member]) -> None:
+    async def prepare_roster_change(self, replicas: Mapping[str, Member], claim_removal: ClaimRemoval) -> None:
         """Raise UnavailableError unless the store keeps a quorum from the moment at which the roster has `replicas`."""
         current_replicas = self._peers.get_replicas()
         reports = await self._collect_reports()
-        serving_ids = {key for key, report in reports.items() if report.is_serving}
         remaining_ids = select_remaining_replicas(current_replicas, replicas, reports)
         # A store of one replica has no other way to grow than to wait for the second.
         majority = 1 if len(current_replicas) == 1 else get_majority(len(replicas))
@@ -104,8 +106,15 @@ class Voters:
         if get_majority(len(voters) - len(revoked_voters)) < get_majority(len(voters)):
             # The roster change disconnects these voters. Until their removal, the quorum would need more of the others
             # than the new roster's majority. Stopped ones go first, since that may need the votes of the running ones.
-            serving_urls = {item.peer_url for key, item in current_replicas.items() if key in serving_ids}
-            for member in sorted(revoked_voters, key=lambda member: member.peer_url in serving_urls):
+            revoked_urls = {member.peer_url for member in revoked_voters}
+            serving_ids = {
+                item.peer_url: key
+                for key, item in current_replicas.items()
+                if item.peer_url in revoked_urls and key in reports and reports[key].is_serving
+            }
+            if serving_ids:
+                await claim_removal(list(serving_ids.values()))
+            for member in sorted(revoked_voters, key=lambda member: member.peer_url in serving_ids):
                 await self._remove_member(member)
 
     async def _remove_member(self, member: EtcdMember) -> None:
