@@ -158,7 +158,8 @@ after a restart and the store requests work, the trainer resumes at the version 
   another has begun. Trainers that start within a few minutes of each other therefore share one download.
 - If a relay falls 6 s behind half of the roster's `downlink_bytes_per_second`, the next source starts beside it. The
   relay is skipped for a while if it then finishes second, is silent for 3 s, or serves wrong bytes.
-- During a catch-up, which is a series of downloads of over 15 s at that rate, deltas are looked up like chunks.
+- During a catch-up, which is a series of downloads of over 15 s at that rate, deltas are looked up like chunks,
+  and a relay that loses to a [probe of the link](bugs/relay-at-minimum-rate.md) is skipped for 60 s.
 - A relay serves only its own bank's trainers that are in the roster, and never an update.
 - Large updates on a slow link take turns. A turn lasts at most 8 s, and a trainer waits at most 22 s for one,
   or 8 s while the store is starving.

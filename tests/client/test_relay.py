@@ -253,3 +253,46 @@ async def test_relay_that_is_always_late_is_skipped(bank, monkeypatch):
     for _ in range(8):
         assert await second.fetch_blob(BlobKind.CHAIN, name) == data
     assert second.cache.has_blob(BlobKind.CHAIN, name)
+
+
+async def test_relay_at_the_minimum_rate_is_skipped_during_a_catch_up(bank):
+    name = bank.names[0]
+    first_url, second_url, _ = rank_candidates(bank.urls, name)
+    first, second = bank.relays[first_url], bank.relays[second_url]
+    data, start_time = await first.cache.get_blob(BlobKind.CHUNK, name), time.monotonic()
+
+    async def get_blob_slowly(*_):
+        if (size := int((time.monotonic() - start_time) * second._get_min_rate())) < len(data):
+            raise RefusalError(Reason.RATE_LIMITED, "in progress", size)
+        return data
+
+    first.cache.get_blob, second.is_catching_up = get_blob_slowly, True
+    second._schedule_probe(0.0)
+    await bank.fetch_chunk(name, [second_url])
+    assert second._rank_peers(name) == []
+
+
+async def test_probe_of_a_saturated_link_skips_no_relay(bank, monkeypatch):
+    name = bank.names[0]
+    first_url, second_url, _ = rank_candidates(bank.urls, name)
+    first, second = bank.relays[first_url], bank.relays[second_url]
+    data, probe_ended = await first.cache.get_blob(BlobKind.CHUNK, name), asyncio.Event()
+
+    async def stall_download(*_):
+        try:
+            await asyncio.Event().wait()
+        finally:
+            probe_ended.set()
+
+    async def get_blob_after_probe(*_):
+        if not probe_ended.is_set():
+            raise RefusalError(Reason.RATE_LIMITED, "in progress", 0)
+        return data
+
+    monkeypatch.setattr(relay_module, "GRACE_SECONDS", 600.0)
+    monkeypatch.setattr(relay_module, "_PROBE_RATE_FACTOR", 100.0)
+    monkeypatch.setattr(bank.clients[second_url], "get_blob", stall_download)
+    first.cache.get_blob, second.is_catching_up = get_blob_after_probe, True
+    second._schedule_probe(0.0)
+    await asyncio.wait_for(bank.fetch_chunk(name, [second_url]), 60)
+    assert [peer.url for peer in second._rank_peers(name)] == [first_url]

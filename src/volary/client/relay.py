@@ -2,10 +2,12 @@
 
 A relay is never trusted, and only saves bandwidth: its bytes are verified, and below a minimum rate the next source
 is started beside it. It is skipped only after it has lost that race, since on a congested link every relay is slow.
+A relay at the minimum rate would never let a catch-up end, so during one the link's spare capacity is probed too.
 """
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import math
 import time
@@ -41,7 +43,13 @@ MAX_LEASE_WAIT_SECONDS = 22.0
 STARVING_LEASE_WAIT_SECONDS = 8.0
 """A starving store needs all of the bank's uploads, in any order. A relay that never grants the lease must not add
 MAX_LEASE_WAIT_SECONDS to the commit gap."""
+PROBE_INTERVAL_SECONDS = 30.0
+"""Before the first probe of a catch-up. It doubles after each probe that finds no spare capacity."""
 
+_MAX_PROBE_INTERVAL_SECONDS = 240.0
+_PROBE_RATE_FACTOR = 1.5
+"""Times `downlink_bytes_per_second`. One download cannot reach that rate on a slow link that honest relays saturate."""
+_SLOW_PEER_SECONDS = 60.0
 _INITIAL_PENALTY_SECONDS = 30.0
 _DEADLINE_CHECK_SECONDS = 0.25
 _LATENCY_MARGIN = 3
@@ -76,6 +84,7 @@ class _Source:
     progress_time: float = 0.0
     """When `reported_size` last rose."""
     is_overdue: bool = False
+    is_running: bool = False
 
 
 class Relay:
@@ -88,6 +97,7 @@ class Relay:
         self.is_catching_up = False
         self._slack_seconds: dict[str, float] = {}
         self._spent_grace_seconds: dict[str, float] = {}
+        self._schedule_probe(PROBE_INTERVAL_SECONDS)
         self._config = config
         self._client = client
         self._member_id = member_id
@@ -115,8 +125,39 @@ class Relay:
         if self.cache.has_blob(kind, name) or not (is_bulk or groups):
             return await self.cache.get_blob(kind, name)
         groups.insert(0 if is_bulk else 1, self._list_cache_sources())
-        data = await self._fetch_from_any([*groups, [_Source(None)]], kind, name, size)
+        tasks = [asyncio.create_task(self._fetch_from_any([*groups, [_Source(None)]], kind, name, size))]
+        if not self.is_catching_up:
+            self._schedule_probe(PROBE_INTERVAL_SECONDS)
+        elif is_bulk:
+            tasks.append(asyncio.create_task(self._probe_link(list(itertools.chain(*groups)), kind, name, size)))
+        try:
+            await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            data = (tasks[-1].result() if tasks[-1].done() else None) or await tasks[0]
+        finally:
+            await cancel_tasks(tasks)
         assert data is not None
+        return data
+
+    def _schedule_probe(self, interval: float) -> None:
+        self._probe_interval, self._probe_time = interval, time.monotonic() + interval
+
+    async def _probe_link(self, sources: list[_Source], kind: BlobKind, name: str, size: int) -> bytes | None:
+        """If a probe is due, race `sources` with a brief own download. If that wins, skip their peers for a while."""
+        await asyncio.sleep(_DEADLINE_CHECK_SECONDS)
+        if time.monotonic() < self._probe_time or self.cache.has_blob(kind, name):
+            return None
+        self._schedule_probe(min(2 * self._probe_interval, _MAX_PROBE_INTERVAL_SECONDS))
+        assert self._client.roster is not None
+        min_rate = _PROBE_RATE_FACTOR * self._client.roster.parameters.downlink_bytes_per_second
+        try:
+            data = await asyncio.wait_for(self._client.get_blob(kind, name), size / min_rate + _DEADLINE_CHECK_SECONDS)
+        except (VolaryError, TimeoutError):
+            return None
+        self._schedule_probe(PROBE_INTERVAL_SECONDS)
+        for source in sources:
+            if source.peer is not None and source.is_running:
+                source.peer.slowness_end = time.monotonic() + _SLOW_PEER_SECONDS
+                logger.info("relay failed", extra={"url": source.peer.url, "error": "slower than the own download"})
         return data
 
     async def fetch_cached_blob(self, kind: BlobKind, name: str, size: int) -> bytes | None:
@@ -145,7 +186,8 @@ class Relay:
 
     def _select_peers(self, urls: Iterable[str]) -> list[Endpoint]:
         """Return the endpoints of `urls` that have no penalty."""
-        return [self._endpoints[url] for url in urls if self._endpoints[url].penalty_end <= time.monotonic()]
+        peers = [self._endpoints[url] for url in urls]
+        return [peer for peer in peers if max(peer.penalty_end, peer.slowness_end) <= time.monotonic()]
 
     def _list_cache_sources(self) -> list[_Source]:
         peers = self._select_peers(url for url in self._endpoints if url != self._config.url)
@@ -168,6 +210,7 @@ class Relay:
                 for source in group:
                     now = source.start_time = source.progress_time = time.monotonic()
                     if source.peer is None or (source.peer not in busy_peers and source.peer.penalty_end <= now):
+                        source.is_running = True
                         running[asyncio.create_task(self._fetch_from_source(source, kind, name, size))] = source
                 if (data := await self._wait_for_sources(running)) is not None:
                     break
@@ -184,7 +227,7 @@ class Relay:
         while not all(source.is_overdue for source in running.values()):
             done, _ = await asyncio.wait(running, timeout=_DEADLINE_CHECK_SECONDS, return_when=asyncio.FIRST_COMPLETED)
             for task in done:
-                del running[task]
+                running.pop(task).is_running = False
                 if (data := task.result()) is not None:
                     return data
             for source in running.values():
