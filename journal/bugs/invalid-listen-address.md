@@ -2,8 +2,8 @@
 
 **Found by** an independent tester of the input files (a model), which ran each case once.
 
-**Cause.** The resolver truncates a port to 16 bits, so `99999` served at another port. A host with an empty label raises `UnicodeError`, not `OSError`.
+**Cause.** The resolver truncates a port to 16 bits, so `99999` served at another port. A host with an empty label raises `UnicodeError`, not `OSError`. A trainer's relay gave the same traceback for such a host.
 
-**Fix.** The configuration limits the port, and the listener reports both errors as bad input.
+**Fix.** The configuration limits the port, and the listeners of the replica and the relay report both errors as bad input.
 
-**Test.** `tests/operations/test_listen_address.py`.
+**Test.** `tests/operations/test_listen_address.py` and `tests/client/test_relay_listen_host.py`.
