@@ -28,13 +28,21 @@ def create_token(directory: Path) -> str:
 
 
 def has_token(directory: Path, token: str | None) -> bool:
-    volatile_names = {path.name for path in _list_tokens(_get_volatile_directory(directory))}
-    return any(path.name in volatile_names and _describe_token(path) == token for path in _list_tokens(directory))
+    """A read-only token in shared memory does not count, since a later process could not have deleted it."""
+    volatile_directory = _get_volatile_directory(directory)
+    paths = [path for path in _list_tokens(directory) if os.access(volatile_directory / path.name, os.W_OK)]
+    return any(_describe_token(path) == token for path in paths)
 
 
 def delete_other_tokens(directory: Path, token: str | None) -> None:
-    for path in _list_tokens(_get_volatile_directory(directory)) + _list_tokens(directory):
-        if token is None or not token.startswith(path.name):
+    with contextlib.suppress(OSError):
+        _delete_tokens(_get_volatile_directory(directory), token)
+    _delete_tokens(directory, token)
+
+
+def _delete_tokens(directory: Path, kept_token: str | None) -> None:
+    for path in _list_tokens(directory):
+        if kept_token is None or not kept_token.startswith(path.name):
             path.unlink(missing_ok=True)
 
 
