@@ -46,8 +46,8 @@ def run_rank(rank, directory, config, collective):
     torch.save(torch.stack(weights), directory / f"weights-{rank}")
 
 
-def run_rank_without_broadcast(rank, directory, config):
-    dist.init_process_group("gloo", f"file://{directory}/rendezvous", rank=rank, world_size=RANK_COUNT)
+def run_rank_without_broadcast(rank, directory, config, backend):
+    dist.init_process_group(backend, f"file://{directory}/rendezvous", rank=rank, world_size=RANK_COUNT)
     model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(4, 1))
     for module in (model, torch.compile(model, backend="eager")):
         with TorchTrainer(config, module) if rank == 0 else contextlib.nullcontext() as trainer:
@@ -90,5 +90,7 @@ def test_ranks_stay_equal_and_the_version_learns(tmp_path, cluster, collective):
     assert np.allclose(weight, 1, atol=0.05)
 
 
-def test_training_without_a_broadcast_is_refused(tmp_path, cluster):
-    torch.multiprocessing.spawn(run_rank_without_broadcast, (tmp_path, create_trainer_config(cluster)), RANK_COUNT)
+@pytest.mark.parametrize("backend", ["gloo", "cpu:gloo", None])
+def test_training_without_a_broadcast_is_refused(tmp_path, cluster, backend):
+    arguments = tmp_path, create_trainer_config(cluster), backend
+    torch.multiprocessing.spawn(run_rank_without_broadcast, arguments, RANK_COUNT)

@@ -40,7 +40,9 @@ class BroadcastCheck:
 def _count_collectives(wrapper: torch.nn.parallel.DistributedDataParallel) -> int | None:
     """Count this rank's calls in the wrapper's group and the default group. None: one rank, or no counter."""
     groups: list[Any] = [wrapper.process_group, dist.group.WORLD]
-    with contextlib.suppress(ValueError):  # The loop may destroy a group before its last call of the trainer.
-        if groups[0].size() > 1 and all(dist.get_backend(group) in _COUNTING_BACKENDS for group in groups):
-            return sum(group._get_sequence_number_for_group() for group in groups)
+    with contextlib.suppress(ValueError, TypeError):  # The loop may destroy a group before its last call of the SDK.
+        names = {entry.split(":")[-1] for group in groups for entry in dist.get_backend_config(group).split(",")}
+        if groups[0].size() > 1 and names.issubset(_COUNTING_BACKENDS):
+            backends = [group._get_backend(device) for group in groups for device in group._device_types]
+            return sum(backend._get_sequence_number_for_group() for backend in backends)
     return None
