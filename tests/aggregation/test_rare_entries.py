@@ -1,4 +1,4 @@
-"""The bound on the entries of a lookup table that few updates change."""
+"""The bound on the entries of a lookup table or another matrix that few updates change."""
 
 import numpy as np
 import pytest
@@ -53,6 +53,27 @@ def test_rare_entries_keep_their_rate_in_a_larger_buffer():
     assert changes[0] == pytest.approx(changes[1], rel=0.05)
 
 
+def measure_matrix_change(update_count, target_values):
+    """Like `measure_target_change`, in a square matrix. Its one changed row is not affected by the flattening."""
+    layout = Layout([("matrix", (128, 128)), ("weight", (2000,))])
+    updates = np.zeros((update_count, layout.size), np.float32)
+    updates[:, layout.slices[1]] = np.random.default_rng(0).normal(0, 0.1, (update_count, 2000))
+    updates[: len(target_values), 0] = target_values
+    other_indices = np.arange(len(target_values), update_count)
+    updates[other_indices, other_indices] = 1
+    change = StepChain(layout, name_trainers(update_count), update_count // 4).commit_updates(dict(enumerate(updates)))
+    return change[0] / change[update_count - 1]
+
+
+@pytest.mark.parametrize(("update_count", "group_count"), [(8, 1), (40, 1), (120, 3)])
+def test_f_updates_change_a_rare_matrix_entry_as_much_as_one_per_group(update_count, group_count):
+    assert measure_matrix_change(update_count, [100] * (update_count // 4)) == pytest.approx(group_count, rel=0.05)
+
+
+def test_matrix_entry_that_over_2f_updates_change_is_their_sum():
+    assert measure_matrix_change(40, [1] * 21) == pytest.approx(21, rel=0.05)
+
+
 def measure_shared_entry_change(rule):
     """Return the total change of 8 table entries. Each of 8 trainers increases one per round, and all in 8 rounds."""
     chain, rng = StepChain(LAYOUT, name_trainers(8), 1, rule), np.random.default_rng(0)
@@ -78,8 +99,9 @@ def test_delta_has_the_same_bytes_everywhere(thread_count):
     assert compute_hash(run_step(chain.create_input(payloads), thread_count).delta)[:16] == "06f0dde3cb07430c"
 
 
+@pytest.mark.parametrize("group_count", [1, 3, 61])
 @pytest.mark.parametrize("seed", range(8))
-def test_kernel_equals_the_dense_definition(seed):
+def test_kernel_equals_the_dense_definition(seed, group_count):
     rng, update_count, max_contributor_count = np.random.default_rng(seed), 60, seed % 4
     values = rng.normal(0, 10.0 ** rng.integers(-8, 8), (update_count, LAYOUT.size)).astype(np.float32)
     payloads = [encode_update(LAYOUT, row) for row in values]
@@ -93,8 +115,10 @@ def test_kernel_equals_the_dense_definition(seed):
     entry_scales, entry_limits = (table.astype(np.float32)[:, tensor_indices] for table in (scales, limits))
     terms = np.clip(values, -entry_limits, entry_limits) * entry_scales
     is_rare = np.count_nonzero((values != 0) & (entry_scales > 0), axis=0) <= max_contributor_count
-    expected = np.where(is_rare, terms.max(axis=0, initial=0) + terms.min(axis=0, initial=0), merged)
+    groups = [terms[index::group_count] for index in range(group_count)]
+    bounded = sum(group.max(axis=0, initial=0) + group.min(axis=0, initial=0) for group in groups)
+    expected = np.where(is_rare, bounded, merged)
     batch = UpdateBatch(LAYOUT, payloads, thread_count=1 + seed % 3)
-    batch.replace_rare_entries(scales, limits, max_contributor_count, merged)
+    batch.replace_rare_entries(scales, limits, max_contributor_count, merged, group_count)
     assert 0 < is_rare.mean() < 1
     assert np.array_equal(merged, expected)

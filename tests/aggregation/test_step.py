@@ -24,7 +24,7 @@ SEEDED = settings(max_examples=12, deadline=None, derandomize=True, database=Non
 SMALL_LAYOUT = Layout([("weight", (30,)), ("bias", (1,))])
 GOLDEN_HASHES = {
     7: {
-        "default": "e401a396956979eb",
+        "default": "44d435dcf561644b",
         "unfiltered": "d0f504d6b9f1cb30",
         "mean": "1814cf6ae7fdeec8",
         "multi_krum": "5cf2ff66e66f2abb",

@@ -117,7 +117,6 @@ def generate_outlier_records(rng, row_count, has_own_pattern):
     return records
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/weight-decay-erases-numeric-pattern.md")
 def test_numeric_pattern_of_one_bank_is_learned():
     rng = np.random.default_rng(0)
     datasets = [generate_outlier_records(rng, 100_000, index == 0) for index in range(8)]

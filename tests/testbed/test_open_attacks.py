@@ -55,7 +55,7 @@ def create_case(settings, attack, attack_start, journal_name):
 @pytest.mark.parametrize(
     ("settings", "attack", "attack_start"),
     [
-        create_case(WHOLE_BANKS, "false_positives", 0.0, "attackers-outvote-one-bank"),
+        pytest.param(WHOLE_BANKS, "false_positives", 0.0, id="false_positives-banks"),
         create_case(LARGEST_TRAINERS, "label_flip", 0.1, "late-false-labels"),
         create_case(LARGEST_TRAINERS, "sign_flip", 0.1, "sign-flippers-keep-weight"),
         create_case(SIX_BANKS, "sign_flip", 0.1, "sign-flippers-keep-weight"),

@@ -137,15 +137,16 @@ class UpdateBatch:
         return merged
 
     def replace_rare_entries(
-        self, scales: ArrayLike, limits: ArrayLike, max_contributor_count: int, merged: FloatArray
+        self, scales: ArrayLike, limits: ArrayLike, max_contributor_count: int, merged: FloatArray, group_count: int = 1
     ) -> None:
         """Set each coordinate that at most `max_contributor_count` updates change to max(u, 0) + min(u, 0) over them.
 
+        That value is computed within each group, and summed. An update's group is its index modulo `group_count`.
         An update with a scale of 0 does not count. A block of `merged` that no other update changes is kept.
         """
         transforms = self._stack_transforms(self._broadcast_table(scales), self._broadcast_table(limits))
         kernel = _native.replace_rare_entries
-        self._run_kernel(kernel, self.layout.block_count, transforms, max_contributor_count, merged)
+        self._run_kernel(kernel, self.layout.block_count, transforms, max_contributor_count, group_count, merged)
 
     def count_block_entries(self) -> NDArray[np.int64]:
         """Return the entry count of each block of the layout, summed over the updates."""

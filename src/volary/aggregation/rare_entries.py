@@ -1,7 +1,8 @@
-"""Bounds the entries of lookup tables that few updates change (journal/bugs/attackers-outvote-one-bank.md).
+"""Bounds the entries of matrices that few updates change (journal/bugs/attackers-outvote-one-bank.md).
 
-Attackers can be the majority of those updates. Such an entry is therefore its largest increase minus its largest
-decrease: f attackers change it no more than one, and one trainer that reads it can push back as hard as all of them.
+Attackers can be the majority of those updates: in the table rows of their banks' categories, and in the weights of an
+input that only their banks have. Such an entry is therefore its largest increase minus its largest decrease: f
+attackers change it no more than one, and one trainer that reads it can push back as hard as all of them.
 """
 
 import numpy as np
@@ -13,8 +14,9 @@ from volary.aggregation.kernels import Table
 from volary.aggregation.spectrum import is_lookup_table
 from volary.codec.layout import FloatArray
 
-MAX_DIVISOR = 40.0
-"""In updates. Only two values of a rare entry count, so a larger divisor would stop its training in large buffers."""
+GROUP_SIZE = 40.0
+"""In updates. Only two values of a rare entry count, so a larger divisor would stop its training in large buffers.
+A table's divisor is capped at this. Other matrices, whose entries have more contributors, are bounded per group."""
 
 _MAX_MAGNITUDE = 2.0**64
 """Keeps the product of a value and its coefficient finite in float32."""
@@ -22,11 +24,18 @@ _MAX_MAGNITUDE = 2.0**64
 
 def bound_rare_entries(inputs: RuleInput, bounds: Bounds, votes: Table, masses: Table, change: FloatArray) -> None:
     """Overwrite those entries of the merged `change` that at most 2f updates, and at most half of them, change."""
-    batch = inputs.batch
-    divisor = min(float(sum_in_order(masses)) + inputs.missing_count, MAX_DIVISOR)
-    coefficients = bounds.scales * (votes / masses / divisor)[:, None]
+    batch, byzantine_count = inputs.batch, inputs.seal.max_byzantine_count
+    total_mass = float(sum_in_order(masses)) + inputs.missing_count
     limits = np.minimum(bounds.limits, _MAX_MAGNITUDE)
     merged_count = int(np.count_nonzero(votes)) + inputs.missing_count
-    max_contributor_count = min(2 * inputs.seal.max_byzantine_count, merged_count // 2)
-    is_table = [is_lookup_table(shape) for _, shape in batch.layout.tensor_shapes]
-    batch.replace_rare_entries(np.where(is_table, coefficients, 0), limits, max_contributor_count, change)
+    max_contributor_count = min(2 * byzantine_count, merged_count // 2)
+
+    def bound_tensors(is_selected: list[bool], divisor: float, group_count: int) -> None:
+        coefficients = np.where(is_selected, bounds.scales * (votes / masses / divisor)[:, None], 0)
+        batch.replace_rare_entries(coefficients, limits, max_contributor_count, change, group_count)
+
+    shapes = [shape for _, shape in batch.layout.tensor_shapes]
+    bound_tensors([is_lookup_table(shape) for shape in shapes], min(total_mass, GROUP_SIZE), 1)
+    if byzantine_count > 1:  # Outside tables, the merge already gives a single attacker this value.
+        is_matrix = [len(shape) == 2 and min(shape) > 1 and not is_lookup_table(shape) for shape in shapes]
+        bound_tensors(is_matrix, total_mass, max(1, round(batch.update_count / GROUP_SIZE)))

@@ -271,22 +271,32 @@ INLINE bool add_extremes(Batch batch, size_t update, size_t block_index, const T
     return true;
 }
 
-/* Blocks to which no update contributes stay unchanged. */
+INLINE void complete_group(Extremes *extremes, size_t length) {
+    for (size_t i = 0; i < length; i++) {
+        extremes[i].sum += extremes[i].maxima[0] - extremes[i].maxima[1];
+        extremes[i].maxima[0] = extremes[i].maxima[1] = 0;
+    }
+}
+
+/* An update's group is its index modulo `group_count`. Blocks to which no update contributes stay unchanged. */
 DISPATCHED void replace_rare_entries(Batch batch, Workspace *workspace, const Transform *transforms,
-                                     uint32_t max_contributor_count, float *merged) {
+                                     uint32_t max_contributor_count, uint32_t group_count, float *merged) {
     memset(workspace->extremes, 0, sizeof workspace->extremes);
     for (size_t index = batch.start; index < batch.stop; index++) {
+        size_t start = batch.layout.offsets[index], length = batch.layout.offsets[index + 1] - start;
         bool has_entries = false;
-        for (size_t update = 0; update < batch.update_count; update++) {
-            prefetch_block(batch, update + 2, index, MAX_PREFETCH_SIZE);
-            const Transform *transform = get_transform(batch, transforms, update, index);
-            has_entries |= add_extremes(batch, update, index, transform, workspace);
+        for (size_t group = 0; group < group_count; group++) {
+            if (has_entries) complete_group(workspace->extremes, length);
+            for (size_t update = group; update < batch.update_count; update += group_count) {
+                prefetch_block(batch, update + 2 * (size_t)group_count, index, MAX_PREFETCH_SIZE);
+                const Transform *transform = get_transform(batch, transforms, update, index);
+                has_entries |= add_extremes(batch, update, index, transform, workspace);
+            }
         }
         if (!has_entries) continue;
-        size_t start = batch.layout.offsets[index], length = batch.layout.offsets[index + 1] - start;
+        complete_group(workspace->extremes, length);
         for (size_t i = 0; i < length; i++) {
-            const Extremes *extremes = workspace->extremes + i;
-            if (extremes->count <= max_contributor_count) merged[start + i] = extremes->maxima[0] - extremes->maxima[1];
+            if (workspace->extremes[i].count <= max_contributor_count) merged[start + i] = workspace->extremes[i].sum;
         }
         memset(workspace->extremes, 0, length * sizeof *workspace->extremes);
     }

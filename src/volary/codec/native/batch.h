@@ -32,7 +32,8 @@ typedef struct {
 enum { MAX_SKETCH_WIDTH = 65536, MAX_SKETCH_COUNT = 4 };
 
 typedef struct {
-    float maxima[2]; /* the largest increase and the largest decrease of one coordinate */
+    float maxima[2]; /* the largest increase and the largest decrease of one coordinate in the current group */
+    float sum;       /* of the differences of the maxima, over the completed groups */
     uint32_t count;
 } Extremes;
 
@@ -62,7 +63,7 @@ void sketch_updates(Batch batch, Workspace *workspace, const Transform *transfor
 Status merge_updates(Batch batch, Workspace *workspace, const Transform *transforms, const double *floors,
                      float *merged);
 void replace_rare_entries(Batch batch, Workspace *workspace, const Transform *transforms,
-                          uint32_t max_contributor_count, float *merged);
+                          uint32_t max_contributor_count, uint32_t group_count, float *merged);
 void multiply_rows(const int16_t *left, size_t left_count, const int16_t *right, size_t right_count, size_t width,
                    int32_t *products);
 

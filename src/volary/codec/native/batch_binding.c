@@ -122,11 +122,14 @@ PyObject *call_replace_rare_entries(PyObject *module, PyObject *arguments) {
     BOUND_BATCH(bound);
     BUFFER(transforms);
     BUFFER(merged);
-    unsigned int max_count;
-    if (!PyArg_ParseTuple(arguments, "O&y*Iw*", convert_batch, &bound, &transforms, &max_count, &merged)) return NULL;
+    unsigned int max_count, group_count;
+    if (!PyArg_ParseTuple(arguments, "O&y*IIw*", convert_batch, &bound, &transforms, &max_count, &group_count, &merged))
+        return NULL;
+    REQUIRE(group_count > 0);
     REQUIRE(bound.batch.stop <= bound.batch.layout.count && LENGTH(transforms, Transform) == bound.table_size);
     REQUIRE(LENGTH(merged, float) == get_model_size(bound.offsets));
-    RUN_WITH_SCRATCH(Workspace, replace_rare_entries(bound.batch, scratch, transforms.buf, max_count, merged.buf));
+    RUN_WITH_SCRATCH(Workspace,
+                     replace_rare_entries(bound.batch, scratch, transforms.buf, max_count, group_count, merged.buf));
     Py_RETURN_NONE;
 }
 

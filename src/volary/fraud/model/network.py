@@ -108,6 +108,11 @@ def design_model(
     return specify(math.ceil((parameter_count - dense_count) / embedding_width), embedding_width, (width, width // 2))
 
 
+def compute_initial_gain(specification: ModelSpecification) -> float:
+    """Return the expected product of the layers' weight norms in version 0 of the current formats."""
+    return _INITIAL_OUTPUT_NORM * math.prod(math.sqrt(2 * width) for width in specification.hidden_widths)
+
+
 def encode_specification(specification: ModelSpecification) -> bytes:
     """Return the JSON text that `Genesis.application` holds."""
     return msgspec.json.encode(specification, order="deterministic")

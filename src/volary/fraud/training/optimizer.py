@@ -12,7 +12,8 @@ from volary.configuration import Section
 from volary.evaluation.defence import TriggerDefence
 from volary.fraud import _native
 from volary.fraud.input.dataset import Dataset
-from volary.fraud.model.network import Floats, FraudModel
+from volary.fraud.input.schema import FEATURES_PER_NUMERIC_COLUMN
+from volary.fraud.model.network import Floats, FraudModel, compute_initial_gain
 from volary.fraud.training.batches import Batch, BatchSampler
 from volary.fraud.training.loss import compute_errors
 from volary.fraud.training.preconditioner import InputPreconditioner
@@ -33,9 +34,13 @@ DEFAULT_SHARED_MOMENT_SHARE = 0.97
 _MAX_GRADIENT_NORM = 1.3
 _OUTPUT_RATE_FACTOR = 0.25
 """The output weights have the highest curvature, and would limit the learning rate of the other layers."""
-_WEIGHT_DECAYS = (3e-4, 4e-3, 0.0)
-"""By layer, per step of an update, at the default learning rate and the largest gradient norm. They remove what few
-records or trainers support, such as memorized frauds and attackers' changes (journal/weight-decay.md)."""
+_MAX_GAIN_INCREASE = 1000.0
+"""The gain is the product of the layers' weight norms. No weight decays until it is this much above version 0's."""
+_CATEGORY_WEIGHT_DECAY = 4e-3
+"""Of the first layer's weights that read embeddings, which memorize frauds. Those of numeric features never decay: all
+trainers would shrink a column that only one bank needs (journal/weight-decay.md)."""
+_SECOND_LAYER_DECAY = 1.6e-2
+"""Both decays are per step of an update, at the default learning rate and the largest gradient norm."""
 _PRECONDITIONER_ROW_COUNT = 4096
 _EMBEDDING_RATE_FACTORS = {"sgd": 3.5, "adam": 1.0}
 _ADAM_DECAYS = (0.9, 0.99)
@@ -184,11 +189,20 @@ class LocalOptimizer:
             self._update_embedding(batch, input_gradient, clip_factor)
 
     def _add_weight_decay(self, step: Floats, relative_norm: float) -> None:
-        """The decay follows the gradient's norm, as the rule's bounds do, or it would outweigh any bounded update."""
-        factor = relative_norm * self.learning_rate / DEFAULT_LEARNING_RATES[self.config.name]
-        layers = zip(self.model.split_layers(step), self.model.layers, _WEIGHT_DECAYS, strict=True)
-        for (_, weight_step), (_, weight), decay in layers:
-            weight_step += np.float32(factor * decay) * weight
+        """Add the decay to `step`, in proportion to the share of the gain that exceeds its limit.
+
+        The decay follows the gradient's norm, as the rule's bounds do, or it would outweigh any bounded update.
+        """
+        gain = math.prod(float(np.linalg.norm(weight)) for _, weight in self.model.layers)
+        max_gain = compute_initial_gain(self.model.specification) + _MAX_GAIN_INCREASE
+        if gain <= max_gain:
+            return
+        factor = (1 - max_gain / gain) * relative_norm * self.learning_rate / DEFAULT_LEARNING_RATES[self.config.name]
+        (_, first_weight), (_, second_weight), _ = self.model.layers
+        (_, first_step), (_, second_step), _ = self.model.split_layers(step)
+        start = len(self.model.specification.schema.numeric_columns) * FEATURES_PER_NUMERIC_COLUMN
+        first_step[start:] += np.float32(factor * _CATEGORY_WEIGHT_DECAY) * first_weight[start:]
+        second_step += np.float32(factor * _SECOND_LAYER_DECAY) * second_weight
 
     def _precondition_gradient(self, gradient: Floats, clip_factor: float) -> None:
         """Replace `gradient` with Adam's step."""

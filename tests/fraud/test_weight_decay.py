@@ -1,0 +1,46 @@
+"""Which weights the reference trainer decays (journal/weight-decay.md)."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from volary.fraud.input.dataset import Dataset
+from volary.fraud.input.schema import FEATURES_PER_NUMERIC_COLUMN, FeatureSchema
+from volary.fraud.model.network import FraudModel, design_model
+from volary.fraud.training.optimizer import LocalOptimizer
+from volary.fraud.training.regularizer import LocalRegularizer
+
+SCHEMA = FeatureSchema(numeric_columns=("amount",), categorical_columns=("channel",), label_column="is_fraud")
+HIDDEN_WIDTHS = [(64, 32), (896, 448)]
+
+
+def measure_decay(hidden_widths, weight_factor):
+    """Return by layer how much each weight's magnitude falls in one step of an update, beyond a plain step."""
+    rng = np.random.default_rng(0)
+    labels = np.arange(200) < 20
+    numeric, channels = rng.standard_normal((200, 1), np.float32), rng.integers(9, size=(200, 1), dtype=np.uint32)
+    dataset = Dataset(numeric, channels, labels, np.where(labels, 0, -1).astype(np.int16))
+    specification = replace(design_model(SCHEMA, 20_000), hidden_widths=hidden_widths)
+    results = []
+    for is_update in (False, True):
+        model = FraudModel(specification)
+        for _, weight in model.layers:
+            weight *= weight_factor
+        optimizer = LocalOptimizer(model, dataset, np.random.default_rng(0))
+        optimizer.regularizer = LocalRegularizer(model.dense.size, correction_share=0) if is_update else None
+        optimizer.run_steps(1)
+        results.append([np.abs(weight) for _, weight in model.layers])
+    return [plain - decayed for plain, decayed in zip(*results, strict=True)]
+
+
+@pytest.mark.parametrize("hidden_widths", HIDDEN_WIDTHS)
+def test_no_weight_decays_below_the_gain_limit(hidden_widths):
+    assert not any(decay.any() for decay in measure_decay(hidden_widths, 1.05))
+
+
+@pytest.mark.parametrize("hidden_widths", HIDDEN_WIDTHS)
+def test_weights_of_numeric_features_do_not_decay_above_the_gain_limit(hidden_widths):
+    first_decay, second_decay, _ = measure_decay(hidden_widths, 3)
+    assert not first_decay[:FEATURES_PER_NUMERIC_COLUMN].any()
+    assert (first_decay[FEATURES_PER_NUMERIC_COLUMN:].mean(axis=1) > 0).all()
+    assert (second_decay.mean(axis=1) > 0).all()
