@@ -18,6 +18,9 @@ async def halted_cluster(tmp_path):
     async with Cluster(tmp_path) as cluster:
         await cluster.commit_versions()
         await (await cluster.connect(cluster.admin_id)).pin_version(1)
+        # A loss withdraws every version since the replica's start, and version 1 must survive with its pin.
+        await cluster.stop_replica(0)
+        await cluster.start_replicas(0)
         witness = Witness(cluster.replicas[0].signer.sign(Head(0, 5, "0" * 64)))
         with pytest.raises(UnavailableError, match=Reason.HALTED):
             await (await cluster.connect(OBSERVER_ID, timeout=0)).present_witness(witness)
