@@ -512,3 +512,17 @@ def test_destroyed_old_roster_does_not_block_a_revocation(store, run_volary):
     (store.cluster.configs[0].data_directory / "blobs/chain" / old_hash).unlink()
     run_volary(f"consortium revoke admin.toml {OBSERVER_ID}")
     assert OBSERVER_ID not in store.view.roster.members
+
+
+@pytest.mark.parametrize("is_added_again", [False, True])
+def test_revocation_of_a_member_that_was_added_after_the_backup_is_listed(store, run_volary, is_added_again):
+    run_volary("consortium request bank9/trainer")
+    run_volary("consortium add admin.toml bank9/trainer.csr --bank bank9")
+    extended_roster = store.view.roster
+    run_volary("consortium revoke admin.toml bank9")
+    store.restore_backup()
+    admin, signer = store.connect(store.cluster.admin_id), Signer(store.admin_credentials)
+    store.call(change_roster(admin, signer, lambda roster: roster))
+    if is_added_again:
+        store.call(change_roster(admin, signer, lambda _: extended_roster))
+    assert "Repeat the lost roster change: revoke bank9/trainer" in run_volary("store recover admin.toml")

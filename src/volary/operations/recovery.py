@@ -4,7 +4,7 @@ Invariant: an entry leaves the change log only after its loss was reported, so t
 """
 
 import contextlib
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import asdict
@@ -125,7 +125,7 @@ class Recovery:
             else:
                 base = lost_rosters[0]
                 self.print_line(f"The change of roster {base.number} is unknown, since its parent was not saved.")
-            for command in _list_lost_changes(base, lost_rosters[-1], current):
+            for command in _list_lost_changes(base, lost_rosters, current):
                 self.print_line(f"Repeat the lost roster change: {command}.")
             for roster in reversed(lost_rosters):
                 change_log.delete_entry("roster", roster.number)
@@ -173,8 +173,14 @@ class Recovery:
                 change_log.delete_entry("rollback", version)
 
 
-def _list_lost_changes(base: Roster, lost: Roster, current: Roster) -> Iterator[str]:
-    """Yield the changes from `base` to its descendant `lost` that `current` lacks."""
+def _list_lost_changes(base: Roster, lost_rosters: Sequence[Roster], current: Roster) -> Iterator[str]:
+    """Yield the changes of `lost_rosters`, the descendants of `base`, that `current` lacks."""
+    lost = lost_rosters[-1]
+    added_ids = {member_id for roster in lost_rosters for member_id in roster.members} - base.members.keys()
+    for member_id in sorted(added_ids - lost.members.keys()):
+        # Another admin's change log may end between the addition and the revocation.
+        condition = "" if member_id in current.members else ", if another admin repeats its addition"
+        yield f"revoke {member_id}{condition}"
     for member_id in sorted(base.members.keys() | lost.members.keys()):
         member = lost.members.get(member_id)
         if member in (base.members.get(member_id), current.members.get(member_id)):
