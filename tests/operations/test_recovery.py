@@ -526,3 +526,17 @@ def test_revocation_of_a_member_that_was_added_after_the_backup_is_listed(store,
     if is_added_again:
         store.call(change_roster(admin, signer, lambda _: extended_roster))
     assert "Repeat the lost roster change: revoke bank9/trainer" in run_volary("store recover admin.toml")
+
+
+@pytest.mark.parametrize("options", ["-K 5 -f 2", "-K 7 -f 2", "-K 1 -f 0 -S 50"])
+def test_listed_commands_restore_the_lost_parameters(store, run_volary, options):
+    run_volary("consortium set admin.toml -K 7 -f 1")
+    store.create_backup()
+    run_volary(f"consortium set admin.toml {options}")
+    expected = store.view.roster.parameters
+    store.restore_backup()
+    admin = store.connect(store.cluster.admin_id)
+    store.call(change_roster(admin, Signer(store.admin_credentials), lambda roster: roster))
+    for listed_options in re.findall(r"change: set (.*)\.", run_volary("store recover admin.toml")):
+        run_volary(f"consortium set admin.toml {listed_options}")
+    assert store.view.roster.parameters == expected

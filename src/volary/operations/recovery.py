@@ -191,6 +191,12 @@ def _list_lost_changes(base: Roster, lost_rosters: Sequence[Roster], current: Ro
             yield f"update the certificates, URLs or record count of {member_id}"
         elif member_id not in base.members:
             yield f"add {member_id}"
-    for name, value in asdict(lost.parameters).items():
-        if value not in (getattr(base.parameters, name), getattr(current.parameters, name)):
-            yield f"set --{name.replace('_', '-')} {value}"
+    changes = {
+        name: value
+        for name, value in asdict(lost.parameters).items()
+        if value not in (getattr(base.parameters, name), getattr(current.parameters, name))
+    }
+    if "max_byzantine_count" in changes:  # Without --buffer-size, `set` derives it from --max-byzantine-count.
+        changes.setdefault("buffer_size", current.parameters.buffer_size)
+    if changes:
+        yield "set " + " ".join(f"--{name.replace('_', '-')} {value}" for name, value in changes.items())
