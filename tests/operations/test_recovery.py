@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from tests.support.cluster import OBSERVER_ID, wait_until
 from volary.client.download import LocalModel, download_version, fetch_genesis, follow_route, plan_route
+from volary.client.store_client import StoreClient
 from volary.evaluation.tracking import EvaluationState
 from volary.identity import certificates
 from volary.identity.pem import encode_pem, load_authority, load_certificate, load_private_key
@@ -540,3 +541,19 @@ def test_listed_commands_restore_the_lost_parameters(store, run_volary, options)
     for listed_options in re.findall(r"change: set (.*)\.", run_volary("store recover admin.toml")):
         run_volary(f"consortium set admin.toml {listed_options}")
     assert store.view.roster.parameters == expected
+
+
+def test_lost_rollback_is_reported_although_its_command_failed_after_the_acceptance(store, run_volary, monkeypatch):
+    poll_head = StoreClient.poll_head
+
+    async def fail_after_acceptance(client, *arguments):
+        if store.view.control.rollbacks:
+            raise UnavailableError("the connection is closed")
+        return await poll_head(client, *arguments)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(StoreClient, "poll_head", fail_after_acceptance)
+        with pytest.raises(UnavailableError, match="accepted as version 2"):
+            run_volary("rollback admin.toml 0")
+    store.restore_backup()
+    assert "The rollback to version 0 in version 2 is lost" in run_volary("store recover admin.toml")

@@ -105,8 +105,11 @@ def restore_version(
 
     async def restore(client: StoreClient, change_log: ChangeLog) -> None:
         restored_version = find_best_version(await client.get_status()) if version is None else version
-        new_version = await roll_back(client, restored_version)
-        change_log.save_entry("rollback", new_version, encode_object(restored_version))
+        new_version = await roll_back(
+            client,
+            restored_version,
+            lambda number: change_log.save_entry("rollback", number, encode_object(restored_version)),
+        )
         await _save_head(client, change_log)
         typer.echo(f"Version {new_version} has the parameters of version {restored_version}.")
 

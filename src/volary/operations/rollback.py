@@ -1,6 +1,7 @@
 """Requests a rollback, and checks one for an audit."""
 
 import asyncio
+from collections.abc import Callable
 
 from volary.aggregator.recomputation import fetch_manifest
 from volary.client.store_client import POLL_SECONDS, StoreClient, VerifiedHead
@@ -11,14 +12,21 @@ from volary.protocol.messages import RollbackRequest
 _MAX_ARRIVAL_GAP_SECONDS = 10.0
 
 
-async def roll_back(client: StoreClient, restored_version: int) -> int:
+async def roll_back(
+    client: StoreClient, restored_version: int, save_version: Callable[[int], None] | None = None
+) -> int:
     """Return the committed version that has the parameters of `restored_version`."""
     head = await _wait_for_slow_buffer(client)
-    return await commit_rollback(client, RollbackRequest(restored_version, head.head.version))
+    return await commit_rollback(client, RollbackRequest(restored_version, head.head.version), save_version)
 
 
-async def commit_rollback(client: StoreClient, request: RollbackRequest) -> int:
+async def commit_rollback(
+    client: StoreClient, request: RollbackRequest, save_version: Callable[[int], None] | None = None
+) -> int:
+    """`save_version` gets the new version as soon as the store has accepted `request`, before its commit."""
     version = await client.request_rollback(request)
+    if save_version is not None:
+        save_version(version)
     try:
         async with asyncio.timeout(MAX_COMMIT_GAP_SECONDS):
             while (await client.poll_head(version - 1, POLL_SECONDS)).head.version < version:
