@@ -557,3 +557,15 @@ def test_lost_rollback_is_reported_although_its_command_failed_after_the_accepta
             run_volary("rollback admin.toml 0")
     store.restore_backup()
     assert "The rollback to version 0 in version 2 is lost" in run_volary("store recover admin.toml")
+
+
+def add_second_admin(run_volary):
+    run_volary("consortium request second/admin-1")
+    run_volary("consortium add admin.toml second/admin-1.csr --bank second --role admin")
+
+
+def test_admin_cannot_revoke_itself(store, run_volary):
+    add_second_admin(run_volary)
+    with pytest.raises(InputError, match="cannot revoke itself"):
+        run_volary("consortium revoke second/admin-1.toml second")
+    assert "second/admin-1" in store.view.roster.members

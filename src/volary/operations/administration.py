@@ -51,10 +51,9 @@ async def change_roster(
 
 def _check_own_certificate(roster: Roster, signer: Signer) -> None:
     member_id = signer.identity.member_id
-    if (
-        member_id in roster.members
-        and read_fingerprint(signer.certificate) not in roster.members[member_id].fingerprints
-    ):
+    if member_id not in roster.members:
+        raise InputError(f"{member_id} cannot revoke itself; run this command as another admin")
+    if read_fingerprint(signer.certificate) not in roster.members[member_id].fingerprints:
         raise InputError(
             f"this would revoke the certificate of {member_id} that the command uses; "
             "install the renewed certificate and its key first"
