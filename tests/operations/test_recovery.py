@@ -569,3 +569,26 @@ def test_admin_cannot_revoke_itself(store, run_volary):
     with pytest.raises(InputError, match="cannot revoke itself"):
         run_volary("consortium revoke second/admin-1.toml second")
     assert "second/admin-1" in store.view.roster.members
+
+
+@pytest.mark.parametrize("is_revocation_restored", [False, True])
+def test_revoked_admin_lists_its_pins_and_rollbacks(store, run_volary, monkeypatch, is_revocation_restored):
+    add_second_admin(run_volary)
+    store.create_backup()
+    for command in (
+        "pin second/admin-1.toml 1",
+        "rollback second/admin-1.toml 0",
+        "consortium revoke admin.toml second",
+    ):
+        run_volary(command)
+    store.restore_backup()
+    lines = []
+    monkeypatch.setattr("typer.echo", lines.append)
+    if is_revocation_restored:
+        run_volary("store recover admin.toml")
+        with pytest.raises(RefusalError, match=Reason.NOT_A_MEMBER):
+            run_volary("store recover second/admin-1.toml")
+    else:
+        run_volary("store recover second/admin-1.toml")
+    for expected in ("pin of version 1", "rollback to version 0 in version 2"):
+        assert any(expected in line for line in lines)

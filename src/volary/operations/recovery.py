@@ -31,6 +31,28 @@ class Recovery:
 
     async def recover_store(self) -> None:
         """Raise the store's refusal if it is not halted and has lost none of this admin's changes."""
+        try:
+            await self._recover_as_member()
+        except RefusalError as error:
+            if error.reason is Reason.NOT_A_MEMBER:
+                self._report_unchecked_changes()
+            raise
+
+    def _report_unchecked_changes(self) -> None:
+        """A revoked admin cannot read the store, and no other change log has its pins and rollbacks."""
+        for change_log in ChangeLog.open_all_chains(self.credentials):
+            changes = [f"the pin of version {version}" for version in change_log.list_numbers("pin")]
+            changes += [
+                f"the rollback to version {change_log.read_entry('rollback', version, int)} in version {version}"
+                for version in change_log.list_numbers("rollback")
+            ]
+            if changes:
+                self.print_line(
+                    f"Another admin must check these changes from {change_log.directory}, and repeat those that are "
+                    f"lost: {'; '.join(changes)}."
+                )
+
+    async def _recover_as_member(self) -> None:
         change_log = await self._regain_membership()
         # Before the store resumes, so that a revoked member cannot write in between.
         await self._restore_rosters(change_log)
@@ -141,7 +163,10 @@ class Recovery:
         if loss is not None and (versions := loss.version_ranges):
             self.print_line(f"Lost: {format_ranges(versions)}. These numbers name no model from now on.")
         self.print_line("Pins and rollbacks by release 0.6.0 were not saved: repeat any made after the backup.")
-        self.print_line("Next, run this command as every other admin, and `volary audit` with each trainer's file.")
+        self.print_line(
+            "Next, run this command as every other admin, also one that was revoked after the backup, "
+            "and `volary audit` with each trainer's file."
+        )
 
     async def _restore_pins(self, change_log: ChangeLog) -> None:
         status = await self.client.get_status()
