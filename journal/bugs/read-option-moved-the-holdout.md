@@ -7,7 +7,7 @@
 **Cause.** The split hashes the values as they are read, but recorded only [`decimal_categories`](decimal-option-moved-the-holdout.md) of the options that determine them.
 
 **Fix.** It records all read options. After a change, each file is read with the old and the new ones, and the records that the old ones gave to training stay
-out of the holdout. A file that the old options cannot read was written for the new ones, and keeps its split. `volary calibrate` refuses other options than the split's.
+out of the holdout. A file that the old options cannot read keeps its split [if the values are unchanged](refused-file-moved-the-holdout.md). `volary calibrate` refuses other options than the split's.
 
 A split of 0.6.0 lacks the options. It is assumed to have had no `timestamp_format`, and the `escape_scope` of that release.
 

@@ -222,3 +222,32 @@ def test_change_of_encoding_holds_out_no_trained_record(tmp_path, new_encoding, 
     _, holdout = split_records(path, tmp_path / "state", encoding=new_encoding)
     assert holdout and not holdout & training
     assert (holdout == old_holdout) == is_converted
+
+
+def test_misread_file_that_gets_an_invalid_row_holds_out_no_trained_record(tmp_path):
+    path = write_records(tmp_path / "a.csv", range(3000), merchant=["café"] * 3000)
+    training, _ = split_records(path, tmp_path / "state", encoding="cp1252")
+    write_records(path, range(3001), merchant=["café"] * 3000 + ["Ávila"])
+    for _ in range(2):
+        assert not split_records(path, tmp_path / "state")[1] & training
+    write_records(path, range(6000), merchant=["café"] * 6000)
+    _, holdout = split_records(path, tmp_path / "state")
+    assert len(holdout) > 200 and not holdout & training
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a split of release 0.6.0 lacks the read options")
+def test_change_of_encoding_during_the_upgrade_holds_out_no_trained_record(tmp_path):
+    path = write_records(tmp_path / "a.csv", range(3000), merchant=["café"] * 3000)
+    training, _ = split_records(path, tmp_path / "state", encoding="cp1252")
+    save_split(tmp_path / "state", HoldoutSplit())
+    assert not split_records(path, tmp_path / "state")[1] & training
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the old `encoding` reads the converted file too")
+def test_conversion_to_utf8_keeps_the_holdout(tmp_path):
+    path = write_records(tmp_path / "a.csv", range(3000), merchant=["café"] * 3000)
+    text, holdouts = path.read_bytes().decode(), []
+    for encoding in ("cp1252", "utf-8"):
+        path.write_bytes(text.encode(encoding))
+        holdouts.append(split_records(path, tmp_path / "state", encoding=encoding)[1])
+    assert holdouts[0] == holdouts[1]

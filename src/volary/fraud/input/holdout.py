@@ -4,6 +4,7 @@ Invariant: a record that was eligible for training is never held out later. Memb
 features, so it survives any change of files, row order or labels. See journal/holdout-split.md.
 """
 
+import functools
 import logging
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field, replace
@@ -58,6 +59,8 @@ class HoldoutSplit:
     """`FeatureSchema.list_holdout_indices`, which is not stored. None selects every column."""
     read_options: ReadOptions | None = None
     """From `select_read_options`. They determine the values in the fingerprints. None: unknown."""
+    sampled_fingerprints: NDArray[np.uint64] = field(default_factory=lambda: np.empty(0, np.uint64))
+    """Those of the holdout sample when the split was saved. They show whether other options read the same values."""
 
     def is_held_out(self, dataset: Dataset) -> NDArray[np.bool_]:
         fingerprints = compute_fingerprints(dataset, self.column_indices)
@@ -74,7 +77,8 @@ class _StoredSplit(msgspec.Struct, frozen=True):
     decimal_categories: DecimalCategories = "text"
     """Absent up to release 0.6.0, which read such categories as text."""
     read_options: ReadOptions | None = None
-    """Absent up to release 0.6.0."""
+    """Absent up to release 0.6.0, like the next field."""
+    sampled_fingerprints: bytes = b""
 
 
 def resolve_decimal_categories(schema: FeatureSchema, options: ReadOptions) -> DecimalCategories:
@@ -101,6 +105,7 @@ def load_split(state_directory: Path, column_indices: list[int] | None = None) -
             stored.decimal_categories,
             column_indices,
             stored.read_options,
+            np.frombuffer(stored.sampled_fingerprints, "<u8"),
         )
     except FileNotFoundError:
         return None
@@ -120,8 +125,11 @@ def plan_split(
     lock_path = state_directory / "lock"  # Created at the trainer's first start and never written.
     if previous is not None and _get_previous_options(previous, options) != options:
         files = list_files(data_path)
+        has_same_values = functools.cache(lambda: _contains_sample(stream_batches(data_path, options), previous))
         batches = (
-            batch for file in files for batch in _omit_previous_holdout(file.path, options, previous, stream_batches)
+            batch
+            for file in files
+            for batch in _omit_previous_holdout(file.path, options, previous, stream_batches, has_same_values)
         )
         split = _exclude_records(split, batches)
         if not set(files) <= set(list_files(data_path)):
@@ -144,6 +152,7 @@ def save_split(state_directory: Path, split: HoldoutSplit) -> None:
             split.trained_fingerprints.astype("<u8").tobytes(),
             split.decimal_categories,
             split.read_options,
+            split.sampled_fingerprints.astype("<u8").tobytes(),
         )
         write_file_atomically(state_directory / SPLIT_FILE_NAME, encode_object(stored))
         (state_directory / _MARKER_FILE_NAME).touch()
@@ -161,15 +170,29 @@ def _get_previous_options(previous: HoldoutSplit, options: ReadOptions) -> ReadO
     )
 
 
+def _contains_sample(batches: Iterable[Dataset], split: HoldoutSplit) -> bool:
+    """Return whether each of `split.sampled_fingerprints` occurs in `batches`."""
+    missing = split.sampled_fingerprints
+    for batch in batches:
+        if not len(missing := np.setdiff1d(missing, compute_fingerprints(batch, split.column_indices))):
+            return True
+    return False
+
+
 def _omit_previous_holdout(
-    path: Path, options: ReadOptions, previous: HoldoutSplit, stream_batches: StreamBatches
+    path: Path,
+    options: ReadOptions,
+    previous: HoldoutSplit,
+    stream_batches: StreamBatches,
+    has_same_values: Callable[[], bool],
 ) -> Iterable[Dataset]:
     """Yield the records of one file that `previous` gives to training under its own read options."""
     try:
         old_batches = stream_batches(path, _get_previous_options(previous, options))
         was_held_out = np.frombuffer(b"".join(previous.is_held_out(batch).tobytes() for batch in old_batches), np.bool_)
-    except InputError:  # The file was written for the new options, so its records have the values that they had before.
-        yield from (batch.select_rows(~previous.is_held_out(batch)) for batch in stream_batches(path, options))
+    except InputError:  # The file was converted for the new options, or misread until it got an invalid row.
+        for batch in stream_batches(path, options):
+            yield batch.select_rows(~previous.is_held_out(batch)) if has_same_values() else batch
         return
     record_count = 0
     for batch in stream_batches(path, options):

@@ -5,6 +5,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import CancelledError, ThreadPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 from typing import Annotated, Self
 
@@ -16,6 +17,7 @@ from volary.fraud.input.discovery import FileRevision, describe_path, list_files
 from volary.fraud.input.holdout import (
     DEFAULT_HOLDOUT_FRACTION,
     HoldoutSplit,
+    compute_fingerprints,
     plan_split,
     resolve_decimal_categories,
     save_split,
@@ -125,7 +127,8 @@ class LocalData:
             problem = "every record is held out" if sample.holdout else "no records"
             raise InputError(f"{describe_path(self._config.path)}: {problem}")
         if self._state_directory is not None and not self._is_split_saved:
-            save_split(self._state_directory, self._split)
+            fingerprints = compute_fingerprints(sample.holdout, self._split.column_indices)
+            save_split(self._state_directory, replace(self._split, sampled_fingerprints=fingerprints))
             self._is_split_saved = True
         return sample
 
