@@ -113,3 +113,17 @@ def test_work_saved_beside_a_refused_outbox_is_not_sent_again(cluster, monkeypat
     shutil.rmtree(directory)
     backup.rename(directory)
     assert submit_after_outbox(cluster, 3) == {3}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a renumbered outbox has a new ID, which a backup lacks")
+def test_renumbered_outbox_is_merged_once_after_two_restores(cluster, monkeypatch):
+    directory = save_work_with_outbox(cluster, monkeypatch, is_delivered=False)
+    backup, merge_count = directory.rename(cluster.directory / "backup"), 0
+    submit_work(cluster, 2)
+    for _ in range(2):
+        shutil.rmtree(directory)
+        shutil.copytree(backup, directory)
+        with RecordedTrainer(cluster) as trainer:
+            trainer.flush(30)
+            merge_count = trainer.synchronize() - 1
+    assert merge_count == 1
