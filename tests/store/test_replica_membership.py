@@ -1,6 +1,7 @@
 """Additions and revocations of replicas keep a quorum, and a replaced machine changes nothing."""
 
 import asyncio
+import functools
 import shutil
 from unittest.mock import AsyncMock
 
@@ -96,6 +97,24 @@ async def test_second_revocation_removes_no_voter_while_the_first_is_in_progress
         assert removed_urls == {cluster.replica_specs[1].peer_url}
         await cluster.stop_replica(1)
         await cluster.commit_versions()
+
+
+async def test_second_revocation_with_outdated_reports_is_refused_after_a_voter_removal(tmp_path, monkeypatch):
+    async with Cluster(tmp_path, replica_count=4) as cluster:
+        await stop_and_fail_over(cluster, 3)
+        ledger, supervisor = cluster.replicas[2].ledger, cluster.replicas[2].supervisor
+        claim_removal = functools.partial(ledger.claim_voter_removal, ledger.view.roster_hash)
+        reports = await supervisor._member.voters._collect_reports()
+
+        def prepare_revocation(index):
+            roster = revoke_members(ledger.view.roster, [cluster.replica_ids[index]])
+            return supervisor.prepare_roster_change(roster.select_members(Role.REPLICA), claim_removal)
+
+        await retry_operation(lambda: prepare_revocation(1), 60)
+        outdated_reports = {key: replace(report, is_serving=True) for key, report in reports.items()}
+        monkeypatch.setattr(Voters, "_collect_reports", AsyncMock(return_value=outdated_reports))
+        with pytest.raises(UnavailableError, match="has begun"):
+            await prepare_revocation(0)
 
 
 async def test_change_that_would_end_the_quorum_is_refused(tmp_path):

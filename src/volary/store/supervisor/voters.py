@@ -99,6 +99,9 @@ class Voters:
             raise UnavailableError(
                 f"{self._peers.member_id} cannot revoke itself; list another replica in replica_urls"
             )
+        serving_ids = {key for key in current_replicas.keys() & reports.keys() if reports[key].is_serving}
+        if revoked_ids := sorted(serving_ids - remaining_ids):
+            await claim_removal(revoked_ids)
         await self.remove_unlisted_members()
         voters = [member for member in await cluster_api.list_members(self._gateway) if not member.is_learner]
         peer_urls = {member.peer_url for member in replicas.values()}
@@ -106,15 +109,8 @@ class Voters:
         if get_majority(len(voters) - len(revoked_voters)) < get_majority(len(voters)):
             # The roster change disconnects these voters. Until their removal, the quorum would need more of the others
             # than the new roster's majority. Stopped ones go first, since that may need the votes of the running ones.
-            revoked_urls = {member.peer_url for member in revoked_voters}
-            serving_ids = {
-                item.peer_url: key
-                for key, item in current_replicas.items()
-                if item.peer_url in revoked_urls and key in reports and reports[key].is_serving
-            }
-            if serving_ids:
-                await claim_removal(list(serving_ids.values()))
-            for member in sorted(revoked_voters, key=lambda member: member.peer_url in serving_ids):
+            serving_urls = {current_replicas[key].peer_url for key in revoked_ids}
+            for member in sorted(revoked_voters, key=lambda member: member.peer_url in serving_urls):
                 await self._remove_member(member)
 
     async def _remove_member(self, member: EtcdMember) -> None:
