@@ -20,14 +20,14 @@ At first, step 3 ran only if the remaining replicas were no majority of the curr
 four healthy replicas, and killed another just after the roster change. Two of four voters remained, and the store stayed down until that disk returned.
 
 An independent tester of the operator's tools (a model) revoked two of four replicas at once, while a third was down. Both requests passed step 1 and removed
-a voter, which left the dead one and one other. So a request that revokes a serving replica first claims that removal in the ledger by compare-and-swap. There is one claim
+a voter, which left the dead one and one other. So a request that revokes a replica first claims that removal in the ledger by compare-and-swap. There is one claim
 for each roster. It has no timeout, since the request that holds it may only be paused. At first only step 3 claimed. A request that passed step 1
-before the other's removal then skipped step 3, and could still replace the roster.
+before the other's removal then skipped step 3, and could still replace the roster. Nor did a request claim a replica whose report had only timed out.
 
 A replica cannot confirm its own removal, so it answers `unavailable`, and the client asks another. The leader's periodic
 removal stays, for a request that was interrupted or that a replica of release 0.6.0 served.
 
 **Cost.** `revoke` of a replica takes up to an election longer. `replica_urls` must list another replica than the revoked
-one. After an interrupted revocation, that of another running replica can be refused until the first is repeated or the roster changes.
+one. After an interrupted revocation, that of another replica can be refused until the first is repeated or the roster changes.
 
 **Tests.** `test_revoked_replica_can_be_stopped_as_soon_as_the_request_returns` and the next four in `tests/store/test_replica_membership.py`.

@@ -17,7 +17,7 @@ from volary.protocol.errors import UnavailableError
 from volary.protocol.roster import Member, Role
 from volary.retry import retry_operation
 from volary.store.supervisor.cluster_api import apply_operation, list_members
-from volary.store.supervisor.messages import AddLearner
+from volary.store.supervisor.messages import AddLearner, DirectoryState, Report
 from volary.store.supervisor.voters import Voters
 
 UNUSED_FINGERPRINT = "0" * 64
@@ -104,15 +104,19 @@ async def test_second_revocation_with_outdated_reports_is_refused_after_a_voter_
         await stop_and_fail_over(cluster, 3)
         ledger, supervisor = cluster.replicas[2].ledger, cluster.replicas[2].supervisor
         claim_removal = functools.partial(ledger.claim_voter_removal, ledger.view.roster_hash)
-        reports = await supervisor._member.voters._collect_reports()
 
         def prepare_revocation(index):
             roster = revoke_members(ledger.view.roster, [cluster.replica_ids[index]])
             return supervisor.prepare_roster_change(roster.select_members(Role.REPLICA), claim_removal)
 
         await retry_operation(lambda: prepare_revocation(1), 60)
-        outdated_reports = {key: replace(report, is_serving=True) for key, report in reports.items()}
+        outdated_reports = dict.fromkeys(
+            cluster.replica_ids[:3], Report(directory_state=DirectoryState.TRUSTED, is_serving=True)
+        )
         monkeypatch.setattr(Voters, "_collect_reports", AsyncMock(return_value=outdated_reports))
+        with pytest.raises(UnavailableError, match="has begun"):
+            await prepare_revocation(0)
+        del outdated_reports[cluster.replica_ids[0]]
         with pytest.raises(UnavailableError, match="has begun"):
             await prepare_revocation(0)
 

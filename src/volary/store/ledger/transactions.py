@@ -298,7 +298,7 @@ class Ledger:
         return await self._write(comparisons, (ROSTER_KEY, encode_object(roster_hash)))
 
     async def claim_voter_removal(self, parent_hash: str, member_ids: Sequence[str]) -> None:
-        """Raise UnavailableError unless no other running voters have been claimed under the roster `parent_hash`."""
+        """Raise UnavailableError if other voters have been claimed under the roster `parent_hash`."""
         view, removal = self.view, VoterRemoval(parent_hash, tuple(sorted(member_ids)))
         if view.voter_removal.roster_hash == parent_hash and view.voter_removal != removal:
             raise UnavailableError(

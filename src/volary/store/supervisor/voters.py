@@ -34,7 +34,7 @@ _REMOVAL_TIMEOUT = 4.0
 """The removal of the leader is followed by an election."""
 
 ClaimRemoval = Callable[[Sequence[str]], Awaitable[None]]
-"""Gets the member IDs of running voters. Raises UnavailableError if a concurrent roster change removes others."""
+"""Gets the member IDs of revoked voters. Raises UnavailableError if a concurrent roster change removes others."""
 
 
 class Voters:
@@ -100,7 +100,9 @@ class Voters:
                 f"{self._peers.member_id} cannot revoke itself; list another replica in replica_urls"
             )
         serving_ids = {key for key in current_replicas.keys() & reports.keys() if reports[key].is_serving}
-        if revoked_ids := sorted(serving_ids - remaining_ids):
+        # A replica whose report timed out may still vote. The sole survivor of two replicas cannot write a claim.
+        removed_ids = current_replicas.keys() - replicas.keys() if len(current_replicas) > 2 else set()
+        if revoked_ids := sorted((serving_ids - remaining_ids) | removed_ids):
             await claim_removal(revoked_ids)
         await self.remove_unlisted_members()
         voters = [member for member in await cluster_api.list_members(self._gateway) if not member.is_learner]
@@ -109,7 +111,7 @@ class Voters:
         if get_majority(len(voters) - len(revoked_voters)) < get_majority(len(voters)):
             # The roster change disconnects these voters. Until their removal, the quorum would need more of the others
             # than the new roster's majority. Stopped ones go first, since that may need the votes of the running ones.
-            serving_urls = {current_replicas[key].peer_url for key in revoked_ids}
+            serving_urls = {current_replicas[key].peer_url for key in serving_ids}
             for member in sorted(revoked_voters, key=lambda member: member.peer_url in serving_urls):
                 await self._remove_member(member)
 
