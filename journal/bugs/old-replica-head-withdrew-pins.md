@@ -30,6 +30,9 @@ version 25. In one run, the store was restored at 10 from a backup of 0.6.0, so 
 downgraded replica, so 11 to 20 survive. The ledger and the chain are equal. The head has only a hash, whose manifest is lost, and a reverted volume leaves no trace
 of when it was restored. The store refuses 11 to 20, since the other choice exports a second model.
 
+An independent tester of the operator's tools (a model) showed this without a downgrade: a replica was down during the upgrade, and started with 0.6.0 after
+the backup. Counting an unreachable replica as one of 0.6.0 is the attempt above that exported a second model.
+
 **Cost.** Take a backup from the middle of a rolling upgrade, after a commit by 0.7.0, and a lost head from 0.6.0. Numbers that the restored store reused before a
 restart are not found, unless another client presents a head from 0.7.0. By the same argument, finding them would let a downgrade withdraw versions after every rolling upgrade.
 
