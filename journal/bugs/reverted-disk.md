@@ -47,8 +47,8 @@ need only K other trainers. Acknowledging only what all three hold would prevent
 | Compare terms | Both histories elected the same term in the tester's run |
 | Let the intact replica overrule the majority | The majority may have acknowledged updates too |
 
-**What remains.** If B stays down beyond the wait, the update is lost. So it is if A reaches neither B nor C when it starts, and the
-partition of C ends first. That is reported by a halt when B or the update's trainer returns. Until then a version number can be used a
+**What remains.** If B stays down or unreachable beyond the wait, the update is lost.
+That is reported by a halt when B or the update's trainer returns. Until then a version number can be used a
 second time. Step 4 needs a start: it does not cover a B whose etcd ran in isolation throughout, and returns while C is down.
 
 **Cost.** A start that completes a majority without the other replicas waits 13 s, or up to 18 s if one of them hangs, instead of 3 s. That includes an

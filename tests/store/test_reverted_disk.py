@@ -112,7 +112,7 @@ def test_start_is_unvouched_if_it_completes_a_majority_while_a_replica_is_silent
     assert is_unvouched(second=stopped)
     assert is_unvouched(second=Report(directory_state=DirectoryState.TRUSTED, is_running=True, is_serving=True))
     assert not is_unvouched(second=stopped, third=Report(directory_state=DirectoryState.EMPTY))
-    assert not is_unvouched()
+    assert is_unvouched()
 
 
 @pytest.mark.parametrize("is_reverted", [False, True])

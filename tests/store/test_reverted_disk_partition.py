@@ -1,16 +1,26 @@
 """A reverted disk beside a replica that ran without the last writes, and the return of their only holder."""
 
 import asyncio
+import dataclasses
 from unittest.mock import AsyncMock, Mock
 
 import psutil
 import pytest
+from msgspec.structs import replace
 
 from tests.store.test_reverted_disk import revert_directory
+from tests.store.test_supervisor_access import TunnelledCluster
 from tests.support.cluster import wait_until
 from tests.support.etcd import EtcdCluster
 from volary.store.supervisor.decisions import is_unvouched_start
 from volary.store.supervisor.messages import DirectoryState, Report
+
+
+def block_peer_connections(replica, peer):
+    """In a `TunnelledCluster`, the two etcd members then cannot connect in either direction."""
+    replica.roster = replica.roster | {
+        peer.member_id: replace(replica.roster[peer.member_id], fingerprints=("0" * 64,))
+    }
 
 
 async def test_start_waits_for_the_holder_although_an_isolated_replica_kept_running(tmp_path):
@@ -117,3 +127,68 @@ def test_only_a_serving_majority_ends_the_wait_for_a_silent_replica():
     reports = {"own": stopped, "second": serving, "third": serving, "fourth": stopped}
     assert is_unvouched_start("own", replica_ids, reports)
     assert not is_unvouched_start("own", replica_ids, reports | {"fourth": serving})
+
+
+async def test_start_waits_for_the_holder_although_no_other_replica_answers(tmp_path):
+    async with EtcdCluster(tmp_path, unvouched_start_seconds=600, cold_start_seconds=0) as cluster:
+        reverted, holder, outdated = await cluster.start()
+        await outdated.kill()
+        backup = reverted.copy_directory()
+        await holder.put("saved")
+        await asyncio.gather(reverted.kill(), holder.kill())
+        revert_directory(reverted.directory, backup)
+        reverted.start()
+        await wait_until(lambda: reverted.supervisor.pid or reverted.supervisor.wait_reason)
+        assert reverted.supervisor.pid is None
+        outdated.start()
+        holder.start()
+        for replica in cluster:
+            assert await replica.read_keys() == {"saved"}
+
+
+@pytest.mark.parametrize("is_holder_reachable", [True, False])
+async def test_overdue_start_beside_a_cut_link_prefers_the_holder_of_the_newest_log(tmp_path, is_holder_reachable):
+    stall_timeout = 600 if is_holder_reachable else 4
+    async with TunnelledCluster(tmp_path, max_cold_start_seconds=1, stall_timeout=stall_timeout) as cluster:
+        reverted, holder, outdated = await cluster.start()
+        await outdated.kill()
+        backup = reverted.copy_directory()
+        await holder.put("saved")
+        await asyncio.gather(reverted.kill(), holder.kill())
+        revert_directory(reverted.directory, backup)
+        block_peer_connections(holder, outdated)
+        if not is_holder_reachable:
+            block_peer_connections(holder, reverted)
+        settings = cluster.settings
+        # The two outdated members would win every race for the election.
+        cluster.settings = dataclasses.replace(settings, election_timeout=5)
+        holder.start()
+        cluster.settings = settings
+        outdated.start()
+        await wait_until(lambda: holder.supervisor.pid and outdated.supervisor.pid)
+        reverted.start()
+        assert await reverted.read_keys() == ({"saved"} if is_holder_reachable else set())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the two are a majority of their outdated roster")
+async def test_reverted_and_revoked_replica_form_no_second_store(tmp_path):
+    async with TunnelledCluster(tmp_path, rejoin_delay=0) as cluster:
+        reverted, intact, revoked = await cluster.start()
+        await revoked.kill()
+        backup, old_roster = reverted.copy_directory(), dict(cluster.roster)
+        del cluster.roster[revoked.member_id]
+        (replacement := cluster.add_replica()).start()
+        await replacement.wait_until_voter()
+
+        async def has_three_members():
+            return len(await intact.list_members()) == 3
+
+        await wait_until(has_three_members)
+        await reverted.kill()
+        revert_directory(reverted.directory, backup)
+        for replica in (reverted, revoked):
+            replica.roster, replica.unreachable_ids = old_roster, {intact.member_id}
+            block_peer_connections(replica, intact)
+            replica.start()
+        await reverted.put("lost")
+        assert await reverted.read_keys() == await intact.read_keys()

@@ -56,6 +56,8 @@ class SupervisedReplica:
         """An optional coroutine function, awaited with each request's body after the peer has handled it."""
         self.dropped_operations = ()
         """The types of the requests that reach no peer."""
+        self.unreachable_ids = ()
+        """The peers that this replica's requests do not reach."""
         self.is_silent = False
         """If true, this replica's supervisor answers no request."""
         self._cluster = cluster
@@ -124,7 +126,7 @@ class SupervisedReplica:
     async def _call_peer(self, member_id, body):
         peer = self._cluster.replicas[member_id]
         is_dropped = isinstance(decode_object(body, Request).operation, self.dropped_operations)
-        if is_dropped or peer.is_silent or not peer.is_up:
+        if is_dropped or member_id in self.unreachable_ids or peer.is_silent or not peer.is_up:
             raise UnavailableError(f"{member_id} is down")
         reply = await peer.supervisor.handle_peer_request(body)
         if self.intercept_reply is not None:

@@ -20,6 +20,7 @@ from volary.store.supervisor.messages import (
     Report,
 )
 from volary.store.supervisor.settings import SupervisorSettings
+from volary.store.supervisor.wal import LogPosition
 
 MAX_FAILURE_COUNT = 3
 """After this many consecutive failures with no external cause, the directory is replaced if a quorum exists."""
@@ -92,12 +93,14 @@ def is_unvouched_start(member_id: str, replica_ids: Collection[str], reports: Ma
     """Return whether this member could complete a majority that lacks a write, if one of its disks was reverted.
 
     That write is then on a replica that does not answer. Only a serving majority vouches for the start: a single
-    running replica may have been paused or partitioned while the silent one voted.
+    running replica may have been paused or partitioned while the silent one voted. A silent replica can also be part
+    of that majority, since a paused one votes as soon as it resumes.
     """
     if is_wait_finished(member_id, replica_ids, reports):
         return False
     trusted = {key: report for key, report in reports.items() if report.directory_state is DirectoryState.TRUSTED}
-    if member_id not in trusted or len(trusted) < get_majority(len(replica_ids)) or set(replica_ids) <= set(reports):
+    silent_count = len(set(replica_ids) - set(reports))
+    if member_id not in trusted or not silent_count or len(trusted) + silent_count < get_majority(len(replica_ids)):
         return False
     return sum(report.is_serving for report in trusted.values()) < get_majority(len(replica_ids))
 
@@ -138,11 +141,30 @@ def _may_cold_start(
         return True
     if waited_seconds < settings.cold_start_seconds and not set(replica_ids) <= set(reports):
         return False
+    return member_id not in _list_delayed_members(replica_ids, reports)
+
+
+def select_first_peers(member_id: str, replica_ids: Collection[str], reports: Mapping[str, Report]) -> set[str] | None:
+    """Return the only replicas that a starting member may connect to at first, or None for all.
+
+    One that starts after `max_cold_start_seconds` could otherwise elect an outdated log beside a running newest one.
+    """
+    if any(report.is_serving for report in reports.values()):
+        return None
+    if member_id not in _list_delayed_members(replica_ids, reports):
+        return None
+    positions = {key: report.position for key, report in reports.items() if report.is_running or key == member_id}
+    newest_ids = {key for key, position in positions.items() if position == max(positions.values())}
+    return None if member_id in newest_ids else newest_ids | {member_id}
+
+
+def _list_delayed_members(replica_ids: Collection[str], reports: Mapping[str, Report]) -> list[str]:
+    """Return the members whose start would let a majority with outdated logs run."""
     trusted = {key: report for key, report in reports.items() if report.directory_state is DirectoryState.TRUSTED}
-    newest_position = max(report.position for report in trusted.values())
+    newest_position = max((report.position for report in trusted.values()), default=LogPosition())
     outdated_ids = [key for key, report in trusted.items() if report.position < newest_position]
     outdated_ids.sort(key=lambda key: (trusted[key].is_running, trusted[key].position, key), reverse=True)
-    return member_id not in outdated_ids[get_majority(len(replica_ids)) - 1 :]
+    return outdated_ids[get_majority(len(replica_ids)) - 1 :]
 
 
 def find_required_version(own_version: tuple[int, ...], reports: Mapping[str, Report]) -> tuple[int, ...] | None:

@@ -4,10 +4,11 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection, Mapping
 
 from volary.concurrency import cancel_tasks
 from volary.protocol.errors import IntegrityError, UnavailableError
+from volary.protocol.roster import Member
 from volary.store.metadata.gateway import EtcdGateway
 from volary.store.supervisor import cluster_api
 from volary.store.supervisor.cluster_api import EtcdStatus
@@ -73,12 +74,14 @@ class RunningMember:
     def is_leader(self) -> bool:
         return self.is_voter and self.status is not None and self.status.leader == self.status.header.member_id
 
-    async def supervise(self, process: ChildProcess, proxy: ChildProcess, stall_count: int) -> ExitCause:
+    async def supervise(
+        self, process: ChildProcess, proxy: ChildProcess, stall_count: int, first_peer_ids: Collection[str] | None
+    ) -> ExitCause:
         """Return when etcd has exited or must be stopped. `stall_count` preceding processes were stopped as stalled."""
         stall_check_seconds = self._settings.stall_timeout / _STALL_CHECK_COUNT
         duties = (
             process.wait_for_exit(),
-            follow_replicas(proxy, self._peers.get_replicas, self._settings.poll_seconds),
+            follow_replicas(proxy, lambda: self._select_peers(first_peer_ids), self._settings.poll_seconds),
             _repeat_duty(self._probe_quorum, stall_check_seconds),
             _repeat_duty(lambda: self._check_progress(stall_count), stall_check_seconds),
             _repeat_duty(self._poll_status, self._settings.poll_seconds),
@@ -96,6 +99,14 @@ class RunningMember:
         finally:
             self.is_voter = False
             await cancel_tasks(tasks)
+
+    def _select_peers(self, first_peer_ids: Collection[str] | None) -> Mapping[str, Member]:
+        """`first_peer_ids` applies for at most `stall_timeout`, since those replicas' etcd may be unreachable."""
+        replicas = self._peers.get_replicas()
+        is_overdue = time.monotonic() - self._start_time > self._settings.stall_timeout
+        if first_peer_ids is None or self.has_voted or is_overdue:
+            return replicas
+        return {key: member for key, member in replicas.items() if key in first_peer_ids}
 
     async def _poll_status(self) -> ExitCause | None:
         try:

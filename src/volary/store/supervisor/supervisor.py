@@ -33,6 +33,7 @@ from volary.store.supervisor.decisions import (
     is_first_start,
     is_unvouched_start,
     is_wait_finished,
+    select_first_peers,
 )
 from volary.store.supervisor.directory import MemberDirectory, get_directory_path
 from volary.store.supervisor.log_check import LogCheck, LossReporter
@@ -107,6 +108,7 @@ class EtcdSupervisor:
         self._failure_count = self._stall_count = self._unfinished_rejoin_count = 0
         self._removal_time = -math.inf
         self._has_waited = False
+        self._first_peer_ids: set[str] | None = None
         self._log_check = LogCheck(self._gateway, self._directory, self._peers)
         self._sole_writer_count = 0
         self._logged_reasons: set[str] = set()
@@ -281,6 +283,7 @@ class EtcdSupervisor:
 
     async def _prepare_start(self, reports: dict[str, Report], waited: float, rejoin: Rejoin) -> dict[str, object]:
         member_id, peer_urls = self._peers.member_id, self._peers.get_peer_urls()
+        self._first_peer_ids = select_first_peers(member_id, peer_urls, reports)
         match decide_start(member_id, peer_urls, reports, waited, self._failure_count, self._settings):
             case Action.START:
                 return await self._prepare_restart()
@@ -347,7 +350,7 @@ class EtcdSupervisor:
             ):
                 self._member, self.pid, self._gate_reason = member, process.pid, None
                 self._logged_reasons.clear()
-                cause = await member.supervise(process, proxy.process, self._stall_count)
+                cause = await member.supervise(process, proxy.process, self._stall_count, self._first_peer_ids)
         if member.has_voted:
             self._stall_count, self._has_waited = 0, False
             if cause is ExitCause.REPLACE:
