@@ -6,7 +6,8 @@
 
 **Cause.** Unlike `score` and `calibrate`, it did not compare the output with its inputs.
 
-**Fix.** It refuses its configuration file and the three files of `credentials`.
+**Fix.** It refuses its configuration file and the three files of `credentials`. An independent tester of the operator's tools (a model) then overwrote
+`authority.key`, so it also refuses any existing `.key` or `.crt` file.
 
 **Cost.** None.
 

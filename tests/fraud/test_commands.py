@@ -135,7 +135,8 @@ def test_slow_trainer_submits_partial_work_before_it_is_stale(cluster):
 
 def test_export_never_overwrites_its_configuration_or_credentials(cluster, tmp_path):
     save_config(path := tmp_path / "trainer.toml", config := create_config(cluster, 0))
-    for output_path in (path, config.credentials.private_key):
+    (key_path := tmp_path / "other.key").write_bytes(config.credentials.private_key.read_bytes())
+    for output_path in (path, config.credentials.private_key, key_path):
         with pytest.raises(InputError, match="overwrite"):
             run_command("export", path, output_path)
     (model_path := tmp_path / "model.safetensors").touch()

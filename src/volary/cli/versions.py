@@ -57,6 +57,8 @@ def export_version(
             input_paths = [config, *msgspec.structs.astuple(load_client_config(config).credentials)]
             if any(map(output.samefile, input_paths)):
                 raise InputError(f"the output {output} would overwrite {config} or one of its credentials")
+            if output.suffix in (".key", ".crt"):
+                raise InputError(f"the output {output} would overwrite a private key or a certificate")
     if best:
         if version is not None:
             raise InputError("give either --best or --version, not both")
