@@ -33,3 +33,28 @@ def test_f_attackers_do_not_steer_the_model(are_honest_updates_empty):
         chain.commit_updates(dict(enumerate(updates)))
     displacement = (chain.model * direction)[~IS_STATE].mean()
     assert displacement < 2
+
+
+@parametrize_trigger("is_state_shifted", "shifted-state-tensors")
+def test_f_attackers_do_not_bias_the_model_state(is_state_shifted):
+    chain, rng = StepChain(LAYOUT, name_trainers(TRAINER_COUNT), BYZANTINE_COUNT), np.random.default_rng(0)
+    direction, biases = rng.choice([-1.0, 1.0], LAYOUT.size) * IS_STATE, []
+    for _ in range(100):
+        updates = draw_honest_updates(rng, chain.model)
+        updates[:BYZANTINE_COUNT] += is_state_shifted * direction
+        chain.commit_updates(dict(enumerate(updates)))
+        biases.append(chain.model @ direction / np.linalg.norm(direction))
+    assert abs(np.mean(biases)) < 0.3
+
+
+@parametrize_trigger("is_opposed_at_first", "bank-with-own-pattern")
+def test_honest_trainer_regains_its_weight_within_ten_rounds(is_opposed_at_first):
+    """Trainer 0 is in every buffer. In the first two rounds, its records may contradict the other trainers'."""
+    chain, rng = StepChain(LAYOUT, name_trainers(37), BYZANTINE_COUNT), np.random.default_rng(0)
+    direction = rng.standard_normal(LAYOUT.size)
+    for version in range(36):
+        updates = draw_honest_updates(rng, 0.1 * chain.model)[:13] + direction * (version < 6)
+        if is_opposed_at_first and version < 6:
+            updates[0] -= 2 * direction
+        chain.commit_updates(dict(zip([0, *range(1 + version % 3, 37, 3)], updates, strict=True)))
+    assert chain.get_weights().get(0, 0.0) > 0.5

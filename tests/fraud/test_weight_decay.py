@@ -9,12 +9,13 @@ from volary.fraud.input.schema import FEATURES_PER_NUMERIC_COLUMN, FeatureSchema
 from volary.fraud.model.network import FraudModel, design_model
 from volary.fraud.training.optimizer import LocalOptimizer
 from volary.fraud.training.regularizer import LocalRegularizer
+from volary.testbed.simulator import SimulationSettings, run_simulation
 
 SCHEMA = FeatureSchema(numeric_columns=("amount",), categorical_columns=("channel",), label_column="is_fraud")
 HIDDEN_WIDTHS = [(64, 32), (896, 448)]
 
 
-def measure_decay(hidden_widths, weight_factor):
+def measure_decay(hidden_widths, weight_factor, trainer_count=8):
     """Return by layer how much each weight's magnitude falls in one step of an update, beyond a plain step."""
     rng = np.random.default_rng(0)
     labels = np.arange(200) < 20
@@ -28,6 +29,7 @@ def measure_decay(hidden_widths, weight_factor):
             weight *= weight_factor
         optimizer = LocalOptimizer(model, dataset, np.random.default_rng(0))
         optimizer.regularizer = LocalRegularizer(model.dense.size, correction_share=0) if is_update else None
+        optimizer.trainer_count = trainer_count
         optimizer.run_steps(1)
         results.append([np.abs(weight) for _, weight in model.layers])
     return [plain - decayed for plain, decayed in zip(*results, strict=True)]
@@ -44,3 +46,15 @@ def test_weights_of_numeric_features_do_not_decay_above_the_gain_limit(hidden_wi
     assert not first_decay[:FEATURES_PER_NUMERIC_COLUMN].any()
     assert (first_decay[FEATURES_PER_NUMERIC_COLUMN:].mean(axis=1) > 0).all()
     assert (second_decay.mean(axis=1) > 0).all()
+
+
+def test_sum_of_all_decays_does_not_grow_with_a_large_consortium():
+    sums = [count * measure_decay(HIDDEN_WIDTHS[0], 3, count)[1].sum() for count in (30, 1200)]
+    assert sums[1] == pytest.approx(sums[0], rel=0.01)
+
+
+def test_training_loop_passes_the_trainer_count_to_the_optimizer(monkeypatch):
+    counts = set()
+    monkeypatch.setattr(LocalOptimizer, "run_steps", lambda optimizer, _: counts.add(optimizer.trainer_count))
+    run_simulation(SimulationSettings(bank_count=5, mean_record_count=2000, duration_seconds=10))
+    assert counts == {20}

@@ -29,6 +29,8 @@ SIX_BANKS = replace(
     duration_seconds=700.0,
     placement=Placement.FASTEST,
 )
+ADAMW = replace(BASE, seed=1, model="mlp", slow_bank_share=0.0)
+LARGEST_ADAMW_TRAINERS = replace(ADAMW, bank_count=12, trainers_per_bank=2, are_attackers_largest=True)
 
 run_cached_simulation = functools.cache(run_simulation)
 
@@ -48,7 +50,8 @@ def measure_loss(settings, attack, attack_start):
 
 def create_case(settings, attack, attack_start, journal_name):
     mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{journal_name}.md")
-    return pytest.param(settings, attack, attack_start, marks=mark, id=f"{attack}-{settings.placement.value}")
+    case_id = f"{attack}-{settings.placement.value}" + ("-adamw" if settings.model == ADAMW.model else "")
+    return pytest.param(settings, attack, attack_start, marks=mark, id=case_id)
 
 
 @pytest.mark.xdist_group("open_attacks")
@@ -56,6 +59,7 @@ def create_case(settings, attack, attack_start, journal_name):
     ("settings", "attack", "attack_start"),
     [
         pytest.param(WHOLE_BANKS, "false_positives", 0.0, id="false_positives-banks"),
+        create_case(WHOLE_BANKS, "label_flip", 0.1, "late-false-labels"),
         create_case(LARGEST_TRAINERS, "label_flip", 0.1, "late-false-labels"),
         create_case(LARGEST_TRAINERS, "sign_flip", 0.1, "sign-flippers-keep-weight"),
         create_case(SIX_BANKS, "sign_flip", 0.1, "sign-flippers-keep-weight"),
@@ -63,6 +67,25 @@ def create_case(settings, attack, attack_start, journal_name):
 )
 def test_attack_costs_at_most_two_points(settings, attack, attack_start):
     assert measure_loss(settings, attack, attack_start) < MAX_LOSS
+
+
+@pytest.mark.xdist_group("adamw_attacks")
+@pytest.mark.parametrize(
+    ("settings", "attack", "attack_start"),
+    [
+        create_case(LARGEST_ADAMW_TRAINERS, "sign_flip", 0.2, "sign-flippers-keep-weight"),
+        create_case(LARGEST_ADAMW_TRAINERS, "label_flip", 0.2, "late-false-labels"),
+    ],
+)
+def test_attack_under_adamw_costs_at_most_two_points(settings, attack, attack_start):
+    assert measure_loss(settings, attack, attack_start) < MAX_LOSS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/late-sign-flipper-of-a-small-consortium.md")
+def test_late_sign_flipper_of_a_small_consortium_loses_weight():
+    settings = replace(ADAMW, bank_count=8, trainers_per_bank=1, placement=Placement.FASTEST, duration_seconds=700.0)
+    result = run_simulation(replace(settings, attack="sign_flip", attack_start=0.2))
+    assert result.average_weight(result.attackers) < 0.5
 
 
 @pytest.mark.xdist_group("bounded_attacks")

@@ -81,6 +81,11 @@ class BaseTrainer(ABC):
     def has_pending_update(self) -> bool:
         """Whether the last update still awaits its outcome."""
 
+    @property
+    @abstractmethod
+    def trainer_count(self) -> int:
+        """The number of trainers in the newest downloaded roster."""
+
     def synchronize(self, discard_work: bool = False) -> int:
         """Move the parameters, with their unsubmitted work, onto the newest downloaded version; return its number.
 

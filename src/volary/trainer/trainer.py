@@ -116,6 +116,11 @@ class Trainer(BaseTrainer):
         return self._session.model.genesis
 
     @property
+    def trainer_count(self) -> int:
+        roster = self._session.shared.client.roster
+        return 0 if roster is None else len(roster.select_members(Role.TRAINER))
+
+    @property
     def has_pending_update(self) -> bool:
         return self._session.shared.outbox is not None
 

@@ -12,6 +12,10 @@ class UpdateController:
         config, dense_size = optimizer.config, optimizer.model.dense.size
         self._regularizer = LocalRegularizer(dense_size, config.drift_correction_share, config.final_embedding_factor)
 
+    def set_trainer_count(self, trainer_count: int) -> None:
+        """Set the number of trainers that share the weight decay."""
+        self._optimizer.trainer_count = trainer_count
+
     def start_update(self) -> None:
         """The model must hold a global version. The local work begins here."""
         self._optimizer.regularizer = self._regularizer

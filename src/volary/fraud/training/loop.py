@@ -35,6 +35,8 @@ class Optimizer(Protocol):
 
 
 class Controller(Protocol):
+    def set_trainer_count(self, trainer_count: int) -> None: ...
+
     def start_update(self) -> None: ...
 
     def finish_update(self) -> None: ...
@@ -72,6 +74,7 @@ def run_training(
         try:
             synchronize_work()
             if controller is not None:
+                controller.set_trainer_count(trainer.trainer_count)
                 controller.start_update()
             _run_local_work(trainer, synchronize_work, optimizer, schedule, stop, get_time)
             if controller is not None:

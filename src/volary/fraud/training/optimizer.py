@@ -41,6 +41,8 @@ _CATEGORY_WEIGHT_DECAY = 4e-3
 trainers would shrink a column that only one bank needs (journal/weight-decay.md)."""
 _SECOND_LAYER_DECAY = 1.6e-2
 """Both decays are per step of an update, at the default learning rate and the largest gradient norm."""
+_MAX_FULL_DECAY_TRAINER_COUNT = 12
+"""More trainers share the decay of this many, since one bank's gradients must outweigh the sum of all decays."""
 _PRECONDITIONER_ROW_COUNT = 4096
 _EMBEDDING_RATE_FACTORS = {"sgd": 3.5, "adam": 1.0}
 _ADAM_DECAYS = (0.9, 0.99)
@@ -95,6 +97,7 @@ class LocalOptimizer:
         self.learning_rate = self.config.learning_rate or DEFAULT_LEARNING_RATES[self.config.name]
         self.embedding_rate_factor = _EMBEDDING_RATE_FACTORS[self.config.name]
         self.step_count = 0
+        self.trainer_count = 1
         self.regularizer: LocalRegularizer | None = None
         self.defence: TriggerDefence | None = None
         self._rng = rng
@@ -198,6 +201,7 @@ class LocalOptimizer:
         if gain <= max_gain:
             return
         factor = (1 - max_gain / gain) * relative_norm * self.learning_rate / DEFAULT_LEARNING_RATES[self.config.name]
+        factor /= max(1, self.trainer_count / _MAX_FULL_DECAY_TRAINER_COUNT)
         (_, first_weight), (_, second_weight), _ = self.model.layers
         (_, first_step), (_, second_step), _ = self.model.split_layers(step)
         start = len(self.model.specification.schema.numeric_columns) * FEATURES_PER_NUMERIC_COLUMN

@@ -22,6 +22,9 @@ class AttackingOptimizer(Optimizer):
     def scale_learning_rate(self, factor: float) -> None:
         self.honest.scale_learning_rate(factor)
 
+    def set_trainer_count(self, trainer_count: int) -> None:
+        self.honest.set_trainer_count(trainer_count)
+
     def start_update(self) -> None:
         if not self.is_active():
             self.honest.start_update()
@@ -36,6 +39,7 @@ class AttackingOptimizer(Optimizer):
 def join_next_buffer(trainer: BaseTrainer, optimizer: Optimizer, step_count: int) -> None:
     """Train at full speed, submit, and wait for the outcome."""
     trainer.synchronize()
+    optimizer.set_trainer_count(trainer.trainer_count)
     optimizer.start_update()
     optimizer.run_steps(step_count)
     optimizer.finish_update()

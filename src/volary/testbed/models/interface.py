@@ -49,6 +49,9 @@ class Optimizer(ABC):
     def set_defence(self, defence: TriggerDefence) -> None:  # noqa: B027
         """Pass later batches through `augment_records`. Without an override, nothing opposes a trigger backdoor."""
 
+    def set_trainer_count(self, trainer_count: int) -> None:  # noqa: B027
+        """Called before `start_update` with the number of trainers in the roster."""
+
     def start_update(self) -> None:  # noqa: B027
         """Called before the first step of an update."""
 
@@ -100,6 +103,7 @@ class Model(ABC):
         steps = pace.iterate_steps(trainer)
         while True:
             trainer.synchronize()
+            optimizer.set_trainer_count(trainer.trainer_count)
             optimizer.start_update()
             for _ in itertools.islice(steps, pace.step_count):
                 trainer.synchronize()

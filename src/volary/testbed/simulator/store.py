@@ -15,7 +15,7 @@ from volary.codec.sparse import apply_delta
 from volary.protocol.admission import get_rejection_reason
 from volary.protocol.chain import VersionRecord
 from volary.protocol.messages import Outcome, UpdateState
-from volary.protocol.roster import Roster
+from volary.protocol.roster import Role, Roster
 from volary.protocol.update import BufferEntry
 from volary.store.commit.pacing import ArrivalForecast
 from volary.testbed.simulator.chain import BufferedUpdate, CommittedVersion
@@ -68,6 +68,7 @@ class SimulatedStore:
         self, clock: VirtualClock, roster: Roster, layout: Layout, initial_values: FloatArray, seed: int
     ) -> None:
         self._clock, self._roster, self._layout, self._initial_values = clock, roster, layout, initial_values
+        self.trainer_count = len(roster.select_members(Role.TRAINER))
         self._rng = np.random.default_rng([seed, 0, 4])
         self._connections: dict[str, Connection] = {}
         self._links: dict[float, list[Connection]] = {}

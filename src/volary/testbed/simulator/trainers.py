@@ -63,6 +63,10 @@ class SimulatedTrainer(BaseTrainer):
     def has_pending_update(self) -> bool:
         return self._connection.has_pending_update
 
+    @property
+    def trainer_count(self) -> int:
+        return self._connection.store.trainer_count
+
     def synchronize(self, discard_work: bool = False) -> int:
         if self._is_synchronizing or discard_work or self.version is None:
             return super().synchronize(discard_work)
