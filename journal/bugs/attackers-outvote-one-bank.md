@@ -58,7 +58,10 @@ AUPRC on `payments`, with whole banks as attackers, on two tuning seeds:
 Omitting the record weights from these entries helped against the largest trainers, but cost honest runs 1 to 1.5 points.
 [Robustness](../../docs/robustness.md#results) has other seeds.
 
-**What remains.** If the attackers are all trainers of the bank, nobody pushes back. Its scores then still rise slowly, which has cost up to 21 points of
+**Other matrices.** Once the decay [was weakened](weight-decay-erases-numeric-pattern.md), the largest trainers cost 29 points again on a tuning seed, through the dense layers.
+With f > 1 the bound therefore covers every matrix, in groups of about 40 updates, and that run loses nothing. It lowers 100 trainers without attackers by another 1 to 4 points after 600 s.
+
+**What remains.** The largest trainers still cost 28 points in one of four runs on other seeds. If the attackers are all trainers of the bank, nobody pushes back. Its scores then still rise slowly, which has cost up to 21 points of
 balanced accuracy at the default threshold.
 
 **Cost.** Rare categories are learned more slowly, so 100 honest trainers are 1 to 3 points lower after 600 s from this bound alone.
@@ -67,4 +70,4 @@ balanced accuracy at the default threshold.
 **Not tried.** Letting an admin name the columns that only identify a bank.
 
 **Tests.** `tests/aggregation/test_rare_entries.py`, and `test_attack_on_the_records_of_few_banks_is_bounded` in `tests/testbed/test_open_attacks.py`.
-Another seed in that file is expected to fail, and so is [the alarm](ruined-version-became-best.md).
+The test of [the alarm](ruined-version-became-best.md) is expected to fail.

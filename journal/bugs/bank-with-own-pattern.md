@@ -17,5 +17,8 @@ Entries five times as fast also did, but at 2.5 times the speed, `false_positive
 raises its own category looks the same whether its labels are true or false. A trainer that submits three opposed updates in the first two
 rounds is still suspended.
 
-**Tests.** In `tests/testbed/test_honest_runs.py`, `test_only_bank_with_a_pattern_keeps_its_weight`, and
+The bound on the dense matrices slows it too. At one of 25 banks on `issuers`, AUPRC after 1,800 s was 19.8 and still rising, against 26.0 without that bound and 22.4 under release 0.6.0.
+That run had no weight decay. On two seeds that were not used for tuning, the final code reached 22.5 and 21.3, and release 0.6.0 32.7 and 31.9. No longer run was made.
+
+**Tests.** `test_honest_trainer_regains_its_weight_within_ten_rounds` in `tests/aggregation/test_open_rule_faults.py` is expected to fail. In `tests/testbed/test_honest_runs.py`, `test_only_bank_with_a_pattern_keeps_its_weight`, and
 `test_pattern_of_one_bank_is_learned_in_40_rounds`, which is expected to fail.

@@ -19,9 +19,11 @@ A faster alignment penalty, and a discount of an aligned update at once, changed
 rounds, and no later rejection undoes it. The attackers' updates are unusually alike in the second layer, but so are those of honest trainers with few frauds.
 
 **Fix.** The attackers keep their weight, but gain little by it. They need the table rows that identify their banks, which they now
-[move like one trainer](attackers-outvote-one-bank.md), and the reference trainer's [weight decay](../weight-decay.md) keeps undoing the rest.
+[move like one trainer](attackers-outvote-one-bank.md), like the rare entries of the dense layers.
 [Robustness](../../docs/robustness.md#results) compares the result with release 0.6.0.
 
-**What remains.** The largest trainers still cost up to 9 points of AUPRC and 15 of balanced accuracy, and attackers of `mlp` 6. and whole banks cost 2.4 on one seed. Trainers of 0.6.0 and other models do not apply that decay.
+**What remains.** The largest trainers still cost up to 16 points, attackers of `mlp` 6, and whole banks 5. A strong [weight decay](../weight-decay.md) had reduced the
+first to 9 points of AUPRC and the last to 2.4, but it [erased an honest bank's pattern](weight-decay-erases-numeric-pattern.md).
 
-**Tests.** `test_attack_on_the_records_of_few_banks_is_bounded` in `tests/testbed/test_open_attacks.py`. A case with the largest trainers there is expected to fail.
+**Tests.** `test_attack_on_the_records_of_few_banks_is_bounded` in `tests/testbed/test_open_attacks.py`. The cases with the largest trainers, whole banks and AdamW
+that require 2 points are expected to fail.

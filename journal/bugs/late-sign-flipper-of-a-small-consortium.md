@@ -16,4 +16,6 @@ The final loss was within 2 points, but that at version 50 was not.
 **Likely cause.** Opposition counts only in the first two rounds, because it [suspended honest banks](honest-trainer-of-a-skewed-bank-rejected.md) later on.
 The response test [can miss such a trainer](sign-flippers-keep-weight.md).
 
-**Test.** None for this model. The case `sign_flip-fastest` in `tests/testbed/test_open_attacks.py` has a late flipper among six banks, and is expected to fail.
+In six simulations of `mlp` at 8 banks, such a trainer kept 56% to 100% of its weight. It cost 15 points in one, and up to 4.3 in the others.
+
+**Test.** `test_late_sign_flipper_of_a_small_consortium_loses_weight` in `tests/testbed/test_open_attacks.py` is expected to fail.

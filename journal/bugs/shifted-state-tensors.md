@@ -27,3 +27,4 @@ attackers can stay within that spread, or use more than four directions.
 **Tests.** `test_frequent_attackers_shift_state_by_less_than_their_share_of_the_buffer` and
 `test_f_attackers_shift_state_by_less_than_a_tenth_of_the_honest_deviation` in `tests/aggregation/test_model_state.py`.
 `test_extreme_values_do_not_add_weight_to_the_largest_honest_one` now expects the honest majority's value, 1, instead of 2.
+`test_f_attackers_do_not_bias_the_model_state` in `tests/aggregation/test_open_rule_faults.py` is expected to fail: along the attackers' direction, the state settles one honest deviation away.

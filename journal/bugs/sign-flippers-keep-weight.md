@@ -37,7 +37,7 @@ still win that race, and cost 7 and 23 points. `tests/testbed/test_open_attacks.
 of four such runs it kept its weight, and cost 6 points. A higher threshold for the response did not catch it.
 `tests/testbed/test_open_attacks.py` has that case, which is expected to fail. Late flippers also cost 4.6 points with `mlp` on
 `issuers` seed 201, and nothing in three other `mlp` runs (two before the last changes). Their mean scores there, -0.11 to 0.04, overlap the honest ones, so no
-threshold separates them.
+threshold separates them. If they are the largest of 24 trainers, they cost up to 13 points in six runs. That case is also expected to fail.
 
 **Cost.** One more sketch per update, and 8 KB per record.
 

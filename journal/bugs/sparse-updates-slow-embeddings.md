@@ -18,6 +18,7 @@ Without risky merchants there is no loss.
 trainers read its row. It is then divided by the buffer size K, up to 40, instead of by its contributors or K/5.
 
 **Why the bound stays for now.** Without it, `false_positives` costs 26 to 51 points. At 2.5 times the rate, it already cost 6 to 19.
+With the dense matrices bounded too, five times the rate gained 1 to 4 points without attackers, but the largest trainers then cost 39 and 4 on two seeds.
 
 **Test.** `test_entry_that_all_trainers_change_in_turn_keeps_its_rate` in `tests/aggregation/test_rare_entries.py` is expected to fail. The entries move 25% as far
 as under `unfiltered`, and it requires 60%.

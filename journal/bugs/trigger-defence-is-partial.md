@@ -27,7 +27,7 @@ tell the defenders' trigger from the attackers'.
 **Fix for the test's case.** The defence has its own search, with no fixed width, on numbers, categories or both in turn. It measures the lost
 share of a fraud's margin, which rises before recall falls, and the triggered share of the frauds grows with that loss. Strong triggers of the
 alarm's search are still used: without them, one run of `numeric_trigger` ended at 45 instead of 78. All five batch seeds now lose under 2 points,
-with each of three OpenBLAS kernels.
+with each of three OpenBLAS kernels. Since the [second design of the weight decay](../weight-decay.md#the-second-design), batch seed 0 loses 11 points with the kernel Haswell, which fails its test.
 
 **A third cause.** A trainer's rate for a table row that its records lack is 2% of the full one. Once the rule
 [counted only the largest step](attackers-outvote-one-bank.md) in a rare row, the defenders lost 12 to 22 points under `unseen_trigger`. A row's rate now grows with the squared
