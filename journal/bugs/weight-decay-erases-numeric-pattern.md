@@ -28,6 +28,7 @@ That bank's AUPRC on real processes, at about version 410. The tester's script w
 |---|---|
 | Before the fix | 23.3, 22.5, 23.5 |
 | After it | 24.5, 25.3, 27.4 |
+| Release 0.6.0 | 25.7, 25.7, 26.2 |
 
 **Cost.** [Late false labels](late-false-labels.md) cost more again, and so does [memorization at tiny banks](small-consortia-decline.md).
 A [category of one bank](bank-with-own-pattern.md) is learned more slowly.
