@@ -243,7 +243,6 @@ def test_change_of_encoding_during_the_upgrade_holds_out_no_trained_record(tmp_p
     assert not split_records(path, tmp_path / "state")[1] & training
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the old `encoding` reads the converted file too")
 def test_conversion_to_utf8_keeps_the_holdout(tmp_path):
     path = write_records(tmp_path / "a.csv", range(3000), merchant=["café"] * 3000)
     text, holdouts = path.read_bytes().decode(), []
@@ -251,3 +250,105 @@ def test_conversion_to_utf8_keeps_the_holdout(tmp_path):
         path.write_bytes(text.encode(encoding))
         holdouts.append(split_records(path, tmp_path / "state", encoding=encoding)[1])
     assert holdouts[0] == holdouts[1]
+
+
+TIME_SCHEMA = FeatureSchema(
+    numeric_columns=("amount", "time"), timestamp_columns=("time",), categorical_columns=("merchant",)
+)
+
+
+def create_time_data(directory, **options):
+    config = DataConfig(path=directory / "a.csv", **options)
+    return LocalData(config, TIME_SCHEMA, np.random.default_rng(0), directory / "state")
+
+
+def export_records(directory, indices, encoding="utf-8", decimal_mark=".", timestamp_format="%Y-%m-%d %H:%M"):
+    """Write the file that needs these read options. One merchant in 20 has a letter whose UTF-8 is not cp1252."""
+    lines = ["amount;time;merchant;is_fraud"]
+    for index in indices:
+        timestamp = datetime.datetime(2024, 3, 1) + datetime.timedelta(minutes=7 * index)
+        merchant = "Ávila" if index % 20 == 0 else "shop"
+        lines.append(f"{index}{decimal_mark}1;{timestamp:{timestamp_format}};{merchant} {index};{index % 50 == 0}")
+    (directory / "a.csv").write_text("\n".join(lines), encoding)
+
+
+def export_and_split(directory, indices, **options):
+    export_records(directory, indices, **options)
+    return get_indices(create_time_data(directory, **options).draw_sample().holdout)
+
+
+EXPORT_CHANGES = [
+    ({}, {"encoding": "cp1252"}),
+    ({}, {"encoding": "utf-16"}),
+    ({}, {"timestamp_format": "%d.%m.%Y %Hh%M"}),
+    ({"timestamp_format": "%d.%m.%Y %Hh%M"}, {}),
+    ({"encoding": "cp1252"}, {"encoding": "utf-8-sig"}),
+    ({"encoding": "cp1252"}, {}),
+]
+DECIMAL_MARK_CHANGE = ({"decimal_mark": "."}, {"decimal_mark": ","})
+
+
+@pytest.mark.parametrize(("old_options", "new_options"), [*EXPORT_CHANGES, DECIMAL_MARK_CHANGE])
+def test_converted_file_that_lost_records_keeps_its_holdout(tmp_path, old_options, new_options):
+    old_holdout = export_and_split(tmp_path, range(3000), **old_options)
+    holdout = export_and_split(tmp_path, range(200, 3000), **new_options)
+    assert len(holdout) > 200 and holdout == old_holdout - set(range(200))
+
+
+INDISTINGUISHABLE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the records may have been misread")
+
+
+@pytest.mark.parametrize(
+    ("old_options", "new_options"), [*EXPORT_CHANGES, pytest.param(*DECIMAL_MARK_CHANGE, marks=INDISTINGUISHABLE)]
+)
+def test_new_records_that_need_other_options_have_a_holdout(tmp_path, old_options, new_options):
+    export_and_split(tmp_path, range(3000), **old_options)
+    assert len(export_and_split(tmp_path, range(3000, 6000), **new_options)) > 240
+
+
+def test_conversion_keeps_the_holdout_of_records_that_arrived_after_the_start(tmp_path):
+    export_records(tmp_path, range(3000))
+    (data := create_time_data(tmp_path, decimal_mark=".")).draw_sample()
+    export_records(tmp_path, range(3000, 6000))
+    old_holdout = get_indices(data.draw_sample().holdout)
+    assert len(old_holdout) > 200 and export_and_split(tmp_path, range(3000, 6000), decimal_mark=",") == old_holdout
+
+
+def test_saving_the_split_deletes_the_temporary_file_of_a_crash(tmp_path):
+    (path := tmp_path / "holdout_split.0123abcd.tmp").touch()
+    save_split(tmp_path, HoldoutSplit())
+    assert not path.exists()
+
+
+def test_records_that_were_misread_after_the_start_are_not_held_out(tmp_path):
+    path = write_records(tmp_path / "a.csv", range(3000), merchant=["shop"] * 3000)
+    data = LocalData(DataConfig(path=path, encoding="cp1252"), SCHEMA, np.random.default_rng(0), tmp_path / "state")
+    old_holdout = get_indices(data.draw_sample().holdout)
+    write_records(path, range(6000), merchant=["shop"] * 3000 + ["café"] * 3000)
+    training = get_indices(data.draw_sample().training)
+    write_records(path, range(6001), merchant=["shop"] * 3000 + ["café"] * 3000 + ["Ávila"])
+    _, holdout = split_records(path, tmp_path / "state")
+    assert holdout >= old_holdout and not holdout & training
+
+
+@pytest.mark.parametrize(
+    ("row", "last_row", "old_options", "new_options"),
+    [
+        ("{0};1803150300;'a{0}';0", "1;1803150300;'a;b';0", {}, {"quote_character": "'"}),
+        ("{0};1803150300;a{0};0", "1;2003150300;a;0", {}, {"timestamp_format": "%y%m%d%H%M"}),
+        (
+            "{0};1803150300;a{0};0",
+            "1;1803150300000;a;0",
+            {"timestamp_format": "unix_s"},
+            {"timestamp_format": "unix_ms"},
+        ),
+    ],
+)
+def test_misread_file_with_an_invalid_last_row_holds_out_no_trained_record(
+    tmp_path, row, last_row, old_options, new_options
+):
+    lines, samples = ["amount;time;merchant;is_fraud", *map(row.format, range(1000))], []
+    for rows, options in ((lines, old_options), ([*lines, last_row], new_options)):
+        (tmp_path / "a.csv").write_text("\n".join(rows))
+        samples.append(create_time_data(tmp_path, **{"timestamp_format": "unix"} | options).draw_sample())
+    assert not get_indices(samples[0].training) & get_indices(samples[1].holdout)

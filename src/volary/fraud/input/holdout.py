@@ -4,7 +4,8 @@ Invariant: a record that was eligible for training is never held out later. Memb
 features, so it survives any change of files, row order or labels. See journal/holdout-split.md.
 """
 
-import functools
+import codecs
+import contextlib
 import logging
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field, replace
@@ -15,12 +16,12 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from volary.files import create_directory, write_file_atomically
+from volary.files import TEMPORARY_SUFFIX, create_directory, write_file_atomically
 from volary.fraud.input.dataset import Dataset
 from volary.fraud.input.discovery import list_files
 from volary.fraud.input.options import DecimalCategories, ReadOptions
 from volary.fraud.input.schema import FeatureSchema, hash_categories, mix_bits
-from volary.fraud.input.timestamps import UNIX_DETECTION_FORMAT
+from volary.fraud.input.timestamps import UNIX_DETECTION_FORMAT, may_confuse_formats
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import InputError, IntegrityError
 
@@ -59,16 +60,21 @@ class HoldoutSplit:
     """`FeatureSchema.list_holdout_indices`, which is not stored. None selects every column."""
     read_options: ReadOptions | None = None
     """From `select_read_options`. They determine the values in the fingerprints. None: unknown."""
-    sampled_fingerprints: NDArray[np.uint64] = field(default_factory=lambda: np.empty(0, np.uint64))
-    """Those of the holdout sample when the split was saved. They show whether other options read the same values."""
+    held_out_fingerprints: NDArray[np.uint64] = field(default_factory=lambda: np.empty(0, np.uint64))
+    """Sorted. Those of all held-out records when the split was saved. Other options that give one did not change it."""
 
     def is_held_out(self, dataset: Dataset) -> NDArray[np.bool_]:
         fingerprints = compute_fingerprints(dataset, self.column_indices)
         is_held_out = fingerprints < np.uint64(int(self.fraction * 2**64))
-        if len(trained := self.trained_fingerprints):
-            candidates = fingerprints[is_held_out]
-            is_held_out[is_held_out] = trained.take(trained.searchsorted(candidates), mode="clip") != candidates
+        if len(self.trained_fingerprints):
+            is_held_out[is_held_out] = ~_is_member(fingerprints[is_held_out], self.trained_fingerprints)
         return is_held_out
+
+
+def _is_member(values: NDArray[np.uint64], sorted_values: NDArray[np.uint64]) -> NDArray[np.bool_]:
+    if not len(sorted_values):
+        return np.zeros(len(values), np.bool_)
+    return np.asarray(sorted_values.take(sorted_values.searchsorted(values), mode="clip") == values)
 
 
 class _StoredSplit(msgspec.Struct, frozen=True):
@@ -78,7 +84,7 @@ class _StoredSplit(msgspec.Struct, frozen=True):
     """Absent up to release 0.6.0, which read such categories as text."""
     read_options: ReadOptions | None = None
     """Absent up to release 0.6.0, like the next field."""
-    sampled_fingerprints: bytes = b""
+    held_out_fingerprints: bytes = b""
 
 
 def resolve_decimal_categories(schema: FeatureSchema, options: ReadOptions) -> DecimalCategories:
@@ -105,7 +111,7 @@ def load_split(state_directory: Path, column_indices: list[int] | None = None) -
             stored.decimal_categories,
             column_indices,
             stored.read_options,
-            np.frombuffer(stored.sampled_fingerprints, "<u8"),
+            np.frombuffer(stored.held_out_fingerprints, "<u8"),
         )
     except FileNotFoundError:
         return None
@@ -125,11 +131,8 @@ def plan_split(
     lock_path = state_directory / "lock"  # Created at the trainer's first start and never written.
     if previous is not None and _get_previous_options(previous, options) != options:
         files = list_files(data_path)
-        has_same_values = functools.cache(lambda: _contains_sample(stream_batches(data_path, options), previous))
         batches = (
-            batch
-            for file in files
-            for batch in _omit_previous_holdout(file.path, options, previous, stream_batches, has_same_values)
+            batch for file in files for batch in _omit_previous_holdout(file.path, options, previous, stream_batches)
         )
         split = _exclude_records(split, batches)
         if not set(files) <= set(list_files(data_path)):
@@ -147,12 +150,14 @@ def plan_split(
 def save_split(state_directory: Path, split: HoldoutSplit) -> None:
     try:
         create_directory(state_directory)
+        for path in state_directory.glob(f"{SPLIT_FILE_NAME}.*{TEMPORARY_SUFFIX}"):  # Left by a crash.
+            path.unlink()
         stored = _StoredSplit(
             split.fraction,
             split.trained_fingerprints.astype("<u8").tobytes(),
             split.decimal_categories,
             split.read_options,
-            split.sampled_fingerprints.astype("<u8").tobytes(),
+            split.held_out_fingerprints.astype("<u8").tobytes(),
         )
         write_file_atomically(state_directory / SPLIT_FILE_NAME, encode_object(stored))
         (state_directory / _MARKER_FILE_NAME).touch()
@@ -170,37 +175,68 @@ def _get_previous_options(previous: HoldoutSplit, options: ReadOptions) -> ReadO
     )
 
 
-def _contains_sample(batches: Iterable[Dataset], split: HoldoutSplit) -> bool:
-    """Return whether each of `split.sampled_fingerprints` occurs in `batches`."""
-    missing = split.sampled_fingerprints
-    for batch in batches:
-        if not len(missing := np.setdiff1d(missing, compute_fingerprints(batch, split.column_indices))):
-            return True
-    return False
-
-
 def _omit_previous_holdout(
-    path: Path,
-    options: ReadOptions,
-    previous: HoldoutSplit,
-    stream_batches: StreamBatches,
-    has_same_values: Callable[[], bool],
+    path: Path, options: ReadOptions, previous: HoldoutSplit, stream_batches: StreamBatches
 ) -> Iterable[Dataset]:
     """Yield the records of one file that `previous` gives to training under its own read options."""
+    old_options = _get_previous_options(previous, options)
     try:
-        old_batches = stream_batches(path, _get_previous_options(previous, options))
+        old_batches = stream_batches(path, old_options)
         was_held_out = np.frombuffer(b"".join(previous.is_held_out(batch).tobytes() for batch in old_batches), np.bool_)
-    except InputError:  # The file was converted for the new options, or misread until it got an invalid row.
-        for batch in stream_batches(path, options):
-            yield batch.select_rows(~previous.is_held_out(batch)) if has_same_values() else batch
+    except InputError:
+        yield from _omit_holdout_of_refused_file(path, options, previous, stream_batches)
         return
     record_count = 0
     for batch in stream_batches(path, options):
         record_count += len(batch)
         if record_count <= len(was_held_out):
-            yield batch.select_rows(~was_held_out[record_count - len(batch) : record_count])
+            batch = batch.select_rows(~was_held_out[record_count - len(batch) : record_count])
+            # An encoding such as cp1252 also reads a file that was converted, with other values than before.
+            yield _omit_unchanged_holdout(batch, previous) if old_options.encoding != options.encoding else batch
     if record_count != len(was_held_out):  # Other quoting has merged or split rows, so no record can be matched.
         yield from stream_batches(path, options)
+
+
+def _omit_holdout_of_refused_file(
+    path: Path, options: ReadOptions, previous: HoldoutSplit, stream_batches: StreamBatches
+) -> Iterable[Dataset]:
+    """The file was written for `options`, or the options of `previous` misread it until it got an invalid row."""
+    batches, old_options = stream_batches(path, options), previous.read_options
+    if old_options is not None and _may_misread_all_records(old_options, options):
+        return (_omit_unchanged_holdout(batch, previous) for batch in batches)
+    if old_options is not None and _may_misread_text(old_options.encoding, options.encoding):
+        # Latin-1 decodes every byte, and gives ASCII text the same fingerprint as `options`. It refuses only what no
+        # such encoding has read, such as UTF-16 or a byte order mark.
+        with contextlib.suppress(InputError):
+            parts = [
+                compute_fingerprints(batch.select_rows(previous.is_held_out(batch)), previous.column_indices)
+                for batch in stream_batches(path, msgspec.structs.replace(options, encoding="latin-1"))
+            ]
+            fingerprints = np.sort(np.concatenate([np.empty(0, np.uint64), *parts]))
+            latin_split = replace(previous, held_out_fingerprints=fingerprints)
+            return (_omit_unchanged_holdout(_omit_unchanged_holdout(batch, latin_split), previous) for batch in batches)
+    return (batch.select_rows(~previous.is_held_out(batch)) for batch in batches)
+
+
+def _omit_unchanged_holdout(batch: Dataset, split: HoldoutSplit) -> Dataset:
+    fingerprints = compute_fingerprints(batch, split.column_indices)
+    return batch.select_rows(~_is_member(fingerprints, split.held_out_fingerprints))
+
+
+def _may_misread_all_records(old_options: ReadOptions, options: ReadOptions) -> bool:
+    """Return whether `old_options` can accept an ordinary row that was written for `options`, with other values."""
+    return (
+        old_options.decimal_mark not in (None, options.decimal_mark)
+        or old_options.decimal_categories != options.decimal_categories
+        or options.quote_character not in ("", old_options.quote_character)
+        or may_confuse_formats(old_options.timestamp_format, options.timestamp_format)
+    )
+
+
+def _may_misread_text(old_encoding: str, encoding: str) -> bool:
+    """ASCII and the Unicode encodings refuse text in another encoding."""
+    old_name = codecs.lookup(old_encoding).name
+    return old_name != codecs.lookup(encoding).name and not old_name.startswith(("ascii", "utf"))
 
 
 def _omit_index_holdout(batches: Iterable[Dataset], fraction: float) -> Iterable[Dataset]:

@@ -17,7 +17,6 @@ from volary.fraud.input.discovery import FileRevision, describe_path, list_files
 from volary.fraud.input.holdout import (
     DEFAULT_HOLDOUT_FRACTION,
     HoldoutSplit,
-    compute_fingerprints,
     plan_split,
     resolve_decimal_categories,
     save_split,
@@ -53,7 +52,7 @@ class LocalData:
     ) -> None:
         """`state_directory` records the holdout split, so that a later change of it holds out no training record.
 
-        It is written when the first sample has been drawn, so invalid data changes nothing.
+        It is written when a sample of other files has been drawn, so invalid data changes nothing.
         """
         self.stop = threading.Event()
         self._config = config
@@ -62,7 +61,7 @@ class LocalData:
         self._sampled_files: list[FileRevision] = []
         self._digit_counts: FileDigitCounts = {}
         self._state_directory = state_directory
-        self._is_split_saved = False
+        self._saved_files: list[FileRevision] = []
         self._split = HoldoutSplit(
             config.holdout_fraction,
             decimal_categories=resolve_decimal_categories(schema, config),
@@ -126,10 +125,10 @@ class LocalData:
         if not len(sample.training):
             problem = "every record is held out" if sample.holdout else "no records"
             raise InputError(f"{describe_path(self._config.path)}: {problem}")
-        if self._state_directory is not None and not self._is_split_saved:
-            fingerprints = compute_fingerprints(sample.holdout, self._split.column_indices)
-            save_split(self._state_directory, replace(self._split, sampled_fingerprints=fingerprints))
-            self._is_split_saved = True
+        if self._state_directory is not None and self._saved_files != self._sampled_files:
+            fingerprints = self._sampler.list_held_out_fingerprints()
+            save_split(self._state_directory, replace(self._split, held_out_fingerprints=fingerprints))
+            self._saved_files = self._sampled_files
         return sample
 
     def resample_files(self) -> None:

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from volary.fraud.input.dataset import Dataset, allocate_dataset, concatenate_datasets
-from volary.fraud.input.holdout import HoldoutSplit
+from volary.fraud.input.holdout import HoldoutSplit, compute_fingerprints
 from volary.fraud.input.schema import FeatureSchema
 
 DEFAULT_SAMPLE_BYTE_COUNT = 256 << 20
@@ -86,6 +86,7 @@ class Sampler:
         self._reservoirs = [Reservoir(schema, *arguments) for arguments in zip(capacities, rngs, strict=True)]
         self._split = split
         self._source_ids: dict[Hashable, int] = {}
+        self._held_out_fingerprints: dict[Hashable, list[NDArray[np.uint64]]] = {}
         self._unused_ids = itertools.count()
 
     def __contains__(self, source: Hashable) -> bool:
@@ -98,17 +99,26 @@ class Sampler:
 
     def add_source(self, source: Hashable, batches: Iterable[Dataset]) -> None:
         """If `batches` raises, the next `retain_sources` removes the rows that were added."""
-        source_id = next(self._unused_ids)
+        source_id, fingerprints = next(self._unused_ids), []
         for batch in batches:
-            strata = 2 * self._split.is_held_out(batch) + batch.labels
+            is_held_out = self._split.is_held_out(batch)
+            fingerprints.append(compute_fingerprints(batch.select_rows(is_held_out), self._split.column_indices))
+            strata = 2 * is_held_out + batch.labels
             for stratum, reservoir in enumerate(self._reservoirs):
                 reservoir.add_rows(batch, np.flatnonzero(strata == stratum), source_id)
-        self._source_ids[source] = source_id
+        self._source_ids[source], self._held_out_fingerprints[source] = source_id, fingerprints
 
     def retain_sources(self, sources: Collection[Hashable]) -> None:
         self._source_ids = {source: self._source_ids[source] for source in sources if source in self}
+        self._held_out_fingerprints = {source: self._held_out_fingerprints[source] for source in self._source_ids}
         for reservoir in self._reservoirs:
             reservoir.retain_sources(list(self._source_ids.values()))
+
+    def list_held_out_fingerprints(self) -> NDArray[np.uint64]:
+        """Return those of every held-out record of the sources, sorted."""
+        fingerprints = np.concatenate([np.empty(0, np.uint64), *itertools.chain(*self._held_out_fingerprints.values())])
+        fingerprints.sort()
+        return fingerprints
 
     def copy_sample(self) -> Sample:
         parts = [reservoir.get_rows() for reservoir in self._reservoirs]

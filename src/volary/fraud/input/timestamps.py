@@ -72,6 +72,14 @@ def check_timestamp_format(timestamp_format: str) -> None:
     )
 
 
+def may_confuse_formats(used_format: str | None, actual_format: str | None) -> bool:
+    """Return whether `used_format` can accept a value of `actual_format` and give another hour."""
+    used_format, actual_format = used_format or UNIX_DETECTION_FORMAT, actual_format or UNIX_DETECTION_FORMAT
+    if used_format == actual_format or (used_format == UNIX_DETECTION_FORMAT and "%" not in actual_format):
+        return False
+    return all("%" not in name or _EXAMPLE.strftime(name).isdecimal() for name in (used_format, actual_format))
+
+
 def _convert_time(value: datetime.datetime | datetime.time) -> float:
     offset = (value.utcoffset() or datetime.timedelta()) // datetime.timedelta(minutes=1)
     return (60 * value.hour + value.minute - offset) % _MINUTES_PER_DAY / 60
