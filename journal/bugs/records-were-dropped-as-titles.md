@@ -16,6 +16,8 @@ A later tester (a model) put records with one field more or fewer above the head
 count is now checked in the same way if it has at least three values, and one for most of the header's columns. One that lacks two fields or more only gets
 the warning, since a line of a report's preamble can end before every column that would show it to be no record.
 
+A full row with an invalid value [is a title again](preamble-was-refused.md).
+
 **Undone.** A first value of one word with a digit, as in `t1,,,`, was taken for an identifier and refused. An independent
 tester of that fix (a model) showed that it also refuses `Sheet1`, `2024-03-01` and `export_2024.csv`, which 0.6.0 reads.
 
@@ -27,7 +29,7 @@ reader can tell: a spreadsheet saves the same bytes for a report that is titled 
 every padded title until an option is set. That stops each titled export that 0.6.0 scored, in order to protect a record
 that has at most one feature, in a file whose header was moved below that record alone.
 
-**Cost.** A title that fills a row is refused and must be deleted. Where labels are not read, so is one with a valid feature
+**Cost.** A title that fills a row with valid values is refused and must be deleted. Where labels are not read, so is one with a valid feature
 value after its first field, such as `Report,,2024-03-01 10:00` above a timestamp column: it is also a valid record.
 
 **Test.** The tests of rows above the header in `tests/fraud/test_score_output.py`.

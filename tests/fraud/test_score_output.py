@@ -197,3 +197,36 @@ def count_records_with_first_row(directory, row, has_labels=False):
     )
     (path := directory / "a.csv").write_text(f"{row}\nid,merchant,time,amount,is_fraud\nt2,b,2024-03-01 22:30,2,0\n")
     return sum(map(len, stream_dataset(path, schema, has_labels=has_labels)))
+
+
+PREAMBLES = ["HDR,BANK01,20270108,20270108120000", "First Bank, 1 Main St, London,"]
+
+
+def count_records(directory, lines, has_labels=False):
+    (path := directory / "a.csv").write_text("\n".join(lines) + "\n")
+    return sum(map(len, stream_dataset(path, SCHEMA, has_labels=has_labels)))
+
+
+@pytest.mark.parametrize("preamble", PREAMBLES)
+@pytest.mark.parametrize(
+    "table", ["id,merchant,amount,is_fraud\nt1,a,2,0", "id,merchant,amount,note,is_fraud\nt1,a,2,,0"]
+)
+def test_preamble_without_a_valid_label_is_a_title(tmp_path, preamble, table):
+    assert count_records(tmp_path, [preamble, table], has_labels=True) == 1
+
+
+@pytest.mark.parametrize("preamble", PREAMBLES)
+def test_preamble_with_an_invalid_number_is_a_title(tmp_path, caplog, preamble):
+    assert count_records(tmp_path, [preamble, "id,amount,merchant,note", "t1,2,a,"]) == 1
+    assert "rows [1] are above the header" in caplog.text
+
+
+def test_preamble_that_is_a_valid_record_is_refused(tmp_path):
+    with pytest.raises(InputError, match="below the header if it is a record, or else delete it"):
+        count_records(tmp_path, [PREAMBLES[0], "id,merchant,amount,note", "t1,a,2,"])
+
+
+@pytest.mark.parametrize("row", ["t1,a,2,,0", "t1,a,2,0", "t1,a,2,,0,"])
+def test_labelled_record_below_a_preamble_and_above_the_header_is_refused(tmp_path, row):
+    with pytest.raises(InputError, match="row 2 seems to be a record"):
+        count_records(tmp_path, [PREAMBLES[0], row, "id,merchant,amount,note,is_fraud", "t2,a,2,,0"], has_labels=True)

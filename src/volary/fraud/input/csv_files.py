@@ -91,7 +91,7 @@ class CsvFile:
             )
         first_value = text[self._header_end :].partition(self.delimiter or "\n")[0].strip().strip(quote)
         for number, row in enumerate(title_rows, 1):
-            if _resembles_record(row, len(self.column_names)) or _count_names(row, expected_names) > best_count / 2:
+            if _count_names(row, expected_names) > best_count / 2:
                 self.reject_title(number)
             if len(row) == len(self.column_names):
                 if row and _is_same_series(row[0].strip(), first_value):
@@ -109,7 +109,7 @@ class CsvFile:
     def reject_title(self, row_number: int) -> NoReturn:
         raise InputError(
             f"{describe_path(self._path)}: row {row_number} seems to be a record or another header, but the header"
-            f" is row {self._header_row}; move the header to the top, or delete the row if it is a title"
+            f" is row {self._header_row}; move the row below the header if it is a record, or else delete it"
         )
 
     def read_batches(self, indices: dict[str, int], empty_rows: EmptyRows) -> Iterator[RawBatch]:
@@ -197,8 +197,8 @@ def _count_names(row: list[str], expected_names: set[str]) -> int:
     return len(expected_names.intersection(map(normalize_column_name, row)))
 
 
-def _resembles_record(row: list[str], column_count: int) -> bool:
-    """A title has another field count than the header, or is a label and at most one value among empty fields."""
+def resembles_record(row: list[str], column_count: int) -> bool:
+    """Most titles have another field count than the header, or are a label and at most one value among empty fields."""
     values = list(filter(None, map(str.strip, row)))
     if not values or len(row) != column_count:
         return False

@@ -148,14 +148,17 @@ def stream_sourced_batches(
         check_digit_counts(file_counts, schema.timestamp_columns)
 
 
-def _is_valid_record(fields: dict[str, str], schema: FeatureSchema, options: ReadOptions, has_labels: bool) -> bool:
+def _is_valid_record(
+    fields: dict[str, str], has_record_form: bool, schema: FeatureSchema, options: ReadOptions, has_labels: bool
+) -> bool:
     """Return whether a CSV row has a value in a column that is read, and no invalid number, timestamp or label.
 
     Without `has_labels`, a row with only its first field is no record: spreadsheets save a title in that form.
+    With `has_record_form`, only an invalid value shows that the row is no record.
     """
-    if not has_labels and not any(text.strip() for text in list(fields.values())[1:]):
+    if not has_record_form and not has_labels and not any(text.strip() for text in list(fields.values())[1:]):
         return False
-    has_value = False
+    has_value = has_record_form
     for name in [*schema.feature_columns, schema.label_column] if has_labels else schema.feature_columns:
         if (text := fields.get(normalize_column_name(name))) is None:
             continue
@@ -177,7 +180,13 @@ def _stream_file(
 ) -> Iterator[SourcedBatch]:
     names = [*schema.feature_columns, schema.label_column] if has_labels else schema.feature_columns
     file = TableFile(path, names, options)
-    title_rows = file.check_titles(lambda fields: _is_valid_record(fields, schema, options, has_labels))
+
+    def is_record(fields: dict[str, str], has_record_form: bool) -> bool:
+        if has_labels and file.has_column(schema.label_column):  # A row that lacks a field would end with its label.
+            fields.setdefault(normalize_column_name(schema.label_column), list(fields.values())[-1])
+        return _is_valid_record(fields, has_record_form, schema, options, has_labels)
+
+    title_rows = file.check_titles(is_record)
     if title_rows and not has_labels:  # Without a label, a sparse record can have the form of a title.
         logger.warning("%s: rows %s are above the header, and are skipped as titles", describe_path(path), title_rows)
     decimal_mark: str | None = options.decimal_mark
