@@ -230,3 +230,36 @@ def test_preamble_that_is_a_valid_record_is_refused(tmp_path):
 def test_labelled_record_below_a_preamble_and_above_the_header_is_refused(tmp_path, row):
     with pytest.raises(InputError, match="row 2 seems to be a record"):
         count_records(tmp_path, [PREAMBLES[0], row, "id,merchant,amount,note,is_fraud", "t2,a,2,,0"], has_labels=True)
+
+
+UNLABELLED_TOTAL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is a valid sparse record")
+RECORD_LINES = ["merchant,id,amount", "a,t1,0.1", "Total,t2,", "b,t3,1200.2"]
+
+
+@pytest.mark.parametrize("block_length", [1, 1000])
+@pytest.mark.parametrize(
+    "total",
+    ["Total,,1200.3", ',Grand Total:,"1,200.30"', "SUMME,3,1200.3\n", pytest.param(",,1200.3", marks=UNLABELLED_TOTAL)],
+)
+def test_total_row_gets_no_score(tmp_path, model_path, monkeypatch, caplog, total, block_length):
+    monkeypatch.setattr(csv_syntax, "_BLOCK_LENGTH", block_length)
+    (path := tmp_path / "a.csv").write_text("\n".join([*RECORD_LINES, total]) + "\n")
+    records = [{"amount": amount, "merchant": name} for amount, name in [(0.1, "a"), (None, "Total"), (1200.2, "b")]]
+    assert_scores(model_path, score_path(model_path, path), records)
+    assert count_records(tmp_path, [*RECORD_LINES, total]) == 3
+    assert "row 5 is skipped as the total" in caplog.text
+
+
+@pytest.mark.parametrize("block_length", [1, 1000])
+@pytest.mark.parametrize(
+    "lines",
+    [
+        [*RECORD_LINES, "Total,t4,50"],
+        [*RECORD_LINES, "c,t4,1200.3"],
+        [*RECORD_LINES, "Total,t4,1200.3", "c,t5,1"],
+        ["merchant,amount", "Total,50", "Total,50"],
+    ],
+)
+def test_record_that_resembles_a_total_gets_a_score(tmp_path, monkeypatch, lines, block_length):
+    monkeypatch.setattr(csv_syntax, "_BLOCK_LENGTH", block_length)
+    assert count_records(tmp_path, lines) == len(lines) - 1

@@ -190,7 +190,9 @@ def _select_rows(
 ) -> RawBatch:
     if not is_selected.all():
         table, row_numbers = table.filter(is_selected), row_numbers[is_selected]
-    return RawBatch({column: table[index].combine_chunks() for column, index in indices.items()}, row_numbers)
+    last_row = (column[-1].as_py().strip() for column in table.columns if len(table))
+    columns = {column: table[index].combine_chunks() for column, index in indices.items()}
+    return RawBatch(columns, row_numbers, next(filter(None, last_row), ""))
 
 
 def _count_names(row: list[str], expected_names: set[str]) -> int:

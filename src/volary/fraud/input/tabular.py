@@ -23,6 +23,7 @@ from volary.fraud.input.schema_review import is_identifier, prepare_new_schema
 from volary.fraud.input.table_files import TableFile
 from volary.fraud.input.ten_digit_dates import AMBIGUOUS_DIGITS, DigitCounter, FileDigitCounts, check_digit_counts
 from volary.fraud.input.timestamps import convert_timestamps
+from volary.fraud.input.total_rows import TotalDetector
 from volary.protocol.errors import InputError
 
 logger = logging.getLogger(__name__)
@@ -224,12 +225,28 @@ def _stream_file(
     empty_rows: EmptyRows = (
         "skip" if has_labels else "skip_trailing" if file.has_column(schema.label_column) else "keep"
     )
+    # With labels, a total is an error for its missing label.
+    total_detector = TotalDetector(len(number_columns)) if file.delimiter and not has_labels else None
+    deferred_total: SourcedBatch | None = None
     for batch in file.read_batches(names, empty_rows):
         decimal_mark = decimal_mark or find_decimal_mark(batch.columns[name] for name in number_columns)
         if decimal_mark is None and file.delimiter in (",", None):
             decimal_mark = "."
-        dataset = encode_columns(schema, {name: convert_column(name, batch) for name in names})
-        yield SourcedBatch(path, batch.row_numbers, dataset)
+        columns = {name: convert_column(name, batch) for name in names}
+        dataset, row_numbers = encode_columns(schema, columns), batch.row_numbers
+        if deferred_total is not None:  # It was not the file's last row.
+            yield deferred_total
+            deferred_total = None
+        if total_detector and total_detector.add_batch(
+            [columns[name] for name in number_columns], batch.last_row_start
+        ):
+            deferred_total = SourcedBatch(path, row_numbers[-1:], dataset.select_rows(slice(-1, None)))
+            dataset, row_numbers = dataset.select_rows(slice(-1)), row_numbers[:-1]
+        if len(dataset):
+            yield SourcedBatch(path, row_numbers, dataset)
+    if deferred_total is not None:
+        row_number = deferred_total.row_numbers[0]
+        logger.warning("%s: row %d is skipped as the total of the records", describe_path(path), row_number)
     digit_counts[path] = {name: counter.counts for name, counter in counters.items()}
 
 
