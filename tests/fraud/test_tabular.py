@@ -286,3 +286,13 @@ def test_byte_order_mark_that_contradicts_the_encoding_is_refused(tmp_path, name
     assert len(read_dataset(path, SCHEMA, ReadOptions(encoding="UTF8"))) == 3
     with pytest.raises(InputError, match="byte order mark of UTF-8, but `encoding` is cp1252"):
         read_dataset(path, SCHEMA, ReadOptions(encoding="cp1252"))
+
+
+@pytest.mark.parametrize(
+    ("encoding", "examples"),
+    [("utf-8", "cp1252 or utf-16"), ("cp1252", "utf-8 or utf-16"), ("Windows-1252", "utf-8 or utf-16")],
+)
+def test_encoding_error_suggests_other_encodings(tmp_path, encoding, examples):
+    (path := tmp_path / "a.csv").write_bytes(CLEAN.encode() + b"\x81")
+    with pytest.raises(InputError, match=f"not {encoding}; set `encoding`, for example to {examples}$"):
+        read_dataset(path, SCHEMA, ReadOptions(encoding=encoding))

@@ -3,6 +3,7 @@
 pyarrow's error messages quote the file's content, so they are never passed on or chained.
 """
 
+import codecs
 import csv
 import lzma
 import os
@@ -47,6 +48,7 @@ _UNSUPPORTED_SUFFIXES = (
     ".tar",
 )
 _COMPRESSION_MAGICS = {b"\x1f\x8b": ".gz", b"BZh9": ".bz2", b"\xfd7zXZ": ".xz", b"\x28\xb5\x2f\xfd": ".zst"}
+_COMMON_ENCODINGS = ("utf-8", "cp1252", "utf-16")
 _BATCH_ROW_COUNT = 65_536
 _BUFFER_SIZE = 256 << 10
 
@@ -138,7 +140,9 @@ class TableFile:
                 return "the Parquet file is encrypted; decrypt it first"
             return "the Parquet file is truncated or damaged"
         if isinstance(error, UnicodeError):
-            return f"the text is not {self._options.encoding}; set `encoding`, for example to cp1252 or utf-16"
+            encoding = self._options.encoding
+            examples = [name for name in _COMMON_ENCODINGS if not codecs.lookup(encoding).name.startswith(name)]
+            return f"the text is not {encoding}; set `encoding`, for example to {' or '.join(examples)}"
         if isinstance(error, OSError | EOFError | lzma.LZMAError):
             return f"the file is truncated, damaged or not compressed as its suffix {self._path.suffix} states"
         return "the file is not valid CSV"
