@@ -231,8 +231,21 @@ def test_stated_format_may_have_composed_letters(tmp_path, timestamp_format):
 
 @pytest.mark.parametrize(
     ("text", "timestamp_format", "expected"),
-    [("1.70933E+12", "unix_ms", "scientific notation"), ("1709332200", "spreadsheet", "after the year 9999")],
+    [
+        ("1.70933E+12", "unix_ms", "scientific notation"),
+        ("1.79944e+12", "unix_ms", "scientific notation"),
+        ("1709332200", "spreadsheet", "after the year 9999"),
+    ],
 )
 def test_value_that_cannot_have_the_stated_format_is_refused(tmp_path, text, timestamp_format, expected):
     with pytest.raises(InputError, match=expected):
         read_column(tmp_path, TIMESTAMP, [text], ReadOptions(timestamp_format=timestamp_format))
+
+
+def test_exact_unix_time_in_scientific_notation_is_read_among_longer_ones(tmp_path):
+    """R and Arrow write the shortest exact text of a float."""
+    options, numbers = ReadOptions(timestamp_format="unix_ms"), [1799440000000, 1799440061000, 1799440123000]
+    actual = read_column(tmp_path, TIMESTAMP, ["1.79944e+12", "1.799440061e+12", "1799440123000"], options)
+    np.testing.assert_array_equal(actual, read_column(tmp_path, TIMESTAMP, numbers, options))
+    with pytest.raises(InputError, match=r"row 3: .*scientific notation"):
+        read_column(tmp_path, TIMESTAMP, ["", None, "1.79944e+12", "NULL"], options)

@@ -34,7 +34,7 @@ _MAX_SPREADSHEET_DAYS = 2_958_466
 """The end of 9999."""
 _ROUNDED_NUMBER_PATTERN = r"^\s*\d(?:[.,]\d{1,5})?E\+\d\d\s*$"
 """A spreadsheet saves six digits of a long number."""
-_ROUNDED_NUMBER = "the timestamp is in scientific notation, which loses digits; save it as text"
+_ROUNDED_NUMBER = "the timestamp is in scientific notation, which loses digits; save it with all digits"
 _MONTH = r"(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\.?"
 _DATE_PATTERN = (
     r"(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,? )?(?:\d{1,4}[-/.] ?(?:\d\d?|[a-z]{3})[-/.] ?\d{1,4}"
@@ -164,6 +164,14 @@ def _cast_iso_texts(texts: pa.Array) -> pa.Array:
     return texts
 
 
+def _reject_rounded_numbers(texts: pa.Array) -> None:
+    """In lower case, awk and printf round every value, but R and Arrow write only the few exact ones that short."""
+    reject_cells(match_pattern(texts, _ROUNDED_NUMBER_PATTERN), _ROUNDED_NUMBER)
+    is_short = match_pattern(texts, f"(?i){_ROUNDED_NUMBER_PATTERN}")
+    if is_short.any() and 2 * is_short.sum() > match_pattern(texts, r"\d").sum():
+        reject_cells(is_short, _ROUNDED_NUMBER)
+
+
 def convert_timestamps(values: pa.Array, timestamp_format: str | None = None) -> NDArray[np.float64]:
     """Return NaN for a missing value. `timestamp_format` applies to columns of text and of numbers."""
     if timestamp_format in (None, UNIX_DETECTION_FORMAT) and is_text(values.type):
@@ -176,7 +184,7 @@ def convert_timestamps(values: pa.Array, timestamp_format: str | None = None) ->
     with np.errstate(invalid="ignore"):
         if timestamp_format in UNIX_FORMATS:
             if is_text(values.type):
-                reject_cells(match_pattern(values.cast(pa.string()), _ROUNDED_NUMBER_PATTERN), _ROUNDED_NUMBER)
+                _reject_rounded_numbers(values.cast(pa.string()))
             numbers, units_per_second = convert_numbers(values, "."), UNIX_FORMATS[timestamp_format]
             reject_cells(numbers / units_per_second > _MAX_UNIX_SECONDS, _WRONG_UNIT)
             return np.asarray(_convert_unix_times(numbers, units_per_second))
