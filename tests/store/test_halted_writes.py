@@ -6,28 +6,37 @@ from tests.support.cluster import AGGREGATOR_ID, OBSERVER_ID, Cluster
 from volary.client.transport import Request
 from volary.evaluation.tracking import EvaluationState
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
-from volary.protocol.messages import Head, Witness
+from volary.protocol.messages import Acknowledgement, Head, Witness
 from volary.store.endpoints import _create_route_groups
 from volary.store.metrics import Metrics
 
 ALLOWED_PATHS = ("/v1/witness", "/v1/warm-up", "/v1/recover", "/v1/peer/")
 
 
+@pytest.fixture(params=["head after a restart", "head", "acknowledgement"])
+def witness_kind(request):
+    return request.param
+
+
 @pytest.fixture
-async def halted_cluster(tmp_path):
+async def halted_cluster(tmp_path, witness_kind):
     async with Cluster(tmp_path) as cluster:
         await cluster.commit_versions()
         await (await cluster.connect(cluster.admin_id)).pin_version(1)
-        # A loss withdraws every version since the replica's start, and version 1 must survive with its pin.
-        await cluster.stop_replica(0)
-        await cluster.start_replicas(0)
-        witness = Witness(cluster.replicas[0].signer.sign(Head(0, 5, "0" * 64)))
+        if witness_kind == "head after a restart":
+            await cluster.stop_replica(0)
+            await cluster.start_replicas(0)
+        sign = cluster.replicas[0].signer.sign
+        if witness_kind == "acknowledgement":
+            witness = Witness(acknowledgement=sign(Acknowledgement(0, "0" * 64, cluster.trainer_ids[0], 2, 1)))
+        else:
+            witness = Witness(sign(Head(0, 5, "0" * 64)))
         with pytest.raises(UnavailableError, match=Reason.HALTED):
             await (await cluster.connect(OBSERVER_ID, timeout=0)).present_witness(witness)
         yield cluster
 
 
-async def test_every_writing_route_is_refused(halted_cluster):
+async def test_every_writing_route_is_refused(halted_cluster, witness_kind):
     cluster, replica = halted_cluster, halted_cluster.replicas[0]
     member_ids = (cluster.admin_id, AGGREGATOR_ID, cluster.trainer_ids[0])
     clients = {cluster.consortium.roster.members[key].role: await cluster.connect(key, timeout=0) for key in member_ids}
@@ -39,7 +48,9 @@ async def test_every_writing_route_is_refused(halted_cluster):
         client = next(client for role, client in clients.items() if role in route.roles)
         with pytest.raises(UnavailableError, match=Reason.HALTED):
             await client._call(Request(route.method, route.path.format(version=1, update_id="0" * 64)))
-    assert replica.ledger.view.pins == (1,)
+    assert replica.ledger.view.saved_pins == (1,)
+    # A lost head withdraws every version since the replica's start, with its pin.
+    assert replica.ledger.view.pins == (() if witness_kind == "head" else (1,))
 
 
 async def test_request_that_began_before_the_halt_cannot_write(halted_cluster):
