@@ -33,7 +33,8 @@ did. The range then starts at the first point that has.
 
 - The lost history has 64 or more branch points, and the restored store's clock is behind the time of the oldest that the head lists. A bounded head
   cannot do without the clock: the backup may end at any dropped point, and only random bits tell that one from the restored store's own.
-- The restored store itself records over 64 branch points, and so drops its first.
+- The restored store itself records over 64 branch points, and so drops its first. A longer list only moves that limit, and an unbounded one would
+  stop the commits at etcd's request size.
 - The reused numbers were committed by 0.6.0, which records no branch point, or [only 0.6.0 signed the lost heads](old-replica-head-withdrew-pins.md).
 
 Withdrawing every version that might be reused is no remedy. In these cases that is any version since the oldest known restart, and a recovery
@@ -45,4 +46,4 @@ withdrawn too. Recoveries by 0.6.0 have no recorded range.
 **Tests.** `test_lost_numbers_name_no_model`, `test_number_reused_before_a_restart_and_the_halt_names_no_model`,
 `test_download_passes_through_lost_numbers_without_being_at_one` and
 `test_pinned_version_that_no_other_client_has_seen_is_lost_too` in `tests/operations/test_recovery.py`; `tests/operations/test_branch_points.py`,
-whose expected failure shows what remains.
+whose expected failures show each remaining case.

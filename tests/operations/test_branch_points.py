@@ -145,6 +145,66 @@ def test_reused_number_is_found_after_more_restarts_than_a_head_lists(
     assert "Lost: versions 2 to 3." in run_volary("store recover admin.toml")
 
 
+def mark_number_as_reused(*values, reason):
+    """Only a download that is not refused counts as the expected failure."""
+    return pytest.param(*values, marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=reason))
+
+
+@pytest.mark.parametrize(
+    "restart_count", [2, mark_number_as_reused(3, reason="the ledger has dropped the first point")]
+)
+def test_reused_number_is_found_after_the_restored_store_restarts_repeatedly(
+    cluster, run_volary, monkeypatch, restart_count
+):
+    monkeypatch.setattr(branch_points, "MAX_BRANCH_POINT_COUNT", 2)
+    store = RestorableStore(cluster)
+    store.commit_versions()
+    store.create_backup()
+    witness = store.commit_versions(4)
+    store.restore_backup()
+    commit_with_restarts(store, restart_count)
+    store.halt_store(witness)
+    run_volary("store recover admin.toml")
+    run_volary("export admin.toml model --version 1")
+    store.assert_names_no_model(2)
+
+
+@pytest.mark.parametrize(
+    ("has_branch_points", "is_restarted"),
+    [
+        (False, False),
+        (True, False),
+        mark_number_as_reused(False, True, reason="release 0.6.0 records no branch point"),
+        mark_number_as_reused(True, True, reason="the head may descend from every commit after a rolling upgrade"),
+    ],
+)
+def test_head_from_release_0_6_0_reveals_the_numbers_that_were_reused_during_the_upgrade(
+    cluster, run_volary, monkeypatch, has_branch_points, is_restarted
+):
+    """Without `has_branch_points`, release 0.6.0 makes every commit. With it, the backup is from a rolling upgrade."""
+    store = RestorableStore(cluster)
+    with monkeypatch.context() as patch:
+        patch.setattr("volary.store.ledger.transactions.append_branch_point", lambda *_: [])
+        commit_with_restarts(store, 1)
+    if has_branch_points:
+        replica = cluster.replicas[0]
+        old_health = msgspec.structs.replace(replica.get_health(), member_id="old/store", rule_version=6)
+        monkeypatch.setattr(replica.committer, "_list_health", lambda: [replica.get_health(), old_health])
+    else:
+        monkeypatch.setattr("volary.store.ledger.transactions.append_branch_point", lambda *_: [])
+    store.commit_versions()
+    store.create_backup()
+    head = decode_object(store.commit_versions(2).head.body, Head)
+    store.restore_backup()
+    store.commit_versions()
+    if is_restarted:
+        store.restart_replica()
+    store.halt_store(Witness(cluster.replicas[0].signer.sign(head)))
+    run_volary("store recover admin.toml")
+    run_volary("export admin.toml model --version 2")
+    store.assert_names_no_model(3)
+
+
 @pytest.mark.parametrize("is_first_witness", [False, True])
 def test_witness_of_an_earlier_loss_withdraws_no_version_between_the_losses(cluster, run_volary, is_first_witness):
     store = RestorableStore(cluster)
