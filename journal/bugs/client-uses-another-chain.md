@@ -18,5 +18,7 @@ it. Files from 0.6.0 lack it too. A command then takes the chain of the successo
 and other clients keep to the first chain that answers. An admin that lacks a model's `genesis*/`
 cannot check its ports.
 
+`store recover` and `aggregate` at first skipped that default, as another independent tester (a model) showed for the former. They apply it now.
+
 **Tests.** `test_command_is_refused_by_a_replica_of_another_chain` and the two port tests in
 `tests/operations/test_successor.py`.

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 import volary
 from tests.support.interruption import run_interrupted
 from volary.cli.common import run_with_client
+from volary.client.store_client import StoreClient
 from volary.configuration import load_config, save_config
 from volary.fraud.model.files import load_model
 from volary.identity.genesis import read_genesis_directory
@@ -134,7 +135,7 @@ def format_port_offset(cluster):
     return f"--port-offset {min(ports) - max(ports) - 10}"
 
 
-def test_command_is_refused_by_a_replica_of_another_chain(run_volary, create_successor):
+def test_command_is_refused_by_a_replica_of_another_chain(run_volary, create_successor, monkeypatch):
     create_successor()
     configs = [load_client_config(Path(path)) for path in ADMIN_CONFIGS]
     for config, other in (configs, configs[::-1]):
@@ -157,6 +158,16 @@ def test_command_is_refused_by_a_replica_of_another_chain(run_volary, create_suc
     for command in ("export {} wrong.safetensors", "consortium revoke {} lab"):
         with pytest.raises(UnavailableError, match="serves another model"):
             run_volary(f"{command.format(ADMIN_CONFIGS[1])} --timeout 0")
+    run_volary("consortium request lab/aggregator --output-directory consortium")
+    run_volary(f"consortium add {ADMIN_CONFIGS[0]} consortium/aggregator.csr --bank lab --role aggregator")
+    aggregator_config = load_client_config(Path("consortium/aggregator.toml"))
+    save_config(Path("consortium/aggregator-next.toml"), replace(aggregator_config, chain_id=None))
+    monkeypatch.setattr("volary.cli.store._RECOVERY_TIMEOUT", 0)
+    monkeypatch.setattr("volary.cli.aggregate.StoreClient", functools.partial(StoreClient, timeout=0))
+    monkeypatch.setattr("volary.cli.service.configure_logging", lambda: None)
+    for command in (f"store recover {ADMIN_CONFIGS[1]}", "aggregate consortium/aggregator-next.toml --once"):
+        with pytest.raises(UnavailableError, match="serves another model"):
+            run_volary(command)
 
 
 def test_second_successor_cannot_take_the_ports_of_the_first(create_successor):

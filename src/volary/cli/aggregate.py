@@ -11,6 +11,7 @@ from volary.client.store_client import StoreClient
 from volary.configuration import ClientConfig
 from volary.identity.node_config import load_node_config
 from volary.identity.signatures import Signer
+from volary.operations.node_files import fill_chain_id
 from volary.protocol.roster import Role
 
 
@@ -26,7 +27,7 @@ def run_aggregate(
     thread_count: Annotated[int, typer.Option(min=1, help="Threads of the step.")] = 1,
 ) -> None:
     """Propose versions, recompute every committed one, and raise an alarm in the store if one differs."""
-    config = load_node_config(config_path, ClientConfig, Role.AGGREGATOR)
+    config = fill_chain_id(config_path, load_node_config(config_path, ClientConfig, Role.AGGREGATOR))
 
     async def run_steps() -> None:
         async with StoreClient(config) as client:

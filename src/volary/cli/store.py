@@ -7,9 +7,8 @@ from typing import Annotated
 
 import typer
 
-from volary.cli.common import run_with_client
+from volary.cli.common import load_admin_config, run_with_client
 from volary.cli.service import run_until_signal
-from volary.configuration import ClientConfig
 from volary.identity.node_config import load_node_config
 from volary.operations.recovery import Recovery
 from volary.protocol.roster import Role
@@ -60,7 +59,7 @@ def run_replica(config_path: ConfigArgument) -> None:
 
 def recover_store(config_path: ConfigArgument) -> None:
     """Resume a halted store in a new epoch, restore this admin's lost changes, and report the other losses."""
-    config = load_node_config(config_path, ClientConfig, Role.ADMIN)
+    config = load_admin_config(config_path)
     run_with_client(
         config, _RECOVERY_TIMEOUT, lambda client: Recovery(client, config.credentials, typer.echo).recover_store()
     )
