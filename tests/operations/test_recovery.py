@@ -308,6 +308,22 @@ def test_pinned_version_that_no_other_client_has_seen_is_lost_too(store, run_vol
     store.assert_names_no_model(3)
 
 
+@pytest.mark.parametrize("reused_count", [1, 2])
+@pytest.mark.parametrize("command", ["pin admin.toml 2", "rollback admin.toml 2"])
+def test_command_after_a_restore_keeps_the_saved_head_that_proves_the_loss(store, run_volary, command, reused_count):
+    store.commit_versions()
+    run_volary("pin admin.toml 2")
+    store.restore_backup()
+    store.commit_versions(reused_count)
+    with pytest.raises(UnavailableError, match="volary store recover"):
+        run_volary(f"{command} --timeout 1")
+    assert "The pin of version 2 is lost" in run_volary("store recover admin.toml")
+    store.assert_names_no_model(2)
+    for _ in range(2):
+        run_volary("pin admin.toml 1")
+    assert store.view.pins == (1,)
+
+
 def test_download_passes_through_lost_numbers_without_being_at_one(store, run_volary):
     witness = store.commit_versions(3)
     store.restore_backup()

@@ -106,6 +106,7 @@ def restore_version(
         raise InputError("give either VERSION or --best")
 
     async def restore(client: StoreClient, change_log: ChangeLog) -> None:
+        await change_log.present_saved_head(client)
         restored_version = find_best_version(await client.get_status()) if version is None else version
         new_version = await roll_back(
             client,
@@ -138,6 +139,7 @@ def reset_evaluation(config: AdminConfigArgument, timeout: TimeoutOption = DEFAU
 
 
 async def _save_pin(client: StoreClient, change_log: ChangeLog, version: int) -> None:
+    await change_log.present_saved_head(client)
     await pin_recoverable_version(client, version)
     if version > 0:  # The store always retains version 0, and does not list it as a pin.
         change_log.save_entry("pin", version)

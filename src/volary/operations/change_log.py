@@ -14,7 +14,7 @@ from volary.identity.pem import load_certificate
 from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
 from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError
-from volary.protocol.messages import Status
+from volary.protocol.messages import Status, Witness
 from volary.protocol.roster import Roster, Signed, decode_roster
 
 T = TypeVar("T")
@@ -90,7 +90,17 @@ class ChangeLog:
         has_count = self._get_path("pin", version).stat().st_size > 0
         return has_count and dict(status.unpin_counts or ()).get(version, 0) > self.read_entry("pin", version, int)
 
+    async def present_saved_head(self, client: StoreClient) -> None:
+        """The store halts if it has lost that head. This admin may have pinned a version that no trainer has seen."""
+        for version in self.list_numbers("head")[-1:]:
+            try:
+                signed = self.read_entry("head", version, Signed)
+            except FileNotFoundError:  # A concurrent command has presented and replaced it.
+                return
+            await client.present_witness(Witness(signed))
+
     def save_head(self, head: VerifiedHead) -> None:
+        """Replaces the saved head, so call `present_saved_head` first."""
         self.save_entry("head", head.head.version, encode_object(head.response.head))
         for version in self.list_numbers("head")[:-1]:
             self.delete_entry("head", version)

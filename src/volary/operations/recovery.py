@@ -16,7 +16,7 @@ from volary.operations.change_log import ChangeLog, open_change_log
 from volary.operations.lost_parameters import pin_recoverable_version, restore_lost_parameters
 from volary.protocol.encoding import decode_object
 from volary.protocol.errors import Reason, RefusalError, UnavailableError, VolaryError
-from volary.protocol.messages import Loss, Witness
+from volary.protocol.messages import Loss
 from volary.protocol.roster import Role, Roster, Signed
 from volary.protocol.version_ranges import format_ranges
 from volary.retry import is_transient
@@ -75,13 +75,10 @@ class Recovery:
             raise refusal
 
     async def _present_saved_head(self, change_log: ChangeLog) -> None:
-        """This admin may have pinned a version that no trainer has seen."""
-        if not (versions := change_log.list_numbers("head")):
-            return
         # A halted store answers with a transient refusal, which the client would otherwise retry until its timeout.
         timeout, self.client.timeout = self.client.timeout, 0
         try:
-            await self.client.present_witness(Witness(change_log.read_entry("head", versions[-1], Signed)))
+            await change_log.present_saved_head(self.client)
         except UnavailableError:
             if (await self.client.get_status()).waiting_for != "recovery":
                 raise
