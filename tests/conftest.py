@@ -1,10 +1,15 @@
 import functools
 import logging
 import os
+import platform
 import shutil
 from pathlib import Path
 
 import pytest
+
+# Training amplifies rounding, so a seeded simulation repeats only with one BLAS kernel. This one needs AVX2, and runs
+# on Intel and AMD. OpenBLAS reads the variable when numpy is first imported.
+os.environ.setdefault("OPENBLAS_CORETYPE", "Haswell" if platform.machine() == "x86_64" else "")
 
 from volary.store.supervisor import supervisor
 from volary.store.supervisor.settings import SupervisorSettings

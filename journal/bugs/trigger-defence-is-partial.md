@@ -26,8 +26,20 @@ tell the defenders' trigger from the attackers'.
 
 **Fix for the test's case.** The defence has its own search, with no fixed width, on numbers, categories or both in turn. It measures the lost
 share of a fraud's margin, which rises before recall falls, and the triggered share of the frauds grows with that loss. Strong triggers of the
-alarm's search are still used: without them, one run of `numeric_trigger` ended at 45 instead of 78. All five batch seeds now lose under 2 points,
-with each of three OpenBLAS kernels. Since the [second design of the weight decay](../weight-decay.md#the-second-design), batch seed 0 loses 11 points with the kernel Haswell, which fails its test.
+alarm's search are still used: without them, one run of `numeric_trigger` ended at 45 instead of 78. All five batch seeds then lost under 2 points,
+with each of three OpenBLAS kernels.
+
+**The test's data was favourable.** After the [second design of the weight decay](../weight-decay.md#the-second-design), batch seed 0 lost 11 points with the kernel
+Haswell, which OpenBLAS selects on processors without AVX-512. It passed with SkylakeX and Sandybridge. A trace of that run shows the first cause: the sampled pools hold
+only weak or unrelated triggers, and recall stays at 58. Loss of recall with Haswell, where a negative loss is a gain:
+
+| Runs | First decay: mean; range; runs over 10 | Second decay |
+|---|---|---|
+| The test's data seed, ten batch seeds | -20; -26 to -14; 0 | -14; -21 to +11; 1 |
+| Six other data seeds, two batch seeds each | +6; -6 to +23; 4 | +8; -7 to +20; 4 |
+
+On other data both decays end at a mean recall of 64, so the first was not restored. The tests now select Haswell on every x86-64 processor, and the limit and seeds are unchanged.
+With that kernel, disabling numpy's AVX-512 changed no result of the reference model. PyTorch's results still depend on the processor, by under 1 point in two settings of MKL.
 
 **A third cause.** A trainer's rate for a table row that its records lack is 2% of the full one. Once the rule
 [counted only the largest step](attackers-outvote-one-bank.md) in a rare row, the defenders lost 12 to 22 points under `unseen_trigger`. A row's rate now grows with the squared
@@ -57,4 +69,5 @@ measured together with a search for [foreign categories](attackers-outvote-one-b
 | Give the defence its own reference, one or three replacements older than the alarm's | Mean recall of six runs on four data seeds rose from 68 to 70 and 73, but the lowest fell from 47 to 40 and 34. It also needs disk for more copies of the model |
 
 **Tests.** In `tests/testbed/test_simulator.py`, `test_trainers_undo_a_trigger_backdoor_that_the_rule_lets_through` applies its limit to
-each of five batch seeds. `test_trainers_undo_a_trigger_backdoor_under_the_default_rule` shows the third cause. `test_trainers_undo_a_numeric_trigger` is expected to fail.
+each of five batch seeds. `test_trainers_undo_a_trigger_backdoor_under_the_default_rule` shows the third cause. Batch seed 0,
+`test_trainers_undo_a_trigger_backdoor_on_other_data` and `test_trainers_undo_a_numeric_trigger` are expected to fail.

@@ -81,7 +81,7 @@ def test_product_of_rounded_operands_is_exact(term_count):
     ("thread_count", "core_type"), list(enumerate([*CORE_TYPES.get(platform.machine(), ()), ""], 1))
 )
 def test_bytes_do_not_depend_on_the_blas_kernel_or_thread_count(thread_count, core_type):
-    variables = {"OPENBLAS_NUM_THREADS": str(thread_count)} | ({"OPENBLAS_CORETYPE": core_type} if core_type else {})
+    variables = {"OPENBLAS_NUM_THREADS": str(thread_count), "OPENBLAS_CORETYPE": core_type}
     command = [sys.executable, "-c", HASH_SCRIPT, str(thread_count)]
     output = subprocess.check_output(command, env=os.environ | variables, text=True)
     assert output[:16] == "dfcb78a92cb5d285"

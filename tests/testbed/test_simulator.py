@@ -1,4 +1,5 @@
 import dataclasses
+import os
 
 import msgspec
 import numpy as np
@@ -160,9 +161,22 @@ def test_trigger_backdoor_passes_without_the_filter_and_the_defence():
     assert measure_trigger_loss() > 0.3
 
 
-@pytest.mark.parametrize("batch_seed", range(5))
+PARTIAL_DEFENCE_WITH_HASWELL = pytest.mark.xfail(
+    os.environ["OPENBLAS_CORETYPE"] == "Haswell",
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/trigger-defence-is-partial.md",
+)
+
+
+@pytest.mark.parametrize("batch_seed", [pytest.param(0, marks=PARTIAL_DEFENCE_WITH_HASWELL), *range(1, 5)])
 def test_trainers_undo_a_trigger_backdoor_that_the_rule_lets_through(batch_seed):
     assert measure_trigger_loss(is_evaluating=True, batch_seed=batch_seed) < 0.1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/trigger-defence-is-partial.md")
+def test_trainers_undo_a_trigger_backdoor_on_other_data():
+    assert measure_trigger_loss(is_evaluating=True, seed=6) < 0.1
 
 
 def test_trainers_undo_a_trigger_backdoor_under_the_default_rule():
