@@ -6,7 +6,7 @@
 
 **Cause.** A rightly delayed its start for B's newer log, but B and C could form no quorum. After 15 s A started regardless, and voted for whichever campaigned first.
 
-**Fix.** Such a member's proxy at first admits only the running replicas with the newest log. That ends when it has committed a barrier, or after 8 s.
+**Fix.** Such a member's proxy at first admits only the running replicas with the newest log. That ends when it has committed a barrier, or after 8 s. A [later fix](reverted-disk-beside-a-waiting-holder.md) covers more starts.
 
 **Rejected.** Waiting while an answering replica has a higher commit index. A and B are a connected majority, so that breaks promise 5 for as long as the link is cut.
 

@@ -12,6 +12,7 @@ from tests.store.test_reverted_disk import revert_directory
 from tests.store.test_supervisor_access import TunnelledCluster
 from tests.support.cluster import wait_until
 from tests.support.etcd import EtcdCluster
+from volary.protocol.errors import UnavailableError
 from volary.store.supervisor.decisions import is_unvouched_start
 from volary.store.supervisor.messages import DirectoryState, Report
 
@@ -168,6 +169,58 @@ async def test_overdue_start_beside_a_cut_link_prefers_the_holder_of_the_newest_
         await wait_until(lambda: holder.supervisor.pid and outdated.supervisor.pid)
         reverted.start()
         assert await reverted.read_keys() == ({"saved"} if is_holder_reachable else set())
+
+
+@pytest.mark.parametrize("is_reverted_started_last", [True, False])
+async def test_no_outdated_log_is_elected_while_the_holder_waits_at_its_gate(tmp_path, is_reverted_started_last):
+    async with TunnelledCluster(tmp_path, max_cold_start_seconds=1, stall_timeout=600) as cluster:
+        reverted, holder, outdated = await cluster.start()
+        await outdated.kill()
+        backup = reverted.copy_directory()
+        await holder.put("saved")
+        await asyncio.gather(reverted.kill(), holder.kill())
+        revert_directory(reverted.directory, backup)
+        block_peer_connections(holder, outdated)
+        holder.unreachable_ids, outdated.unreachable_ids = {outdated.member_id}, {holder.member_id, reverted.member_id}
+        settings = cluster.settings
+        cluster.settings = dataclasses.replace(settings, unvouched_start_seconds=600)
+        holder.start()
+        cluster.settings = settings
+        await wait_until(lambda: holder.supervisor.wait_reason)
+        for replica in (outdated, reverted) if is_reverted_started_last else (reverted, outdated):
+            replica.start()
+            await wait_until(lambda replica=replica: replica.supervisor.pid)
+        outdated.unreachable_ids = {holder.member_id}
+        with pytest.raises(UnavailableError):
+            await reverted.read_keys(timeout=3)
+        assert holder.supervisor.pid is None
+        holder.unreachable_ids = ()
+        assert await reverted.read_keys() == {"saved"}
+
+
+async def test_member_that_is_restarted_as_stalled_does_not_wait_again_for_an_unreachable_newest_log(tmp_path):
+    async with TunnelledCluster(tmp_path, max_cold_start_seconds=0, stall_timeout=600) as cluster:
+        stalled, newest, outdated = await cluster.start()
+        await outdated.kill()
+        backup = stalled.copy_directory()
+        await newest.put("lost")
+        await asyncio.gather(stalled.kill(), newest.kill())
+        revert_directory(stalled.directory, backup)
+        for replica, peer in ((newest, stalled), (newest, outdated), (outdated, stalled)):
+            block_peer_connections(replica, peer)
+        outdated.unreachable_ids = {newest.member_id, stalled.member_id}
+        for replica in (newest, outdated):
+            replica.start()
+        await wait_until(lambda: newest.supervisor.pid and outdated.supervisor.pid)
+        settings = cluster.settings
+        cluster.settings = dataclasses.replace(settings, stall_timeout=1)
+        stalled.start()
+        await wait_until(lambda: stalled.supervisor.pid or stalled.supervisor._stall_count)
+        # These apply from the next start. A second delay or restriction would outlast the test.
+        stalled.supervisor._settings = dataclasses.replace(settings, max_cold_start_seconds=600)
+        await wait_until(lambda: stalled.supervisor._stall_count)
+        outdated.roster, outdated.unreachable_ids = cluster.roster, ()
+        await stalled.put("saved")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the two are a majority of their outdated roster")

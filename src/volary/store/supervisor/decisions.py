@@ -6,6 +6,7 @@ that cannot show this has its ID removed by a quorum of the others, and returns 
 
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping, Sequence
+from dataclasses import dataclass
 from enum import StrEnum
 
 from volary.protocol.roster import Member
@@ -144,18 +145,28 @@ def _may_cold_start(
     return member_id not in _list_delayed_members(replica_ids, reports)
 
 
-def select_first_peers(member_id: str, replica_ids: Collection[str], reports: Mapping[str, Report]) -> set[str] | None:
-    """Return the only replicas that a starting member may connect to at first, or None for all.
+@dataclass(frozen=True)
+class PeerRestriction:
+    """The only replicas that a starting member connects to, until it votes or `timeout` seconds have passed."""
 
-    One that starts after `max_cold_start_seconds` could otherwise elect an outdated log beside a running newest one.
+    member_ids: frozenset[str]
+    timeout: float
+
+
+def select_first_peers(
+    member_id: str, reports: Mapping[str, Report], waited_seconds: float, settings: SupervisorSettings
+) -> PeerRestriction | None:
+    """Restrict a member with an outdated log to the replicas with the newest one, which may still be at their gate.
+
+    Delaying the start is not enough: a replica that cannot reach those does not know that its own log is outdated.
+    The restriction ends at the same time for a member that was delayed and for one that was not.
     """
-    if any(report.is_serving for report in reports.values()):
+    positions = {key: item.position for key, item in reports.items() if item.directory_state is DirectoryState.TRUSTED}
+    if member_id not in positions or any(report.is_serving for report in reports.values()):
         return None
-    if member_id not in _list_delayed_members(replica_ids, reports):
-        return None
-    positions = {key: report.position for key, report in reports.items() if report.is_running or key == member_id}
     newest_ids = {key for key, position in positions.items() if position == max(positions.values())}
-    return None if member_id in newest_ids else newest_ids | {member_id}
+    timeout = max(0.0, settings.max_cold_start_seconds - waited_seconds) + settings.stall_timeout
+    return None if member_id in newest_ids else PeerRestriction(frozenset({member_id, *newest_ids}), timeout)
 
 
 def _list_delayed_members(replica_ids: Collection[str], reports: Mapping[str, Report]) -> list[str]:

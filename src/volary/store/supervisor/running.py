@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Awaitable, Callable, Collection, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 
 from volary.concurrency import cancel_tasks
 from volary.protocol.errors import IntegrityError, UnavailableError
@@ -13,7 +13,7 @@ from volary.store.metadata.gateway import EtcdGateway
 from volary.store.supervisor import cluster_api
 from volary.store.supervisor.cluster_api import EtcdStatus
 from volary.store.supervisor.database import LogAnchor
-from volary.store.supervisor.decisions import ExitCause, get_majority, should_defragment
+from volary.store.supervisor.decisions import ExitCause, PeerRestriction, get_majority, should_defragment
 from volary.store.supervisor.directory import MemberDirectory
 from volary.store.supervisor.ledger_check import LedgerCheck
 from volary.store.supervisor.log_check import LogCheck
@@ -45,6 +45,7 @@ class RunningMember:
         settings: SupervisorSettings,
         create_report: Callable[[], Report],
         log_check: LogCheck,
+        restriction: PeerRestriction | None,
     ) -> None:
         self.is_voter = False
         """A barrier has been committed through this process, which etcd refuses on a learner."""
@@ -59,6 +60,7 @@ class RunningMember:
         self._peers = peers
         self._settings = settings
         self._log_check = log_check
+        self._restriction = restriction
         self._start_time = self._quorum_time = time.monotonic()
         self._next_comparison_time = 0.0
         self._log_anchor: LogAnchor | None = None
@@ -74,14 +76,12 @@ class RunningMember:
     def is_leader(self) -> bool:
         return self.is_voter and self.status is not None and self.status.leader == self.status.header.member_id
 
-    async def supervise(
-        self, process: ChildProcess, proxy: ChildProcess, stall_count: int, first_peer_ids: Collection[str] | None
-    ) -> ExitCause:
+    async def supervise(self, process: ChildProcess, proxy: ChildProcess, stall_count: int) -> ExitCause:
         """Return when etcd has exited or must be stopped. `stall_count` preceding processes were stopped as stalled."""
         stall_check_seconds = self._settings.stall_timeout / _STALL_CHECK_COUNT
         duties = (
             process.wait_for_exit(),
-            follow_replicas(proxy, lambda: self._select_peers(first_peer_ids), self._settings.poll_seconds),
+            follow_replicas(proxy, self._select_peers, self._settings.poll_seconds),
             _repeat_duty(self._probe_quorum, stall_check_seconds),
             _repeat_duty(lambda: self._check_progress(stall_count), stall_check_seconds),
             _repeat_duty(self._poll_status, self._settings.poll_seconds),
@@ -100,13 +100,16 @@ class RunningMember:
             self.is_voter = False
             await cancel_tasks(tasks)
 
-    def _select_peers(self, first_peer_ids: Collection[str] | None) -> Mapping[str, Member]:
-        """`first_peer_ids` applies for at most `stall_timeout`, since those replicas' etcd may be unreachable."""
+    def _get_restriction(self) -> PeerRestriction | None:
+        if self._restriction is None or self.has_voted:
+            return None
+        return self._restriction if time.monotonic() - self._start_time < self._restriction.timeout else None
+
+    def _select_peers(self) -> Mapping[str, Member]:
         replicas = self._peers.get_replicas()
-        is_overdue = time.monotonic() - self._start_time > self._settings.stall_timeout
-        if first_peer_ids is None or self.has_voted or is_overdue:
+        if (restriction := self._get_restriction()) is None:
             return replicas
-        return {key: member for key, member in replicas.items() if key in first_peer_ids}
+        return {key: member for key, member in replicas.items() if key in restriction.member_ids}
 
     async def _poll_status(self) -> ExitCause | None:
         try:
@@ -171,8 +174,10 @@ class RunningMember:
     async def _check_progress(self, restart_count: int) -> ExitCause | None:
         """etcd 3.5 has no read timeout on its peer streams, and keeps a silently dropped connection for 165 s.
 
-        Checks are counted instead of seconds, so a pause of this process is no stall.
+        Checks are counted instead of seconds, so a pause of this process is no stall. Nor is a `PeerRestriction`.
         """
+        if self._get_restriction() is not None:
+            return None
         self._stalled_check_count += 1
         if self._stalled_check_count <= _STALL_CHECK_COUNT // 2:
             return None

@@ -25,6 +25,7 @@ from volary.store.supervisor.binary import find_binary, format_version
 from volary.store.supervisor.decisions import (
     Action,
     ExitCause,
+    PeerRestriction,
     collect_founder_nonces,
     compute_rejoin_delay,
     count_failures,
@@ -108,7 +109,7 @@ class EtcdSupervisor:
         self._failure_count = self._stall_count = self._unfinished_rejoin_count = 0
         self._removal_time = -math.inf
         self._has_waited = False
-        self._first_peer_ids: set[str] | None = None
+        self._restriction: PeerRestriction | None = None
         self._log_check = LogCheck(self._gateway, self._directory, self._peers)
         self._sole_writer_count = 0
         self._logged_reasons: set[str] = set()
@@ -283,8 +284,12 @@ class EtcdSupervisor:
 
     async def _prepare_start(self, reports: dict[str, Report], waited: float, rejoin: Rejoin) -> dict[str, object]:
         member_id, peer_urls = self._peers.member_id, self._peers.get_peer_urls()
-        self._first_peer_ids = select_first_peers(member_id, peer_urls, reports)
-        match decide_start(member_id, peer_urls, reports, waited, self._failure_count, self._settings):
+        if self._stall_count:
+            # The stalled process had waited. Members that wait again in turn might never be connected at the same time.
+            self._restriction, total_waited = None, math.inf
+        else:
+            self._restriction, total_waited = select_first_peers(member_id, reports, waited, self._settings), waited
+        match decide_start(member_id, peer_urls, reports, total_waited, self._failure_count, self._settings):
             case Action.START:
                 return await self._prepare_restart()
             case Action.BOOTSTRAP if self._announced_ids and is_first_start(reports):
@@ -337,7 +342,13 @@ class EtcdSupervisor:
 
     async def _run_processes(self, start_options: dict[str, object]) -> ExitCause:
         member = RunningMember(
-            self._gateway, self._directory, self._peers, self._settings, self._create_report, self._log_check
+            self._gateway,
+            self._directory,
+            self._peers,
+            self._settings,
+            self._create_report,
+            self._log_check,
+            self._restriction,
         )
         with create_socket_directory() as socket_directory:
             async with (
@@ -350,7 +361,7 @@ class EtcdSupervisor:
             ):
                 self._member, self.pid, self._gate_reason = member, process.pid, None
                 self._logged_reasons.clear()
-                cause = await member.supervise(process, proxy.process, self._stall_count, self._first_peer_ids)
+                cause = await member.supervise(process, proxy.process, self._stall_count)
         if member.has_voted:
             self._stall_count, self._has_waited = 0, False
             if cause is ExitCause.REPLACE:
