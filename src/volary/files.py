@@ -9,6 +9,7 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from volary.protocol.encoding import Buffer
+from volary.protocol.errors import InputError
 
 TEMPORARY_SUFFIX = ".tmp"
 
@@ -26,6 +27,11 @@ def read_file_if_readable(path: Path) -> bytes | None:
         if not is_data_lost(error):
             raise
         return None
+
+
+def check_not_credential(output_path: Path) -> None:
+    if output_path.suffix in (".key", ".crt") and output_path.exists():
+        raise InputError(f"the output {output_path} would overwrite a private key or a certificate")
 
 
 def sync_directory(directory: Path) -> None:

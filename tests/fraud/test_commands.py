@@ -110,6 +110,17 @@ def test_score_never_overwrites_its_input(tmp_path):
     assert len((tmp_path / "scores.csv").read_text().splitlines()) == 6
 
 
+@pytest.mark.parametrize("name", ["authority.key", "authority.crt"])
+def test_scoring_commands_never_overwrite_a_key_or_certificate(tmp_path, name):
+    save_model(model_path := tmp_path / "model", FraudModel(SPECIFICATION), 0)
+    data_path = write_records(tmp_path / "data.csv", GENERATOR.generate_test_columns(5)[0])
+    (output_path := tmp_path / name).write_text("PEM")
+    for arguments in (("score", model_path, data_path, "--output"), ("export-onnx", model_path)):
+        with pytest.raises(InputError, match="overwrite a private key"):
+            run_command(*arguments, output_path)
+    assert output_path.read_text() == "PEM"
+
+
 def test_slow_trainer_submits_partial_work_before_it_is_stale(cluster):
     stop = threading.Event()
 

@@ -27,7 +27,7 @@ from volary.cli.read_options import (
 )
 from volary.configuration import load_config
 from volary.evaluation.ranking import rank_scores
-from volary.files import write_file_atomically
+from volary.files import check_not_credential, write_file_atomically
 from volary.fraud.evaluation.metrics import DEFAULT_FALSE_POSITIVE_RATE
 from volary.fraud.input.dataset import Dataset
 from volary.fraud.input.discovery import list_files
@@ -62,13 +62,14 @@ def score_batches(scorer: Scorer, batches: Iterable[Dataset]) -> tuple[Floats, N
 
 @contextmanager
 def guard_output(output_path: Path, model_path: Path, data_path: Path | None = None) -> Iterator[None]:
-    """Refuse to overwrite an input, and report a failed write as InputError."""
+    """Refuse to overwrite an input or a credential, and report a failed write as InputError."""
     input_paths = [model_path, *(file.path for file in (list_files(data_path) if data_path else ()))]
     try:
         if output_path.is_dir():
             raise InputError(f"the output {output_path} is a directory")
         if output_path.exists() and any(map(output_path.samefile, input_paths)):
             raise InputError(f"the output {output_path} would overwrite an input file")
+        check_not_credential(output_path)
         yield
     except OSError as error:
         raise InputError(f"cannot write {output_path}: {error.strerror}") from error

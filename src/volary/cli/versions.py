@@ -22,6 +22,7 @@ from volary.cli.evaluation import find_best_version
 from volary.client.download import download_version
 from volary.client.progress import show_progress
 from volary.client.store_client import StoreClient
+from volary.files import check_not_credential
 from volary.operations.change_log import ChangeLog, open_change_log
 from volary.operations.lost_parameters import pin_recoverable_version
 from volary.operations.model_files import write_version
@@ -57,8 +58,7 @@ def export_version(
             input_paths = [config, *msgspec.structs.astuple(load_client_config(config).credentials)]
             if any(map(output.samefile, input_paths)):
                 raise InputError(f"the output {output} would overwrite {config} or one of its credentials")
-            if output.suffix in (".key", ".crt"):
-                raise InputError(f"the output {output} would overwrite a private key or a certificate")
+            check_not_credential(output)
     if best:
         if version is not None:
             raise InputError("give either --best or --version, not both")
