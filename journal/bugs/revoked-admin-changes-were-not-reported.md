@@ -9,6 +9,10 @@ Retention then deleted the version.
 
 **Fix.** On `not_a_member`, the command lists the saved pins and rollbacks. Every recovery says to run it as revoked admins too.
 
-**What remains.** Another admin must repeat them, and needs the revoked admin's change log for that. A revoked key must neither read nor pin.
+Later testers (models) noted that this only reports the pin, and that it omitted a lost revocation by that admin. Now the revoking admin saves all current
+pins with the head, so its own recovery restores them. The list also has every roster change that the revoked admin signed.
 
-**Test.** `test_revoked_admin_lists_its_pins_and_rollbacks` in `tests/operations/test_recovery.py`.
+**What remains.** Another admin must repeat a rollback, and a change that was lost before the revocation, and needs the revoked admin's change log for that. A revoked key must neither read nor pin.
+
+**Tests.** `test_revoked_admin_lists_its_pins_and_rollbacks`, `test_revoked_admin_lists_its_roster_changes` and
+`test_pin_of_a_revoked_admin_is_restored_by_the_admin_that_revoked_it` in `tests/operations/test_recovery.py`.

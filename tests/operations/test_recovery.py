@@ -608,3 +608,43 @@ def test_revoked_admin_lists_its_pins_and_rollbacks(store, run_volary, monkeypat
         run_volary("store recover second/admin-1.toml")
     for expected in ("pin of version 1", "rollback to version 0 in version 2"):
         assert any(expected in line for line in lines)
+
+
+def test_pin_of_a_revoked_admin_is_restored_by_the_admin_that_revoked_it(store, run_volary):
+    add_second_admin(run_volary)
+    store.commit_versions()
+    store.create_backup()
+    store.commit_versions()
+    for version in (1, 2, 3):
+        run_volary(f"pin second/admin-1.toml {version}")
+    run_volary("consortium revoke admin.toml second")
+    run_volary("unpin admin.toml 2")
+    store.restore_backup()
+    store.commit_versions()
+    assert "The pin of version 3 is lost" in run_volary("store recover admin.toml")
+    assert store.view.pins == (1,)
+
+
+def test_revoked_admin_lists_its_roster_changes(store, run_volary, monkeypatch):
+    add_second_admin(run_volary)
+    run_volary("consortium set admin.toml -S 50")
+    store.create_backup()
+    run_volary("consortium revoke second/admin-1.toml bank3")
+    store.restore_backup()
+    run_volary("consortium revoke admin.toml second")
+    lines = []
+    monkeypatch.setattr("typer.echo", lines.append)
+    with pytest.raises(RefusalError, match=Reason.NOT_A_MEMBER):
+        run_volary("store recover second/admin-1.toml")
+    assert [line.rpartition("lost: ")[2] for line in lines] == ["revoke bank3/trainer in roster 3."]
+
+
+def test_saved_head_proves_a_loss_although_a_lost_roster_revokes_its_signer(store, run_volary):
+    replica_id = store.cluster.replica_ids[0]
+    store.commit_versions()
+    run_volary("pin admin.toml 2")
+    store.renew_certificate(replica_id, has_new_key=True)
+    store.restart_replica()
+    store.change_roster(lambda roster: revoke_old_certificates(roster, [replica_id]))
+    store.restore_backup()
+    assert "Lost: version 2." in run_volary("store recover admin.toml")

@@ -13,7 +13,7 @@ from volary.files import create_directory, write_file_atomically
 from volary.identity.pem import load_certificate
 from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
-from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError
+from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError, VolaryError
 from volary.protocol.messages import Status, Witness
 from volary.protocol.roster import Roster, Signed, decode_roster
 
@@ -104,6 +104,18 @@ class ChangeLog:
         self.save_entry("head", head.head.version, encode_object(head.response.head))
         for version in self.list_numbers("head")[:-1]:
             self.delete_entry("head", version)
+
+    async def save_current_pins(self, client: StoreClient) -> None:
+        """Save every admin's pins. As in `save_entry`, a failure does not fail the command."""
+        try:
+            await self.present_saved_head(client)
+            status = await client.get_status()
+            self.save_head(await client.poll_head())
+        except VolaryError as error:
+            logger.warning("`store recover` cannot restore the pins of other admins, which were not saved: %s", error)
+            return
+        for version in status.pinned_versions:
+            self.save_pin(version, status)
 
     async def find_lost_rosters(self, client: StoreClient) -> list[Signed]:
         """Return the saved rosters that the store lacks, oldest first. If none is lost, save other admins' rosters.

@@ -4,6 +4,7 @@ Invariant: an entry leaves the change log only after its loss was reported, so t
 """
 
 import contextlib
+import itertools
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
@@ -12,6 +13,8 @@ from msgspec.structs import asdict
 from volary.aggregator.recomputation import fetch_manifest
 from volary.client.store_client import StoreClient
 from volary.configuration import Credentials
+from volary.identity.certificates import read_identity
+from volary.identity.signatures import Signer
 from volary.operations.change_log import ChangeLog, open_change_log
 from volary.operations.lost_parameters import pin_recoverable_version, restore_lost_parameters
 from volary.protocol.encoding import decode_object
@@ -39,9 +42,10 @@ class Recovery:
             raise
 
     def _report_unchecked_changes(self) -> None:
-        """A revoked admin cannot read the store, and no other change log has its pins and rollbacks."""
+        """A revoked admin cannot read the store, and its changes may be in no other change log."""
         for change_log in ChangeLog.open_all_chains(self.credentials):
-            changes = [f"the pin of version {version}" for version in change_log.list_numbers("pin")]
+            changes = list(_list_own_roster_changes(change_log, Signer(self.credentials).identity.member_id))
+            changes += [f"the pin of version {version}" for version in change_log.list_numbers("pin")]
             changes += [
                 f"the rollback to version {change_log.read_entry('rollback', version, int)} in version {version}"
                 for version in change_log.list_numbers("rollback")
@@ -54,6 +58,9 @@ class Recovery:
 
     async def _recover_as_member(self) -> None:
         change_log = await self._regain_membership()
+        # A lost roster may revoke the signer of the saved head, or add it. So the head is presented before and after.
+        with contextlib.suppress(UnavailableError):
+            await self._present_saved_head(change_log)
         # Before the store resumes, so that a revoked member cannot write in between.
         await self._restore_rosters(change_log)
         await self._present_saved_head(change_log)
@@ -193,6 +200,15 @@ class Recovery:
             if rollback is None or rollback.version != restored_version:
                 self._report_loss(f"The rollback to version {restored_version} in version {version} is lost.")
                 change_log.delete_entry("rollback", version)
+
+
+def _list_own_roster_changes(change_log: ChangeLog, admin_id: str) -> Iterator[str]:
+    for parent_signed, signed in itertools.pairwise(map(change_log.read_roster, change_log.list_numbers("roster"))):
+        if read_identity(signed.certificate).member_id == admin_id:
+            parent, roster = decode_object(parent_signed.body, Roster), decode_object(signed.body, Roster)
+            yield from (
+                f"{change} in roster {roster.number}" for change in _list_lost_changes(parent, [roster], parent)
+            )
 
 
 def _list_lost_changes(base: Roster, lost_rosters: Sequence[Roster], current: Roster) -> Iterator[str]:
