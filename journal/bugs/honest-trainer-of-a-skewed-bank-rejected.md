@@ -28,6 +28,8 @@ trainers of another small network, the most in 12 runs was 11%, by the response 
 1 to 5 more points in four runs. Rule version 6 lost more than either.
 
 **What remains.** The copy rule still leaves an honest trainer about 70% of its weight if its updates are much more alike than the others'.
+A larger group loses more. Of 40 synthetic updates, 6, 8 and 10 that share half of their noise's variance keep 75%, 38% and 23%. At a fifth of the variance they keep all.
 
 **Tests.** `test_no_honest_trainer_has_a_tenth_of_its_updates_rejected` in `tests/aggregation/test_honest_majority.py`, and
 `test_trainer_regains_its_weight_when_it_has_learned_its_private_coordinates` in `tests/aggregation/test_filtering.py`.
+`test_honest_trainers_with_similar_data_keep_their_weight` in `tests/aggregation/test_open_rule_faults.py` is expected to fail.

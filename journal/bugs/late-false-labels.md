@@ -22,8 +22,9 @@ rounds, and no later rejection undoes it. The attackers' updates are unusually a
 [move like one trainer](attackers-outvote-one-bank.md), like the rare entries of the dense layers.
 [Robustness](../../docs/robustness.md#results) compares the result with release 0.6.0.
 
-**What remains.** The largest trainers still cost up to 16 points, attackers of `mlp` 6, and whole banks 5. A strong [weight decay](../weight-decay.md) had reduced the
+**What remains.** The largest trainers still cost up to 16 points, attackers of `mlp` 6, and whole banks 5. Late `hidden_flip` by whole banks cost 2 points in one run, and 6 if they read the buffer. A strong [weight decay](../weight-decay.md) had reduced the
 first to 9 points of AUPRC and the last to 2.4, but it [erased an honest bank's pattern](weight-decay-erases-numeric-pattern.md).
 
 **Tests.** `test_attack_on_the_records_of_few_banks_is_bounded` in `tests/testbed/test_open_attacks.py`. The cases with the largest trainers, whole banks and AdamW
-that require 2 points are expected to fail.
+that require 2 points are expected to fail. So is `test_f_attackers_do_not_bias_the_trained_parameters` in
+`tests/aggregation/test_open_rule_faults.py`, where a steady bias keeps its full weight and shifts the model by 15 times the limit.

@@ -35,16 +35,26 @@ def test_f_attackers_do_not_steer_the_model(are_honest_updates_empty):
     assert displacement < 2
 
 
-@parametrize_trigger("is_state_shifted", "shifted-state-tensors")
-def test_f_attackers_do_not_bias_the_model_state(is_state_shifted):
+def measure_model_bias(is_selected, update_bias):
+    """Return the model's mean offset along a direction in `is_selected`, to which f updates add `update_bias`."""
     chain, rng = StepChain(LAYOUT, name_trainers(TRAINER_COUNT), BYZANTINE_COUNT), np.random.default_rng(0)
-    direction, biases = rng.choice([-1.0, 1.0], LAYOUT.size) * IS_STATE, []
+    direction, biases = rng.choice([-1.0, 1.0], LAYOUT.size) * is_selected, []
     for _ in range(100):
         updates = draw_honest_updates(rng, chain.model)
-        updates[:BYZANTINE_COUNT] += is_state_shifted * direction
+        updates[:BYZANTINE_COUNT] += update_bias * direction
         chain.commit_updates(dict(enumerate(updates)))
         biases.append(chain.model @ direction / np.linalg.norm(direction))
-    assert abs(np.mean(biases)) < 0.3
+    return np.mean(biases)
+
+
+@parametrize_trigger("is_state_shifted", "shifted-state-tensors")
+def test_f_attackers_do_not_bias_the_model_state(is_state_shifted):
+    assert abs(measure_model_bias(IS_STATE, 1.0 * is_state_shifted)) < 0.3
+
+
+@parametrize_trigger("are_updates_biased", "late-false-labels")
+def test_f_attackers_do_not_bias_the_trained_parameters(are_updates_biased):
+    assert abs(measure_model_bias(~IS_STATE, 0.3 * are_updates_biased)) < 0.3
 
 
 @parametrize_trigger("is_opposed_at_first", "bank-with-own-pattern")
@@ -58,3 +68,15 @@ def test_honest_trainer_regains_its_weight_within_ten_rounds(is_opposed_at_first
             updates[0] -= 2 * direction
         chain.commit_updates(dict(zip([0, *range(1 + version % 3, 37, 3)], updates, strict=True)))
     assert chain.get_weights().get(0, 0.0) > 0.5
+
+
+@parametrize_trigger("are_updates_similar", "honest-trainer-of-a-skewed-bank-rejected")
+def test_honest_trainers_with_similar_data_keep_their_weight(are_updates_similar):
+    """With `are_updates_similar`, 8 of 40 trainers share half of their noise's variance."""
+    chain, rng, weights = StepChain(LAYOUT, name_trainers(40), 10), np.random.default_rng(0), []
+    for _ in range(20):
+        updates = rng.standard_normal((40, LAYOUT.size)) - 0.5 * chain.model
+        updates[:8] += are_updates_similar * rng.standard_normal(LAYOUT.size)
+        chain.commit_updates(dict(enumerate(updates)))
+        weights += [chain.get_weights().get(index, 0.0) for index in range(8)]
+    assert np.mean(weights) > 0.9

@@ -51,6 +51,16 @@ def test_loop_without_synchronize_is_stable():
     assert run_simulation(settings).average_metric("balanced_accuracy", "final") > 0.75
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/attackers-outvote-one-bank.md")
+def test_filter_does_not_slow_the_learning_of_100_trainers():
+    fields = {"parameter_count": 30_000, "local_step_count": 16, "duration_seconds": 200.0, "checkpoint_count": 1}
+    filtered, unfiltered = (
+        run_simulation(SimulationSettings(data="payments", seed=201, rule=rule, **fields))
+        for rule in ("default", "unfiltered")
+    )
+    assert filtered.average_metric("auprc", "final") > unfiltered.average_metric("auprc", "final") - 0.02
+
+
 def generate_noisy_records(rng, row_count):
     """About 1% are frauds, whose odds depend on the amount and on 6 of 300 channels."""
     numeric, channels = rng.standard_normal((row_count, 2), np.float32), rng.integers(300, size=(row_count, 1))
