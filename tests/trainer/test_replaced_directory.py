@@ -115,15 +115,25 @@ def test_work_saved_beside_a_refused_outbox_is_not_sent_again(cluster, monkeypat
     assert submit_after_outbox(cluster, 3) == {3}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a renumbered outbox has a new ID, which a backup lacks")
-def test_renumbered_outbox_is_merged_once_after_two_restores(cluster, monkeypatch):
-    directory = save_work_with_outbox(cluster, monkeypatch, is_delivered=False)
-    backup, merge_count = directory.rename(cluster.directory / "backup"), 0
-    submit_work(cluster, 2)
-    for _ in range(2):
+@pytest.mark.parametrize(("earlier_count", "later_count"), [(1, 0), (3, 2)])
+def test_renumbered_outbox_is_merged_once_after_two_restores(cluster, monkeypatch, earlier_count, later_count):
+    def restore_backup():
         shutil.rmtree(directory)
         shutil.copytree(backup, directory)
         with RecordedTrainer(cluster) as trainer:
-            trainer.flush(30)
-            merge_count = trainer.synchronize() - 1
-    assert merge_count == 1
+            outcome = trainer.flush(30)
+        assert outcome.state is UpdateState.MERGED
+        return outcome.update_id, outcome.version
+
+    directory = save_work_with_outbox(cluster, monkeypatch, is_delivered=False)
+    backup = directory.rename(cluster.directory / "backup")
+    for _ in range(earlier_count):
+        submit_work(cluster, 2)
+    update_id, version = restore_backup()
+    assert version == earlier_count + 1 and read_merged_values(cluster, update_id)[1][0]
+    for _ in range(later_count):
+        submit_work(cluster, 3)
+    assert restore_backup() == (update_id, version)
+    assert submit_work(cluster, 4) == {4}
+    with RecordedTrainer(cluster) as trainer:
+        assert trainer.synchronize() == version + later_count + 1

@@ -4,11 +4,14 @@ import asyncio
 import contextlib
 import time
 
+import msgspec
+
 from volary.client.relay import Relay
 from volary.codec.layout import Layout
 from volary.codec.sparse import DEFAULT_DENSITY, get_max_payload_size
 from volary.protocol.errors import Reason, RefusalError
 from volary.protocol.messages import Outcome, UpdateState
+from volary.protocol.update import compute_update_id
 from volary.trainer.base import UnmergedPayload
 from volary.trainer.events import AcknowledgementEvent, OutcomeEvent, RefusalEvent, SubmitEvent
 from volary.trainer.shared import SharedState
@@ -26,6 +29,12 @@ _PAYLOAD_REASONS = frozenset(
 )
 RESTORED_REJECTIONS = frozenset({"payload_unavailable", "buffer_discarded"})
 """Rejections that say nothing against the work or its age."""
+
+
+def _renumber_update(update: Update, sequence: int) -> Update:
+    """The nonce stays, so that every copy of the outbox can compute the new ID."""
+    header = msgspec.structs.replace(update.header, sequence=sequence)
+    return Update(compute_update_id(header), header, update.payload)
 
 
 class UpdateSender:
@@ -101,14 +110,18 @@ class UpdateSender:
             shared.notify_change()
 
     async def _handle_refusal(self, update: Update, error: RefusalError, head_version: int) -> None:
-        shared = self._shared
-        if error.reason is Reason.SEQUENCE_MISMATCH and error.expected not in (None, update.header.sequence - 1):
+        shared, header = self._shared, update.header
+        if error.reason is Reason.SEQUENCE_MISMATCH and error.expected not in (None, header.sequence - 1):
             shared.last_sequence = error.expected or 0
-            await self._replace_header(update, shared.last_sequence + 1, has_nonce=bool(update.header.nonce))
-        elif error.reason is Reason.ID_MISMATCH and update.header.nonce:
+            if (accepted_update := await self._find_renumbered_update(update)) is not None:
+                self._recovered_update = accepted_update
+            await self._replace_outbox(accepted_update or _renumber_update(update, shared.last_sequence + 1))
+        elif error.reason is Reason.ID_MISMATCH and header.nonce:
             # During a rolling upgrade, a replica of 0.5.0 or earlier computes the ID without the nonce.
             if (await self._fetch_outcome(update)).state is UpdateState.UNKNOWN:
-                await self._replace_header(update, update.header.sequence, has_nonce=False)
+                await self._replace_outbox(
+                    create_update(header.trainer, header.sequence, header.base_version, 0, update.payload, False)
+                )
             elif (outcome := await self._wait_for_outcome(update, head_version=-1)) is not None:
                 await self._finish_update(update, outcome)
         elif error.reason in (Reason.UPDATE_PENDING, Reason.SEQUENCE_MISMATCH):
@@ -122,11 +135,22 @@ class UpdateSender:
         else:
             raise error
 
-    async def _replace_header(self, update: Update, sequence: int, has_nonce: bool) -> None:
-        shared, header = self._shared, update.header
-        replacement = create_update(
-            header.trainer, sequence, header.base_version, header.rebased_version, update.payload, has_nonce
-        )
+    async def _find_renumbered_update(self, update: Update) -> Update | None:
+        """Return `update` with the later number under which a process on another copy of the outbox sent it.
+
+        A trainer has one update per version, so `update` would have been too stale for any number after those tried.
+        """
+        roster, sequence = self._client.roster, update.header.sequence
+        assert roster is not None
+        last_sequence = min(self._shared.last_sequence, sequence + roster.parameters.max_staleness + 2)
+        for later_sequence in range(sequence + 1, last_sequence + 1):
+            candidate = _renumber_update(update, later_sequence)
+            if (await self._fetch_outcome(candidate)).state is not UpdateState.UNKNOWN:
+                return candidate
+        return None
+
+    async def _replace_outbox(self, replacement: Update) -> None:
+        shared = self._shared
         await asyncio.to_thread(shared.directory.save_outbox, replacement)
         shared.outbox, shared.is_outbox_acknowledged = replacement, False
 
