@@ -1,6 +1,7 @@
 """A signal handler may call the SDK, even if the signal arrives while the parameters hold a scored version."""
 
 import faulthandler
+import os
 import signal
 
 import numpy as np
@@ -53,3 +54,17 @@ def test_handler_that_c_code_installed_over_pythons_is_kept(tmp_path):
             faulthandler.unregister(signal.SIGUSR1)
             signal.signal(signal.SIGUSR1, previous_handler)
     assert "most recent call first" in (tmp_path / "traceback").read_text()
+
+
+def test_child_that_is_forked_inside_the_block_runs_its_handler_at_once():
+    previous_handler = signal.signal(signal.SIGTERM, lambda *_: os._exit(0))
+    try:
+        with defer_signals():
+            if not (process_id := os.fork()):
+                try:
+                    signal.raise_signal(signal.SIGTERM)
+                finally:
+                    os._exit(1)
+    finally:
+        signal.signal(signal.SIGTERM, previous_handler)
+    assert os.waitpid(process_id, 0)[1] == 0

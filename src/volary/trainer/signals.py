@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import os
 import signal
 import threading
 import time
@@ -36,11 +37,12 @@ def defer_signals() -> Iterator[None]:
     handlers: dict[int, Callable[[int, FrameType | None], object]] = {}
     actions: dict[int, bytes] = {}
     arrival_times: dict[int, float] = {}
-    is_deferring = True
+    is_deferring, process_id = True, os.getpid()
 
     def record_signal(number: int, frame: FrameType | None) -> None:
         now = time.monotonic()
-        if not is_deferring or now - arrival_times.setdefault(number, now) > MAX_DEFERRAL_SECONDS:
+        is_forked = os.getpid() != process_id  # A worker that was forked inside the block never reaches its end.
+        if is_forked or not is_deferring or now - arrival_times.setdefault(number, now) > MAX_DEFERRAL_SECONDS:
             handlers[number](number, frame)
 
     try:
