@@ -27,6 +27,6 @@ writes a second beside 40 updates, a round trip before every version, and a new 
 
 **Cost.** A restarted trainer that is behind idles until it has the head or the store requests work. After a reboot, a restart in a new container, a move to another disk,
 `chown -R`, a hard-link backup or an upgrade from 0.6.0, it waits for the head in any case, and so do commits that need it. Each saved head creates and deletes two
-empty files. One of them stays in `/dev/shm` until the next reboot.
+empty files. One of them stays in `/dev/shm` [while the state directory exists](shared-memory-of-deleted-directories.md).
 
 **Test.** `tests/trainer/test_lagging_trainer.py`. The open case is `test_reverted_snapshot_waits_for_the_head[True]`.

@@ -1,5 +1,6 @@
 import errno
 import os
+import shutil
 
 import pytest
 
@@ -32,3 +33,16 @@ def test_unusable_shared_memory_only_invalidates_tokens(tmp_path, monkeypatch, e
         assert not copy_detection.has_token(directory, old_token)
         copy_detection.delete_other_tokens(directory, token := copy_detection.create_token(directory))
     assert [path.name for path in directory.iterdir()] == [token.split()[0]]
+
+
+def test_shared_memory_of_deleted_state_directories_is_freed(tmp_path, monkeypatch):
+    (shared_memory := tmp_path / "shared-memory").mkdir()
+    monkeypatch.setattr(copy_detection, "SHARED_MEMORY_DIRECTORY", shared_memory)
+    (kept_directory := tmp_path / "kept").mkdir()
+    token = copy_detection.create_token(kept_directory)
+    for index in range(5):
+        (directory := tmp_path / str(index)).mkdir()
+        copy_detection.create_token(directory)
+        shutil.rmtree(directory)
+    assert len(list(shared_memory.iterdir())) == 2
+    assert copy_detection.has_token(kept_directory, token)

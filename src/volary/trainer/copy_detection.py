@@ -7,6 +7,7 @@ name must also exist in shared memory, which such a snapshot does not include.
 import contextlib
 import os
 import secrets
+import shutil
 from pathlib import Path
 
 from volary.protocol.encoding import compute_hash
@@ -15,6 +16,7 @@ SHARED_MEMORY_DIRECTORY = Path("/dev/shm")
 
 _PREFIX = "token-"
 _SUFFIX_LENGTH = 16
+_LINK_NAME = "state_directory"
 
 
 def create_token(directory: Path) -> str:
@@ -22,7 +24,10 @@ def create_token(directory: Path) -> str:
     path = directory / (_PREFIX + secrets.token_hex(_SUFFIX_LENGTH // 2))
     path.touch(0o600, exist_ok=False)
     with contextlib.suppress(OSError):
-        (volatile_directory := _get_volatile_directory(directory)).mkdir(0o700, exist_ok=True)
+        if not (volatile_directory := _get_volatile_directory(directory)).exists():
+            _delete_orphaned_directories()
+            volatile_directory.mkdir(0o700)
+            (volatile_directory / _LINK_NAME).symlink_to(directory.resolve())
         (volatile_directory / path.name).touch(0o600, exist_ok=False)
     return _describe_token(path)
 
@@ -44,6 +49,14 @@ def _delete_tokens(directory: Path, kept_token: str | None) -> None:
     for path in _list_tokens(directory):
         if kept_token is None or not kept_token.startswith(path.name):
             path.unlink(missing_ok=True)
+
+
+def _delete_orphaned_directories() -> None:
+    """Free the shared memory of this user's deleted state directories, which would otherwise last until a reboot."""
+    for volatile_directory in SHARED_MEMORY_DIRECTORY.glob(f"volary-{os.geteuid()}-*"):
+        with contextlib.suppress(OSError):
+            if (link := volatile_directory / _LINK_NAME).is_symlink() and not link.exists():
+                shutil.rmtree(volatile_directory)
 
 
 def _get_volatile_directory(directory: Path) -> Path:
