@@ -100,7 +100,15 @@ reproduces that. The test now replaces the file atomically, with the same assert
 **Cause unknown (open).** `test_store_is_reached_through_the_proxy_and_errors_omit_the_password` once counted two tunnels instead of one, although
 every request succeeded. By its files' times it took 0.5 s, which is less than any stall timeout. It then passed over 2,000 times: alone, in new
 processes, with pauses of the event loop, and with forced garbage collections. One run with such collections failed, but its message was lost and it did not recur.
-Delays in the proxy and in the replica produced no second tunnel. The test is unchanged.
+Delays in the proxy and in the replica produced no second tunnel.
+
+An independent tester (a model) saw the same assertion fail once on oversubscribed cores. It did not recur in 670 runs beside six busy processes on two cores, or with a pause
+of 0.55 s or 2.1 s, or a garbage collection, before each of the exchange's 178 callbacks. The client promises no single tunnel, however: aiohttp silently repeats an idempotent request
+on a closed connection, and the roster's URL is tried through the proxy if its direct route fails. Nor did the count prove that the update took the tunnel, since that URL is reachable directly.
+The test now requires the update's bytes at the proxy, and allows one more tunnel for its four requests.
+
+**A deadlock instead of a failure.** Without its fix, `test_training_without_a_broadcast_is_refused` ran a forward pass on one rank, whose collective call waited for the other.
+A later hook now fails that pass first. The test fails in seconds if the check is removed.
 
 ## Third review
 

@@ -41,8 +41,10 @@ async def test_store_is_reached_through_the_proxy_and_errors_omit_the_password(t
         monkeypatch.setenv("HTTPS_PROXY", proxy.url.replace("https://", "http://user:secret@"))
         async with StoreClient(config, timeout=0) as client:
             await client.follow_roster((await client.poll_head()).response.roster_hash)
-            assert (await client.submit_update(*cluster.create_update(trainer_id))).trainer == trainer_id
-        assert proxy.connection_count == 1
+            (header, payload), byte_count = cluster.create_update(trainer_id), proxy.byte_counts["up"]
+            assert (await client.submit_update(header, payload)).trainer == trainer_id
+        assert proxy.byte_counts["up"] - byte_count > len(payload)
+        assert proxy.connection_count <= 2  # Four requests share a tunnel. aiohttp may replace one that was closed.
         monkeypatch.setenv("HTTPS_PROXY", proxy.url.replace("https://", "http://user:outdated@"))
         async with StoreClient(config, timeout=0) as client:
             with pytest.raises(UnavailableError, match="status 407") as error:

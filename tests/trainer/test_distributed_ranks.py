@@ -46,6 +46,11 @@ def run_rank(rank, directory, config, collective):
     torch.save(torch.stack(weights), directory / f"weights-{rank}")
 
 
+def fail_forward_pass(*_):
+    """Runs after the trainer's hook. A forward pass of one rank alone would deadlock the ranks."""
+    raise AssertionError("the forward pass was not refused")
+
+
 def run_rank_without_broadcast(rank, directory, config, backend):
     dist.init_process_group(backend, f"file://{directory}/rendezvous", rank=rank, world_size=RANK_COUNT)
     model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(4, 1))
@@ -58,7 +63,10 @@ def run_rank_without_broadcast(rank, directory, config, backend):
                     trainer.flush()
                     with torch.no_grad():
                         module(torch.ones(1, 4))
-                    with pytest.raises(InputError, match="no broadcast followed"):
+                    with (
+                        model.register_forward_pre_hook(fail_forward_pass),
+                        pytest.raises(InputError, match="no broadcast followed"),
+                    ):
                         module(torch.ones(1, 4))
                 for parameter in model.parameters():
                     dist.broadcast(parameter.detach(), 0)
