@@ -9,7 +9,7 @@
 **Fix.** It records all read options. After a change, each file is read with the old and the new ones, and the records that the old ones gave to training stay
 out of the holdout. A file that the old options cannot read keeps its split [if the values are unchanged](refused-file-moved-the-holdout.md). `volary calibrate` refuses other options than the split's.
 
-A split of 0.6.0 lacks the options. It is assumed to have had no `timestamp_format`, and the `escape_scope` of that release.
+A split of 0.6.0 lacks the options. It is assumed to have had [the present `timestamp_format` or none](upgrade-with-a-timestamp-format-moved-the-holdout.md), and the `escape_scope` of that release.
 
 **Cost.** One more field in `holdout_split`, which 0.6.0 ignores, and two more passes over the files at the start after a change. The holdout of the affected
 files shrinks to a tenth until new records arrive. That also happens needlessly if a bank already had the right `timestamp_format` in 0.6.0 and all of a file's

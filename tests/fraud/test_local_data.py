@@ -352,3 +352,38 @@ def test_misread_file_with_an_invalid_last_row_holds_out_no_trained_record(
         (tmp_path / "a.csv").write_text("\n".join(rows))
         samples.append(create_time_data(tmp_path, **{"timestamp_format": "unix"} | options).draw_sample())
     assert not get_indices(samples[0].training) & get_indices(samples[1].holdout)
+
+
+@pytest.mark.parametrize("timestamp_format", ["%Y%m%d%H%M", "%y%m%d%H%M"])
+@pytest.mark.parametrize(
+    ("merchant", "old_options", "new_options"),
+    [
+        ("2.10", {"decimal_categories": "text"}, {"decimal_categories": "number"}),
+        (
+            r"\\host",
+            {"escape_character": "\\", "escape_scope": "all"},
+            {"escape_character": "\\", "escape_scope": "quoted"},
+        ),
+    ],
+)
+def test_upgrade_with_an_unchanged_timestamp_format_holds_out_no_trained_record(
+    tmp_path, timestamp_format, merchant, old_options, new_options
+):
+    time_text = f"{datetime.datetime(2018, 3, 15, 3):{timestamp_format}}"
+    rows = (f"{index};{time_text};{merchant};0" for index in range(5000))
+    (tmp_path / "a.csv").write_text("\n".join(["amount;time;merchant;is_fraud", *rows]))
+    training = create_time_data(tmp_path, timestamp_format=timestamp_format, **old_options).draw_sample().training
+    save_split(tmp_path / "state", HoldoutSplit())
+    holdout = create_time_data(tmp_path, timestamp_format=timestamp_format, **new_options).draw_sample().holdout
+    assert not get_indices(holdout) & get_indices(training)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="release 0.6.0 may have read the dates as Unix times")
+def test_upgrade_with_ten_digit_dates_and_their_format_keeps_the_holdout(tmp_path):
+    rows = (f"{index};1803150300;shop;0" for index in range(3000))
+    (tmp_path / "a.csv").write_text("\n".join(["amount;time;merchant;is_fraud", *rows]))
+    holdouts = []
+    for _ in range(2):
+        holdouts.append(get_indices(create_time_data(tmp_path, timestamp_format="%y%m%d%H%M").draw_sample().holdout))
+        save_split(tmp_path / "state", HoldoutSplit())
+    assert holdouts[0] == holdouts[1]

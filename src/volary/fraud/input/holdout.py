@@ -129,10 +129,14 @@ def plan_split(
         split = replace(split, trained_fingerprints=previous.trained_fingerprints)
     batches = stream_batches(data_path, options)
     lock_path = state_directory / "lock"  # Created at the trainer's first start and never written.
-    if previous is not None and _get_previous_options(previous, options) != options:
+    candidates = [] if previous is None else _list_previous_options(previous, options)
+    if previous is not None and any(old_options != options for old_options in candidates):
         files = list_files(data_path)
         batches = (
-            batch for file in files for batch in _omit_previous_holdout(file.path, options, previous, stream_batches)
+            batch
+            for old_options in candidates
+            for file in files
+            for batch in _omit_previous_holdout(file.path, old_options, options, previous, stream_batches)
         )
         split = _exclude_records(split, batches)
         if not set(files) <= set(list_files(data_path)):
@@ -165,21 +169,28 @@ def save_split(state_directory: Path, split: HoldoutSplit) -> None:
         raise InputError(f"state_directory {state_directory}: {error}") from error
 
 
-def _get_previous_options(previous: HoldoutSplit, options: ReadOptions) -> ReadOptions:
-    """For a split of release 0.6.0, assume that each option which the upgrade can require was unset."""
-    return previous.read_options or msgspec.structs.replace(
-        options,
-        decimal_categories=previous.decimal_categories,
-        escape_scope=options.escape_scope and "all",
-        timestamp_format=UNIX_DETECTION_FORMAT,
-    )
+def _list_previous_options(previous: HoldoutSplit, options: ReadOptions) -> list[ReadOptions]:
+    """Return the options that `previous` may have had.
+
+    Release 0.6.0 recorded none. It lacked two of the options that the upgrade can require, but had `timestamp_format`.
+    """
+    if previous.read_options is not None:
+        return [previous.read_options]
+    return [
+        msgspec.structs.replace(
+            options,
+            decimal_categories=previous.decimal_categories,
+            escape_scope=options.escape_scope and "all",
+            timestamp_format=timestamp_format,
+        )
+        for timestamp_format in dict.fromkeys([options.timestamp_format, UNIX_DETECTION_FORMAT])
+    ]
 
 
 def _omit_previous_holdout(
-    path: Path, options: ReadOptions, previous: HoldoutSplit, stream_batches: StreamBatches
+    path: Path, old_options: ReadOptions, options: ReadOptions, previous: HoldoutSplit, stream_batches: StreamBatches
 ) -> Iterable[Dataset]:
-    """Yield the records of one file that `previous` gives to training under its own read options."""
-    old_options = _get_previous_options(previous, options)
+    """Yield the records of one file that `previous` gives to training under `old_options`."""
     try:
         old_batches = stream_batches(path, old_options)
         was_held_out = np.frombuffer(b"".join(previous.is_held_out(batch).tobytes() for batch in old_batches), np.bool_)
