@@ -18,14 +18,16 @@ from volary.client.store_client import StoreClient
 from volary.evaluation.tracking import EvaluationState
 from volary.identity import certificates
 from volary.identity.pem import encode_pem, load_authority, load_certificate, load_private_key
-from volary.identity.roster import renew_member, revoke_old_certificates
+from volary.identity.roster import compute_roster_hash, renew_member, revoke_old_certificates
 from volary.identity.signatures import Signer, sign_object
 from volary.operations.administration import change_roster
 from volary.operations.change_log import ChangeLog
 from volary.protocol.blobs import BlobKind
+from volary.protocol.encoding import encode_object
 from volary.protocol.errors import InputError, Reason, RefusalError, UnavailableError
 from volary.protocol.evaluation import VersionQuality
 from volary.protocol.messages import Head, Witness
+from volary.protocol.roster import Signed
 from volary.store.chain.index import RECENT_VERSION_COUNT
 
 
@@ -648,3 +650,48 @@ def test_saved_head_proves_a_loss_although_a_lost_roster_revokes_its_signer(stor
     store.change_roster(lambda roster: revoke_old_certificates(roster, [replica_id]))
     store.restore_backup()
     assert "Lost: version 2." in run_volary("store recover admin.toml")
+
+
+def test_damaged_saved_head_is_named(store, run_volary):
+    run_volary("pin admin.toml 1")
+    change_log = ChangeLog.open_chain(store.admin_credentials, "")
+    signed = change_log.read_entry("head", 1, Signed)
+    change_log.save_entry("head", 1, encode_object(replace(signed, signature=signed.signature[::-1])))
+    for command in ("store recover admin.toml", "pin admin.toml 1"):
+        with pytest.raises(InputError, match=r"1\.head is damaged; delete it"):
+            run_volary(command)
+
+
+def test_lost_revocation_of_a_key_is_listed_with_its_renewal(store, run_volary):
+    trainer = store.cluster.trainer_ids[0]
+    store.renew_certificate(trainer, has_new_key=True)
+    run_volary(f"consortium revoke admin.toml {trainer} --old-certificates")
+    store.restore_backup()
+    admin = store.connect(store.cluster.admin_id)
+    store.call(change_roster(admin, Signer(store.admin_credentials), lambda roster: roster))
+    changes = re.findall(r"Repeat the lost roster change: (.*)\.", run_volary("store recover admin.toml"))
+    assert changes[1:] == [f"revoke {trainer} --old-certificates"]
+
+
+@pytest.mark.parametrize("cluster", [{"replica_count": 3}], indirect=True)
+def test_recovery_asks_for_the_renewed_certificates_of_the_replicas(cluster, run_volary, monkeypatch):
+    store, change_log = (
+        RestorableStore(cluster),
+        ChangeLog.open_chain(cluster.consortium.credentials[cluster.admin_id], ""),
+    )
+
+    def renew_replicas(roster):
+        for index, member_id in enumerate(cluster.replica_ids):
+            roster = renew_member(roster, member_id, str(index) * 64)
+        return roster
+
+    store.change_roster(renew_replicas)
+    roster, signed = store.call(store.connect(cluster.admin_id).get_roster())
+    lost_roster = replace(
+        revoke_old_certificates(roster, cluster.replica_ids), number=2, parent=compute_roster_hash(signed)
+    )
+    change_log.save_roster(Signer(store.admin_credentials).sign(lost_roster))
+    monkeypatch.setattr("volary.cli.store._RECOVERY_TIMEOUT", 3)
+    with pytest.raises(UnavailableError, match="install their renewed keys"):
+        run_volary("store recover admin.toml")
+    assert change_log.list_numbers("roster") == [0, 1, 2]

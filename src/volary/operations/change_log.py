@@ -14,8 +14,8 @@ from volary.identity.pem import load_certificate
 from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
 from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError, VolaryError
-from volary.protocol.messages import Status, Witness
-from volary.protocol.roster import Roster, Signed, decode_roster
+from volary.protocol.messages import Head, Status, Witness
+from volary.protocol.roster import Role, Roster, Signed, decode_roster
 
 T = TypeVar("T")
 
@@ -53,14 +53,18 @@ class ChangeLog:
             create_directory(self.directory)
             write_file_atomically(self._get_path(kind, number), data)
         except OSError as error:
-            logger.warning("`store recover` cannot restore %s %d, which was not saved: %s", kind, number, error)
+            logger.warning(
+                "`store recover` may be unable to restore %s %d, since a write failed: %s", kind, number, error
+            )
 
     def read_entry(self, kind: str, number: int, value_type: type[T]) -> T:
-        path = self._get_path(kind, number)
         try:
-            return decode_object(path.read_bytes(), value_type)
+            return decode_object(self._get_path(kind, number).read_bytes(), value_type)
         except IntegrityError as error:
-            raise InputError(f"{path} is damaged; delete it: {error}") from error
+            raise self._create_damage_error(kind, number, error) from error
+
+    def _create_damage_error(self, kind: str, number: int, error: IntegrityError) -> InputError:
+        return InputError(f"{self._get_path(kind, number)} is damaged; delete it: {error}")
 
     def delete_entry(self, kind: str, number: int) -> None:
         """As in `save_entry`, a failure does not fail the command."""
@@ -68,7 +72,10 @@ class ChangeLog:
             self._get_path(kind, number).unlink(missing_ok=True)
         except OSError as error:
             logger.warning(
-                "`store recover` may report %s %d as lost, since it was not deleted: %s", kind, number, error
+                "%s %d may count as lost until you delete its file, and a lost roster blocks roster commands: %s",
+                kind,
+                number,
+                error,
             )
 
     def _get_path(self, kind: str, number: int) -> Path:
@@ -97,6 +104,10 @@ class ChangeLog:
                 signed = self.read_entry("head", version, Signed)
             except FileNotFoundError:  # A concurrent command has presented and replaced it.
                 return
+            try:
+                client.verifier.verify(signed, Head, Role.REPLICA)
+            except IntegrityError as error:
+                raise self._create_damage_error("head", version, error) from error
             await client.present_witness(Witness(signed))
 
     def save_head(self, head: VerifiedHead) -> None:

@@ -20,7 +20,7 @@ from volary.operations.lost_parameters import pin_recoverable_version, restore_l
 from volary.protocol.encoding import decode_object
 from volary.protocol.errors import Reason, RefusalError, UnavailableError, VolaryError
 from volary.protocol.messages import Loss
-from volary.protocol.roster import Role, Roster, Signed
+from volary.protocol.roster import Member, Role, Roster, Signed
 from volary.protocol.version_ranges import format_ranges
 from volary.retry import is_transient
 
@@ -129,14 +129,22 @@ class Recovery:
                 await self._restore_roster(signed)
             except (RefusalError, UnavailableError) as error:
                 # A change of the replicas can be refused as unavailable for as long as one of them is down.
-                if is_transient(error) and not await self._changes_replicas(signed):
-                    raise
-                return error
+                if not is_transient(error):
+                    return error
+                roster = decode_object(signed.body, Roster)
+                replicas = roster.select_members(Role.REPLICA)
+                current_replicas = (await self.client.get_roster())[0].select_members(Role.REPLICA)
+                if replicas.keys() != current_replicas.keys():
+                    return error
+                if member_ids := [
+                    key for key in replicas if _revokes_certificate(current_replicas[key], replicas[key])
+                ]:
+                    raise UnavailableError(
+                        f"the lost roster {roster.number} revokes old certificates of {', '.join(member_ids)}; install "
+                        f"their renewed keys and certificates, restart them, and run this command again: {error}"
+                    ) from error
+                raise
         return None
-
-    async def _changes_replicas(self, signed: Signed) -> bool:
-        rosters = decode_object(signed.body, Roster), (await self.client.get_roster())[0]
-        return len({frozenset(roster.select_members(Role.REPLICA)) for roster in rosters}) > 1
 
     async def _report_lost_rosters(self, change_log: ChangeLog, loss: Loss | None) -> None:
         error = await self._restore_rosters(change_log)
@@ -202,6 +210,10 @@ class Recovery:
                 change_log.delete_entry("rollback", version)
 
 
+def _revokes_certificate(previous: Member, member: Member) -> bool:
+    return not set(previous.fingerprints) <= set(member.fingerprints)
+
+
 def _list_own_roster_changes(change_log: ChangeLog, admin_id: str) -> Iterator[str]:
     for parent_signed, signed in itertools.pairwise(map(change_log.read_roster, change_log.list_numbers("roster"))):
         if read_identity(signed.certificate).member_id == admin_id:
@@ -227,6 +239,8 @@ def _list_lost_changes(base: Roster, lost_rosters: Sequence[Roster], current: Ro
             yield f"revoke {member_id}"
         elif member_id in current.members:
             yield f"update the certificates, URLs or record count of {member_id}"
+            if member_id in base.members and _revokes_certificate(base.members[member_id], member):
+                yield f"revoke {member_id} --old-certificates"
         elif member_id not in base.members:
             yield f"add {member_id}"
     changes = {
