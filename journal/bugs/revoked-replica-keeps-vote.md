@@ -28,6 +28,6 @@ A replica cannot confirm its own removal, so it answers `unavailable`, and the c
 removal stays, for a request that was interrupted or that a replica of release 0.6.0 served.
 
 **Cost.** `revoke` of a replica takes up to an election longer. `replica_urls` must list another replica than the revoked
-one. After an interrupted revocation, that of another replica can be refused until the first is repeated or the roster changes.
+one. After an interrupted revocation, that of another replica is refused [if both together could end the quorum](interrupted-revocation-blocked-another.md).
 
 **Tests.** `test_revoked_replica_can_be_stopped_as_soon_as_the_request_returns` and the next four in `tests/store/test_replica_membership.py`.

@@ -17,6 +17,7 @@ from volary.protocol.errors import UnavailableError
 from volary.protocol.roster import Member, Role
 from volary.retry import retry_operation
 from volary.store.supervisor.cluster_api import apply_operation, list_members
+from volary.store.supervisor.decisions import merge_claims
 from volary.store.supervisor.messages import AddLearner, DirectoryState, Report
 from volary.store.supervisor.voters import Voters
 
@@ -119,6 +120,34 @@ async def test_second_revocation_with_outdated_reports_is_refused_after_a_voter_
         del outdated_reports[cluster.replica_ids[0]]
         with pytest.raises(UnavailableError, match="has begun"):
             await prepare_revocation(0)
+
+
+@pytest.mark.parametrize("replica_count", [3, 4])
+async def test_failed_replica_can_be_revoked_after_an_interrupted_revocation(tmp_path, replica_count):
+    async with Cluster(tmp_path, replica_count=replica_count) as cluster:
+        ledger, supervisor = cluster.replicas[0].ledger, cluster.replicas[0].supervisor
+        replicas = revoke_members(ledger.view.roster, [cluster.replica_ids[1]]).select_members(Role.REPLICA)
+
+        async def claim_and_fail(claim):
+            await ledger.claim_voter_removal(ledger.view.roster_hash, claim)
+            raise InterruptedError
+
+        with pytest.raises(InterruptedError):
+            await retry_operation(lambda: supervisor.prepare_roster_change(replicas, claim_and_fail), 60)
+        await cluster.stop_replica(2)
+        await edit_roster(cluster, lambda roster: revoke_members(roster, [cluster.replica_ids[2]]))
+        await cluster.commit_versions()
+
+
+def test_claims_are_merged_only_if_both_revocations_leave_a_quorum():
+    assert merge_claims("a", "b", "acd", 4) == {"a", "b"}
+    assert merge_claims("ab", "a", "cd", 4) == {"a", "b"}
+    assert merge_claims("a", "b", "ac", 4) is None
+    assert merge_claims("a", "b", "ac", 3) == {"b"}
+    assert merge_claims("ab", "c", "ab", 3) is None
+    assert merge_claims("c", "ab", "c", 3) is None
+    assert merge_claims("a", "ab", "cd", 5) is None
+    assert merge_claims("ab", "ab", "cd", 5) == {"a", "b"}
 
 
 async def test_change_that_would_end_the_quorum_is_refused(tmp_path):

@@ -297,16 +297,19 @@ class Ledger:
         comparisons = self.view.require_unchanged(ROSTER_KEY, CONTROL_KEY)
         return await self._write(comparisons, (ROSTER_KEY, encode_object(roster_hash)))
 
-    async def claim_voter_removal(self, parent_hash: str, member_ids: Sequence[str]) -> None:
-        """Raise UnavailableError if other voters have been claimed under the roster `parent_hash`."""
-        view, removal = self.view, VoterRemoval(parent_hash, tuple(sorted(member_ids)))
-        if view.voter_removal.roster_hash == parent_hash and view.voter_removal != removal:
+    async def claim_voter_removal(
+        self, parent_hash: str, merge_claim: Callable[[Sequence[str]], set[str] | None]
+    ) -> None:
+        """Replace the member IDs claimed under the roster `parent_hash`. Raise UnavailableError for a None result."""
+        view = self.view
+        claimed_ids = view.voter_removal.member_ids if view.voter_removal.roster_hash == parent_hash else ()
+        if (member_ids := merge_claim(claimed_ids)) is None:
             raise UnavailableError(
-                f"the revocation of {', '.join(view.voter_removal.member_ids)} has begun; if it was interrupted, "
+                f"the revocation of {', '.join(claimed_ids)} has begun; if it was interrupted, "
                 "repeat it, or make any other roster change first"
             )
         comparisons = view.require_unchanged(ROSTER_KEY, VOTER_REMOVAL_KEY)
-        put = (VOTER_REMOVAL_KEY, encode_object(removal))
+        put = (VOTER_REMOVAL_KEY, encode_object(VoterRemoval(parent_hash, tuple(sorted(member_ids)))))
         if view.roster_hash != parent_hash or not await self._write(comparisons, put):
             raise UnavailableError("another roster change is in progress")
 

@@ -56,7 +56,7 @@ class LedgerHead(msgspec.Struct, frozen=True):
 
 
 class VoterRemoval(msgspec.Struct, frozen=True):
-    """The only etcd voters that may be removed while the roster is `roster_hash`."""
+    """The replicas whose revocation has begun while the roster is `roster_hash`."""
 
     roster_hash: str = ""
     member_ids: tuple[str, ...] = ()

@@ -231,6 +231,20 @@ def select_remaining_replicas(
     }
 
 
+def merge_claims(
+    claimed_ids: Collection[str], revoked_ids: Collection[str], remaining_ids: Collection[str], replica_count: int
+) -> set[str] | None:
+    """Return the claim after a revocation of `revoked_ids`, or None if that and an earlier one could end the quorum.
+
+    The request that claimed `claimed_ids` may only be paused. It can still remove those voters, or replace the roster.
+    """
+    claimed, revoked = set(claimed_ids), set(revoked_ids)
+    # One revocation from an odd count does not lower the majority, so it takes effect only by replacing the roster.
+    if not claimed or claimed == revoked or (replica_count % 2 == 1 and len(claimed) == len(revoked) == 1):
+        return revoked
+    return claimed | revoked if len(set(remaining_ids) - claimed) >= get_majority(replica_count - 1) else None
+
+
 def select_differing_states(
     digest: LedgerDigest, own_state: LedgerState, states: Mapping[str, LedgerState]
 ) -> dict[str, LedgerState]:

@@ -16,6 +16,7 @@ from volary.store.supervisor.decisions import (
     get_majority,
     keeps_quorum,
     may_remove_member,
+    merge_claims,
     select_remaining_replicas,
 )
 from volary.store.supervisor.messages import (
@@ -33,8 +34,8 @@ logger = logging.getLogger(__name__)
 _REMOVAL_TIMEOUT = 4.0
 """The removal of the leader is followed by an election."""
 
-ClaimRemoval = Callable[[Sequence[str]], Awaitable[None]]
-"""Gets the member IDs of revoked voters. Raises UnavailableError if a concurrent roster change removes others."""
+ClaimRemoval = Callable[[Callable[[Sequence[str]], set[str] | None]], Awaitable[None]]
+"""Gets a function from the claimed member IDs to the new claim. Raises UnavailableError if that returns None."""
 
 
 class Voters:
@@ -102,8 +103,8 @@ class Voters:
         serving_ids = {key for key in current_replicas.keys() & reports.keys() if reports[key].is_serving}
         # A replica whose report timed out may still vote. The sole survivor of two replicas cannot write a claim.
         removed_ids = current_replicas.keys() - replicas.keys() if len(current_replicas) > 2 else set()
-        if revoked_ids := sorted((serving_ids - remaining_ids) | removed_ids):
-            await claim_removal(revoked_ids)
+        if revoked_ids := (serving_ids - remaining_ids) | removed_ids:
+            await claim_removal(lambda claim: merge_claims(claim, revoked_ids, remaining_ids, len(current_replicas)))
         await self.remove_unlisted_members()
         voters = [member for member in await cluster_api.list_members(self._gateway) if not member.is_learner]
         peer_urls = {member.peer_url for member in replicas.values()}
