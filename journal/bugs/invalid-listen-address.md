@@ -6,4 +6,7 @@
 
 **Fix.** The configuration limits the port, and the listeners of the replica and the relay report both errors as bad input.
 
-**Test.** `tests/operations/test_listen_address.py` and `tests/client/test_relay_listen_host.py`.
+An independent tester of the latest fixes (a model) then found that an invalid `etcd.listen_client_url` was only logged, while etcd failed at every start.
+The replica now exits with an error unless it is `https://`, an IP address or `localhost`, and a port. An occupied port is still retried, since it can become free.
+
+**Test.** `test_invalid_client_url_is_refused`, `tests/operations/test_listen_address.py` and `tests/client/test_relay_listen_host.py`.

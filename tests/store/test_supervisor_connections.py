@@ -12,6 +12,7 @@ from tests.support.cluster import find_etcd, wait_until
 from tests.support.etcd import DelayProxies, EtcdCluster
 from volary.identity.roster import parse_url
 from volary.identity.tls import create_client_context
+from volary.protocol.errors import InputError
 from volary.store.peer_proxy import MAX_HANDSHAKE_COUNT
 from volary.store.supervisor.administration import trust_member
 
@@ -71,8 +72,7 @@ async def test_writes_resume_after_all_peer_connections_are_silently_dropped(tmp
 @pytest.mark.parametrize(
     ("key", "url", "expected_text"),
     [
-        ("listen_client_url", "https://LOCALHOST:{occupied_port}", "expected IP in URL"),
-        ("listen_client_url", "https://127.0.0.1:{occupied_port}/v3", "must not contain a path"),
+        ("listen_client_url", "https://localhost:{occupied_port}", "address already in use"),
         ("listen_client_url", "https://127.0.0.1:{occupied_port}", "address already in use"),
         ("listen_peer_url", "https://127.0.0.1:{occupied_port}", "etcd.listen_peer_url"),
     ],
@@ -87,6 +87,26 @@ async def test_wrong_option_is_reported_with_its_cause(tmp_path, key, url, expec
         await wait_until(lambda: expected_text in (replica.supervisor.wait_reason or ""), 20)
         await wait_until(lambda: key == "listen_peer_url" or replica.supervisor._is_inspected)
         assert replica.supervisor._failure_count == 0
+
+
+@pytest.mark.parametrize(
+    "url",
+    [
+        "https://LOCALHOST:2379",
+        "https://store.example:2379",
+        "https://127.0.0.1:2379/v3",
+        "https://127.0.0.1:99999",
+        "https://127.0.0.1",
+        "http://127.0.0.1:2379",
+        "127.0.0.1:2379",
+    ],
+)
+async def test_invalid_client_url_is_refused(tmp_path, url):
+    async with EtcdCluster(tmp_path, 1) as cluster:
+        (replica,) = cluster
+        change_etcd_config(replica, listen_client_url=url)
+        with pytest.raises(InputError, match=f"etcd.listen_client_url '{url}'"):
+            replica.start()
 
 
 async def test_older_minor_version_does_not_start_a_rejoin(tmp_path):

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import ctypes
 import fcntl
+import ipaddress
 import logging
 import os
 import re
@@ -16,6 +17,8 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from volary.configuration import Credentials
+from volary.identity.roster import parse_url
+from volary.protocol.errors import InputError
 from volary.store.config import EtcdConfig
 from volary.store.supervisor.binary import EtcdBinary
 from volary.store.supervisor.decisions import ExitCause
@@ -55,10 +58,23 @@ def create_socket_directory() -> Iterator[Path]:
             os.close(descriptor)
 
 
+def _check_client_url(url: str) -> None:
+    """etcd listens only at an IP address, or at `localhost` in lower case."""
+    try:
+        host, _ = parse_url(url)
+        if not url.startswith("https://localhost:"):
+            ipaddress.ip_address(host)
+    except (InputError, ValueError):
+        raise InputError(
+            f"etcd.listen_client_url {url!r} must have the form https://HOST:PORT, with an IP address or localhost"
+        ) from None
+
+
 def build_options(
     config: EtcdConfig, credentials: Credentials, settings: SupervisorSettings, data_path: Path
 ) -> dict[str, object]:
-    """Return the options that are the same at every start."""
+    """Return the options that are the same at every start. Raise InputError for an invalid `listen_client_url`."""
+    _check_client_url(config.listen_client_url)
     certificate, private_key = credentials.certificate.absolute(), credentials.private_key.absolute()
     return {
         "data-dir": data_path.absolute(),
