@@ -13,6 +13,6 @@ A split of 0.6.0 lacks the options. It is assumed to have had [the present `time
 
 **Cost.** One more field in `holdout_split`, which 0.6.0 ignores, and two more passes over the files at the start after a change. The holdout of the affected
 files shrinks to a tenth until new records arrive. That also happens needlessly if a bank already had the right `timestamp_format` in 0.6.0 and all of a file's
-dates are valid Unix times.
+dates are valid Unix times, unless [the count of held-out frauds](encoding-changed-during-the-upgrade.md) shows that.
 
 **Test.** The tests of a change of `timestamp_format` and of `encoding` in `tests/fraud/test_local_data.py`.

@@ -9,9 +9,8 @@
 **Fix.** The split records the fingerprints of the held-out records. Where the old options can have misread a refused file, only those stay held out.
 The first version recorded the holdout's sample alone, and [emptied holdouts](refused-file-emptied-the-holdout.md).
 
-**Still open.** A split of 0.6.0 holds neither options nor fingerprints, so no release can notice that `encoding` changes together with the upgrade. The upgrade
-requires that change for a UTF-8 file with a byte order mark that was read as cp1252. Deleting `holdout_split` then avoids the leak.
+**Still open.** A split of 0.6.0 holds neither options nor fingerprints, so a [change of `encoding` during the upgrade](encoding-changed-during-the-upgrade.md) is not always noticed.
 
 **Rejected design.** Keeping exactly the sampled records would distort the holdout's fraud rate, since the sample caps each class.
 
-**Test.** `test_misread_file_that_gets_an_invalid_row_holds_out_no_trained_record` in `tests/fraud/test_local_data.py`, and the expected failure after it.
+**Test.** `test_misread_file_that_gets_an_invalid_row_holds_out_no_trained_record` in `tests/fraud/test_local_data.py`.

@@ -1,5 +1,6 @@
 """Sampling, the holdout split and the refresh of a running trainer. A record's amount is its index."""
 
+import codecs
 import datetime
 import os
 import time
@@ -235,12 +236,48 @@ def test_misread_file_that_gets_an_invalid_row_holds_out_no_trained_record(tmp_p
     assert len(holdout) > 200 and not holdout & training
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a split of release 0.6.0 lacks the read options")
-def test_change_of_encoding_during_the_upgrade_holds_out_no_trained_record(tmp_path):
-    path = write_records(tmp_path / "a.csv", range(3000), merchant=["café"] * 3000)
-    training, _ = split_records(path, tmp_path / "state", encoding="cp1252")
-    save_split(tmp_path / "state", HoldoutSplit())
-    assert not split_records(path, tmp_path / "state")[1] & training
+def downgrade_state(state_directory, holdout, is_count_current=True):
+    """Replace the split with that of release 0.6.0, and write its count of held-out frauds."""
+    save_split(state_directory, HoldoutSplit())
+    (path := state_directory / "holdout.json").write_text(f'{{"version":9,"case_count":{holdout.labels.sum()}}}')
+    modification_time = time.time() + (60 if is_count_current else -60)
+    os.utime(path, (modification_time, modification_time))
+
+
+OUTDATED_COUNT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows the options of 0.6.0")
+
+
+@pytest.mark.parametrize(
+    ("old_encoding", "prefix", "is_count_current"),
+    [
+        ("cp1252", b"", True),
+        ("latin-1", b"", True),
+        ("cp1252", codecs.BOM_UTF8, True),
+        pytest.param("cp1252", b"", False, marks=OUTDATED_COUNT),
+    ],
+)
+def test_change_of_encoding_during_the_upgrade_holds_out_no_trained_record(
+    tmp_path, old_encoding, prefix, is_count_current
+):
+    lines = ["id,amount,merchant,is_fraud", *(f"t{index},{index},CAFÉ {index},{index % 2}" for index in range(3000))]
+    (path := tmp_path / "a.csv").write_bytes("\n".join(lines).encode())
+    sample = LocalData(DataConfig(path=path, encoding=old_encoding), SCHEMA, np.random.default_rng(0)).draw_sample()
+    path.write_bytes(prefix + path.read_bytes())
+    downgrade_state(tmp_path / "state", sample.holdout, is_count_current)
+    for _ in range(2):
+        _, holdout = split_records(path, tmp_path / "state")
+        assert holdout and not holdout & get_indices(sample.training)
+
+
+@pytest.mark.parametrize("status", [None, "", '{"case_count":1999}'])
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "cp1252"])
+def test_upgrade_with_the_same_encoding_keeps_the_holdout(tmp_path, encoding, status):
+    export_records(tmp_path, range(3000), encoding)
+    old_holdout = create_time_data(tmp_path, encoding=encoding).draw_sample().holdout
+    downgrade_state(tmp_path / "state", old_holdout)
+    if status is not None:
+        (tmp_path / "state/holdout.json").write_text(status)
+    assert get_indices(create_time_data(tmp_path, encoding=encoding).draw_sample().holdout) == get_indices(old_holdout)
 
 
 def test_conversion_to_utf8_keeps_the_holdout(tmp_path):
@@ -378,12 +415,15 @@ def test_upgrade_with_an_unchanged_timestamp_format_holds_out_no_trained_record(
     assert not get_indices(holdout) & get_indices(training)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="release 0.6.0 may have read the dates as Unix times")
-def test_upgrade_with_ten_digit_dates_and_their_format_keeps_the_holdout(tmp_path):
-    rows = (f"{index};1803150300;shop;0" for index in range(3000))
+@pytest.mark.parametrize(
+    ("old_format", "is_count_current"),
+    [("%y%m%d%H%M", True), ("unix", True), pytest.param("%y%m%d%H%M", False, marks=OUTDATED_COUNT)],
+)
+def test_upgrade_with_ten_digit_dates_keeps_the_holdout_of_their_format(tmp_path, old_format, is_count_current):
+    rows = (f"{index};1803150300;shop;{index % 2}" for index in range(3000))
     (tmp_path / "a.csv").write_text("\n".join(["amount;time;merchant;is_fraud", *rows]))
-    holdouts = []
-    for _ in range(2):
-        holdouts.append(get_indices(create_time_data(tmp_path, timestamp_format="%y%m%d%H%M").draw_sample().holdout))
-        save_split(tmp_path / "state", HoldoutSplit())
-    assert holdouts[0] == holdouts[1]
+    old_holdout = create_time_data(tmp_path, timestamp_format=old_format).draw_sample().holdout
+    downgrade_state(tmp_path / "state", old_holdout, is_count_current)
+    holdout = get_indices(create_time_data(tmp_path, timestamp_format="%y%m%d%H%M").draw_sample().holdout)
+    assert holdout <= get_indices(old_holdout)
+    assert (holdout == get_indices(old_holdout)) == (old_format != "unix")

@@ -48,7 +48,8 @@ class CsvFile:
         self._header_row = 0
         self._header_end = 0
         """In characters."""
-        self._check_byte_order_mark()
+        if options.checks_byte_order_mark:
+            self._check_byte_order_mark()
         self._find_header(expected_columns)
 
     def _check_byte_order_mark(self) -> None:

@@ -19,6 +19,7 @@ from numpy.typing import NDArray
 from volary.files import TEMPORARY_SUFFIX, create_directory, write_file_atomically
 from volary.fraud.input.dataset import Dataset
 from volary.fraud.input.discovery import list_files
+from volary.fraud.input.legacy_options import list_legacy_options, select_legacy_options
 from volary.fraud.input.options import DecimalCategories, ReadOptions
 from volary.fraud.input.schema import FeatureSchema, hash_categories, mix_bits
 from volary.fraud.input.timestamps import UNIX_DETECTION_FORMAT, may_confuse_formats
@@ -129,7 +130,9 @@ def plan_split(
         split = replace(split, trained_fingerprints=previous.trained_fingerprints)
     batches = stream_batches(data_path, options)
     lock_path = state_directory / "lock"  # Created at the trainer's first start and never written.
-    candidates = [] if previous is None else _list_previous_options(previous, options)
+    candidates = (
+        _list_previous_options(previous, options, state_directory, data_path, stream_batches) if previous else []
+    )
     if previous is not None and any(old_options != options for old_options in candidates):
         files = list_files(data_path)
         batches = (
@@ -169,22 +172,19 @@ def save_split(state_directory: Path, split: HoldoutSplit) -> None:
         raise InputError(f"state_directory {state_directory}: {error}") from error
 
 
-def _list_previous_options(previous: HoldoutSplit, options: ReadOptions) -> list[ReadOptions]:
-    """Return the options that `previous` may have had.
-
-    Release 0.6.0 recorded none. It lacked two of the options that the upgrade can require, but had `timestamp_format`.
-    """
+def _list_previous_options(
+    previous: HoldoutSplit, options: ReadOptions, state_directory: Path, data_path: Path, stream_batches: StreamBatches
+) -> list[ReadOptions]:
+    """Return the options that `previous` may have had."""
     if previous.read_options is not None:
         return [previous.read_options]
-    return [
-        msgspec.structs.replace(
-            options,
-            decimal_categories=previous.decimal_categories,
-            escape_scope=options.escape_scope and "all",
-            timestamp_format=timestamp_format,
-        )
-        for timestamp_format in dict.fromkeys([options.timestamp_format, UNIX_DETECTION_FORMAT])
-    ]
+
+    def count_frauds(old_options: ReadOptions) -> int:
+        batches = stream_batches(data_path, old_options)
+        return sum(int(batch.labels[previous.is_held_out(batch)].sum()) for batch in batches)
+
+    candidates = list_legacy_options(options, previous.decimal_categories)
+    return select_legacy_options(candidates, state_directory, data_path, count_frauds)
 
 
 def _omit_previous_holdout(

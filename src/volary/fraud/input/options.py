@@ -1,7 +1,7 @@
 """What a file does not state about itself."""
 
 import io
-from typing import Literal, TypeAlias
+from typing import ClassVar, Literal, TypeAlias
 
 from volary.configuration import Section
 from volary.fraud.input.timestamps import check_timestamp_format
@@ -10,6 +10,7 @@ DecimalCategories: TypeAlias = Literal["text", "number"]
 
 
 class ReadOptions(Section, frozen=True, kw_only=True):
+    checks_byte_order_mark: ClassVar[bool] = True
     encoding: str = "utf-8"
     decimal_mark: Literal[".", ","] | None = None
     """None takes the mark that the numbers show, and refuses 12,500 or 12.500 unless its mark is that decimal mark."""

@@ -1,0 +1,74 @@
+"""The read options of a holdout split of release 0.6.0, which recorded none."""
+
+import contextlib
+from collections.abc import Callable
+from pathlib import Path
+from typing import ClassVar
+
+import msgspec
+
+from volary.fraud.input.discovery import list_files
+from volary.fraud.input.options import DecimalCategories, ReadOptions
+from volary.fraud.input.timestamps import UNIX_DETECTION_FORMAT
+from volary.protocol.errors import InputError
+
+_STATUS_FILE_NAME = "holdout.json"
+_MAX_FRAUD_COUNT = 2_000
+"""Release 0.6.0 sampled no more held-out frauds."""
+_MISREADING_ENCODINGS = ("cp1252", "latin-1")
+"""The usual ones under which UTF-8 text is misread without an error."""
+
+
+class _LegacyReadOptions(ReadOptions, frozen=True, kw_only=True):
+    checks_byte_order_mark: ClassVar[bool] = False
+
+
+class _LegacyStatus(msgspec.Struct, frozen=True):
+    case_count: int
+
+
+def list_legacy_options(options: ReadOptions, decimal_categories: DecimalCategories) -> list[ReadOptions]:
+    """That release lacked two of the options that the upgrade can require. It may have had `timestamp_format`."""
+    return [
+        msgspec.structs.replace(
+            options,
+            decimal_categories=decimal_categories,
+            escape_scope=options.escape_scope and "all",
+            timestamp_format=timestamp_format,
+        )
+        for timestamp_format in dict.fromkeys([options.timestamp_format, UNIX_DETECTION_FORMAT])
+    ]
+
+
+def select_legacy_options(
+    candidates: list[ReadOptions], state_directory: Path, data_path: Path, count_frauds: Callable[[ReadOptions], int]
+) -> list[ReadOptions]:
+    """Return the `candidates` that give the recorded count of held-out frauds, if need be with another encoding.
+
+    Return all of them if that count is unknown or nothing gives it.
+    """
+    if (fraud_count := _read_fraud_count(state_directory / _STATUS_FILE_NAME, data_path)) is None:
+        return candidates
+
+    def has_fraud_count(options: ReadOptions) -> bool:
+        try:
+            return count_frauds(options) == fraud_count
+        except InputError:
+            return False
+
+    alternatives: list[ReadOptions] = [
+        msgspec.structs.replace(_LegacyReadOptions(**msgspec.structs.asdict(options)), encoding=encoding)
+        for options in candidates
+        for encoding in _MISREADING_ENCODINGS
+    ]
+    return list(filter(has_fraud_count, candidates)) or list(filter(has_fraud_count, alternatives)) or candidates
+
+
+def _read_fraud_count(status_path: Path, data_path: Path) -> int | None:
+    """Return None unless the count is complete and newer than every data file."""
+    with contextlib.suppress(OSError, ValueError):
+        fraud_count = msgspec.json.decode(status_path.read_bytes(), type=_LegacyStatus).case_count
+        change_time_ns = max(file.change_time_ns for file in list_files(data_path))
+        if fraud_count < _MAX_FRAUD_COUNT and change_time_ns < status_path.stat().st_mtime_ns:
+            return fraud_count
+    return None
