@@ -173,3 +173,19 @@ def test_name_that_is_not_utf_8_is_read_and_escaped(tmp_path, suffix):
     assert len(read_dataset(tmp_path, SCHEMA)) == 1
     with pytest.raises(InputError, match=r"M\\xe4rz"):
         read_dataset(tmp_path, FeatureSchema(numeric_columns=("amount", "age")))
+
+
+@pytest.mark.parametrize("value", ["2027-01-08T11", "2027-01-08 11%3A00", "2027-W01", "08Jan2027", "1.5", "b17"])
+def test_staged_partition_whose_value_has_a_digit_is_never_read(tmp_path, value):
+    write_files(tmp_path, "dt=1/a.csv", f"dt={value}.tmp/a.csv", "month=Jan.tmp/a.csv", "m=auto%20shop.part/a.csv")
+    assert list_names(tmp_path) == ["dt=1/a.csv", "m=auto%20shop.part/a.csv"]
+    write_files(tmp_path, f"batch={value}.tmp/a.csv")
+    with pytest.raises(InputError, match="temporary copy"):
+        list_files(tmp_path)
+
+
+@pytest.mark.parametrize("pattern", ["", "**/*"])
+def test_capitalized_part_is_temporary_only_after_a_data_extension_or_a_hive_value(tmp_path, pattern):
+    expected = ["AUTH.PARTIAL", "Auth.Part", "PROD.PART/a.csv"]
+    write_files(tmp_path, *expected, "A.CSV.PARTIAL", "a.parquet.PART", "a.partial", "AUTH.TMP", "day=2.PART/a.csv")
+    assert list_names(tmp_path, pattern) == expected

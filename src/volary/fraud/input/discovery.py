@@ -20,12 +20,15 @@ _HIDDEN_NAME_PATTERN = re.compile(r"\..*|_[^=]*|lost\+found", re.DOTALL)
 _TEMPORARY_SUFFIX_PATTERN = re.compile(
     r"(\.(crc|tmp|part|partial|filepart|_copying_|~\d+~)|_\$folder\$|~)+\Z", re.IGNORECASE
 )
+_CAPITALIZED_PART_PATTERN = re.compile(r"(?!.*\.(?i:csv|parquet))[^=]*\.(PART|PARTIAL|Part|Partial)")
+"""Not temporary: transfer tools write these suffixes in lower case, and AUTH.PARTIAL is a mainframe's data set name."""
 _WILDCARD_PATTERN = re.compile(r"[*?[]")
 _TRANSACTION_LOGS = {"_delta_log": "Delta Lake", ".hoodie": "Hudi"}
 _ICEBERG_METADATA_PATTERN = re.compile(r"(v\d+|(\d+-)?[\da-f-]{36})(\.gz)?\.metadata\.json(\.gz)?|snap-\d+-.*\.avro")
 """The names of a table's metadata files and manifest lists in its directory `metadata`."""
 _NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
-_CALENDAR_PARTITION_PATTERN = re.compile(r"(year|month|day|date|dt|ds)=[\d-]{1,10}", re.IGNORECASE)
+_CALENDAR_COLUMNS = ("year", "month", "day", "date", "dt", "ds")
+_CALENDAR_PARTITION_PATTERN = re.compile(rf"({'|'.join(_CALENDAR_COLUMNS)})=[\d-]{{1,10}}", re.IGNORECASE)
 
 
 class FileRevision(NamedTuple):
@@ -130,12 +133,13 @@ def _is_ignored(path: Path) -> bool:
     """A Hive value may end like a temporary name, as in `merchant=auto.part`."""
     if _HIDDEN_NAME_PATTERN.fullmatch(path.name):
         return True
-    if not (suffix := _TEMPORARY_SUFFIX_PATTERN.search(path.name)):
+    if not (suffix := _TEMPORARY_SUFFIX_PATTERN.search(path.name)) or _CAPITALIZED_PART_PATTERN.fullmatch(path.name):
         return False
     stem = path.name[: suffix.start()]
-    if "=" not in stem or _CALENDAR_PARTITION_PATTERN.fullmatch(stem) or not path.is_dir():
+    column, separator, value = stem.partition("=")
+    if not separator or column.lower() in _CALENDAR_COLUMNS or not path.is_dir():
         return True
-    if re.fullmatch(r"[^=]*=[\d-]+", stem) or path.with_name(stem).exists():
+    if re.search(r"\d", unquote(value)) or path.with_name(stem).exists():
         raise InputError(
             f"{describe_path(path)}: this may be a partition or a temporary copy of the one without {suffix[0]};"
             " start a temporary directory's name with a period, or write a value's period as %2E and its ~ as %7E"
