@@ -15,9 +15,10 @@ import pytest
 
 from tests.fraud.test_commands import run_command
 from volary import InputError, IntegrityError, Scorer
-from volary.configuration import Credentials, save_config
-from volary.fraud.input.holdout import HoldoutSplit, save_split
+from volary.configuration import Credentials, load_config, save_config
+from volary.fraud.input.holdout import HoldoutSplit, load_split, save_split
 from volary.fraud.input.local_data import DataConfig
+from volary.fraud.input.options import ReadOptions
 from volary.fraud.input.schema import ColumnStatistics, FeatureSchema, Scaling
 from volary.fraud.input.tabular import read_dataset
 from volary.fraud.model.files import load_model, save_model
@@ -172,3 +173,21 @@ def test_calibration_refuses_a_split_with_other_category_keys(tmp_path):
     save_split(tmp_path / "state", HoldoutSplit(0.5, decimal_categories="number"))
     with pytest.raises(InputError, match="decimal_categories"):
         run_command("calibrate", write_model(tmp_path), tmp_path / "trainer.toml", tmp_path / "calibrated")
+
+
+def test_calibration_on_a_split_of_release_0_6_uses_no_trained_record(tmp_path):
+    """Release 0.6.0 read the dates as Unix times, and the configuration now has their format."""
+    write_trainer_files(tmp_path)
+    config, indices = load_config(tmp_path / "trainer.toml", TrainConfig), np.arange(2000)
+    columns = {"amount": indices, "time": 1803150300 + indices % 60, "balance": indices, "is_fraud": indices % 2}
+    pyarrow.parquet.write_table(pa.table(columns | {"merchant": indices, "Country": indices}), config.data.path)
+    save_split(config.state_directory, split := HoldoutSplit(0.5))
+    was_held_out, is_held_out = (
+        split.is_held_out(read_dataset(config.data.path, SCHEMAS["mixed"], ReadOptions(timestamp_format=name)))
+        for name in ("unix", "%y%m%d%H%M")
+    )
+    data = msgspec.structs.replace(config.data, timestamp_format="%y%m%d%H%M")
+    save_config(tmp_path / "new.toml", msgspec.structs.replace(config, data=data))
+    output = run_command("calibrate", write_model(tmp_path), tmp_path / "new.toml", tmp_path / "calibrated")
+    assert f"on {(was_held_out & is_held_out).sum()} held-out records" in output
+    assert load_split(config.state_directory).read_options is None

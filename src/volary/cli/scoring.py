@@ -5,6 +5,7 @@ import os
 import sys
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
+from dataclasses import replace
 from itertools import count, repeat
 from pathlib import Path
 from typing import Annotated, TextIO, TypeAlias
@@ -31,7 +32,7 @@ from volary.files import check_not_credential, write_file_atomically
 from volary.fraud.evaluation.metrics import DEFAULT_FALSE_POSITIVE_RATE
 from volary.fraud.input.dataset import Dataset
 from volary.fraud.input.discovery import list_files
-from volary.fraud.input.holdout import load_split, resolve_decimal_categories, select_read_options
+from volary.fraud.input.holdout import load_split, plan_split, resolve_decimal_categories, select_read_options
 from volary.fraud.input.tabular import stream_dataset, stream_sourced_batches
 from volary.fraud.model.files import save_model_with_metadata
 from volary.fraud.model.network import Floats
@@ -194,7 +195,15 @@ def calibrate_model(
         raise InputError(
             "`data.decimal_categories` differs from that of the holdout split; restart `volary train` first"
         )
-    if split.read_options not in (None, select_read_options(scorer.schema, config.data)):
+    options = select_read_options(scorer.schema, config.data)
+    if split.read_options is None:  # Release 0.6.0 recorded none, so exclude what the trainer's next start will.
+        split = plan_split(
+            config.state_directory,
+            replace(split, read_options=options),
+            config.data.path,
+            lambda path, read_options: stream_dataset(path, scorer.schema, read_options),
+        )
+    elif split.read_options != options:
         raise InputError(
             "the read options in `data` differ from those of the holdout split; restart `volary train` first"
         )

@@ -143,7 +143,7 @@ def plan_split(
         )
         split = _exclude_records(split, batches)
         if not set(files) <= set(list_files(data_path)):
-            raise InputError("the files of `data.path` changed while they were read; start the trainer again")
+            raise InputError("the files of `data.path` changed while they were read; run the command again")
     elif previous is not None and split.fraction > previous.fraction:
         split = _exclude_records(split, (batch.select_rows(~previous.is_held_out(batch)) for batch in batches))
     elif previous is None and lock_path.exists():
