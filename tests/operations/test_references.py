@@ -57,3 +57,8 @@ def test_unit_runs_an_existing_command(path):
     name = re.search(r"^ExecStart=/opt/volary/bin/(volary .*) /etc/volary/\S+$", path.read_text(), re.MULTILINE)[1]
     command = list_commands(typer.main.get_command(create_app()))[name]
     assert sum(option.required for option in command.params) == 1
+
+
+def test_help_explains_every_argument_and_option():
+    commands = list_commands(typer.main.get_command(create_app()))
+    assert [(name, item.name) for name, command in commands.items() for item in command.params if not item.help] == []

@@ -40,7 +40,7 @@ def run_audit(
     ] = None,
     require_verified_from: Annotated[
         int | None,
-        typer.Option(min=1, metavar="VERSION", help="Fail if nobody has verified this version or a later one."),
+        typer.Option(min=1, metavar="VERSION", help="Fail unless this version and all later ones are verified."),
     ] = None,
     json: JsonOption = False,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,

@@ -77,7 +77,7 @@ def register_commands(app: typer.Typer) -> None:
 
 @commands.command("request")
 def request_membership(
-    member_ids: Annotated[list[str], typer.Argument(metavar="BANK/NAME...")],
+    member_ids: Annotated[list[str], typer.Argument(metavar="BANK/NAME...", help="The IDs of the new members.")],
     output_directory: Annotated[Path | None, typer.Option(help="Default: ./BANK")] = None,
 ) -> None:
     """At a bank: generate a private key, NAME.key, and a signing request for an admin, NAME.csr."""
@@ -222,10 +222,12 @@ def set_parameters(
         int | None,
         typer.Option("--max-byzantine-count", "-f", help="Poisoned updates to withstand. Without -K, K becomes 4f."),
     ] = None,
-    max_staleness: Annotated[int | None, typer.Option("--max-staleness", "-S", help="In versions.")] = None,
+    max_staleness: Annotated[
+        int | None, typer.Option("--max-staleness", "-S", help="Versions by which an update's base may lag.")
+    ] = None,
     rule: Annotated[str | None, typer.Option(help=f"One of: {', '.join(RULE_NAMES)}.")] = None,
     downlink_bytes_per_second: Annotated[int | None, typer.Option(help="The byte rate of deltas.")] = None,
-    max_trainers_per_bank: Annotated[int | None, typer.Option()] = None,
+    max_trainers_per_bank: Annotated[int | None, typer.Option(help="Limits one bank's share of a buffer.")] = None,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
     """Change parameters. They apply from the next seal."""

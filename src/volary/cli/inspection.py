@@ -65,7 +65,7 @@ def show_status(
 
 def show_outcome(
     config: NodeConfigArgument,
-    update_id: Annotated[str, typer.Argument(metavar="ID")],
+    update_id: Annotated[str, typer.Argument(metavar="ID", help="The update's ID, as in its trainer's log.")],
     json: JsonOption = False,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:

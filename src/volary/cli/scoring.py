@@ -42,7 +42,7 @@ from volary.protocol.errors import InputError
 
 ModelArgument = Annotated[Path, typer.Argument(metavar="MODEL", help="Safetensors file written by `volary export`.")]
 DataArgument = Annotated[Path, typer.Argument(metavar="DATA", help="Parquet or CSV file, directory or quoted glob.")]
-OutputArgument = Annotated[Path, typer.Argument(metavar="OUTPUT")]
+OutputArgument = Annotated[Path, typer.Argument(metavar="OUTPUT", help="The file to write.")]
 
 Source: TypeAlias = tuple[Path, NDArray[np.int64]]
 """A file, and the row numbers of consecutive records."""

@@ -33,7 +33,7 @@ OutputDirectory = Annotated[
     Path | None, typer.Option(help="Replaces an earlier run's files there.", show_default="runs/<name>-<time>")
 ]
 Seed = Annotated[int | None, typer.Option(min=0, max=2**53, help="Replaces the scenario's seed.")]
-ScenarioPath = Annotated[Path, typer.Argument(metavar="SCENARIO.toml")]
+ScenarioPath = Annotated[Path, typer.Argument(metavar="SCENARIO.toml", help="A scenario file, as in scenarios/.")]
 PreparedDirectory = Annotated[Path, typer.Argument(metavar="PREPARED", help="The directory that `prepare` creates.")]
 DataDirectory = Annotated[
     Path | None, typer.Option(help="<bank>/<trainer>.parquet files, which define the roster, and test.parquet.")

@@ -32,7 +32,7 @@ from volary.protocol.encoding import encode_object
 from volary.protocol.errors import InputError, Reason, RefusalError, UnavailableError
 
 BestOption = Annotated[bool, typer.Option("--best", help="The best version on the banks' holdouts.")]
-VersionArgument = Annotated[int, typer.Argument(min=0)]
+VersionArgument = Annotated[int, typer.Argument(min=0, help="The version's number.")]
 
 
 def register_commands(app: typer.Typer) -> None:
@@ -97,7 +97,7 @@ def unpin_version(
 
 def restore_version(
     config: AdminConfigArgument,
-    version: Annotated[int | None, typer.Argument(min=0)] = None,
+    version: Annotated[int | None, typer.Argument(min=0, help="The version to restore. Omit it with --best.")] = None,
     best: BestOption = False,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
@@ -120,7 +120,7 @@ def restore_version(
 
 
 def reset_evaluation(config: AdminConfigArgument, timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS) -> None:
-    """Accept the current model: end the holdout alarms, and choose the best version among later versions only."""
+    """Accept the current model: pin the best version, end the holdout alarms, and choose among later versions only."""
 
     async def pin_and_reset(client: StoreClient, change_log: ChangeLog) -> None:
         if (best := (await client.get_status()).evaluation.best) is not None:
