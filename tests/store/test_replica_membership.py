@@ -3,7 +3,7 @@
 import asyncio
 import functools
 import shutil
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
@@ -18,7 +18,8 @@ from volary.protocol.roster import Member, Role
 from volary.retry import retry_operation
 from volary.store.supervisor.cluster_api import apply_operation, list_members
 from volary.store.supervisor.decisions import merge_claims
-from volary.store.supervisor.messages import AddLearner, DirectoryState, Report
+from volary.store.supervisor.ledger_check import LedgerCheck
+from volary.store.supervisor.messages import AddLearner, DirectoryState, LedgerState, Report
 from volary.store.supervisor.voters import Voters
 
 UNUSED_FINGERPRINT = "0" * 64
@@ -71,6 +72,19 @@ async def test_running_and_stopped_replica_can_be_revoked_together_while_a_third
         await retry_operation(lambda: first.supervisor.prepare_roster_change(replicas, AsyncMock()), 60)
         await running.kill()
         await first.put("saved")
+
+
+async def test_removal_of_a_voter_during_a_comparison_keeps_the_ledger_confirmed():
+    before = LedgerState(1, "hash", 1, frozenset({1, 2, 3, 4}), was_confirmed=True)
+    peers = Mock(member_id="own", get_peer_urls=lambda: dict.fromkeys(("own", "kept", "removed", "down"), ""))
+    peers.collect_reports = AsyncMock(return_value={})
+    check = LedgerCheck(AsyncMock(), peers)
+    check.is_confirmed = True
+    check.read_state = AsyncMock(side_effect=[before, replace(before, etcd_ids=frozenset({1, 2, 4}))])
+    states = {"kept": replace(before, etcd_id=2), "removed": replace(before, etcd_id=3)}
+    check._collect_states = AsyncMock(return_value=states)
+    await check.compare_ledgers()
+    assert check.is_confirmed
 
 
 async def test_second_revocation_removes_no_voter_while_the_first_is_in_progress(tmp_path, monkeypatch):

@@ -47,7 +47,10 @@ class LedgerCheck:
         digest = LedgerDigest(own_state.revision, own_state.hash)
         reports = await self._peers.collect_reports()
         states = await self._collect_states(reports, digest.revision)
-        differing = select_differing_states(digest, await self.read_state(digest.revision), states)
+        later_state = await self.read_state(digest.revision)
+        if later_state.etcd_ids != own_state.etcd_ids:
+            return  # A peer that was removed meanwhile would count as another cluster.
+        differing = select_differing_states(digest, later_state, states)
         replica_ids = self._peers.get_peer_urls().keys()
         majority = get_majority(len(replica_ids))
         names = ", ".join(sorted(differing))
