@@ -12,9 +12,9 @@ from tests.store.test_reverted_disk import revert_directory
 from tests.store.test_supervisor_access import TunnelledCluster
 from tests.support.cluster import wait_until
 from tests.support.etcd import EtcdCluster
-from volary.protocol.errors import UnavailableError
+from volary.protocol.errors import IntegrityError, UnavailableError
 from volary.store.supervisor.decisions import is_unvouched_start
-from volary.store.supervisor.messages import DirectoryState, Report
+from volary.store.supervisor.messages import CompareLog, DirectoryState, EntryDigest, Report
 
 
 def block_peer_connections(replica, peer):
@@ -221,6 +221,37 @@ async def test_member_that_is_restarted_as_stalled_does_not_wait_again_for_an_un
         await wait_until(lambda: stalled.supervisor._stall_count)
         outdated.roster, outdated.unreachable_ids = cluster.roster, ()
         await stalled.put("saved")
+
+
+async def test_log_is_not_discarded_on_the_answer_of_one_peer(tmp_path):
+    async with EtcdCluster(tmp_path) as cluster:
+        first, second, third = await cluster.start()
+        for replica in (second, third):
+            replica.supervisor._log_check.compare_peer_log = AsyncMock(return_value=replica is second)
+        serving = Report(directory_state=DirectoryState.TRUSTED, is_serving=True, instance_id="instance")
+        reports = dict.fromkeys((second.member_id, third.member_id), serving)
+        request = CompareLog(EntryDigest(1, ""), None, 0)
+        assert not any([await first.supervisor._peers.compare_log(reports, request) for _ in range(30)])
+        third.supervisor._log_check.compare_peer_log.return_value = True
+        assert await first.supervisor._peers.compare_log(reports, request)
+
+
+@pytest.mark.parametrize("race", ["database write", "confirmation"])
+async def test_isolated_member_notes_its_last_write_despite_a_race(tmp_path, race):
+    async with EtcdCluster(tmp_path, 1, checkpoint_seconds=600, stall_timeout=600) as cluster:
+        (replica,) = await cluster.start()
+        log_check, member = replica.supervisor._log_check, replica.supervisor._member
+        await replica.read_keys()
+        if race == "confirmation":
+            log_check.read_own_entries()
+        else:
+            replica.supervisor._directory.read_applied_index = Mock(side_effect=IntegrityError("invalid database"))
+        await replica.put("saved")
+        for _ in range(2):
+            await replica.read_keys()
+        member._settings = dataclasses.replace(cluster.settings, stall_timeout=0)
+        member.ledger_check.compare_ledgers = AsyncMock()
+        await wait_until(lambda: log_check._own_entries and log_check._own_entries.last_write, 20)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the two are a majority of their outdated roster")

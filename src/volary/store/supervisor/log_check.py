@@ -58,10 +58,13 @@ class LogCheck:
         """By peer: the compared log index, and whether the entries differ."""
         self._searches: dict[CommittedEntries, asyncio.Task[EntryDigest | None]] = {}
 
-    def read_own_entries(self) -> None:
-        """Call with a trusted log that has no quorum. Earlier entries are kept until a majority has confirmed them."""
+    def read_own_entries(self, was_confirmed: bool = False) -> None:
+        """Call with a trusted log that has no quorum. Earlier entries are kept until a majority has confirmed them.
+
+        `was_confirmed` means that it has. A read that outlasted that confirmation may have left outdated entries.
+        """
         with self._read_lock:
-            if self._own_entries is None:
+            if self._own_entries is None or was_confirmed:
                 self._directory.refresh_summary()
                 # etcd itself exits on a damaged segment that it needs, and that leads to a rejoin.
                 with contextlib.suppress(IntegrityError, OSError):
@@ -86,8 +89,7 @@ class LogCheck:
             if serving_count and may_wait:
                 raise UnavailableError("waiting for a serving majority to compare this log with")
             return
-        head_version = self.loss_reporter.get_indexed_version() if self.loss_reporter else 0
-        if await self._peers.compare_log(reports, CompareLog(*entries, head_version)):
+        if await self._peers.compare_log(reports, self._create_request(entries)):
             logger.error("the running cluster lacks committed entries of this log", extra={"entries": repr(entries)})
             await asyncio.to_thread(self._directory.distrust)
             await asyncio.to_thread(self._directory.inspect)
@@ -110,6 +112,9 @@ class LogCheck:
                 f"its committed log entries differ from those of {', '.join(sorted(names))}, so a disk was reverted; "
                 'start the absent replicas, or see "Lost majority" in the manual'
             )
+
+    def _create_request(self, entries: CommittedEntries) -> CompareLog:
+        return CompareLog(*entries, self.loss_reporter.get_indexed_version() if self.loss_reporter else 0)
 
     async def _has_conflict(self, peer_id: str, peer_commit_index: int) -> bool:
         """An entry that either log cannot return proves nothing."""
@@ -159,7 +164,9 @@ class LogCheck:
 
 def _read_committed_entries(directory: MemberDirectory) -> CommittedEntries | None:
     # etcd writes the commit index to its log only with the next entry, and to its database within 100 ms.
-    commit_index = max(directory.summary.commit_index, directory.read_applied_index())
+    commit_index = directory.summary.commit_index
+    with contextlib.suppress(IntegrityError):  # A running etcd can overwrite the pages that are being read.
+        commit_index = max(commit_index, directory.read_applied_index())
 
     def is_committed(entry: LogEntry) -> bool:
         return entry.is_request and entry.log_index <= commit_index

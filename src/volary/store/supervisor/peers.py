@@ -1,6 +1,7 @@
 """Requests to the other replicas' supervisors."""
 
 import asyncio
+import contextlib
 import random
 import secrets
 from collections.abc import Awaitable, Callable, Mapping
@@ -8,6 +9,7 @@ from collections.abc import Awaitable, Callable, Mapping
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import UnavailableError, VolaryError
 from volary.protocol.roster import Member
+from volary.store.supervisor.decisions import get_majority
 from volary.store.supervisor.messages import (
     CompareLog,
     EntryDigest,
@@ -84,11 +86,23 @@ class SupervisorPeers:
         return reply.ledger_state
 
     async def compare_log(self, reports: Mapping[str, Report], request: CompareLog) -> bool:
-        """Return whether a serving replica lacks the entries in `request`. One of release 0.6.0 cannot tell."""
-        peer_ids = [key for key, report in reports.items() if report.is_serving and report.instance_id]
-        if not peer_ids:
+        """Return whether a serving majority lacks the entries in `request`. A replica of release 0.6.0 cannot tell.
+
+        One peer's answer is not enough to discard a log: that peer may be the one that has another history.
+        """
+        serving_ids = [key for key, report in reports.items() if report.is_serving]
+        peer_ids = [key for key in serving_ids if reports[key].instance_id]
+        random.shuffle(peer_ids)
+        if not peer_ids or not await self._compare_log_at(peer_ids[0], request):
             return False
-        reply = await self._send_request(peer_id := random.choice(peer_ids), request, _OPERATION_TIMEOUT)
+        holder_count = 0
+        for peer_id in peer_ids[1:]:
+            with contextlib.suppress(UnavailableError):
+                holder_count += not await self._compare_log_at(peer_id, request)
+        return len(serving_ids) - holder_count >= get_majority(len(self.get_peer_urls()))
+
+    async def _compare_log_at(self, peer_id: str, request: CompareLog) -> bool:
+        reply = await self._send_request(peer_id, request, _OPERATION_TIMEOUT)
         if reply.is_log_lost is None:
             raise UnavailableError(f"{peer_id}: {reply.error}")
         return reply.is_log_lost

@@ -163,7 +163,7 @@ class RunningMember:
         """While this member was isolated or paused, the others may have elected a leader without its entries."""
         if self.ledger_check.is_confirmed and time.monotonic() - self._quorum_time > self._settings.stall_timeout:
             self.ledger_check.is_confirmed, self._next_comparison_time = False, 0.0
-            await asyncio.to_thread(self._log_check.read_own_entries)
+            await asyncio.to_thread(self._log_check.read_own_entries, was_confirmed=True)
 
     async def _probe_quorum(self) -> None:
         await self._gateway.commit_barrier()
