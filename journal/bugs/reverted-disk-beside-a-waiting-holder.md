@@ -1,6 +1,6 @@
 # An outdated log was elected while the holder of the newest one waited at its gate
 
-**Found by** an independent tester of the latest fixes (a model). The [earlier fix](reverted-disk-beside-a-cut-link.md) was incomplete.
+**Found by** two independent testers, of the latest fixes and of the core (both models). The [earlier fix](reverted-disk-beside-a-cut-link.md) was incomplete.
 
 **Symptom.** The link between B and C was cut. A and B acknowledged an update and crashed, and A was reverted. B started 2 s after A, and waited about 18 s
 for C. A and C served without the update, in 2 of 2 runs. A repetition (by a model) showed the same loss when all three started together.

@@ -1,6 +1,6 @@
 # Members waited in turn for an unreachable newest log, and never formed a quorum
 
-**Found by** an independent tester of the latest fixes (a model). The [preference for the newest log](reverted-disk-beside-a-cut-link.md) caused it.
+**Found by** two independent testers, of the latest fixes and of the core (both models). The [preference for the newest log](reverted-disk-beside-a-cut-link.md) caused it.
 
 **Symptom.** Five replicas made a cold start. The two with the newest log answered, but their etcd peer ports were cut. The other three served no head for 90 s, and for
 100 s in a repetition.

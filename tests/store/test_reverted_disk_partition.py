@@ -223,6 +223,30 @@ async def test_member_that_is_restarted_as_stalled_does_not_wait_again_for_an_un
         await stalled.put("saved")
 
 
+async def test_holder_that_reaches_one_serving_replica_reports_the_loss_and_keeps_its_log(tmp_path):
+    async with EtcdCluster(tmp_path) as cluster:
+        reverted, holder, outdated = await cluster.start()
+        await wait_until(lambda: all(replica.supervisor._create_report().was_confirmed for replica in cluster))
+        await outdated.kill()
+        backup = reverted.copy_directory()
+        await holder.put("lost")
+        for _ in range(2):
+            await holder.read_keys()
+        await asyncio.gather(reverted.kill(), holder.kill())
+        revert_directory(reverted.directory, backup)
+        loss_reporter = Mock(report_lost_write=AsyncMock(), get_indexed_version=lambda: 0)
+        for replica in (reverted, outdated):
+            replica.start()
+            replica.supervisor.set_loss_reporter(loss_reporter)
+        for _ in range(60):
+            await reverted.put("later")
+        await wait_until(lambda: reverted.supervisor._create_report().was_confirmed)
+        holder.unreachable_ids = {outdated.member_id}
+        holder.start()
+        await wait_until(lambda: loss_reporter.report_lost_write.await_count, 30)
+        assert holder.supervisor._create_report().directory_state is DirectoryState.TRUSTED
+
+
 async def test_log_is_not_discarded_on_the_answer_of_one_peer(tmp_path):
     async with EtcdCluster(tmp_path) as cluster:
         first, second, third = await cluster.start()

@@ -52,6 +52,7 @@ class LogCheck:
         self._directory = directory
         self._peers = peers
         self._own_entries: CommittedEntries | None = None
+        self._are_entries_presented = False
         self._read_lock = threading.Lock()
         self._digests: dict[int, asyncio.Task[EntryDigest | None]] = {}
         self._conflicts: dict[str, tuple[int, bool]] = {}
@@ -76,7 +77,7 @@ class LogCheck:
             return self._own_entries
 
     def discard_own_entries(self) -> None:
-        self._own_entries = None
+        self._own_entries, self._are_entries_presented = None, False
         self._conflicts.clear()
         self._digests.clear()
 
@@ -108,10 +109,19 @@ class LogCheck:
         names = [key for key, has_conflict in zip(peer_ids, results, strict=True) if has_conflict]
         trusted_count = sum(report.directory_state is DirectoryState.TRUSTED for report in reports.values())
         if names and trusted_count - len(names) < majority:
+            await self._present_own_entries({key: reports[key] for key in names if reports[key].is_serving})
             raise UnavailableError(
                 f"its committed log entries differ from those of {', '.join(sorted(names))}, so a disk was reverted; "
                 'start the absent replicas, or see "Lost majority" in the manual'
             )
+
+    async def _present_own_entries(self, serving_reports: Mapping[str, Report]) -> None:
+        """Let a store with another history halt, although this member reaches no majority of it. The log is kept."""
+        entries = await asyncio.to_thread(self._wait_for_own_entries)
+        if serving_reports and entries is not None and not self._are_entries_presented:
+            with contextlib.suppress(UnavailableError):
+                await self._peers.compare_log(serving_reports, self._create_request(entries))
+                self._are_entries_presented = True
 
     def _create_request(self, entries: CommittedEntries) -> CompareLog:
         return CompareLog(*entries, self.loss_reporter.get_indexed_version() if self.loss_reporter else 0)
