@@ -1,4 +1,5 @@
 import contextlib
+import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -7,8 +8,11 @@ import pytest
 from typer.testing import CliRunner
 
 from tests.support.cluster import run_cluster
+from tests.support.trainers import poll_until
 from volary.cli.main import create_app
 from volary.configuration import save_config
+from volary.identity.roster import parse_url
+from volary.operations.node_files import load_client_config
 from volary.testbed.network import Network
 
 
@@ -54,6 +58,12 @@ def create_consortium(run_volary, network):
     return run_command
 
 
+def is_listening(url):
+    with contextlib.suppress(ConnectionRefusedError), socket.create_connection(parse_url(url)):
+        return True
+    return False
+
+
 @pytest.fixture
 def start_store(run_volary):
     """Return a function that starts a replica process, which runs until the test ends."""
@@ -62,6 +72,9 @@ def start_store(run_volary):
         run_volary(f"store init {config_path}")
         process = stack.enter_context(subprocess.Popen([sys.executable, "-m", "volary", "store", "run", config_path]))
         stack.callback(process.terminate)
+        # On a loaded machine, the process's imports can outlast the next command's default timeout.
+        url = load_client_config(Path(config_path)).replica_urls[0]
+        poll_until(lambda: is_listening(url))
 
     with contextlib.ExitStack() as stack:
         yield start_process
