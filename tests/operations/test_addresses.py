@@ -40,14 +40,17 @@ def test_listen_addresses_have_the_family_of_the_urls(create_replicas):
 @pytest.mark.skipif(not socket.has_dualstack_ipv6(), reason="IPv6 is disabled")
 def test_store_runs_on_ipv6_and_status_shows_the_error_of_one_etcd(create_replicas, network, start_store, run_volary):
     paths = create_replicas([[f"https://[::1]:{network.reserve_port()}" for _ in range(2)] for _ in range(3)])
-    for path, host in zip(paths, ("127.0.0.1", "127.0.0.1", "LOCALHOST"), strict=True):
+    occupying_socket = network.enter_context(socket.socket())
+    occupying_socket.bind(("127.0.0.1", 0))
+    ports = (network.reserve_port(), network.reserve_port(), occupying_socket.getsockname()[1])
+    for path, port in zip(paths, ports, strict=True):
         client_url = load_config(path, StoreConfig).etcd.listen_client_url
-        path.write_text(path.read_text().replace(client_url, f"https://{host}:{network.reserve_port()}"))
+        path.write_text(path.read_text().replace(client_url, f"https://127.0.0.1:{port}"))
         start_store(path)
 
     def has_expected_status():
         first, second, third = json.loads(run_volary("status bank0/store.toml --json"))["replicas"]
-        return first["state"] == second["state"] == "ready" and "expected IP in URL" in (third["etcd_error"] or "")
+        return first["state"] == second["state"] == "ready" and "already in use" in (third["etcd_error"] or "")
 
     poll_until(has_expected_status)
-    assert "expected IP in URL" in run_volary("status bank0/store.toml")
+    assert "address already in use" in run_volary("status bank0/store.toml")
