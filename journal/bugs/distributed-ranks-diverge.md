@@ -12,4 +12,4 @@
 - **Still open.** The count does not say which call was made, so a loop that makes another one there at every step, such as a barrier, is not stopped. Neither is a
   trainer that is given `model.module`, or a backend without a count. Only a comparison of the ranks' weights would be conclusive, and that is a collective call again.
 - **Cost.** A loop that copies the parameters through a third group, or with NCCL's `send`, must pass `model.module`. The counter is a private method of PyTorch. NCCL was not run.
-- **Test.** `tests/trainer/test_distributed_ranks.py`. The loop with a barrier is expected to fail.
+- **Test.** `tests/trainer/test_distributed_ranks.py`. The loops with a barrier and with `model.module` are expected to fail.

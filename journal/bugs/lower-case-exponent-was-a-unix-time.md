@@ -11,6 +11,8 @@
 **Rejected design.** Refusing each such value would stop exact files. Arrow and R write the shortest exact text of a float, which has six digits
 for one time in 10,000 that are whole seconds.
 
-**Cost.** An exact value of that form is refused if it is alone, as in `Scorer`. A few rounded values among exact ones are accepted.
+**Cost.** An exact value of that form is refused if it is alone, as in `Scorer`.
 
-**Test.** The last two tests of `tests/fraud/test_column_types.py`.
+**Still open.** A few rounded values among exact ones are accepted.
+
+**Test.** The last three tests of `tests/fraud/test_column_types.py`. One is expected to fail.

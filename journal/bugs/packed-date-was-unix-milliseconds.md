@@ -14,4 +14,4 @@ normalized to NFKD.
 
 **Cost.** An input with a few Unix milliseconds of 2010 to 2014 that all read as dates needs `timestamp_format`. That is under one value in a hundred.
 
-**Test.** The last two tests of `tests/fraud/test_ten_digit_dates.py` and of `tests/fraud/test_column_types.py`.
+**Test.** The last tests of `tests/fraud/test_ten_digit_dates.py` and of `tests/fraud/test_column_types.py`.

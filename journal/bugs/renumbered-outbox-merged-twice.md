@@ -12,6 +12,8 @@ before it renumbers, and adopts one that the store knows. S + 2 numbers suffice,
 
 **Rejected design.** Dropping such an outbox would lose submitted work after a single restore, which is the likelier case.
 
-**Cost.** Up to S + 2 requests after a restore. An outbox that release 0.6.0 renumbered is not recognized.
+**Cost.** Up to S + 2 requests after a restore.
 
-**Test.** `test_renumbered_outbox_is_merged_once_after_two_restores` in `tests/trainer/test_replaced_directory.py`.
+**Still open.** An outbox that release 0.6.0 renumbered has a random nonce, and is not recognized.
+
+**Test.** `test_renumbered_outbox_is_merged_once_after_two_restores` in `tests/trainer/test_replaced_directory.py`, and the expected failure after it.

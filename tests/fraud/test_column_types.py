@@ -249,3 +249,10 @@ def test_exact_unix_time_in_scientific_notation_is_read_among_longer_ones(tmp_pa
     np.testing.assert_array_equal(actual, read_column(tmp_path, TIMESTAMP, numbers, options))
     with pytest.raises(InputError, match=r"row 3: .*scientific notation"):
         read_column(tmp_path, TIMESTAMP, ["", None, "1.79944e+12", "NULL"], options)
+
+
+@pytest.mark.xfail(strict=True, reason="it has the text of an exact value")
+def test_rounded_unix_time_among_exact_ones_is_refused(tmp_path):
+    texts = [f"{1799440061000:g}", "1799440061000", "1799440123000"]
+    with pytest.raises(InputError, match="scientific notation"):
+        read_column(tmp_path, TIMESTAMP, texts, ReadOptions(timestamp_format="unix_ms"))

@@ -245,6 +245,7 @@ def downgrade_state(state_directory, holdout, is_count_current=True):
 
 
 OUTDATED_COUNT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows the options of 0.6.0")
+UNTRIED_ENCODING = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only cp1252 and Latin-1 are tried")
 
 
 @pytest.mark.parametrize(
@@ -254,6 +255,7 @@ OUTDATED_COUNT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="n
         ("latin-1", b"", True),
         ("cp1252", codecs.BOM_UTF8, True),
         pytest.param("cp1252", b"", False, marks=OUTDATED_COUNT),
+        pytest.param("cp1251", b"", True, marks=UNTRIED_ENCODING),
     ],
 )
 def test_change_of_encoding_during_the_upgrade_holds_out_no_trained_record(
@@ -368,6 +370,9 @@ def test_records_that_were_misread_after_the_start_are_not_held_out(tmp_path):
     assert holdout >= old_holdout and not holdout & training
 
 
+OTHER_SYNTAX = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file is taken for a new export")
+
+
 @pytest.mark.parametrize(
     ("row", "last_row", "old_options", "new_options"),
     [
@@ -379,6 +384,10 @@ def test_records_that_were_misread_after_the_start_are_not_held_out(tmp_path):
             {"timestamp_format": "unix_s"},
             {"timestamp_format": "unix_ms"},
         ),
+        pytest.param(
+            r'{0};1803150300;"a\\{0}";0', r'1;1803150300;"a\";b";0', {}, {"escape_character": "\\"}, marks=OTHER_SYNTAX
+        ),
+        pytest.param('{0};1803150300;"a{0}";0', '1;1803150300;"a;0', {}, {"quote_character": ""}, marks=OTHER_SYNTAX),
     ],
 )
 def test_misread_file_with_an_invalid_last_row_holds_out_no_trained_record(

@@ -232,6 +232,12 @@ def test_labelled_record_below_a_preamble_and_above_the_header_is_refused(tmp_pa
         count_records(tmp_path, [PREAMBLES[0], row, "id,merchant,amount,note,is_fraud", "t2,a,2,,0"], has_labels=True)
 
 
+@pytest.mark.xfail(strict=True, reason="an invalid value marks a title")
+def test_invalid_record_above_the_header_is_refused(tmp_path):
+    with pytest.raises(InputError, match="row 1"):
+        count_records(tmp_path, ["Smith,a,2O,0", "id,merchant,amount,is_fraud", "t2,a,2,0"], has_labels=True)
+
+
 UNLABELLED_TOTAL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is a valid sparse record")
 RECORD_LINES = ["merchant,id,amount", "a,t1,0.1", "Total,t2,", "b,t3,1200.2"]
 
@@ -239,7 +245,12 @@ RECORD_LINES = ["merchant,id,amount", "a,t1,0.1", "Total,t2,", "b,t3,1200.2"]
 @pytest.mark.parametrize("block_length", [1, 1000])
 @pytest.mark.parametrize(
     "total",
-    ["Total,,1200.3", ',Grand Total:,"1,200.30"', "SUMME,3,1200.3\n", pytest.param(",,1200.3", marks=UNLABELLED_TOTAL)],
+    [
+        "Total,,1200.3",
+        ',Grand Total:,"1,200.30"',
+        "SUMME,3,1200.3\n",
+        *(pytest.param(row, marks=UNLABELLED_TOTAL) for row in (",,1200.3", "TRL,3,")),
+    ],
 )
 def test_total_row_gets_no_score(tmp_path, model_path, monkeypatch, caplog, total, block_length):
     monkeypatch.setattr(csv_syntax, "_BLOCK_LENGTH", block_length)

@@ -13,6 +13,8 @@ from tests.fraud.test_warm_start import create_model, create_schema
 from volary.cli.successor import _load_warm_start
 from volary.fraud.input.holdout import SPLIT_FILE_NAME, HoldoutSplit, save_split
 from volary.fraud.input.local_data import DataConfig, LocalData
+from volary.fraud.input.schema import Scaling
+from volary.fraud.input.tabular import read_dataset
 from volary.fraud.model.files import load_model, save_model
 from volary.fraud.model.network import encode_specification
 from volary.fraud.model.warm_start import change_schema
@@ -39,6 +41,7 @@ def split_records(path, model, state_directory=None, **options):
         (3, [("Amount", "Merchant Country")]),
         (3, [("amount age", "channel country merchant"), ("amount", "merchant country channel")]),
         pytest.param(3, [("amount", "merchant")], marks=CHANGED_HOLDOUT),
+        pytest.param(1, [("amount", "country merchant channel")], marks=CHANGED_HOLDOUT),
         pytest.param(2, [("amount", "country merchant channel")], marks=CHANGED_HOLDOUT),
     ],
 )
@@ -49,6 +52,27 @@ def test_successor_keeps_the_holdout(data_path, category_format, changes):
         model = change_schema(model, create_schema(*columns, category_format=category_format))
         _, holdout = split_records(data_path, model)
         assert holdout == set(range(3000)) - training
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the fingerprints hash the changed features")
+@pytest.mark.parametrize("changes", [{"scaling": {"amount": Scaling(unit=100)}}, {"category_format": 3}])
+def test_successor_that_changes_a_column_holds_out_no_trained_record(tmp_path, changes):
+    path = write_records(tmp_path / "a.parquet", range(3000), merchant=["Großmarkt"] * 3000)
+    model = create_model(schema := create_schema("amount", "merchant", category_format=2))
+    schemas = schema, change_schema(model, replace(schema, **changes)).specification.schema
+    was_held_out, is_held_out = (
+        HoldoutSplit(column_indices=schema.list_holdout_indices()).is_held_out(read_dataset(path, schema))
+        for schema in schemas
+    )
+    assert not (is_held_out & ~was_held_out).any()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a record has no identifier other than its features")
+def test_export_that_rounds_the_amounts_holds_out_no_trained_record(tmp_path):
+    model, path = create_model(create_schema("amount", "merchant")), tmp_path / "a.parquet"
+    training, _ = split_records(write_records(path, range(500)), model, tmp_path / "state")
+    _, holdout = split_records(write_records(path, range(500), amount=np.arange(500)), model, tmp_path / "state")
+    assert not holdout & training
 
 
 def test_successor_has_the_same_holdout_with_an_empty_state_directory(tmp_path, data_path):

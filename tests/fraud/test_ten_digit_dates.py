@@ -103,6 +103,20 @@ def test_scorer_refuses_one_ten_digit_date(tmp_path):
         Scorer(write_model(tmp_path, TIMESTAMP)).score_record({"value": DATES[0]})
 
 
+@pytest.mark.xfail(strict=True, reason="one value cannot be told from Unix milliseconds or microseconds")
+@pytest.mark.parametrize("value", ["1270301223015", "1270301223015250"])
+def test_scorer_refuses_one_packed_date(tmp_path, value):
+    scorer = Scorer(write_model(tmp_path, TIMESTAMP))
+    with pytest.raises(InputError, match="`timestamp_format`"):
+        scorer.score_record({"value": value})
+
+
+@pytest.mark.xfail(strict=True, reason="some Unix seconds have the form of a date too")
+def test_few_dates_among_unix_seconds_are_refused(tmp_path):
+    with pytest.raises(InputError, match="`timestamp_format`"):
+        read_column(tmp_path, TIMESTAMP, [*map(str, range(1_700_000_000, 1_700_000_200)), *DATES[:5]])
+
+
 @pytest.mark.parametrize("convert", [str, int, float])
 @pytest.mark.parametrize("timestamp_format", ["1%y%m%d%H%M%S", "1%y%m%d%H%M%S250", "%d%m%Y%H%M%S25"])
 def test_longer_packed_dates_are_refused(tmp_path, timestamp_format, convert):

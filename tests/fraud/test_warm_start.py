@@ -124,3 +124,14 @@ def test_successor_without_the_main_column_scores_like_a_model_that_never_had_it
     successor = change_schema(train_model("country merchant", columns), create_schema("amount", "country"))
     expected = compute_scores(train_model("country", columns), **columns).mean()
     assert compute_scores(successor, **columns).mean() == pytest.approx(expected, abs=0.1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="training fits an unknown category only roughly")
+@pytest.mark.parametrize("merchant", [MISSING_CATEGORY_KEY, 100])
+def test_missing_or_unseen_main_category_scores_like_a_model_that_never_had_it(merchant):
+    columns = generate_columns(np.random.default_rng(0))
+    scores = compute_scores(
+        train_model("country merchant", columns), **columns | {"merchant": np.full(20_000, merchant)}
+    )
+    expected = compute_scores(train_model("country", columns), **columns).mean()
+    assert scores.mean() == pytest.approx(expected, abs=0.1)

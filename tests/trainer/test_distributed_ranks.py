@@ -18,12 +18,13 @@ STEP_COUNT = 40
 STEPS_PER_UPDATE = 10
 
 
-def run_rank(rank, directory, config, collective):
+def run_rank(rank, directory, config, collective, is_wrapper_passed):
     dist.init_process_group("gloo", f"file://{directory}/rendezvous", rank=rank, world_size=RANK_COUNT)
     torch.manual_seed(rank + 1)
     model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(4, 1))
     optimizer, weights = torch.optim.SGD(model.parameters(), 0.1), []
-    with TorchTrainer(config, model) if rank == 0 else contextlib.nullcontext() as trainer:
+    module = model if is_wrapper_passed else model.module
+    with TorchTrainer(config, module) if rank == 0 else contextlib.nullcontext() as trainer:
         for step in range(1, STEP_COUNT + 1):
             if trainer:
                 trainer.synchronize()
@@ -87,11 +88,16 @@ def cluster(tmp_path, monkeypatch):
 
 
 UNDETECTED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="any collective call counts as the broadcast")
+UNCHECKED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the trainer does not know of the wrapper")
 
 
-@pytest.mark.parametrize("collective", ["broadcast", pytest.param("barrier", marks=UNDETECTED)])
-def test_ranks_stay_equal_and_the_version_learns(tmp_path, cluster, collective):
-    torch.multiprocessing.spawn(run_rank, (tmp_path, create_trainer_config(cluster), collective), RANK_COUNT)
+@pytest.mark.parametrize(
+    ("collective", "is_wrapper_passed"),
+    [("broadcast", True), pytest.param("barrier", True, marks=UNDETECTED), pytest.param(None, False, marks=UNCHECKED)],
+)
+def test_ranks_stay_equal_and_the_version_learns(tmp_path, cluster, collective, is_wrapper_passed):
+    arguments = tmp_path, create_trainer_config(cluster), collective, is_wrapper_passed
+    torch.multiprocessing.spawn(run_rank, arguments, RANK_COUNT)
     first, second = (torch.load(tmp_path / f"weights-{rank}") for rank in range(RANK_COUNT))
     weight = cluster.layout.split(cluster.call(download_model(cluster)))["weight"]
     assert torch.equal(first, second)

@@ -11,7 +11,9 @@ from tests.support.trainers import SINGLE_UPDATE, RecordedTrainer, poll_until, r
 from volary.client.store_client import StoreClient
 from volary.protocol.errors import InputError, Reason, RefusalError
 from volary.protocol.messages import UpdateState
+from volary.trainer import sender
 from volary.trainer.parameters import ArrayParameters
+from volary.trainer.state import create_update
 
 
 @pytest.fixture
@@ -137,3 +139,20 @@ def test_renumbered_outbox_is_merged_once_after_two_restores(cluster, monkeypatc
     assert submit_work(cluster, 4) == {4}
     with RecordedTrainer(cluster) as trainer:
         assert trainer.synchronize() == version + later_count + 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="release 0.6.0 drew a new nonce, which the backup lacks")
+def test_outbox_that_release_0_6_renumbered_is_merged_once(cluster, monkeypatch):
+    def renumber_with_new_nonce(update, sequence):
+        return create_update(update.header.trainer, sequence, update.header.base_version, 0, update.payload, True)
+
+    directory = save_work_with_outbox(cluster, monkeypatch, is_delivered=False)
+    backup, versions = directory.rename(cluster.directory / "backup"), []
+    submit_work(cluster, 2)
+    for renumber_update in (renumber_with_new_nonce, sender._renumber_update):
+        monkeypatch.setattr(sender, "_renumber_update", renumber_update)
+        shutil.rmtree(directory)
+        shutil.copytree(backup, directory)
+        with RecordedTrainer(cluster) as trainer:
+            versions.append(trainer.flush(30).version)
+    assert versions == [2, 2]
