@@ -6,11 +6,15 @@
 
 **Cause.** Every valid row below the header was a record.
 
-**Fix.** Where labels are not read, the last row is skipped with a warning if its first value is a word for a total, and one of its numbers
-is the sum of its column, which has at least two other values. Neither sign suffices: Total is a merchant, and 10, 20 and 30 are three payments.
+**Fix.** Where labels are not read, the last row is skipped with a warning if its first value is a word for a total, and each other value
+is the sum of a numeric feature column. One such column must have at least two other values. Neither sign suffices: Total is a merchant, and 10, 20 and 30 are three payments.
 
-**Rejected design.** An error would stop the jobs that 0.6.0 ran, although the extra score is the last one of its file.
+The first version needed only one sum. An independent tester of the clients (a model) showed that it dropped a complete record of the merchant Total,
+whose count of chargebacks was 2 below two others of 1.
 
-**Still open.** A total without such a word or without such a sum, like `,,1200.30` or `TRL,3,`, is a valid sparse record and gets a score.
+**Rejected designs.** An error would stop the jobs that 0.6.0 ran, although the extra score is the last one of its file. Skipping a row of sums without
+the word would drop sparse records, and a payment without a score is worse than a total with one.
 
-**Test.** The last two tests of `tests/fraud/test_score_output.py`. One case is expected to fail.
+**Still open.** A total without such a word or with any other value, like `,,1200.30`, `TRL,3,` or `Total,3,1200.30`, is a valid sparse record and gets a score.
+
+**Test.** The last three tests of `tests/fraud/test_score_output.py`. The open cases are expected to fail.

@@ -248,8 +248,8 @@ RECORD_LINES = ["merchant,id,amount", "a,t1,0.1", "Total,t2,", "b,t3,1200.2"]
     [
         "Total,,1200.3",
         ',Grand Total:,"1,200.30"',
-        "SUMME,3,1200.3\n",
-        *(pytest.param(row, marks=UNLABELLED_TOTAL) for row in (",,1200.3", "TRL,3,")),
+        "SUMME,,1200.3\n",
+        *(pytest.param(row, marks=UNLABELLED_TOTAL) for row in (",,1200.3", "TRL,3,", "SUMME,3,1200.3")),
     ],
 )
 def test_total_row_gets_no_score(tmp_path, model_path, monkeypatch, caplog, total, block_length):
@@ -267,6 +267,9 @@ def test_total_row_gets_no_score(tmp_path, model_path, monkeypatch, caplog, tota
     [
         [*RECORD_LINES, "Total,t4,50"],
         [*RECORD_LINES, "c,t4,1200.3"],
+        [*RECORD_LINES, "Total,t4,1200.3"],
+        ["merchant,id,amount", "a,1,10", "b,2,20", "Total,3,30"],
+        ["merchant,amount", "a,0.001", "b,0.001", "Total,0.004"],
         [*RECORD_LINES, "Total,t4,1200.3", "c,t5,1"],
         ["merchant,amount", "Total,50", "Total,50"],
     ],
@@ -274,3 +277,14 @@ def test_total_row_gets_no_score(tmp_path, model_path, monkeypatch, caplog, tota
 def test_record_that_resembles_a_total_gets_a_score(tmp_path, monkeypatch, lines, block_length):
     monkeypatch.setattr(csv_syntax, "_BLOCK_LENGTH", block_length)
     assert count_records(tmp_path, lines) == len(lines) - 1
+
+
+@pytest.mark.parametrize(
+    ("last_row", "record_count"),
+    [("Total,30,2,0,", 2), ("Total,64,2,0,", 3), ("Total,30,2,0,2024-03-01 23:58", 3), ("Total,,,0,", 3)],
+)
+def test_every_value_of_a_total_is_a_sum(tmp_path, last_row, record_count):
+    schema = FeatureSchema(numeric_columns=("amount", "chargebacks", "fee", "time"), timestamp_columns=("time",))
+    lines = ["merchant,amount,chargebacks,fee,time", "a,10,1,0,2024-03-01 10:00", "b,20,1,0,2024-03-01 11:00", last_row]
+    (path := tmp_path / "a.csv").write_text("\n".join(lines))
+    assert sum(map(len, stream_dataset(path, schema, has_labels=False))) == record_count

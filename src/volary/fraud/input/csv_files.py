@@ -193,7 +193,7 @@ def _select_rows(
         table, row_numbers = table.filter(is_selected), row_numbers[is_selected]
     last_row = (column[-1].as_py().strip() for column in table.columns if len(table))
     columns = {column: table[index].combine_chunks() for column, index in indices.items()}
-    return RawBatch(columns, row_numbers, next(filter(None, last_row), ""))
+    return RawBatch(columns, row_numbers, tuple(filter(None, last_row)))
 
 
 def _count_names(row: list[str], expected_names: set[str]) -> int:

@@ -238,7 +238,7 @@ def _stream_file(
             yield deferred_total
             deferred_total = None
         if total_detector and total_detector.add_batch(
-            [columns[name] for name in number_columns], batch.last_row_start
+            [columns[name] for name in number_columns], batch.last_row_values
         ):
             deferred_total = SourcedBatch(path, row_numbers[-1:], dataset.select_rows(slice(-1, None)))
             dataset, row_numbers = dataset.select_rows(slice(-1)), row_numbers[:-1]
