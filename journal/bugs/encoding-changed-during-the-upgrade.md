@@ -11,7 +11,7 @@ that were then held out had been trained on.
 counts them under each assumption about the old options. If none matches, it tries cp1252 and Latin-1. The options that match are taken to be the old ones.
 In the case above, 102 records stay held out and none was trained on. The count also shows whether ten-digit dates already had their `timestamp_format`, which keeps that holdout whole.
 
-**Cost.** One more pass over the files at that start, or up to six if the count does not match at once.
+**Cost.** One more pass over the files at that start, or more if [further options](option-after-a-refusal-moved-the-holdout.md) must be tried.
 
 **Still open.** Without such a count, with another old encoding, or if both encodings give the same count by chance, the change is not noticed. By a normal approximation,
 that chance is about one in ten for 100 misread frauds. Deleting `holdout_split` then avoids the leak. Without the count, ten-digit dates still lose nine tenths of their holdout.
@@ -24,4 +24,4 @@ that chance is about one in ten for 100 misread frauds. Deleting `holdout_split`
 | Count every record as trained if the count differs | An outdated count would empty the holdout |
 
 **Test.** `test_change_of_encoding_during_the_upgrade_holds_out_no_trained_record`, the test after it, and
-`test_upgrade_with_ten_digit_dates_keeps_the_holdout_of_their_format` in `tests/fraud/test_local_data.py`. Their cases with an outdated count are expected to fail.
+`test_upgrade_with_ten_digit_dates_keeps_the_holdout_of_their_format` in `tests/fraud/test_local_data.py`. Their cases with an outdated count or another encoding are expected to fail.

@@ -11,14 +11,13 @@ recurred. One deleted record was enough to fail that check.
 
 | Change | Records that can stay held out |
 |---|---|
-| From another `decimal_mark`, to another `quote_character`, of `decimal_categories`, between timestamp formats of digits | Those with a recorded fingerprint |
+| Of `decimal_mark`, `quote_character`, `decimal_categories` or [the escape options](option-after-a-refusal-moved-the-holdout.md), or between timestamp formats of digits | Those with a recorded fingerprint |
 | From an encoding such as cp1252 | Those, and the records that Latin-1 reads alike. All, if Latin-1 refuses the file, as for UTF-16 |
 | Any other, such as from UTF-8 | All. The old options refuse such rows instead of misreading them |
 
 The recorded fingerprints also keep the holdout of a file that is converted from cp1252 to UTF-8, and cover records that were misread after the last start.
 
 **Cost.** 8 bytes per held-out record in memory and in `holdout_split`, which is rewritten at each refresh: 32 MB at 40 million records.
-If a change of the escape options, or to an empty `quote_character`, alters single values of a refused file, those records can enter the holdout.
 
 **Still open.** After a change in the table's first row, an export with only new records has no holdout until more arrive. Its fingerprints are as unknown as those of misread records.
 Reading each row with both options would tell them apart, but the reader stops at a file's first invalid row.

@@ -12,7 +12,7 @@ import pyarrow.csv
 import pyarrow.parquet
 import pytest
 
-from volary.fraud.input import local_data
+from volary.fraud.input import local_data, timestamps
 from volary.fraud.input.dataset import encode_columns
 from volary.fraud.input.holdout import HoldoutSplit, compute_fingerprints, save_split
 from volary.fraud.input.local_data import DataConfig, LocalData, ResamplingOptimizer
@@ -240,7 +240,7 @@ def downgrade_state(state_directory, holdout, is_count_current=True):
     """Replace the split with that of release 0.6.0, and write its count of held-out frauds."""
     save_split(state_directory, HoldoutSplit())
     (path := state_directory / "holdout.json").write_text(f'{{"version":9,"case_count":{holdout.labels.sum()}}}')
-    modification_time = time.time() + (60 if is_count_current else -60)
+    modification_time = time.time() + (86_400 if is_count_current else -86_400)
     os.utime(path, (modification_time, modification_time))
 
 
@@ -370,9 +370,6 @@ def test_records_that_were_misread_after_the_start_are_not_held_out(tmp_path):
     assert holdout >= old_holdout and not holdout & training
 
 
-OTHER_SYNTAX = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file is taken for a new export")
-
-
 @pytest.mark.parametrize(
     ("row", "last_row", "old_options", "new_options"),
     [
@@ -384,10 +381,8 @@ OTHER_SYNTAX = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the
             {"timestamp_format": "unix_s"},
             {"timestamp_format": "unix_ms"},
         ),
-        pytest.param(
-            r'{0};1803150300;"a\\{0}";0', r'1;1803150300;"a\";b";0', {}, {"escape_character": "\\"}, marks=OTHER_SYNTAX
-        ),
-        pytest.param('{0};1803150300;"a{0}";0', '1;1803150300;"a;0', {}, {"quote_character": ""}, marks=OTHER_SYNTAX),
+        (r'{0};1803150300;"a\\{0}";0', r'1;1803150300;"a\";b";0', {}, {"escape_character": "\\"}),
+        ('{0};1803150300;"a{0}";0', '1;1803150300;"a;0', {}, {"quote_character": ""}),
     ],
 )
 def test_misread_file_with_an_invalid_last_row_holds_out_no_trained_record(
@@ -436,3 +431,51 @@ def test_upgrade_with_ten_digit_dates_keeps_the_holdout_of_their_format(tmp_path
     holdout = get_indices(create_time_data(tmp_path, timestamp_format="%y%m%d%H%M").draw_sample().holdout)
     assert holdout <= get_indices(old_holdout)
     assert (holdout == get_indices(old_holdout)) == (old_format != "unix")
+
+
+def split_grouped_amounts(directory, mark, last_rows=(), **options):
+    """Return the sample of a file whose amounts are ambiguous, and the indices of its held-out records."""
+    rows = (f'"{index % 900 + 1}{mark}500",{index},{index % 2}' for index in range(3000))
+    (path := directory / "a.csv").write_text("\n".join(["price,amount,is_fraud", *rows, *last_rows]))
+    schema = FeatureSchema(numeric_columns=("amount", "price"))
+    data = LocalData(DataConfig(path=path, **options), schema, np.random.default_rng(0), directory / "state")
+    return (holdout := data.draw_sample().holdout), get_indices(holdout)
+
+
+def test_decimal_mark_that_a_refusal_requires_holds_out_no_trained_record(tmp_path):
+    _, old_indices = split_grouped_amounts(tmp_path, ".")
+    assert split_grouped_amounts(tmp_path, ".", ["1.250.000,3000,0"], decimal_mark=",")[1] <= old_indices
+
+
+@pytest.mark.parametrize(
+    ("old_mark", "mark", "is_count_current"),
+    [
+        (".", ",", True),
+        (".", ",", False),
+        (".", ".", True),
+        (".", ".", False),
+        (",", ",", True),
+        pytest.param(",", ",", False, marks=OUTDATED_COUNT),
+    ],
+)
+def test_upgrade_keeps_the_holdout_only_of_the_same_decimal_mark(tmp_path, old_mark, mark, is_count_current):
+    """Without the option, release 0.6.0 read this file as with a decimal point."""
+    old_holdout, old_indices = split_grouped_amounts(tmp_path, ",", decimal_mark=old_mark)
+    downgrade_state(tmp_path / "state", old_holdout, is_count_current)
+    _, indices = split_grouped_amounts(tmp_path, ",", decimal_mark=mark)
+    assert indices and indices <= old_indices and (indices == old_indices) == (mark == old_mark)
+
+
+@pytest.mark.parametrize(
+    ("old_format", "is_count_current"),
+    [("unix_s", True), ("spreadsheet", True), ("unix_ms", True), pytest.param("unix_s", False, marks=OUTDATED_COUNT)],
+)
+def test_upgrade_that_corrects_the_time_unit_holds_out_no_trained_record(tmp_path, old_format, is_count_current):
+    rows = (f"{index};{1_709_332_200_000 + 61_001 * index};shop;{index % 2}" for index in range(3000))
+    (tmp_path / "a.csv").write_text("\n".join(["amount;time;merchant;is_fraud", *rows]))
+    with mock.patch.multiple(timestamps, _MAX_UNIX_SECONDS=np.inf, _MAX_SPREADSHEET_DAYS=np.inf):  # As in 0.6.0.
+        old_holdout = create_time_data(tmp_path, timestamp_format=old_format).draw_sample().holdout
+    downgrade_state(tmp_path / "state", old_holdout, is_count_current)
+    holdout = get_indices(create_time_data(tmp_path, timestamp_format="unix").draw_sample().holdout)
+    assert holdout and holdout <= get_indices(old_holdout)
+    assert (holdout == get_indices(old_holdout)) == (old_format == "unix_ms")

@@ -48,7 +48,7 @@ class CsvFile:
         self._header_row = 0
         self._header_end = 0
         """In characters."""
-        if options.checks_byte_order_mark:
+        if not options.is_legacy:
             self._check_byte_order_mark()
         self._find_header(expected_columns)
 

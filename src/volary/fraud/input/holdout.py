@@ -237,9 +237,11 @@ def _omit_unchanged_holdout(batch: Dataset, split: HoldoutSplit) -> Dataset:
 def _may_misread_all_records(old_options: ReadOptions, options: ReadOptions) -> bool:
     """Return whether `old_options` can accept an ordinary row that was written for `options`, with other values."""
     return (
-        old_options.decimal_mark not in (None, options.decimal_mark)
+        old_options.decimal_mark != options.decimal_mark
         or old_options.decimal_categories != options.decimal_categories
-        or options.quote_character not in ("", old_options.quote_character)
+        or old_options.quote_character != options.quote_character
+        or old_options.escape_character != options.escape_character
+        or old_options.escape_scope not in (None, options.escape_scope)
         or may_confuse_formats(old_options.timestamp_format, options.timestamp_format)
     )
 

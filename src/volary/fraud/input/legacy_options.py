@@ -3,13 +3,13 @@
 import contextlib
 from collections.abc import Callable
 from pathlib import Path
-from typing import ClassVar
+from typing import Any, ClassVar
 
 import msgspec
 
 from volary.fraud.input.discovery import list_files
 from volary.fraud.input.options import DecimalCategories, ReadOptions
-from volary.fraud.input.timestamps import UNIX_DETECTION_FORMAT
+from volary.fraud.input.timestamps import SPREADSHEET_FORMAT, UNIX_DETECTION_FORMAT
 from volary.protocol.errors import InputError
 
 _STATUS_FILE_NAME = "holdout.json"
@@ -17,19 +17,25 @@ _MAX_FRAUD_COUNT = 2_000
 """Release 0.6.0 sampled no more held-out frauds."""
 _MISREADING_ENCODINGS = ("cp1252", "latin-1")
 """The usual ones under which UTF-8 text is misread without an error."""
+_MISREADING_FORMATS = ("unix_s", "unix_ms", "unix_us", SPREADSHEET_FORMAT)
+"""Release 0.6.0 accepted times of a smaller unit under them."""
 
 
 class _LegacyReadOptions(ReadOptions, frozen=True, kw_only=True):
-    checks_byte_order_mark: ClassVar[bool] = False
+    is_legacy: ClassVar[bool] = True
 
 
 class _LegacyStatus(msgspec.Struct, frozen=True):
     case_count: int
 
 
+def _create_legacy_options(options: ReadOptions, **changes: Any) -> ReadOptions:
+    return _LegacyReadOptions(**msgspec.structs.asdict(options) | changes)
+
+
 def list_legacy_options(options: ReadOptions, decimal_categories: DecimalCategories) -> list[ReadOptions]:
-    """That release lacked two of the options that the upgrade can require. It may have had `timestamp_format`."""
-    return [
+    """That release lacked two of the options that the upgrade can require. It may have had the other two."""
+    candidates = [
         msgspec.structs.replace(
             options,
             decimal_categories=decimal_categories,
@@ -38,12 +44,15 @@ def list_legacy_options(options: ReadOptions, decimal_categories: DecimalCategor
         )
         for timestamp_format in dict.fromkeys([options.timestamp_format, UNIX_DETECTION_FORMAT])
     ]
+    if options.decimal_mark is not None:
+        candidates += [_create_legacy_options(candidate, decimal_mark=None) for candidate in candidates]
+    return candidates
 
 
 def select_legacy_options(
     candidates: list[ReadOptions], state_directory: Path, data_path: Path, count_frauds: Callable[[ReadOptions], int]
 ) -> list[ReadOptions]:
-    """Return the `candidates` that give the recorded count of held-out frauds, if need be with another encoding.
+    """Return the `candidates` that give the recorded count of held-out frauds, if need be with another encoding or unit.
 
     Return all of them if that count is unknown or nothing gives it.
     """
@@ -56,11 +65,10 @@ def select_legacy_options(
         except InputError:
             return False
 
-    alternatives: list[ReadOptions] = [
-        msgspec.structs.replace(_LegacyReadOptions(**msgspec.structs.asdict(options)), encoding=encoding)
-        for options in candidates
-        for encoding in _MISREADING_ENCODINGS
+    alternatives = [
+        _create_legacy_options(options, encoding=name) for options in candidates for name in _MISREADING_ENCODINGS
     ]
+    alternatives += [_create_legacy_options(candidates[0], timestamp_format=name) for name in _MISREADING_FORMATS]
     return list(filter(has_fraud_count, candidates)) or list(filter(has_fraud_count, alternatives)) or candidates
 
 

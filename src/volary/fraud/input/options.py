@@ -10,7 +10,8 @@ DecimalCategories: TypeAlias = Literal["text", "number"]
 
 
 class ReadOptions(Section, frozen=True, kw_only=True):
-    checks_byte_order_mark: ClassVar[bool] = True
+    is_legacy: ClassVar[bool] = False
+    """Accept what release 0.6.0 misread: a byte order mark, a lone thousands separator, and a time after 9999."""
     encoding: str = "utf-8"
     decimal_mark: Literal[".", ","] | None = None
     """None takes the mark that the numbers show, and refuses 12,500 or 12.500 unless its mark is that decimal mark."""

@@ -204,13 +204,13 @@ def _stream_file(
                 is_typed = name in stored_columns and not is_csv
                 return convert_categories(values, schema, is_csv, "text" if is_typed else options.decimal_categories)
             if name in schema.timestamp_columns:
-                hours = convert_timestamps(values, options.timestamp_format)
+                hours = convert_timestamps(values, options.timestamp_format, checks_unit=not options.is_legacy)
                 if options.timestamp_format is None:
                     counters[name].add_values(values)
                 if counters[name].has_found_dates:
                     raise InputError(f"{describe_path(path)}: column {name!r}: {AMBIGUOUS_DIGITS}")
                 return hours
-            return convert_numbers(values, decimal_mark, is_inferred=options.decimal_mark is None)
+            return convert_numbers(values, decimal_mark, is_inferred=not (options.decimal_mark or options.is_legacy))
         except CellError as error:
             raise InputError(
                 f"{describe_path(path)}: column {name!r}, row {batch.row_numbers[error.index]}: {error.problem}"

@@ -172,7 +172,9 @@ def _reject_rounded_numbers(texts: pa.Array) -> None:
         reject_cells(is_short, _ROUNDED_NUMBER)
 
 
-def convert_timestamps(values: pa.Array, timestamp_format: str | None = None) -> NDArray[np.float64]:
+def convert_timestamps(
+    values: pa.Array, timestamp_format: str | None = None, checks_unit: bool = True
+) -> NDArray[np.float64]:
     """Return NaN for a missing value. `timestamp_format` applies to columns of text and of numbers."""
     if timestamp_format in (None, UNIX_DETECTION_FORMAT) and is_text(values.type):
         values = _cast_iso_texts(values.cast(pa.string()))
@@ -186,11 +188,11 @@ def convert_timestamps(values: pa.Array, timestamp_format: str | None = None) ->
             if is_text(values.type):
                 _reject_rounded_numbers(values.cast(pa.string()))
             numbers, units_per_second = convert_numbers(values, "."), UNIX_FORMATS[timestamp_format]
-            reject_cells(numbers / units_per_second > _MAX_UNIX_SECONDS, _WRONG_UNIT)
+            reject_cells(checks_unit & (numbers / units_per_second > _MAX_UNIX_SECONDS), _WRONG_UNIT)
             return np.asarray(_convert_unix_times(numbers, units_per_second))
         if timestamp_format == SPREADSHEET_FORMAT:
             days = convert_numbers(values, find_decimal_mark([values]), is_inferred=True)
-            reject_cells(days > _MAX_SPREADSHEET_DAYS, _WRONG_UNIT)
+            reject_cells(checks_unit & (days > _MAX_SPREADSHEET_DAYS), _WRONG_UNIT)
             return np.asarray(_convert_unix_times(np.rint(days % 1 * 60 * _MINUTES_PER_DAY), 1))
         if values.type == pa.float64():
             values = pa.array(convert_numbers(values, "."), from_pandas=True).cast(pa.int64(), safe=False)
