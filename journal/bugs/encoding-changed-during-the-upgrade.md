@@ -13,7 +13,7 @@ In the case above, 102 records stay held out and none was trained on. The count 
 
 **Cost.** One more pass over the files at that start, or more if [further options](option-after-a-refusal-moved-the-holdout.md) must be tried.
 
-**Still open.** Without such a count, with another old encoding, or if both encodings give the same count by chance, the change is not noticed. By a normal approximation,
+**Still open.** Without such a count, with another old encoding, or if both encodings give the same count by chance, a change before the first start is not noticed. By a normal approximation,
 that chance is about one in ten for 100 misread frauds. Deleting `holdout_split` then avoids the leak. Without the count, ten-digit dates still lose nine tenths of their holdout.
 
 **Rejected designs.**

@@ -20,6 +20,7 @@ from volary.fraud.input.sampling import draw_sample
 from volary.fraud.input.schema import FeatureSchema, hash_categories
 from volary.fraud.model.network import FraudModel, design_model
 from volary.fraud.training.optimizer import LocalOptimizer
+from volary.protocol.errors import InputError
 
 SCHEMA = FeatureSchema(numeric_columns=("amount",), categorical_columns=("merchant",))
 
@@ -479,3 +480,22 @@ def test_upgrade_that_corrects_the_time_unit_holds_out_no_trained_record(tmp_pat
     holdout = get_indices(create_time_data(tmp_path, timestamp_format="unix").draw_sample().holdout)
     assert holdout and holdout <= get_indices(old_holdout)
     assert (holdout == get_indices(old_holdout)) == (old_format == "unix_ms")
+
+
+@pytest.mark.parametrize(
+    ("old_options", "new_options"),
+    [({"timestamp_format": "unix_s"}, {"timestamp_format": "unix"}), ({"encoding": "cp1251"}, {})],
+)
+def test_option_that_the_upgrade_refused_holds_out_no_trained_record(tmp_path, old_options, new_options):
+    rows = (f"t;{index};{1_709_332_200_000 + 61_001 * index};café;0" for index in range(3000))
+    (path := tmp_path / "a.csv").write_text(text := "\n".join(["id;amount;time;merchant;is_fraud", *rows]), "utf-8")
+    with mock.patch.object(timestamps, "_MAX_UNIX_SECONDS", np.inf):  # As in 0.6.0.
+        training = get_indices(create_time_data(tmp_path, **old_options).draw_sample().training)
+    path.write_text(text, "utf-8-sig")
+    save_split(tmp_path / "state", HoldoutSplit())
+    for options in (old_options, {"timestamp_format": "%H:%M"}):
+        with pytest.raises(InputError):
+            create_time_data(tmp_path, **options).draw_sample()
+    for _ in range(2):
+        holdout = get_indices(create_time_data(tmp_path, **new_options).draw_sample().holdout)
+        assert holdout and not holdout & training

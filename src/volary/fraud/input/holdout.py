@@ -19,7 +19,12 @@ from numpy.typing import NDArray
 from volary.files import TEMPORARY_SUFFIX, create_directory, write_file_atomically
 from volary.fraud.input.dataset import Dataset
 from volary.fraud.input.discovery import list_files
-from volary.fraud.input.legacy_options import list_legacy_options, select_legacy_options
+from volary.fraud.input.legacy_options import (
+    FIRST_OPTIONS_FILE_NAME,
+    list_legacy_options,
+    list_refused_options,
+    select_legacy_options,
+)
 from volary.fraud.input.options import DecimalCategories, ReadOptions
 from volary.fraud.input.schema import FeatureSchema, hash_categories, mix_bits
 from volary.fraud.input.timestamps import UNIX_DETECTION_FORMAT, may_confuse_formats
@@ -120,6 +125,16 @@ def load_split(state_directory: Path, column_indices: list[int] | None = None) -
         raise InputError(f"{path}: cannot read the holdout split: {error}") from error
 
 
+def save_first_options(state_directory: Path, options: ReadOptions) -> None:
+    """Record the options of the first start on a split of release 0.6.0, in case they must then be corrected."""
+    path, split = state_directory / FIRST_OPTIONS_FILE_NAME, load_split(state_directory)
+    try:
+        if split is not None and split.read_options is None and not path.exists():
+            write_file_atomically(path, msgspec.json.encode(options))
+    except OSError as error:
+        raise InputError(f"state_directory {state_directory}: {error}") from error
+
+
 def plan_split(
     state_directory: Path, split: HoldoutSplit, data_path: Path, stream_batches: StreamBatches
 ) -> HoldoutSplit:
@@ -168,6 +183,7 @@ def save_split(state_directory: Path, split: HoldoutSplit) -> None:
         )
         write_file_atomically(state_directory / SPLIT_FILE_NAME, encode_object(stored))
         (state_directory / _MARKER_FILE_NAME).touch()
+        (state_directory / FIRST_OPTIONS_FILE_NAME).unlink(missing_ok=True)
     except OSError as error:
         raise InputError(f"state_directory {state_directory}: {error}") from error
 
@@ -184,6 +200,7 @@ def _list_previous_options(
         return sum(int(batch.labels[previous.is_held_out(batch)].sum()) for batch in batches)
 
     candidates = list_legacy_options(options, previous.decimal_categories)
+    candidates += list_refused_options(state_directory, options, previous.decimal_categories)
     return select_legacy_options(candidates, state_directory, data_path, count_frauds)
 
 

@@ -13,6 +13,8 @@ from volary.fraud.input.timestamps import SPREADSHEET_FORMAT, UNIX_DETECTION_FOR
 from volary.protocol.errors import InputError
 
 _STATUS_FILE_NAME = "holdout.json"
+FIRST_OPTIONS_FILE_NAME = "holdout_split.first_options"
+"""Those of the first start after the upgrade. If it was refused, they are probably those of release 0.6.0."""
 _MAX_FRAUD_COUNT = 2_000
 """Release 0.6.0 sampled no more held-out frauds."""
 _MISREADING_ENCODINGS = ("cp1252", "latin-1")
@@ -49,10 +51,26 @@ def list_legacy_options(options: ReadOptions, decimal_categories: DecimalCategor
     return candidates
 
 
+def list_refused_options(
+    state_directory: Path, options: ReadOptions, decimal_categories: DecimalCategories
+) -> list[ReadOptions]:
+    """Return the options of an earlier, refused start, as release 0.6.0 applied them."""
+    path = state_directory / FIRST_OPTIONS_FILE_NAME
+    try:
+        first_options = msgspec.json.decode(path.read_bytes(), type=ReadOptions)
+    except FileNotFoundError:
+        return []
+    except (OSError, ValueError) as error:
+        raise InputError(f"{path}: cannot read the options of the first start: {error}") from error
+    if first_options == options:
+        return []
+    return [_create_legacy_options(list_legacy_options(first_options, decimal_categories)[0])]
+
+
 def select_legacy_options(
     candidates: list[ReadOptions], state_directory: Path, data_path: Path, count_frauds: Callable[[ReadOptions], int]
 ) -> list[ReadOptions]:
-    """Return the `candidates` that give the recorded count of held-out frauds, if need be with another encoding or unit.
+    """Return the `candidates` that give the recorded count of held-out frauds, if needed in another encoding or unit.
 
     Return all of them if that count is unknown or nothing gives it.
     """

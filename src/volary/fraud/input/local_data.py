@@ -19,6 +19,7 @@ from volary.fraud.input.holdout import (
     HoldoutSplit,
     plan_split,
     resolve_decimal_categories,
+    save_first_options,
     save_split,
     select_read_options,
 )
@@ -52,7 +53,7 @@ class LocalData:
     ) -> None:
         """`state_directory` records the holdout split, so that a later change of it holds out no training record.
 
-        It is written when a sample of other files has been drawn, so invalid data changes nothing.
+        It is written when a sample of other files has been drawn, so invalid data does not change it.
         """
         self.stop = threading.Event()
         self._config = config
@@ -73,6 +74,7 @@ class LocalData:
             return stream_dataset(path, schema, options)
 
         if state_directory is not None:
+            save_first_options(state_directory, select_read_options(schema, config))
             self._split = plan_split(state_directory, self._split, config.path, stream_batches)
         self._sampler = self._create_sampler()
 
