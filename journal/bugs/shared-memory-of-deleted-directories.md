@@ -7,9 +7,10 @@ and reveals nothing. But a program or a test bed that uses new paths added two i
 
 **Cause.** The entry's name is a hash of the path, so nothing could tell that its state directory was gone.
 
-**Fix.** Each entry links to its state directory. Before a trainer creates one, it deletes its user's entries whose link is broken.
+**Fix.** Each entry links to its state directory. Before a trainer creates one, it deletes its user's entries whose link is broken and that have not changed for a week.
+The first version had no such age. An independent tester of the clients (a model) ran two containers that shared `/dev/shm` but no volume. One deleted the other's entry, and a commit took 72 s.
 
 **Cost.** One scan at the first start of a state directory after a boot. If processes of one user share `/dev/shm` but cannot see each other's state
-directories, one can delete the other's entry. That trainer then waits for the head if it restarts before it saves another.
+directories, one can delete the entry of another that saved no head for a week. That trainer then waits for the head if it restarts before it saves another.
 
-**Test.** `test_shared_memory_of_deleted_state_directories_is_freed` in `tests/trainer/test_unusable_shared_memory.py`.
+**Test.** `test_shared_memory_of_deleted_state_directories_is_freed` and the test after it in `tests/trainer/test_unusable_shared_memory.py`.

@@ -41,8 +41,23 @@ def test_shared_memory_of_deleted_state_directories_is_freed(tmp_path, monkeypat
     (kept_directory := tmp_path / "kept").mkdir()
     token = copy_detection.create_token(kept_directory)
     for index in range(5):
+        for entry in shared_memory.iterdir():
+            os.utime(entry, (0, 0))
         (directory := tmp_path / str(index)).mkdir()
         copy_detection.create_token(directory)
         shutil.rmtree(directory)
     assert len(list(shared_memory.iterdir())) == 2
     assert copy_detection.has_token(kept_directory, token)
+
+
+def test_recent_entry_of_a_directory_that_is_not_visible_is_kept(tmp_path, monkeypatch):
+    """A trainer in another container may share the memory, but not the volume."""
+    (shared_memory := tmp_path / "shared-memory").mkdir()
+    monkeypatch.setattr(copy_detection, "SHARED_MEMORY_DIRECTORY", shared_memory)
+    for name in "ab":
+        (tmp_path / name).mkdir()
+    copy_detection.create_token(tmp_path / "a")
+    (entry,) = shared_memory.iterdir()
+    (tmp_path / "a").rename(tmp_path / "unmounted")
+    copy_detection.create_token(tmp_path / "b")
+    assert entry.exists()

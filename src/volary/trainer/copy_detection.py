@@ -8,6 +8,7 @@ import contextlib
 import os
 import secrets
 import shutil
+import time
 from pathlib import Path
 
 from volary.protocol.encoding import compute_hash
@@ -17,6 +18,8 @@ SHARED_MEMORY_DIRECTORY = Path("/dev/shm")
 _PREFIX = "token-"
 _SUFFIX_LENGTH = 16
 _LINK_NAME = "state_directory"
+_MIN_ORPHAN_AGE_SECONDS = 7 * 86_400
+"""A more recent entry may belong to a trainer in another container, whose state directory is not mounted here."""
 
 
 def create_token(directory: Path) -> str:
@@ -55,7 +58,8 @@ def _delete_orphaned_directories() -> None:
     """Free the shared memory of this user's deleted state directories, which would otherwise last until a reboot."""
     for volatile_directory in SHARED_MEMORY_DIRECTORY.glob(f"volary-{os.geteuid()}-*"):
         with contextlib.suppress(OSError):
-            if (link := volatile_directory / _LINK_NAME).is_symlink() and not link.exists():
+            is_old = time.time() - volatile_directory.stat().st_mtime > _MIN_ORPHAN_AGE_SECONDS
+            if is_old and (link := volatile_directory / _LINK_NAME).is_symlink() and not link.exists():
                 shutil.rmtree(volatile_directory)
 
 
