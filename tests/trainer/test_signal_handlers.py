@@ -1,12 +1,16 @@
 """A signal handler may call the SDK, even if the signal arrives while the parameters hold a scored version."""
 
+import contextlib
 import faulthandler
 import os
 import signal
+import time
 
 import numpy as np
 import pytest
 
+from tests.evaluation.test_continuity import GOOD, LAYOUT, Bank
+from volary.trainer import signals
 from volary.trainer.parameters import ArrayParameters
 from volary.trainer.signals import defer_signals
 
@@ -68,3 +72,39 @@ def test_child_that_is_forked_inside_the_block_runs_its_handler_at_once():
     finally:
         signal.signal(signal.SIGTERM, previous_handler)
     assert os.waitpid(process_id, 0)[1] == 0
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM])
+@pytest.mark.parametrize("is_raising", [False, True])
+def test_one_signal_ends_a_score_function_that_hangs(tmp_path, monkeypatch, number, is_raising):
+    """A signal to the process group ends a pool's workers, and the call that waits for them never returns."""
+
+    class HangingBank(Bank):
+        def compute_scores(self, *features):
+            if not seen_values:
+                signal.raise_signal(number)
+                time.sleep(60)
+                pytest.fail("the score function was not interrupted")
+            return super().compute_scores(*features)
+
+    def handle_signal(*_):
+        seen_values.append(bool(LAYOUT.flatten(bank.tensors).any()))
+        if is_raising:
+            raise SystemExit
+
+    def score_version(version):
+        bank.reporter.copy_version(version, np.array(GOOD, np.float32))
+        return bank.reporter.score_due_version(LAYOUT)
+
+    monkeypatch.setattr(signals, "MAX_DEFERRAL_SECONDS", 0.05)
+    monkeypatch.setattr("volary.trainer.evaluation.MAX_SCORING_SECONDS", float("inf"))
+    monkeypatch.setattr("volary.trainer.scoring_budget.ScoringBudget.is_exhausted", lambda *_: False)
+    seen_values, bank = [], HangingBank(tmp_path / "bank", 0)
+    bank.reporter.holdout = bank.holdout
+    previous_handler = signal.signal(number, handle_signal)
+    try:
+        with pytest.raises(SystemExit) if is_raising else contextlib.nullcontext():
+            assert not score_version(400)
+    finally:
+        signal.signal(number, previous_handler)
+    assert seen_values == [False] and score_version(401)

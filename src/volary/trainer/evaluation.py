@@ -32,6 +32,7 @@ from volary.trainer.model_files import ModelFile, ReferenceFiles
 from volary.trainer.parameters import ParameterAdapter
 from volary.trainer.scoring_budget import ScoringBudget
 from volary.trainer.shared import SharedState
+from volary.trainer.signals import DeferralTimeoutError
 
 logger = logging.getLogger(__name__)
 
@@ -157,6 +158,10 @@ class HoldoutReporter:
         except IntegrityError as error:
             logger.warning("cannot read version %d or its reference, so both are dropped: %s", model.version, error)
             evaluator.drop_unreadable_versions()
+            self._finish_time = time.monotonic()
+            return False
+        except DeferralTimeoutError:
+            logger.warning("version %d is not scored: the score function did not return after a signal", model.version)
             self._finish_time = time.monotonic()
             return False
         if report is None:

@@ -42,12 +42,16 @@ class ParameterAdapter(ABC):
 
     @contextlib.contextmanager
     def preserve_values(self) -> Iterator[None]:
-        """Undo the block's writes, bit for bit. Signal handlers wait, since a call of the SDK would end the block."""
+        """Undo the block's writes, bit for bit. Signal handlers wait, since a call of the SDK would end the block.
+
+        Raises DeferralTimeoutError if SIGINT or SIGTERM aborted the block and its handler raised nothing.
+        """
         with defer_signals():
             self.restore_preserved_values()
             try:
                 self._preserved_values = {name: self._copy_tensor(name) for name in self.tensor_shapes}
-                yield
+                with defer_signals(is_abortable=True):
+                    yield
             finally:
                 self.restore_preserved_values()
 

@@ -28,7 +28,7 @@ from volary.trainer.evaluation import HoldoutReporter
 from volary.trainer.events import Observer
 from volary.trainer.parameters import ArrayParameters, ParameterAdapter
 from volary.trainer.session import Session
-from volary.trainer.signals import defer_signals
+from volary.trainer.signals import DeferralTimeoutError, defer_signals
 from volary.trainer.starvation import select_density
 from volary.trainer.state import StateDirectory, create_update
 
@@ -140,7 +140,7 @@ class Trainer(BaseTrainer):
         """
         holdout = Holdout(features, labels, score, legitimate_weight)
         if holdout.has_both_classes:
-            with self._parameters.preserve_values():
+            with contextlib.suppress(DeferralTimeoutError), self._parameters.preserve_values():
                 holdout.score_rows(holdout.matrix[:3])
         else:
             message = (
