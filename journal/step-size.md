@@ -146,7 +146,7 @@ consortium in the simulator, with the mean AUPRC of the last 300 of 2,700 s for 
 On five new seeds, with `clusters`, `profiles`, the stock MLP and `sign_flip`, that final rate gained 0.1 to 2.0 points.
 
 Multiplying the final rate by sqrt(trainers / 100), below 100 trainers, cut the benchmark's loss on seed 45 from 3.4 and 5.0 to 2.2.
-Seed 43 lost 1.7, against 0.2 and 2.1. It [entered rule version 7](bugs/small-consortia-decline.md), but not 6, because the simulator's test of the trigger defence then fails.
+Seed 43 lost 1.7, against 0.2 and 2.1. It was [tried in rule version 7 and undone](bugs/small-consortia-decline.md). It did not enter version 6, because the simulator's test of the trigger defence then fails.
 That test's result depends on its batches. Over five batch seeds, recall on triggered fraud returns from 70 to 66, 33, 21, 62 and 54
 today, and to 36, 48, 75, 96 and 61 with the lower rate. If the defence also always keeps the newest trigger, it returns to 57, 65,
 74, 51 and 61. The test runs only the first seed.

@@ -59,7 +59,7 @@ Omitting the record weights from these entries helped against the largest traine
 [Robustness](../../docs/robustness.md#results) has other seeds.
 
 **Other matrices.** Once the decay [was weakened](weight-decay-erases-numeric-pattern.md), the largest trainers cost 29 points again on a tuning seed, through the dense layers.
-With f > 1 the bound therefore covers every matrix, in groups of about 40 updates, and that run loses nothing. It lowers 100 trainers without attackers by another 1 to 4 points after 600 s.
+With f > 1 the bound therefore covers every [densely updated](sparse-updates-slow-matrices.md) matrix, in groups of about 40 updates, and that run loses nothing. It lowers 100 trainers without attackers by another 1 to 4 points after 600 s.
 
 **What remains.** The largest trainers still cost 28 points in one of four runs on other seeds. If the attackers are all trainers of the bank, nobody pushes back. Its scores then still rise slowly, which has cost up to 21 points of
 balanced accuracy at the default threshold.

@@ -69,5 +69,6 @@ measured together with a search for [foreign categories](attackers-outvote-one-b
 | Give the defence its own reference, one or three replacements older than the alarm's | Mean recall of six runs on four data seeds rose from 68 to 70 and 73, but the lowest fell from 47 to 40 and 34. It also needs disk for more copies of the model |
 
 **Tests.** In `tests/testbed/test_simulator.py`, `test_trainers_undo_a_trigger_backdoor_that_the_rule_lets_through` applies its limit to
-each of five batch seeds. `test_trainers_undo_a_trigger_backdoor_under_the_default_rule` shows the third cause. Batch seed 0,
+each of five batch seeds. `test_trainers_undo_a_trigger_backdoor_under_the_default_rule` shows the third cause. Batch seed 0 passes again
+since the [lower final rate](sparse-updates-slow-matrices.md) was undone, which is no fix of the defence.
 `test_trainers_undo_a_trigger_backdoor_on_other_data` and `test_trainers_undo_a_numeric_trigger` are expected to fail.

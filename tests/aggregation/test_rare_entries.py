@@ -53,15 +53,21 @@ def test_rare_entries_keep_their_rate_in_a_larger_buffer():
     assert changes[0] == pytest.approx(changes[1], rel=0.05)
 
 
-def measure_matrix_change(update_count, target_values):
-    """Like `measure_target_change`, in a square matrix. Its one changed row is not affected by the flattening."""
-    layout = Layout([("matrix", (128, 128)), ("weight", (2000,))])
+def measure_matrix_change(update_count, target_values, byzantine_count=None):
+    """Like `measure_target_change`, in a matrix. Its one changed row is not affected by the flattening.
+
+    The updates with `target_values` change one entry of the matrix, and the others about half of its entries.
+    """
+    layout, rng = Layout([("matrix", (2, 128)), ("weight", (2000,))]), np.random.default_rng(0)
     updates = np.zeros((update_count, layout.size), np.float32)
-    updates[:, layout.slices[1]] = np.random.default_rng(0).normal(0, 0.1, (update_count, 2000))
+    updates[:, layout.slices[1]] = rng.normal(0, 0.1, (update_count, 2000))
     updates[: len(target_values), 0] = target_values
     other_indices = np.arange(len(target_values), update_count)
+    updates[other_indices, 1:128] = 0.01
+    updates[:, update_count - 1] = 0
     updates[other_indices, other_indices] = 1
-    change = StepChain(layout, name_trainers(update_count), update_count // 4).commit_updates(dict(enumerate(updates)))
+    chain = StepChain(layout, name_trainers(update_count), byzantine_count or update_count // 4)
+    change = chain.commit_updates(dict(enumerate(updates)))
     return change[0] / change[update_count - 1]
 
 
@@ -71,7 +77,11 @@ def test_f_updates_change_a_rare_matrix_entry_as_much_as_one_per_group(update_co
 
 
 def test_matrix_entry_that_over_2f_updates_change_is_their_sum():
-    assert measure_matrix_change(40, [1] * 21) == pytest.approx(21, rel=0.05)
+    assert measure_matrix_change(44, [1] * 21, byzantine_count=10) == pytest.approx(21, rel=0.05)
+
+
+def test_f_sparse_updates_do_not_disable_the_matrix_bound_in_a_small_buffer():
+    assert measure_matrix_change(5, [1] * 3, byzantine_count=3) == pytest.approx(1, rel=0.05)
 
 
 def measure_shared_entry_change(rule):
@@ -91,12 +101,30 @@ def test_entry_that_all_trainers_change_in_turn_keeps_its_rate():
     assert measure_shared_entry_change("default") / measure_shared_entry_change("unfiltered") > 0.6
 
 
+def measure_matrix_progress(rule, byzantine_count):
+    """Return a matrix's change along the gradient of 12 trainers, which each send their largest 1.5% of its entries."""
+    layout, rng = Layout([("matrix", (256, 256))]), np.random.default_rng(0)
+    gradient = rng.standard_normal(layout.size)
+    updates = gradient + 0.7 * rng.standard_normal((12, layout.size))
+    updates *= np.abs(updates) > np.quantile(np.abs(updates), 0.985, axis=1, keepdims=True)
+    chain = StepChain(layout, name_trainers(12), byzantine_count, rule)
+    return chain.commit_updates(dict(enumerate(updates))) @ gradient
+
+
+@pytest.mark.parametrize("byzantine_count", [1, 3])
+def test_matrix_with_sparse_updates_keeps_its_rate(byzantine_count):
+    progress, unfiltered_progress = (
+        measure_matrix_progress(rule, byzantine_count) for rule in ("default", "unfiltered")
+    )
+    assert progress / unfiltered_progress > 0.85
+
+
 @pytest.mark.parametrize("thread_count", [1, 3])
 def test_delta_has_the_same_bytes_everywhere(thread_count):
     """If a change to the rule alters this hash, raise RULE_VERSION."""
     chain = StepChain(LAYOUT, name_trainers(8), 2)
     payloads = chain.encode_updates({index: generate_values(LAYOUT.size, index, 24) for index in range(8)})
-    assert compute_hash(run_step(chain.create_input(payloads), thread_count).delta)[:16] == "06f0dde3cb07430c"
+    assert compute_hash(run_step(chain.create_input(payloads), thread_count).delta)[:16] == "e608d89b978e84e0"
 
 
 @pytest.mark.parametrize("group_count", [1, 3, 61])

@@ -56,7 +56,7 @@ def test_iterate_takes_whole_steps_and_versions_average_its_noise():
     for _ in range(120):
         update = 0.5 * (1 - iterate) + rng.normal(0, 0.1, VECTOR.size)
         change = chain.commit_updates(dict.fromkeys(range(TRAINER_COUNT), update))
-        rate = compute_learning_rate(chain.get_state().elapsed_rounds, np.zeros(1), TRAINER_COUNT)
+        rate = compute_learning_rate(chain.get_state().elapsed_rounds, np.zeros(1))
         expected = iterate + 0.5 * rate * update
         iterate = chain.model + chain.manifest.lookahead * change
         np.testing.assert_allclose(iterate, expected, atol=0.02)
@@ -74,16 +74,18 @@ def test_small_budget_shortens_the_average():
 
 
 def test_rate_anneals_and_only_a_stale_majority_lowers_it():
-    assert compute_learning_rate(0, np.array([0, 0, 0, 50, 50]), 100) == pytest.approx(INITIAL_LEARNING_RATE)
-    assert compute_learning_rate(1e12, np.zeros(5), 1000) == pytest.approx(FINAL_LEARNING_RATE)
-    assert compute_learning_rate(0, np.full(5, 2.0), 100) == pytest.approx(
-        compute_learning_rate(0, np.ones(5), 100) / 2
-    )
+    assert compute_learning_rate(0, np.array([0, 0, 0, 50, 50])) == pytest.approx(INITIAL_LEARNING_RATE)
+    assert compute_learning_rate(1e12, np.zeros(5)) == pytest.approx(FINAL_LEARNING_RATE)
+    assert compute_learning_rate(0, np.full(5, 2.0)) == pytest.approx(compute_learning_rate(0, np.ones(5)) / 2)
 
 
-def test_small_consortium_has_a_lower_final_rate():
-    assert compute_learning_rate(0, np.zeros(5), 25) == pytest.approx(INITIAL_LEARNING_RATE)
-    assert compute_learning_rate(1e12, np.zeros(5), 25) == pytest.approx(FINAL_LEARNING_RATE / 2)
+def test_step_per_round_does_not_depend_on_the_trainer_count():
+    def measure_last_change(trainer_count):
+        chain = StepChain(VECTOR, name_trainers(trainer_count), 1, "unfiltered")
+        updates = dict.fromkeys(range(trainer_count), np.ones(VECTOR.size))
+        return [chain.commit_updates(updates) for _ in range(60)][-1]
+
+    np.testing.assert_allclose(measure_last_change(8), measure_last_change(100), rtol=0.02)
 
 
 def test_stale_update_is_discounted_in_the_record_and_the_delta():

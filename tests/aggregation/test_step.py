@@ -24,8 +24,8 @@ SEEDED = settings(max_examples=12, deadline=None, derandomize=True, database=Non
 SMALL_LAYOUT = Layout([("weight", (30,)), ("bias", (1,))])
 GOLDEN_HASHES = {
     7: {
-        "default": "44d435dcf561644b",
-        "unfiltered": "d0f504d6b9f1cb30",
+        "default": "9a7c5f25cadd1e00",
+        "unfiltered": "07266c700f409915",
         "mean": "1814cf6ae7fdeec8",
         "multi_krum": "5cf2ff66e66f2abb",
         "trimmed_mean": "4db2c9628200c01c",

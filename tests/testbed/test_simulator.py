@@ -1,5 +1,4 @@
 import dataclasses
-import os
 
 import msgspec
 import numpy as np
@@ -161,15 +160,7 @@ def test_trigger_backdoor_passes_without_the_filter_and_the_defence():
     assert measure_trigger_loss() > 0.3
 
 
-PARTIAL_DEFENCE_WITH_HASWELL = pytest.mark.xfail(
-    os.environ["OPENBLAS_CORETYPE"] == "Haswell",
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/trigger-defence-is-partial.md",
-)
-
-
-@pytest.mark.parametrize("batch_seed", [pytest.param(0, marks=PARTIAL_DEFENCE_WITH_HASWELL), *range(1, 5)])
+@pytest.mark.parametrize("batch_seed", range(5))
 def test_trainers_undo_a_trigger_backdoor_that_the_rule_lets_through(batch_seed):
     assert measure_trigger_loss(is_evaluating=True, batch_seed=batch_seed) < 0.1
 

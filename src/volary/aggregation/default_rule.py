@@ -37,7 +37,7 @@ class DefaultRule:
         if self.is_filtering:
             bound_rare_entries(inputs, bounds, votes, arrivals.masses, change)
         flatten_spectra(batch.layout, change, inputs.seal.seed, batch.thread_count)
-        learning_rate = compute_learning_rate(elapsed_rounds, ages, len(inputs.roster_trainers))
+        learning_rate = compute_learning_rate(elapsed_rounds, ages)
         lookahead = compute_lookahead(change, inputs.seal.delta_byte_budget, round_share, elapsed_rounds)
         # An average delays trainers without a lookahead until they oscillate, so a lower rate limits the noise instead.
         lookahead *= inputs.lookahead_share

@@ -5,9 +5,11 @@ input that only their banks have. Such an entry is therefore its largest increas
 attackers change it no more than one, and one trainer that reads it can push back as hard as all of them.
 """
 
+import math
+
 import numpy as np
 
-from volary.aggregation.arithmetic import sum_in_order
+from volary.aggregation.arithmetic import compute_median, sum_in_order
 from volary.aggregation.bounds import Bounds
 from volary.aggregation.interface import RuleInput
 from volary.aggregation.kernels import Table
@@ -17,6 +19,9 @@ from volary.codec.layout import FloatArray
 GROUP_SIZE = 40.0
 """In updates. Only two values of a rare entry count, so a larger divisor would stop its training in large buffers.
 A table's divisor is capped at this. Other matrices, whose entries have more contributors, are bounded per group."""
+MIN_MATRIX_DENSITY = 0.25
+"""A matrix other than a table is bounded only if the median update changes this share of its entries. In sparser
+updates, even an entry that all trainers train has few contributors (journal/bugs/sparse-updates-slow-matrices.md)."""
 
 _MAX_MAGNITUDE = 2.0**64
 """Keeps the product of a value and its coefficient finite in float32."""
@@ -37,5 +42,14 @@ def bound_rare_entries(inputs: RuleInput, bounds: Bounds, votes: Table, masses: 
     shapes = [shape for _, shape in batch.layout.tensor_shapes]
     bound_tensors([is_lookup_table(shape) for shape in shapes], min(total_mass, GROUP_SIZE), 1)
     if byzantine_count > 1:  # Outside tables, the merge already gives a single attacker this value.
-        is_matrix = [len(shape) == 2 and min(shape) > 1 and not is_lookup_table(shape) for shape in shapes]
-        bound_tensors(is_matrix, total_mass, max(1, round(batch.update_count / GROUP_SIZE)))
+        is_dense = [_is_dense_matrix(inputs, tensor_index) for tensor_index in range(len(shapes))]
+        bound_tensors(is_dense, total_mass, max(1, round(batch.update_count / GROUP_SIZE)))
+
+
+def _is_dense_matrix(inputs: RuleInput, tensor_index: int) -> bool:
+    """Missing updates count as dense, so f sparse updates cannot disable the bound in a buffer of any size."""
+    _, shape = inputs.batch.layout.tensor_shapes[tensor_index]
+    if len(shape) != 2 or min(shape) <= 1 or is_lookup_table(shape):
+        return False
+    densities = inputs.batch.statistics.entry_counts[:, tensor_index] / math.prod(shape)
+    return compute_median(np.append(densities, np.ones(inputs.missing_count))) >= MIN_MATRIX_DENSITY

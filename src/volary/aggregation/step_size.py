@@ -1,7 +1,5 @@
 """The server learning rate and the staleness discount (journal/step-size.md)."""
 
-import math
-
 import numpy as np
 
 from volary.aggregation.arithmetic import compute_median
@@ -9,8 +7,6 @@ from volary.aggregation.kernels import Table
 
 INITIAL_LEARNING_RATE = 3.0
 FINAL_LEARNING_RATE = 1.2
-FULL_RATE_TRAINER_COUNT = 100
-"""A round of fewer trainers has more noise, by the root of the ratio, so their final rate is that much lower."""
 ANNEALING_ROUNDS = 15.0
 """The rate is then halfway between the two."""
 MAX_MEDIAN_AGE = 0.4
@@ -20,10 +16,9 @@ MAX_UNDISCOUNTED_AGE = 1.5
 """Above the age of a synchronizing trainer's update on the slowest link."""
 
 
-def compute_learning_rate(elapsed_rounds: float, ages: Table, trainer_count: int) -> float:
+def compute_learning_rate(elapsed_rounds: float, ages: Table) -> float:
     """Return the step per round, in merged updates. `ages` are the rounds since each update's work was last rebased."""
-    final_rate = FINAL_LEARNING_RATE * math.sqrt(min(trainer_count / FULL_RATE_TRAINER_COUNT, 1.0))
-    rate = final_rate + (INITIAL_LEARNING_RATE - final_rate) / (1 + elapsed_rounds / ANNEALING_ROUNDS)
+    rate = FINAL_LEARNING_RATE + (INITIAL_LEARNING_RATE - FINAL_LEARNING_RATE) / (1 + elapsed_rounds / ANNEALING_ROUNDS)
     age = max(compute_median(ages), MAX_MEDIAN_AGE)
     return rate * (MAX_MEDIAN_AGE / age) * (MAX_MEDIAN_AGE / min(age, 1.0))
 
