@@ -156,3 +156,17 @@ def test_outbox_that_release_0_6_renumbered_is_merged_once(cluster, monkeypatch)
         with RecordedTrainer(cluster) as trainer:
             versions.append(trainer.flush(30).version)
     assert versions == [2, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the store cannot tell which updates hold a residual")
+def test_saved_work_is_merged_once_after_an_older_and_a_newer_backup_are_restored(cluster, monkeypatch):
+    older_backup = shutil.copytree(save_work(cluster, 5), cluster.directory / "older")
+    directory = save_work_with_outbox(cluster, monkeypatch, is_delivered=False)
+    newer_backup = directory.rename(cluster.directory / "newer")
+    older_backup.rename(directory)
+    first_indices = submit_work(cluster, 2)
+    shutil.rmtree(directory)
+    newer_backup.rename(directory)
+    with RecordedTrainer(cluster) as trainer:
+        outcome = trainer.flush(30)
+    assert 5 not in first_indices or not outcome or not read_merged_values(cluster, outcome.update_id)[1][5]
