@@ -7,9 +7,12 @@ that were then held out had been trained on.
 
 **Cause.** A split of 0.6.0 records no read options, so its encoding was taken to be the present one.
 
-**Fix.** That release wrote its count of held-out frauds to `holdout.json`. If the count is below its cap of 2,000 and newer than every data file, the first start
+**Fix.** That release wrote its count of held-out frauds to `holdout.json`. If the count is below its cap of 2,000 and newer than every data file and directory, the first start
 counts them under each assumption about the old options. If none matches, it tries cp1252 and Latin-1. The options that match are taken to be the old ones.
 In the case above, 102 records stay held out and none was trained on. The count also shows whether ten-digit dates already had their `timestamp_format`, which keeps that holdout whole.
+
+The first version ignored the directories. An independent tester of the clients (a model) removed a file, and in 2 of 100 data sets the wrong
+`timestamp_format` then matched the outdated count. A changed `data.path` can still have that effect.
 
 **Cost.** One more pass over the files at that start, or more if [further options](option-after-a-refusal-moved-the-holdout.md) must be tried.
 
@@ -24,4 +27,4 @@ that chance is about one in ten for 100 misread frauds. Deleting `holdout_split`
 | Count every record as trained if the count differs | An outdated count would empty the holdout |
 
 **Test.** `test_change_of_encoding_during_the_upgrade_holds_out_no_trained_record`, the test after it, and
-`test_upgrade_with_ten_digit_dates_keeps_the_holdout_of_their_format` in `tests/fraud/test_local_data.py`. Their cases with an outdated count or another encoding are expected to fail.
+`test_upgrade_with_ten_digit_dates_keeps_the_holdout_of_their_format` in `tests/fraud/test_local_data.py`, and `test_fraud_count_from_before_a_file_was_removed_selects_no_options`. Their cases with an outdated count or another encoding are expected to fail.

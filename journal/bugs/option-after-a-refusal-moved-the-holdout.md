@@ -22,5 +22,5 @@ options as `holdout_split.first_options` until it succeeds. If it is refused and
 **Still open.** Without a usable count, a unit that is corrected before the first start is not noticed, and a bank that already had `decimal_mark = ","` for a file whose numbers are all ambiguous
 loses nine tenths of its holdout. Assuming a wrong unit without the count was rejected, since every bank with Unix times would lose as much.
 
-**Test.** `test_misread_file_with_an_invalid_last_row_holds_out_no_trained_record` and the last four tests of `tests/fraud/test_local_data.py`.
+**Test.** `test_misread_file_with_an_invalid_last_row_holds_out_no_trained_record` and the four tests from `test_decimal_mark_that_a_refusal_requires_holds_out_no_trained_record` on in `tests/fraud/test_local_data.py`.
 Their open cases are expected to fail.

@@ -15,7 +15,9 @@ import pytest
 from volary.fraud.input import local_data, timestamps
 from volary.fraud.input.dataset import encode_columns
 from volary.fraud.input.holdout import HoldoutSplit, compute_fingerprints, save_split
+from volary.fraud.input.legacy_options import list_legacy_options, select_legacy_options
 from volary.fraud.input.local_data import DataConfig, LocalData, ResamplingOptimizer
+from volary.fraud.input.options import ReadOptions
 from volary.fraud.input.sampling import draw_sample
 from volary.fraud.input.schema import FeatureSchema, hash_categories
 from volary.fraud.model.network import FraudModel, design_model
@@ -499,3 +501,24 @@ def test_option_that_the_upgrade_refused_holds_out_no_trained_record(tmp_path, o
     for _ in range(2):
         holdout = get_indices(create_time_data(tmp_path, **new_options).draw_sample().holdout)
         assert holdout and not holdout & training
+
+
+@pytest.mark.parametrize("pattern", ["", "*/*.csv"])
+@pytest.mark.parametrize("name", ["day=1/a.csv", "day=2/b.csv"])
+def test_fraud_count_from_before_a_file_was_removed_selects_no_options(tmp_path, pattern, name):
+    def select_options():
+        return select_legacy_options(
+            candidates, tmp_path, directory / pattern, lambda options: 7 if options == candidates[0] else 6
+        )
+
+    candidates = list_legacy_options(ReadOptions(timestamp_format="%y%m%d%H%M"), "text")
+    (directory := tmp_path / "daily").mkdir()
+    paths = [write_records(directory / file_name, range(10)) for file_name in (name, "day=2/a.csv")]
+    (status_path := tmp_path / "holdout.json").write_text('{"case_count":7}')
+    status_time_ns = max(path.stat().st_ctime_ns for path in tmp_path.rglob("*")) + 1
+    os.utime(status_path, ns=(status_time_ns, status_time_ns))
+    assert select_options() == candidates[:1]
+    while status_path.stat().st_ctime_ns <= status_time_ns:  # Waits for a tick of the file system's clock.
+        status_path.chmod(0o600)
+    paths[0].unlink()
+    assert select_options() == candidates

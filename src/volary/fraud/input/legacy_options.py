@@ -91,10 +91,18 @@ def select_legacy_options(
 
 
 def _read_fraud_count(status_path: Path, data_path: Path) -> int | None:
-    """Return None unless the count is complete and newer than every data file."""
+    """Return None unless the count is complete and newer than every change of the data files."""
     with contextlib.suppress(OSError, ValueError):
         fraud_count = msgspec.json.decode(status_path.read_bytes(), type=_LegacyStatus).case_count
-        change_time_ns = max(file.change_time_ns for file in list_files(data_path))
-        if fraud_count < _MAX_FRAUD_COUNT and change_time_ns < status_path.stat().st_mtime_ns:
+        if fraud_count < _MAX_FRAUD_COUNT and _read_change_time_ns(data_path) < status_path.stat().st_mtime_ns:
             return fraud_count
     return None
+
+
+def _read_change_time_ns(data_path: Path) -> int:
+    """Return the time of the last change. That of a removed file shows only in its directory, which may be empty."""
+    paths = [file.path for file in list_files(data_path)]
+    root = next(path for path in (data_path, *data_path.parents) if path.exists())
+    depth = max(len(path.relative_to(root).parts) for path in paths)
+    directories = [path for level in range(1, depth) for path in root.glob("*/" * level) if path.is_dir()]
+    return max(path.stat().st_ctime_ns for path in (root, *directories, *paths))
