@@ -41,7 +41,7 @@ that from the attack, so the others erased the true evidence. With the channel a
 fell from 0.49 to 0.38, and a false alarm froze the best version. That loss needs no attacker, so it is worse than the bug. The generators have no such
 column, which is why the honest simulations lost only 0.4 points.
 
-**Fix.** An entry of a lookup table that at most 2f updates change is now its largest increase minus its largest decrease, over the size of the
+**Fix.** With f > 1, an entry of a lookup table that at most 2f updates change is now its largest increase minus its largest decrease, over the size of the
 buffer. Numbers no longer count there: f attackers move it like one trainer, and one trainer of the harmed bank pushes back as hard.
 Such entries were also amplified five times, and no longer are. The reference trainer's [weight decay](../weight-decay.md) opposes what is left. Loss of
 AUPRC on `payments`, with whole banks as attackers, on two tuning seeds:
@@ -62,7 +62,7 @@ Omitting the record weights from these entries helped against the largest traine
 With f > 1 the bound therefore covers every [densely updated](sparse-updates-slow-matrices.md) matrix, in groups of about 40 updates, and that run loses nothing. It lowers 100 trainers without attackers by another 1 to 4 points after 600 s.
 
 **What remains.** The largest trainers still cost 28 points in one of four runs on other seeds. If the attackers are all trainers of the bank, nobody pushes back. Its scores then still rise slowly, which has cost up to 21 points of
-balanced accuracy at the default threshold.
+balanced accuracy at the default threshold. The only trainer of the largest of eight banks cost [up to 34 points](sparse-updates-slow-embeddings.md) of AUPRC.
 
 **Cost.** Rare categories are learned more slowly, so 100 honest trainers are 1 to 3 points lower after 600 s from this bound alone.
 [Other models lose more](sparse-updates-slow-embeddings.md). The step [decodes every lookup table once more](rare-entry-bound-slows-the-step.md): 480 full updates at 50M parameters take 6.8 s instead of about 2, on a loaded machine. Four threads were slower than one. Trainers that [undo a trigger](trigger-defence-is-partial.md) also count as one, and needed a higher rate.

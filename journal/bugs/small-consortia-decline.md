@@ -17,7 +17,7 @@ With 36 trainers, four runs of 800 s ended 0.2 to 0.8 points lower, together wit
 0.16, and from 0.26 to 0.12 on release 0.6.0. Seven equal banks lost 2 to 3 points, and 100 trainers on `issuers` also declined. The model
 memorizes the frauds: nothing limited the weights, and the merge amplified the table rows of a single bank five times.
 
-**Its fix.** The reference trainer has a [weight decay](../weight-decay.md), and those rows are [bounded](attackers-outvote-one-bank.md).
+**Its fix.** The reference trainer has a [weight decay](../weight-decay.md), and those rows are [bounded](attackers-outvote-one-bank.md), now [only with f > 1](sparse-updates-slow-embeddings.md).
 Highest and final AUPRC without attackers, from single simulations:
 
 | Consortium | Before | After |
@@ -29,7 +29,7 @@ Highest and final AUPRC without attackers, from single simulations:
 **Failed attempt.** The full rate for the output layer, which an [ablation](../server-optimizer.md#leave-one-out-ablation) had suggested, changed
 four runs by -1.1 to +0.8 and left their decline.
 
-**What remains.** If most banks have only a few dozen frauds, the decline is still 5 to 7 points. It was 3 to 4 with the first design of the decay, which the table shows. A stronger decay underfits large
+**What remains.** If most banks have only a few dozen frauds, the decline is still 4 to 7 points. It was 3 to 4 with the first design of the decay, which the table shows. A stronger decay underfits large
 consortia. Other models need their own regularization: 12 trainers of `mlp` fell from 47.7 to 41.8 before these changes, which do not affect its dense layers.
 
 **Tests.** In `tests/testbed/test_honest_runs.py`, `test_small_consortium_does_not_get_worse_with_time`, and

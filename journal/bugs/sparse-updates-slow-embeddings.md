@@ -1,4 +1,4 @@
-# Embeddings that all trainers read are bounded as rare (open)
+# Embeddings that all trainers read are bounded as rare (partly open)
 
 **Found by** an independent tester of the fixes (a model), on real processes. Release 0.6.0 does not have this bug.
 
@@ -17,8 +17,21 @@ Without risky merchants there is no loss.
 **Cause.** The rule counts an entry's contributors in one buffer. An update carries about 1.5% of the entries, so nearly every entry of a table is rare, even if all
 trainers read its row. It is then divided by the buffer size K, up to 40, instead of by its contributors or K/5.
 
-**Why the bound stays for now.** Without it, `false_positives` costs 26 to 51 points. At 2.5 times the rate, it already cost 6 to 19.
+**Fix for f = 1,** the default below 20 trainers. The bound is off, since one attacker cannot outvote a trainer. AUPRC in simulations of eight trainers, with such a table:
+
+| Run | With the bound | Without it | Release 0.6.0 |
+|---|---|---|---|
+| AdamW, rounds 12, 25 and 50 | 6.6, 12.3, 14.5 | 8.8, 13.7, 14.2 | 8.8, 13.8, 14.2 |
+| SGD, rounds 100 and 200 | 9.3, 15.9 | 16.0, 15.0 | 15.9, 15.0 |
+
+The bound gave no protection there. Under `false_positives` by the largest of eight trainers, four runs of the reference model lost 16 to 36 points with it,
+13 to 34 without it, and 6 to 42 under release 0.6.0.
+
+**Its cost.** The bound also limited memorization. Without it, ten honest runs of the reference model with 7 to 12 trainers changed by -2.8 to +2.9 points, and by -0.5 on average.
+The eight that were compared with release 0.6.0 ended 1.1 below to 4.7 above it.
+
+**Why the bound stays with f > 1.** With 30 trainers and AdamW it costs 3 points after 60 rounds, and up to 7 earlier. Without it, `false_positives` costs 26 to 51 points. At 2.5 times the rate, it already cost 6 to 19.
 With the dense matrices bounded too, five times the rate gained 1 to 4 points without attackers, but the largest trainers then cost 39 and 4 on two seeds.
 
-**Test.** `test_entry_that_all_trainers_change_in_turn_keeps_its_rate` in `tests/aggregation/test_rare_entries.py` is expected to fail. The entries move 25% as far
+**Test.** `test_entry_that_all_trainers_change_in_turn_keeps_its_rate` in `tests/aggregation/test_rare_entries.py` is expected to fail with f = 2. The entries move 20% as far
 as under `unfiltered`, and it requires 60%.

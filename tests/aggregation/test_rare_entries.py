@@ -84,21 +84,30 @@ def test_f_sparse_updates_do_not_disable_the_matrix_bound_in_a_small_buffer():
     assert measure_matrix_change(5, [1] * 3, byzantine_count=3) == pytest.approx(1, rel=0.05)
 
 
-def measure_shared_entry_change(rule):
-    """Return the total change of 8 table entries. Each of 8 trainers increases one per round, and all in 8 rounds."""
-    chain, rng = StepChain(LAYOUT, name_trainers(8), 1, rule), np.random.default_rng(0)
+def measure_shared_entry_change(rule, byzantine_count):
+    """Return the total change of 8f table entries. Each of 8f trainers increases one per round, and all in turn."""
+    count = 8 * byzantine_count
+    chain, rng = StepChain(LAYOUT, name_trainers(count), byzantine_count, rule), np.random.default_rng(0)
     for round_index in range(24):
-        updates = np.zeros((8, LAYOUT.size), np.float32)
-        updates[:, WEIGHT] = rng.normal(0, 0.1, (8, 2000))
-        updates[np.arange(8), (np.arange(8) + round_index) % 8] = 1
-        for buffer in (range(4), range(4, 8)):
+        updates = np.zeros((count, LAYOUT.size), np.float32)
+        updates[:, WEIGHT] = rng.normal(0, 0.1, (count, 2000))
+        updates[np.arange(count), (np.arange(count) + round_index) % count] = 1
+        for buffer in (range(count // 2), range(count // 2, count)):
             chain.commit_updates({index: updates[index] for index in buffer})
-    return chain.model[:8].sum()
+    return chain.model[:count].sum()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/sparse-updates-slow-embeddings.md")
-def test_entry_that_all_trainers_change_in_turn_keeps_its_rate():
-    assert measure_shared_entry_change("default") / measure_shared_entry_change("unfiltered") > 0.6
+SLOW_TABLE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/sparse-updates-slow-embeddings.md"
+)
+
+
+@pytest.mark.parametrize("byzantine_count", [1, pytest.param(2, marks=SLOW_TABLE)])
+def test_entry_that_all_trainers_change_in_turn_keeps_its_rate(byzantine_count):
+    change, unfiltered_change = (
+        measure_shared_entry_change(rule, byzantine_count) for rule in ("default", "unfiltered")
+    )
+    assert change / unfiltered_change > 0.6
 
 
 def measure_matrix_progress(rule, byzantine_count):
