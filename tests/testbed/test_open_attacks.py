@@ -30,7 +30,7 @@ SIX_BANKS = replace(
     placement=Placement.FASTEST,
 )
 ADAMW = replace(BASE, seed=1, model="mlp", slow_bank_share=0.0)
-LARGEST_ADAMW_TRAINERS = replace(ADAMW, bank_count=12, trainers_per_bank=2, are_attackers_largest=True)
+LARGEST_ADAMW_TRAINERS = replace(ADAMW, seed=3, bank_count=12, trainers_per_bank=2, are_attackers_largest=True)
 
 run_cached_simulation = functools.cache(run_simulation)
 
