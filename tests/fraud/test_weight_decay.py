@@ -4,10 +4,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from volary.fraud.input.dataset import Dataset
+from volary.fraud.input.dataset import Dataset, concatenate_datasets
 from volary.fraud.input.schema import FEATURES_PER_NUMERIC_COLUMN, FeatureSchema
 from volary.fraud.model.network import FraudModel, design_model
-from volary.fraud.training.optimizer import LocalOptimizer
+from volary.fraud.training.controller import UpdateController
+from volary.fraud.training.optimizer import DEFAULT_STEP_COUNT, LocalOptimizer
 from volary.fraud.training.regularizer import LocalRegularizer
 from volary.testbed.simulator import SimulationSettings, run_simulation
 
@@ -58,3 +59,33 @@ def test_training_loop_passes_the_trainer_count_to_the_optimizer(monkeypatch):
     monkeypatch.setattr(LocalOptimizer, "run_steps", lambda optimizer, _: counts.add(optimizer.trainer_count))
     run_simulation(SimulationSettings(bank_count=5, mean_record_count=2000, duration_seconds=10))
     assert counts == {20}
+
+
+def generate_records(rng, has_own_pattern):
+    """The labels are noisy, so long training raises the gain. With `has_own_pattern`, channel 300 is always fraud."""
+    numeric, channels = rng.standard_normal((3000, 1), np.float32), rng.integers(300, size=(3000, 1), dtype=np.uint32)
+    labels = rng.logistic(size=3000) < -4 + 1.3 * numeric[:, 0]
+    if has_own_pattern:
+        channels[:30], labels[:30] = 300, True
+    return Dataset(numeric, channels, labels, np.where(labels, 0, -1).astype(np.int16))
+
+
+LARGE_GAIN_DIP = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/upgrade-shrinks-old-weights.md"
+)
+
+
+@pytest.mark.parametrize("is_decaying", [False, pytest.param(True, marks=LARGE_GAIN_DIP)])
+def test_model_that_was_trained_without_decay_keeps_a_category_of_one_bank(monkeypatch, is_decaying):
+    rng, model = np.random.default_rng(0), FraudModel(design_model(SCHEMA, 20_000))
+    own_records, other_records = generate_records(rng, True), generate_records(rng, False)
+    LocalOptimizer(model, concatenate_datasets([own_records, other_records]), rng).run_steps(10_000)
+    if not is_decaying:
+        monkeypatch.setattr("volary.fraud.training.optimizer._MAX_GAIN_INCREASE", np.inf)
+    optimizer = LocalOptimizer(model, other_records, rng)
+    controller = UpdateController(optimizer)
+    for _ in range(30):
+        controller.start_update()
+        optimizer.run_steps(DEFAULT_STEP_COUNT)
+        controller.finish_update()
+    assert (model.compute_scores(own_records)[:30] > 0).mean() > 0.8
