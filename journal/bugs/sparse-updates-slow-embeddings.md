@@ -27,7 +27,7 @@ trainers read its row. It is then divided by the buffer size K, up to 40, instea
 The bound gave no protection there. Under `false_positives` by the largest of eight trainers, four runs of the reference model lost 16 to 36 points with it,
 13 to 34 without it, and 6 to 42 under release 0.6.0.
 
-**Its cost.** The bound also limited memorization. Without it, ten honest runs of the reference model with 7 to 12 trainers changed by -2.8 to +2.9 points, and by -0.5 on average.
+**Its cost.** The bound also limited memorization. Without it, ten honest runs of the reference model with 7 to 12 trainers changed by -2.8 to +2.9 points, and by -0.35 on average.
 The eight that were compared with release 0.6.0 ended 1.1 below to 4.7 above it.
 
 **Why the bound stays with f > 1.** With 30 trainers and AdamW it costs 3 points after 60 rounds, and up to 7 earlier. Without it, `false_positives` costs 26 to 51 points. At 2.5 times the rate, it already cost 6 to 19.

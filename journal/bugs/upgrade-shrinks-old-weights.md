@@ -5,7 +5,7 @@
 **Symptom.** After the upgrade of a reference model that release 0.6.0 had trained for long, recall on one bank's own category fell from 82% to 5%. It recovered in about
 200 versions. Recall was 14 points lower for up to 800 versions.
 
-**Cause.** Release 0.6.0 has no [weight decay](../weight-decay.md), so its gain grows without limit. In simulations of eight banks it was 6 to 25 times the decay's limit
+**Cause.** Release 0.6.0 has no [weight decay](../weight-decay.md), so its gain grows without limit. In simulations of eight banks it was 6 to 26 times the decay's limit
 after 1,000 versions. The decay then removes most of it in 20 versions. All banks restore the shared patterns at once, but one bank restores its own slowly.
 
 **Failed attempt.** A decay that fades above twice the limit. Means of four simulations of eight banks, which enable the decay after about 660 versions:
