@@ -171,8 +171,10 @@ async def test_overdue_start_beside_a_cut_link_prefers_the_holder_of_the_newest_
         assert await reverted.read_keys() == ({"saved"} if is_holder_reachable else set())
 
 
-@pytest.mark.parametrize("is_reverted_started_last", [True, False])
-async def test_no_outdated_log_is_elected_while_the_holder_waits_at_its_gate(tmp_path, is_reverted_started_last):
+@pytest.mark.parametrize(("is_reverted_started_last", "is_report_stale"), [(True, False), (False, False), (True, True)])
+async def test_no_outdated_log_is_elected_while_the_holder_waits_at_its_gate(
+    tmp_path, is_reverted_started_last, is_report_stale
+):
     async with TunnelledCluster(tmp_path, max_cold_start_seconds=1, stall_timeout=600) as cluster:
         reverted, holder, outdated = await cluster.start()
         await outdated.kill()
@@ -190,6 +192,11 @@ async def test_no_outdated_log_is_elected_while_the_holder_waits_at_its_gate(tmp
         for replica in (outdated, reverted) if is_reverted_started_last else (reverted, outdated):
             replica.start()
             await wait_until(lambda replica=replica: replica.supervisor.pid)
+            if is_report_stale and replica is outdated:
+                # As just after a pause, when etcd still names its old leader.
+                create_report = outdated.supervisor._create_report
+                outdated.supervisor._create_report = lambda create=create_report: replace(create(), is_serving=True)
+        vars(outdated.supervisor).pop("_create_report", None)
         outdated.unreachable_ids = {holder.member_id}
         with pytest.raises(UnavailableError):
             await reverted.read_keys(timeout=3)

@@ -154,15 +154,21 @@ class PeerRestriction:
 
 
 def select_first_peers(
-    member_id: str, reports: Mapping[str, Report], waited_seconds: float, settings: SupervisorSettings
+    member_id: str,
+    replica_ids: Collection[str],
+    reports: Mapping[str, Report],
+    waited_seconds: float,
+    settings: SupervisorSettings,
 ) -> PeerRestriction | None:
     """Restrict a member with an outdated log to the replicas with the newest one, which may still be at their gate.
 
     Delaying the start is not enough: a replica that cannot reach those does not know that its own log is outdated.
     The restriction ends at the same time for a member that was delayed and for one that was not.
+    A serving minority proves no quorum: a replica that was paused reports its old leader for an election timeout.
     """
     positions = {key: item.position for key, item in reports.items() if item.directory_state is DirectoryState.TRUSTED}
-    if member_id not in positions or any(report.is_serving for report in reports.values()):
+    serving_count = sum(report.is_serving for report in reports.values())
+    if member_id not in positions or serving_count >= get_majority(len(replica_ids)):
         return None
     newest_ids = {key for key, position in positions.items() if position == max(positions.values())}
     timeout = max(0.0, settings.max_cold_start_seconds - waited_seconds) + settings.stall_timeout

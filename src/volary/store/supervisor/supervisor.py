@@ -288,7 +288,8 @@ class EtcdSupervisor:
             # The stalled process had waited. Members that wait again in turn might never be connected at the same time.
             self._restriction, total_waited = None, math.inf
         else:
-            self._restriction, total_waited = select_first_peers(member_id, reports, waited, self._settings), waited
+            self._restriction = select_first_peers(member_id, peer_urls, reports, waited, self._settings)
+            total_waited = waited
         match decide_start(member_id, peer_urls, reports, total_waited, self._failure_count, self._settings):
             case Action.START:
                 return await self._prepare_restart()
