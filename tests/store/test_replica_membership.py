@@ -16,6 +16,7 @@ from volary.operations.administration import change_roster
 from volary.protocol.errors import UnavailableError
 from volary.protocol.roster import Member, Role
 from volary.retry import retry_operation
+from volary.store.commit import publisher
 from volary.store.supervisor.cluster_api import apply_operation, list_members
 from volary.store.supervisor.decisions import merge_claims
 from volary.store.supervisor.ledger_check import LedgerCheck
@@ -85,6 +86,24 @@ async def test_removal_of_a_voter_during_a_comparison_keeps_the_ledger_confirmed
     check._collect_states = AsyncMock(return_value=states)
     await check.compare_ledgers()
     assert check.is_confirmed
+
+
+async def test_ready_replica_asks_for_a_newer_roster_if_a_peer_has_another_ledger(tmp_path, monkeypatch):
+    async with Cluster(tmp_path, replica_count=3) as cluster:
+        outdated, peer = cluster.replicas[0], cluster.replicas[1]
+        old_data, old_number = outdated.membership.data, outdated.membership.roster.number
+        await edit_roster(cluster, lambda roster: revoke_members(roster, [cluster.trainer_ids[0]]))
+        await wait_until(lambda: all(item.ledger.view.roster.number > old_number for item in cluster.replicas.values()))
+        monkeypatch.setattr(publisher, "MAX_VIEW_AGE_SECONDS", 600)
+        outdated.membership.adopt_roster(old_data)
+        fetch_ledger_state = outdated.supervisor._peers.fetch_ledger_state
+
+        async def fetch_conflicting_state(peer_id, revision):
+            state = await fetch_ledger_state(peer_id, revision)
+            return replace(state, hash="other") if peer_id == peer.member_id else state
+
+        monkeypatch.setattr(outdated.supervisor._peers, "fetch_ledger_state", fetch_conflicting_state)
+        await wait_until(lambda: outdated.membership.roster.number > old_number, 30)
 
 
 async def test_second_revocation_removes_no_voter_while_the_first_is_in_progress(tmp_path, monkeypatch):

@@ -285,25 +285,46 @@ async def test_isolated_member_notes_its_last_write_despite_a_race(tmp_path, rac
         await wait_until(lambda: log_check._own_entries and log_check._own_entries.last_write, 20)
 
 
+async def start_reverted_and_revoked_replica(cluster):
+    """Return the reverted, the intact and the revoked replica. The first two do not reach each other's etcd."""
+    reverted, intact, revoked = await cluster.start()
+    await revoked.kill()
+    backup, old_roster = reverted.copy_directory(), dict(cluster.roster)
+    del cluster.roster[revoked.member_id]
+    (replacement := cluster.add_replica()).start()
+    await replacement.wait_until_voter()
+
+    async def has_three_members():
+        return len(await intact.list_members()) == 3
+
+    await wait_until(has_three_members)
+    await reverted.kill()
+    revert_directory(reverted.directory, backup)
+    for replica in (reverted, revoked):
+        replica.roster, replica.unreachable_ids = old_roster, {intact.member_id}
+        block_peer_connections(replica, intact)
+        replica.start()
+    return reverted, intact, revoked
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the two are a majority of their outdated roster")
 async def test_reverted_and_revoked_replica_form_no_second_store(tmp_path):
     async with TunnelledCluster(tmp_path, rejoin_delay=0) as cluster:
-        reverted, intact, revoked = await cluster.start()
-        await revoked.kill()
-        backup, old_roster = reverted.copy_directory(), dict(cluster.roster)
-        del cluster.roster[revoked.member_id]
-        (replacement := cluster.add_replica()).start()
-        await replacement.wait_until_voter()
-
-        async def has_three_members():
-            return len(await intact.list_members()) == 3
-
-        await wait_until(has_three_members)
-        await reverted.kill()
-        revert_directory(reverted.directory, backup)
-        for replica in (reverted, revoked):
-            replica.roster, replica.unreachable_ids = old_roster, {intact.member_id}
-            block_peer_connections(replica, intact)
-            replica.start()
+        reverted, intact, _ = await start_reverted_and_revoked_replica(cluster)
         await reverted.put("lost")
         assert await reverted.read_keys() == await intact.read_keys()
+
+
+async def test_member_of_a_second_store_reports_its_writes_before_it_rejoins(tmp_path):
+    async with TunnelledCluster(tmp_path, rejoin_delay=0, stall_timeout=600) as cluster:
+        reverted, intact, revoked = await start_reverted_and_revoked_replica(cluster)
+        loss_reporter = Mock(report_lost_write=AsyncMock(), get_indexed_version=lambda: 0)
+        intact.supervisor.set_loss_reporter(loss_reporter)
+        await reverted.put("lost")
+        for _ in range(2):
+            await reverted.read_keys()
+        reverted.unreachable_ids = {revoked.member_id}
+        ledger_check = reverted.supervisor._member.ledger_check
+        ledger_check.compare_ledgers = AsyncMock(side_effect=IntegrityError("its ledger differs"))
+        await wait_until(lambda: reverted.supervisor.rejoin_count)
+        loss_reporter.report_lost_write.assert_awaited()

@@ -94,8 +94,9 @@ class ReplicaTasks:
         return run_when_ready
 
     async def _discover_roster(self) -> None:
+        """A ready replica whose peer has another ledger may owe its quorum to a replica that was since revoked."""
         replica = self._replica
-        if not replica.publisher.is_ready:
+        if not replica.publisher.is_ready or (replica.supervisor and replica.supervisor.has_conflicting_peer):
             await replica.peers.discover_roster(replica.config.seed_urls, replica.verifier)
 
     async def _follow_ledger(self) -> None:

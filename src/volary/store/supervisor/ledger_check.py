@@ -27,6 +27,8 @@ class LedgerCheck:
         """The only voter, while the rest of a majority has not yet joined. It may be read, but not written."""
         self.confirmed_digest: LedgerDigest | None = None
         """The last one that a majority had."""
+        self.has_conflicting_peer = False
+        """A peer has another ledger, which a majority of its own roster has confirmed."""
         self.wait_reason: str | None = None
         self._gateway = gateway
         self._peers = peers
@@ -51,6 +53,7 @@ class LedgerCheck:
         if later_state.etcd_ids != own_state.etcd_ids:
             return  # A peer that was removed meanwhile would count as another cluster.
         differing = select_differing_states(digest, later_state, states)
+        self.has_conflicting_peer = any(state.was_confirmed for state in differing.values())
         replica_ids = self._peers.get_peer_urls().keys()
         majority = get_majority(len(replica_ids))
         names = ", ".join(sorted(differing))
@@ -63,7 +66,7 @@ class LedgerCheck:
         self.is_sole_survivor = not differing and await self._lacks_other_voters(own_state, reports, len(replica_ids))
         if len(equal_ids) >= majority:
             self.is_confirmed, self.confirmed_digest, self.wait_reason = True, digest, None
-        elif not self.is_confirmed or any(state.was_confirmed for state in differing.values()):
+        elif not self.is_confirmed or self.has_conflicting_peer:
             self._set_wait_reason(f"{len(equal_ids)} replicas have this etcd's ledger, {majority} must", names)
 
     async def _lacks_other_voters(self, state: LedgerState, reports: Mapping[str, Report], replica_count: int) -> bool:

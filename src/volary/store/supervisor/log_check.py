@@ -30,6 +30,8 @@ _BARRIER_DATA = b"\x32\x07\x1a\x05\x1a\x03\x0a\x01\x00"
 """The transaction of `commit_barrier`, as protobuf. An idle store fills whole segments with it."""
 _READ_TIMEOUT = 2.0
 """A read of a running member's log can meet a record that is being written."""
+_PRESENTATION_TIMEOUT = 5.0
+"""Covers an election at the peer."""
 
 
 class CommittedEntries(NamedTuple):
@@ -60,7 +62,7 @@ class LogCheck:
         self._searches: dict[CommittedEntries, asyncio.Task[EntryDigest | None]] = {}
 
     def read_own_entries(self, was_confirmed: bool = False) -> None:
-        """Call with a trusted log that has no quorum. Earlier entries are kept until a majority has confirmed them.
+        """Call with an intact log that has no quorum. Earlier entries are kept until a majority has confirmed them.
 
         `was_confirmed` means that it has. A read that outlasted that confirmation may have left outdated entries.
         """
@@ -109,18 +111,20 @@ class LogCheck:
         names = [key for key, has_conflict in zip(peer_ids, results, strict=True) if has_conflict]
         trusted_count = sum(report.directory_state is DirectoryState.TRUSTED for report in reports.values())
         if names and trusted_count - len(names) < majority:
-            await self._present_own_entries({key: reports[key] for key in names if reports[key].is_serving})
+            await self.present_own_entries({key: reports[key] for key in names})
             raise UnavailableError(
                 f"its committed log entries differ from those of {', '.join(sorted(names))}, so a disk was reverted; "
                 'start the absent replicas, or see "Lost majority" in the manual'
             )
 
-    async def _present_own_entries(self, serving_reports: Mapping[str, Report]) -> None:
+    async def present_own_entries(self, reports: Mapping[str, Report]) -> None:
         """Let a store with another history halt, although this member reaches no majority of it. The log is kept."""
         entries = await asyncio.to_thread(self._wait_for_own_entries)
-        if serving_reports and entries is not None and not self._are_entries_presented:
+        if any(item.is_serving for item in reports.values()) and entries and not self._are_entries_presented:
+            request = self._create_request(entries)
+            # A sole survivor cannot record a loss, and needs this member to rejoin.
             with contextlib.suppress(UnavailableError):
-                await self._peers.compare_log(serving_reports, self._create_request(entries))
+                await retry_operation(lambda: self._peers.compare_log(reports, request), _PRESENTATION_TIMEOUT)
                 self._are_entries_presented = True
 
     def _create_request(self, entries: CommittedEntries) -> CompareLog:

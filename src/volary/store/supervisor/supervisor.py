@@ -140,6 +140,10 @@ class EtcdSupervisor:
     def is_leader(self) -> bool:
         return self._member is not None and self._member.is_leader
 
+    @property
+    def has_conflicting_peer(self) -> bool:
+        return self._member is not None and self._member.ledger_check.has_conflicting_peer
+
     def _is_readable(self) -> bool:
         return self.is_voter or (
             self._member is not None and self._member.is_voter and self._member.ledger_check.is_sole_survivor
@@ -333,6 +337,7 @@ class EtcdSupervisor:
             and self._peers.member_id in self._peers.get_peer_urls()
         ):
             raise UnavailableError("it rejoins shortly, unless it is being revoked")
+        await self._log_check.present_own_entries(reports)
         cluster = await rejoin.register_learner(reports)
         logger.warning("replacing the etcd directory", extra={"directory": self._describe_directory()})
         self.rejoin_count += 1
@@ -378,19 +383,25 @@ class EtcdSupervisor:
     async def _run_member(self, start_options: dict[str, object], backoff: Backoff) -> None:
         start_time = time.monotonic()
         self._gateway.open()
+        is_own_directory = False
         try:
             cause = await self._run_processes(start_options)
+            has_served = self._member is not None and self._member.ledger_check.confirmed_digest is not None
         finally:
             self._member, self.pid, self._is_inspected = None, None, False
             await self._gateway.close()
             with contextlib.suppress(OSError, IntegrityError):
                 await asyncio.to_thread(self._directory.write_checkpoint)
+                is_own_directory = True
         if time.monotonic() - start_time > _STABLE_SECONDS:
             self._failure_count = 0
             backoff.reset()
         self._failure_count = count_failures(self._failure_count, cause)
         if cause in (ExitCause.LOG_LOST, ExitCause.LEDGER_DIFFERS):
             await asyncio.to_thread(self._directory.distrust)
+            if has_served and is_own_directory:
+                # It may have acknowledged writes in another history, and the gate reads no distrusted log.
+                await asyncio.to_thread(self._log_check.read_own_entries)
 
     def _describe_directory(self) -> str:
         is_suspect = self._directory.state is DirectoryState.SUSPECT
