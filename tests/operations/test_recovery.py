@@ -18,7 +18,7 @@ from volary.client.store_client import StoreClient
 from volary.evaluation.tracking import EvaluationState
 from volary.identity import certificates
 from volary.identity.pem import encode_pem, load_authority, load_certificate, load_private_key
-from volary.identity.roster import compute_roster_hash, renew_member, revoke_old_certificates
+from volary.identity.roster import compute_roster_hash, renew_member, revoke_members, revoke_old_certificates
 from volary.identity.signatures import Signer, sign_object
 from volary.operations.administration import change_roster
 from volary.operations.change_log import ChangeLog
@@ -695,3 +695,48 @@ def test_recovery_asks_for_the_renewed_certificates_of_the_replicas(cluster, run
     with pytest.raises(UnavailableError, match="install their renewed keys"):
         run_volary("store recover admin.toml")
     assert change_log.list_numbers("roster") == [0, 1, 2]
+
+
+@pytest.mark.parametrize("is_revoking_admin_first", [False, True])
+def test_number_that_another_admin_pinned_is_lost_although_a_lost_roster_revokes_its_signer(
+    store, run_volary, is_revoking_admin_first
+):
+    add_second_admin(run_volary)
+    store.create_backup()
+    store.commit_versions()
+    run_volary("pin second/admin-1.toml 2")
+    replica_id = store.cluster.replica_ids[0]
+    store.renew_certificate(replica_id, has_new_key=True)
+    store.restart_replica()
+    run_volary(f"consortium revoke admin.toml {replica_id} --old-certificates")
+    run_volary("consortium set second/admin-1.toml -S 50")
+    store.restore_backup()
+    run_volary(f"store recover {'admin.toml' if is_revoking_admin_first else 'second/admin-1.toml'}")
+    store.commit_versions()
+    store.assert_names_no_model(2)
+
+
+@pytest.mark.parametrize("cluster", [{"replica_count": 3}], indirect=True)
+def test_head_saved_at_a_revocation_is_signed_by_a_remaining_replica(cluster):
+    store, change_log = RestorableStore(cluster), ChangeLog(cluster.directory / "changes")
+    admin = store.connect(cluster.admin_id)
+    roster, _ = store.call(admin.get_roster())
+    for member_id in cluster.replica_ids:
+        for endpoint in admin.replicas.rank_endpoints():
+            endpoint.rank = float(endpoint.url != roster.members[member_id].url)
+        store.call(change_log.save_revoked_evidence(admin, roster, revoke_members(roster, [member_id])))
+        signer = certificates.read_identity(change_log.read_entry("head", 0, Signed).certificate)
+        assert signer.member_id != member_id
+
+
+def test_pin_is_restored_with_the_files_of_a_renewal_in_another_directory(store, run_volary):
+    run_volary("pin admin.toml 1")
+    admin_id = store.cluster.admin_id
+    run_volary(f"consortium request {admin_id} --output-directory renewed")
+    (request_path,) = Path("renewed").glob("*.csr")
+    run_volary(f"consortium renew admin.toml {request_path} --bank {admin_id.partition('/')[0]} --role admin")
+    config_path = request_path.with_suffix(".toml")
+    run_volary(f"consortium revoke {config_path} {admin_id} --old-certificates")
+    store.restore_backup()
+    assert "Restored the lost pin of version 1." in run_volary(f"store recover {config_path}")
+    assert store.view.pins == (1,)

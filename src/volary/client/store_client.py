@@ -6,7 +6,7 @@ import itertools
 import math
 import secrets
 import zlib
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
 from typing import NoReturn, Self, TypeVar
 from urllib.parse import quote, urlencode
 
@@ -186,10 +186,16 @@ class StoreClient:
         return await self._call_json(Request("GET", f"/v1/updates/{quote(update_id, safe='')}"), Outcome)
 
     async def poll_head(
-        self, after: int = -1, timeout: float = 0.0, is_starving: bool | None = None, update_id: str | None = None
+        self,
+        after: int = -1,
+        timeout: float = 0.0,
+        is_starving: bool | None = None,
+        update_id: str | None = None,
+        server_fingerprints: Collection[str] = (),
     ) -> VerifiedHead:
         """Return the head once it is above `after`, starvation differs from `is_starving`, or `timeout` has passed.
 
+        With `server_fingerprints`, a replica with any other certificate counts as unreachable.
         Raises ForkError if the head conflicts with one that this client has seen.
         """
         attempt_numbers = itertools.count()
@@ -199,6 +205,7 @@ class StoreClient:
             hashes = compute_hash(manifest), compute_hash(certificate)
             query = HeadQuery(after, 0.0 if next(attempt_numbers) else timeout, is_starving, update_id, *hashes)
             request = Request("GET", f"/v1/head?{_encode_query(query)}", wait_seconds=query.timeout)
+            request.server_fingerprints = server_fingerprints
             await self._present_witness_if_due(url, stall_timeout)
             body = await self._transport.send_request(url, request, stall_timeout)
             response = _restore_cached_fields(_decode_json(body, HeadResponse), manifest, certificate)

@@ -16,7 +16,7 @@ from volary.operations.change_log import ChangeLog
 from volary.operations.node_files import PUBLIC_FILE_MODE
 from volary.protocol.blobs import BlobKind
 from volary.protocol.errors import InputError, Reason, RefusalError
-from volary.protocol.roster import Role, Roster, decode_roster
+from volary.protocol.roster import Roster, decode_roster
 from volary.retry import Backoff
 
 
@@ -46,8 +46,7 @@ async def change_roster(
                 continue
         if change_log is not None:
             change_log.save_roster(signed)
-            if current.select_members(Role.ADMIN).keys() - roster.members.keys():
-                await change_log.save_current_pins(client)  # A revoked admin cannot restore its own.
+            await change_log.save_revoked_evidence(client, current, roster)
         return roster
 
 

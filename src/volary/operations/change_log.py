@@ -27,10 +27,15 @@ def _get_consortium_directory(credentials: Credentials) -> Path:
     return credentials.private_key.with_suffix(".changes") / authority_hash[:16]
 
 
+def _collect_fingerprints(roster: Roster, role: Role) -> set[str]:
+    return {fingerprint for member in roster.select_members(role).values() for fingerprint in member.fingerprints}
+
+
 class ChangeLog:
     """The changes of one chain, in the files `NUMBER.roster`, `VERSION.pin` and `VERSION.rollback`.
 
-    `VERSION.head` is the signed head at the last pin or rollback: proof that those numbers were used.
+    `VERSION.head` is the signed head at the last pin, rollback or revocation of a replica or an admin:
+    proof that those numbers were used.
     """
 
     def __init__(self, directory: Path) -> None:
@@ -116,16 +121,24 @@ class ChangeLog:
         for version in self.list_numbers("head")[:-1]:
             self.delete_entry("head", version)
 
-    async def save_current_pins(self, client: StoreClient) -> None:
-        """Save every admin's pins. As in `save_entry`, a failure does not fail the command."""
+    async def save_revoked_evidence(self, client: StoreClient, parent: Roster, roster: Roster) -> None:
+        """Replace what the certificates that `roster` revokes can no longer contribute to a recovery.
+
+        The store ignores the heads that a revoked replica signed, and a revoked admin cannot restore its pins.
+        As in `save_entry`, a failure does not fail the command.
+        """
+        replica_fingerprints = _collect_fingerprints(roster, Role.REPLICA)
+        revokes_admin = not _collect_fingerprints(parent, Role.ADMIN) <= _collect_fingerprints(roster, Role.ADMIN)
+        if not revokes_admin and _collect_fingerprints(parent, Role.REPLICA) <= replica_fingerprints:
+            return
         try:
             await self.present_saved_head(client)
             status = await client.get_status()
-            self.save_head(await client.poll_head())
+            self.save_head(await client.poll_head(server_fingerprints=replica_fingerprints))
         except VolaryError as error:
-            logger.warning("`store recover` cannot restore the pins of other admins, which were not saved: %s", error)
+            logger.warning("`store recover` may miss lost versions and pins, since the head was not saved: %s", error)
             return
-        for version in status.pinned_versions:
+        for version in status.pinned_versions if revokes_admin else ():
             self.save_pin(version, status)
 
     async def find_lost_rosters(self, client: StoreClient) -> list[Signed]:
