@@ -43,7 +43,8 @@ MLPs of 5,000 and 12,000 parameters with SGD ended within 0.2 points of release 
 had the same results as before. On two new seeds of both data sets, that attack by whole banks cost at most 1.8 points.
 
 **Cost.** Sparsely updated matrices have no bound on rare entries, as in release 0.6.0. In five runs of 6 and 24 trainers, the full rate changed the reference model's
-AUPRC by -1.1 to +1.1 points, and lowered its balanced accuracy by 0.3 to 1.2.
+AUPRC by -1.1 to +1.1 points, and lowered its balanced accuracy by 0.3 to 1.2. Late false labels by the largest of 24 `mlp` trainers cost 5 to 15 points on nine seeds.
+On three of them, release 0.6.0 ended 4 to 6 points lower under that attack. The [trigger defence](trigger-defence-is-partial.md) is about 5 points weaker in its worst runs.
 
 **Tests.** `test_matrix_with_sparse_updates_keeps_its_rate` in `tests/aggregation/test_rare_entries.py`, and
 `test_step_per_round_does_not_depend_on_the_trainer_count` in `tests/aggregation/test_server_optimizer.py`.

@@ -41,6 +41,8 @@ only weak or unrelated triggers, and recall stays at 58. Loss of recall with Has
 On other data both decays end at a mean recall of 64, so the first was not restored. The tests now select Haswell on every x86-64 processor, and the limit and seeds are unchanged.
 With that kernel, disabling numpy's AVX-512 changed no result of the reference model. PyTorch's results still depend on the processor, by under 1 point in two settings of MKL.
 
+With the full final rate, the same numbers of runs lose -20 to -7 and -7 to +26, and 7 of the 22 lose over 10. `numeric_trigger` loses 25 to 34 on four batch seeds.
+
 **A third cause.** A trainer's rate for a table row that its records lack is 2% of the full one. Once the rule
 [counted only the largest step](attackers-outvote-one-bank.md) in a rare row, the defenders lost 12 to 22 points under `unseen_trigger`. A row's rate now grows with the squared
 share of triggers among its reads. On `payments` the recall then ends above its value before the attack, and on `clusters` 10 to 15 points below it, ten rounds after the start.
