@@ -42,6 +42,10 @@ Final AUPRC on a new seed, with 100,000 parameters:
 MLPs of 5,000 and 12,000 parameters with SGD ended within 0.2 points of release 0.6.0. Two repeated runs of the reference model with 100 trainers under `false_positives`
 had the same results as before. On two new seeds of both data sets, that attack by whole banks cost at most 1.8 points.
 
+**A second case.** Another independent tester of the rule (a model) found on real processes that a `Linear(4096, 32)` was still bounded, as a lookup table. With 20 trainers it ended
+4 to 7 points below release 0.6.0, and now equals it on the seed that was rerun. Only a table with more rows than columns is now bounded regardless of its density. A layer of that shape, such as `Linear(32, 4096)`, is still
+[as slow as an embedding table](sparse-updates-slow-embeddings.md).
+
 **Cost.** Sparsely updated matrices have no bound on rare entries, as in release 0.6.0. In five runs of 6 and 24 trainers, the full rate changed the reference model's
 AUPRC by -1.1 to +1.1 points, and lowered its balanced accuracy by 0.3 to 1.2. Late false labels by the largest of 24 `mlp` trainers cost 5 to 15 points on nine seeds.
 On three of them, release 0.6.0 ended 4 to 6 points lower under that attack. The [trigger defence](trigger-defence-is-partial.md) is about 5 points weaker in its worst runs.

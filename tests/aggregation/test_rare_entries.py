@@ -110,9 +110,9 @@ def test_entry_that_all_trainers_change_in_turn_keeps_its_rate(byzantine_count):
     assert change / unfiltered_change > 0.6
 
 
-def measure_matrix_progress(rule, byzantine_count):
+def measure_matrix_progress(rule, byzantine_count, shape):
     """Return a matrix's change along the gradient of 12 trainers, which each send their largest 1.5% of its entries."""
-    layout, rng = Layout([("matrix", (256, 256))]), np.random.default_rng(0)
+    layout, rng = Layout([("matrix", shape)]), np.random.default_rng(0)
     gradient = rng.standard_normal(layout.size)
     updates = gradient + 0.7 * rng.standard_normal((12, layout.size))
     updates *= np.abs(updates) > np.quantile(np.abs(updates), 0.985, axis=1, keepdims=True)
@@ -120,10 +120,10 @@ def measure_matrix_progress(rule, byzantine_count):
     return chain.commit_updates(dict(enumerate(updates))) @ gradient
 
 
-@pytest.mark.parametrize("byzantine_count", [1, 3])
-def test_matrix_with_sparse_updates_keeps_its_rate(byzantine_count):
+@pytest.mark.parametrize(("byzantine_count", "shape"), [(1, (256, 256)), (3, (256, 256)), (3, (16, 4096))])
+def test_matrix_with_sparse_updates_keeps_its_rate(byzantine_count, shape):
     progress, unfiltered_progress = (
-        measure_matrix_progress(rule, byzantine_count) for rule in ("default", "unfiltered")
+        measure_matrix_progress(rule, byzantine_count, shape) for rule in ("default", "unfiltered")
     )
     assert progress / unfiltered_progress > 0.85
 

@@ -42,15 +42,20 @@ def bound_rare_entries(inputs: RuleInput, bounds: Bounds, votes: Table, masses: 
         batch.replace_rare_entries(coefficients, limits, max_contributor_count, change, group_count)
 
     shapes = [shape for _, shape in batch.layout.tensor_shapes]
-    bound_tensors([is_lookup_table(shape) for shape in shapes], min(total_mass, GROUP_SIZE), 1)
+    bound_tensors([_is_embedding_table(shape) for shape in shapes], min(total_mass, GROUP_SIZE), 1)
     is_dense = [_is_dense_matrix(inputs, tensor_index) for tensor_index in range(len(shapes))]
     bound_tensors(is_dense, total_mass, max(1, round(batch.update_count / GROUP_SIZE)))
+
+
+def _is_embedding_table(shape: tuple[int, ...]) -> bool:
+    """An embedding table has one row per category. A wide matrix is a linear layer with few outputs."""
+    return is_lookup_table(shape) and shape[0] > shape[1]
 
 
 def _is_dense_matrix(inputs: RuleInput, tensor_index: int) -> bool:
     """Missing updates count as dense, so f sparse updates cannot disable the bound in a buffer of any size."""
     _, shape = inputs.batch.layout.tensor_shapes[tensor_index]
-    if len(shape) != 2 or min(shape) <= 1 or is_lookup_table(shape):
+    if len(shape) != 2 or min(shape) <= 1 or _is_embedding_table(shape):
         return False
     densities = inputs.batch.statistics.entry_counts[:, tensor_index] / math.prod(shape)
     return compute_median(np.append(densities, np.ones(inputs.missing_count))) >= MIN_MATRIX_DENSITY
