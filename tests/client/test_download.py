@@ -153,3 +153,21 @@ def test_progress_bar_appears_only_on_a_terminal(monkeypatch, is_terminal):
     with contextlib.redirect_stderr(stream), progress.show_progress("Downloading") as report_progress:
         report_progress(1, 2)
     assert ("Downloading" in stream.getvalue()) == is_terminal
+
+
+async def test_download_is_repeated_once_from_a_snapshot_whose_holder_was_unreachable(tmp_path, monkeypatch):
+    async with create_chain(tmp_path, {"weight": np.ones(64, np.float32)}) as (client, _, models):
+        get_blob = client.get_blob
+
+        async def refuse_chunks(kind, name):
+            if kind is BlobKind.CHUNK and refusals:
+                raise refusals.pop()
+            return await get_blob(kind, name)
+
+        monkeypatch.setattr(client, "get_blob", refuse_chunks)
+        refusal = RefusalError(Reason.NOT_FOUND, "no reachable replica holds the chunk")
+        refusals = [refusal]
+        np.testing.assert_array_equal((await download_version(client, 8))[2], models[8])
+        refusals = [refusal] * 2
+        with pytest.raises(RefusalError, match="no reachable replica"):
+            await download_version(client, 8)

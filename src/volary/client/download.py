@@ -377,11 +377,12 @@ async def download_version(
                     break
             if error.reason is not Reason.NOT_FOUND:
                 raise
-            # Retention may have replaced the snapshot during the download.
+            # Retention may have replaced the snapshot during the download. Or its only holder became unreachable, and
+            # another replica has built the same one since.
             failed_starts.append(route.start)
             model.position = None
             route = await plan_route(client, model, head, version)
-            if route.start in failed_starts:
+            if failed_starts.count(route.start) > 1:
                 raise
     assert route.start is not None
     return [route.start, *route.steps][-1][1], model.genesis, model.values

@@ -98,7 +98,8 @@ class Snapshots:
 
     async def list_intact_versions(self) -> set[int]:
         """Return the versions whose description is intact and whose chunks are all on the disk."""
-        snapshots = list(self.by_version.values())
+        if not (snapshots := list(self.by_version.values())):
+            return set()  # The directory may not exist before `load_snapshots`.
         paths = await asyncio.to_thread(lambda: set(filter(is_description_intact, self._directory.iterdir())))
         chunks = await self._blobs.list_local_names(BlobKind.CHUNK)
         return {
