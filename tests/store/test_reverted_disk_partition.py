@@ -13,7 +13,7 @@ from tests.store.test_supervisor_access import TunnelledCluster
 from tests.support.cluster import wait_until
 from tests.support.etcd import EtcdCluster
 from volary.protocol.errors import IntegrityError, UnavailableError
-from volary.store.supervisor.decisions import is_unvouched_start
+from volary.store.supervisor.decisions import PeerRestriction, is_unvouched_start
 from volary.store.supervisor.messages import CompareLog, DirectoryState, EntryDigest, Report
 
 
@@ -203,6 +203,24 @@ async def test_no_outdated_log_is_elected_while_the_holder_waits_at_its_gate(
         assert holder.supervisor.pid is None
         holder.unreachable_ids = ()
         assert await reverted.read_keys() == {"saved"}
+
+
+async def test_wait_for_the_newest_log_runs_during_the_wait_for_a_silent_replica(tmp_path):
+    async with EtcdCluster(tmp_path, unvouched_start_seconds=600, max_cold_start_seconds=2) as cluster:
+        outdated, newest, silent = await cluster.start()
+        await outdated.kill()
+        await newest.put("saved")
+        await asyncio.gather(newest.kill(), silent.kill())
+        newest.unreachable_ids = silent.unreachable_ids = set(cluster.replicas)
+        newest.start()
+        outdated.start()
+        await wait_until(lambda: f"for {silent.member_id}, whose" in (outdated.supervisor.wait_reason or ""))
+        await asyncio.sleep(cluster.settings.max_cold_start_seconds)
+        silent.wipe()
+        silent.start()
+        await wait_until(lambda: outdated.supervisor.pid)
+        member_ids = frozenset({outdated.member_id, newest.member_id})
+        assert outdated.supervisor._restriction == PeerRestriction(member_ids, cluster.settings.stall_timeout)
 
 
 async def test_member_that_is_restarted_as_stalled_does_not_wait_again_for_an_unreachable_newest_log(tmp_path):

@@ -166,13 +166,23 @@ def select_first_peers(
     The restriction ends at the same time for a member that was delayed and for one that was not.
     A serving minority proves no quorum: a replica that was paused reports its old leader for an election timeout.
     """
-    positions = {key: item.position for key, item in reports.items() if item.directory_state is DirectoryState.TRUSTED}
-    serving_count = sum(report.is_serving for report in reports.values())
-    if member_id not in positions or serving_count >= get_majority(len(replica_ids)):
+    is_trusted = reports[member_id].directory_state is DirectoryState.TRUSTED
+    if not is_trusted or sum(report.is_serving for report in reports.values()) >= get_majority(len(replica_ids)):
         return None
-    newest_ids = {key for key, position in positions.items() if position == max(positions.values())}
+    newest_ids = _select_newest_members(reports)
     timeout = max(0.0, settings.max_cold_start_seconds - waited_seconds) + settings.stall_timeout
     return None if member_id in newest_ids else PeerRestriction(frozenset({member_id, *newest_ids}), timeout)
+
+
+def compute_outdated_seconds(member_id: str, reports: Mapping[str, Report], report_ages: Mapping[str, float]) -> float:
+    """Return for how long every replica with the newest log has answered, or 0 if this member's log is as new."""
+    newest_ids = _select_newest_members(reports)
+    return 0.0 if member_id in newest_ids else min((report_ages[key] for key in newest_ids), default=0.0)
+
+
+def _select_newest_members(reports: Mapping[str, Report]) -> set[str]:
+    positions = {key: item.position for key, item in reports.items() if item.directory_state is DirectoryState.TRUSTED}
+    return {key for key, position in positions.items() if position == max(positions.values())}
 
 
 def _list_delayed_members(replica_ids: Collection[str], reports: Mapping[str, Report]) -> list[str]:

@@ -27,6 +27,7 @@ from volary.store.supervisor.decisions import (
     ExitCause,
     PeerRestriction,
     collect_founder_nonces,
+    compute_outdated_seconds,
     compute_rejoin_delay,
     count_failures,
     decide_start,
@@ -64,6 +65,7 @@ from volary.store.supervisor.rejoin import Rejoin
 from volary.store.supervisor.running import RunningMember
 from volary.store.supervisor.settings import SupervisorSettings
 from volary.store.supervisor.voters import ClaimRemoval
+from volary.store.supervisor.wal import LogPosition
 
 logger = logging.getLogger(__name__)
 
@@ -246,9 +248,14 @@ class EtcdSupervisor:
         await self._inspect_directory()
         rejoin = Rejoin(self._peers, self._settings)
         start_time = time.monotonic()
+        first_report_times: dict[tuple[str, str, LogPosition], float] = {}
         while True:
             waited_seconds = time.monotonic() - start_time
             reports = await self._peers.collect_reports() | {self._peers.member_id: self._create_report()}
+            now = time.monotonic()
+            logs = [(key, report.instance_id, report.position) for key, report in reports.items()]
+            first_report_times = {log: first_report_times.get(log, now) for log in logs}
+            report_ages = {key: now - first_time for (key, _, _), first_time in first_report_times.items()}
             has_quorum = any(report.is_serving for report in reports.values())
             replica_ids = self._peers.get_peer_urls().keys()
             self._has_waited = not has_quorum and is_wait_finished(self._peers.member_id, replica_ids, reports)
@@ -261,7 +268,8 @@ class EtcdSupervisor:
                     self._has_waited = True
                 await self._log_check.compare_own_log(reports, waited_seconds < self._settings.cold_start_seconds)
                 reports[self._peers.member_id] = self._create_report()
-                return await self._prepare_start(reports, waited_seconds, rejoin)
+                outdated_seconds = compute_outdated_seconds(self._peers.member_id, reports, report_ages)
+                return await self._prepare_start(reports, waited_seconds, outdated_seconds, rejoin)
             except UnavailableError as error:
                 self._set_wait_reason(str(error))
             await asyncio.sleep(self._settings.poll_seconds)
@@ -286,14 +294,18 @@ class EtcdSupervisor:
             f"{', '.join(sorted(replica_ids - reports.keys()))}, whose log may be newer than those that answer"
         )
 
-    async def _prepare_start(self, reports: dict[str, Report], waited: float, rejoin: Rejoin) -> dict[str, object]:
+    async def _prepare_start(
+        self, reports: dict[str, Report], waited: float, outdated_seconds: float, rejoin: Rejoin
+    ) -> dict[str, object]:
         member_id, peer_urls = self._peers.member_id, self._peers.get_peer_urls()
         if self._stall_count:
             # The stalled process had waited. Members that wait again in turn might never be connected at the same time.
             self._restriction, total_waited = None, math.inf
         else:
-            self._restriction = select_first_peers(member_id, peer_urls, reports, waited, self._settings)
-            total_waited = waited
+            # The wait for the newest log runs during that for a silent replica, which `waited` excludes.
+            delay_seconds = max(waited, outdated_seconds)
+            self._restriction = select_first_peers(member_id, peer_urls, reports, delay_seconds, self._settings)
+            total_waited = delay_seconds if delay_seconds >= self._settings.max_cold_start_seconds else waited
         match decide_start(member_id, peer_urls, reports, total_waited, self._failure_count, self._settings):
             case Action.START:
                 return await self._prepare_restart()
