@@ -304,7 +304,7 @@ async def test_isolated_member_notes_its_last_write_despite_a_race(tmp_path, rac
 
 
 async def start_reverted_and_revoked_replica(cluster):
-    """Return the reverted, the intact and the revoked replica. The first two do not reach each other's etcd."""
+    """Return the reverted, the intact and the revoked replica. The first two are partitioned from each other."""
     reverted, intact, revoked = await cluster.start()
     await revoked.kill()
     backup, old_roster = reverted.copy_directory(), dict(cluster.roster)
@@ -318,6 +318,7 @@ async def start_reverted_and_revoked_replica(cluster):
     await wait_until(has_three_members)
     await reverted.kill()
     revert_directory(reverted.directory, backup)
+    intact.unreachable_ids = replacement.unreachable_ids = {reverted.member_id}
     for replica in (reverted, revoked):
         replica.roster, replica.unreachable_ids = old_roster, {intact.member_id}
         block_peer_connections(replica, intact)
@@ -341,7 +342,7 @@ async def test_member_of_a_second_store_reports_its_writes_before_it_rejoins(tmp
         await reverted.put("lost")
         for _ in range(2):
             await reverted.read_keys()
-        reverted.unreachable_ids = {revoked.member_id}
+        reverted.unreachable_ids, intact.unreachable_ids = {revoked.member_id}, ()
         ledger_check = reverted.supervisor._member.ledger_check
         ledger_check.compare_ledgers = AsyncMock(side_effect=IntegrityError("its ledger differs"))
         await wait_until(lambda: reverted.supervisor.rejoin_count)
