@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import os
 import shutil
 from unittest.mock import AsyncMock, Mock
 
@@ -11,10 +12,10 @@ import pytest
 from tests.support.cluster import Cluster, wait_until
 from tests.support.etcd import EtcdCluster
 from volary.retry import retry_operation
-from volary.store.supervisor import wal
+from volary.store.supervisor import log_check, wal
 from volary.store.supervisor.decisions import is_unvouched_start
 from volary.store.supervisor.directory import Marker, MemberDirectory
-from volary.store.supervisor.messages import DirectoryState, GetReport, Report
+from volary.store.supervisor.messages import CompareLog, DirectoryState, GetReport, Report
 from volary.store.supervisor.settings import SupervisorSettings
 
 
@@ -134,6 +135,27 @@ async def test_returning_replica_halts_the_store_if_it_proves_a_lost_update(tmp_
             view = await retry_operation(replica.ledger.refresh, 60)
             assert (view.control.is_halted, update_id in view.pending) == (is_reverted, not is_reverted)
         assert cluster.replicas[1].supervisor.rejoin_count == is_reverted
+
+
+@pytest.mark.parametrize("damage", ["deleted", "truncated", "replaced"])
+async def test_damaged_wal_of_a_running_member_proves_no_loss(tmp_path, damage):
+    async with EtcdCluster(tmp_path, checkpoint_seconds=600) as cluster:
+        damaged, restarted, _ = await cluster.start()
+        loss_reporter = Mock(report_lost_write=AsyncMock())
+        damaged.supervisor.set_loss_reporter(loss_reporter)
+        backup = damaged.copy_directory()
+        await damaged.put("unread")
+        for path in (damaged.directory / "member/wal").glob("*.wal"):
+            os.truncate(path, 0) if damage == "truncated" else path.unlink()
+            if damage == "replaced":
+                shutil.copy(backup / "member/wal" / path.name, path)
+        await restarted.put("saved")
+        for _ in range(2):
+            await restarted.read_keys()
+        restarted.supervisor._directory.refresh_summary()
+        request = CompareLog(*log_check._read_committed_entries(restarted.supervisor._directory), 0)
+        assert not await retry_operation(lambda: damaged.supervisor._log_check.compare_peer_log(request), 60)
+        loss_reporter.report_lost_write.assert_not_awaited()
 
 
 def test_entries_that_a_leader_replaced_are_not_read_as_committed():

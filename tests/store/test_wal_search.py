@@ -28,7 +28,9 @@ def append_committed_entries(writer, indexes, data):
 
 def create_log_check(directory):
     directory.refresh_summary()
-    check = LogCheck(AsyncMock(), directory, Mock())
+    gateway = AsyncMock()
+    gateway.call.return_value = Mock(raft_applied_index=0)
+    check = LogCheck(gateway, directory, Mock())
     check.loss_reporter = AsyncMock()
     return check
 

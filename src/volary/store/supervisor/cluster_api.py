@@ -26,6 +26,7 @@ class EtcdStatus(msgspec.Struct, frozen=True, rename="camel"):
     leader: int = 0
     """The leader's etcd ID, or 0."""
     is_learner: bool = False
+    raft_applied_index: int = 0
     db_size: int = 0
     db_size_in_use: int = 0
     errors: tuple[str, ...] = ()

@@ -15,6 +15,7 @@ from volary.protocol.encoding import compute_hash, encode_object
 from volary.protocol.errors import IntegrityError, UnavailableError
 from volary.retry import retry_operation
 from volary.store.metadata.gateway import EtcdGateway
+from volary.store.supervisor import cluster_api
 from volary.store.supervisor.decisions import get_majority
 from volary.store.supervisor.directory import MemberDirectory
 from volary.store.supervisor.messages import CompareLog, DirectoryState, EntryDigest, Report
@@ -152,12 +153,13 @@ class LogCheck:
     async def compare_peer_log(self, request: CompareLog) -> bool:
         """Return whether the running cluster lacks the peer's entries. A lost write is reported first."""
         # After the second barrier, the first is in the file. Every committed entry precedes it.
-        for _ in range(2):
-            await self._gateway.commit_barrier()
+        await self._gateway.commit_barrier()
+        applied_index = (await cluster_api.get_status(self._gateway)).raft_applied_index
+        await self._gateway.commit_barrier()
         entries = CommittedEntries(request.last_entry, request.last_write)
         # A retry after the peer's timeout waits for the running search.
         if (search := self._searches.get(entries)) is None:
-            search = self._searches[entries] = asyncio.create_task(self._search_log(entries))
+            search = self._searches[entries] = asyncio.create_task(self._search_log(entries, applied_index))
             search.add_done_callback(lambda _: self._searches.pop(entries))
         if (lost_entry := await asyncio.shield(search)) is None:
             return False
@@ -165,14 +167,15 @@ class LogCheck:
             await self.loss_reporter.report_lost_write(request.head_version)
         return True
 
-    async def _search_log(self, entries: CommittedEntries) -> EntryDigest | None:
+    async def _search_log(self, entries: CommittedEntries, applied_index: int) -> EntryDigest | None:
         try:
             return await retry_operation(
-                lambda: asyncio.to_thread(_find_lost_entry, self._directory, entries),
+                lambda: asyncio.to_thread(_find_lost_entry, self._directory, entries, applied_index),
                 _READ_TIMEOUT,
                 is_retryable=lambda error: isinstance(error, IntegrityError | OSError),
             )
-        except (IntegrityError, OSError):
+        except (IntegrityError, OSError) as error:
+            logger.error("cannot search this member's WAL for a peer's entries", extra={"error": str(error)})
             return None
 
 
@@ -192,12 +195,14 @@ def _read_committed_entries(directory: MemberDirectory) -> CommittedEntries | No
     return CommittedEntries(_compute_digest(last_entry), last_write and _compute_digest(last_write))
 
 
-def _find_lost_entry(directory: MemberDirectory, entries: CommittedEntries) -> EntryDigest | None:
+def _find_lost_entry(directory: MemberDirectory, entries: CommittedEntries, applied_index: int) -> EntryDigest | None:
     """Return the first of `last_write` and `last_entry` that the running member's log proves its cluster to lack.
 
     An entry before all segments proves nothing. Its holder gets a snapshot, which replaces its keys.
     """
-    last_index = directory.read_last_index()
+    if (last_index := directory.read_last_index()) < applied_index:
+        # etcd keeps writing to a segment that was deleted, truncated or replaced.
+        raise IntegrityError(f"etcd has applied index {applied_index}, but the WAL ends at {last_index}")
     search = WalSearch(directory.wal_path)
     for digest in filter(None, (entries.last_write, entries.last_entry)):
         if digest.log_index > last_index:
