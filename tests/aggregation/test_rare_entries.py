@@ -26,9 +26,9 @@ def create_updates(update_count, target_values):
     return dict(enumerate(updates))
 
 
-def measure_target_change(update_count, target_values):
+def measure_target_change(update_count, target_values, layout=LAYOUT):
     """Return the change at TARGET, relative to that of an entry that only the last update changes."""
-    chain = StepChain(LAYOUT, name_trainers(update_count), update_count // 4)
+    chain = StepChain(layout, name_trainers(update_count), update_count // 4)
     change = chain.commit_updates(create_updates(update_count, target_values))
     return change[TARGET] / change[update_count - 1]
 
@@ -41,6 +41,12 @@ def test_f_updates_change_a_rare_entry_as_much_as_one(update_count):
 @pytest.mark.parametrize("update_count", [8, 40, 120])
 def test_one_update_cancels_f_others_in_a_rare_entry(update_count):
     assert measure_target_change(update_count, [100] * (update_count // 4) + [-1]) == pytest.approx(0, abs=0.05)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/wide-table-has-no-bound.md")
+def test_one_update_cancels_f_others_in_a_table_with_categories_in_columns():
+    layout = Layout([("table", (2, BLOCK_SIZE)), ("weight", (2000,))])
+    assert measure_target_change(40, [100] * 10 + [-1], layout) == pytest.approx(0, abs=0.05)
 
 
 def test_entry_that_over_2f_updates_change_is_their_mean():
@@ -134,6 +140,19 @@ def test_delta_has_the_same_bytes_everywhere(thread_count):
     chain = StepChain(LAYOUT, name_trainers(8), 2)
     payloads = chain.encode_updates({index: generate_values(LAYOUT.size, index, 24) for index in range(8)})
     assert compute_hash(run_step(chain.create_input(payloads), thread_count).delta)[:16] == "e608d89b978e84e0"
+
+
+@pytest.mark.parametrize("thread_count", [1, 3])
+def test_delta_of_a_densely_updated_matrix_has_the_same_bytes_everywhere(thread_count):
+    """If a change to the rule alters this hash, raise RULE_VERSION."""
+    layout = Layout([("matrix", (16, 32)), ("table", (BLOCK_SIZE, 2))])
+    updates = np.zeros((8, layout.size), np.float32)
+    for index, update in enumerate(updates):
+        values = generate_values(512, index, 24)
+        update[:512] = np.where(np.abs(values) > np.median(np.abs(values)), values, 0)
+    chain = StepChain(layout, name_trainers(8), 2)
+    payloads = chain.encode_updates(dict(enumerate(updates)))
+    assert compute_hash(run_step(chain.create_input(payloads), thread_count).delta)[:16] == "7c33d03ec0f6d10e"
 
 
 @pytest.mark.parametrize("group_count", [1, 3, 61])
