@@ -9,7 +9,7 @@
   or if the admin's own certificate had been renewed after the backup. In both cases the revocation is restored before the head can be presented.
 - **Second fix.** A roster change that revokes a replica's certificate saves the current head, from a replica that stays listed. So the admin that
   restores the revocation holds a valid head that is at least as high.
-- **Cost.** Three more requests in such a command. If it is interrupted before them, or they fail, the revocation stands without that head. A failure logs a warning.
+- **Cost.** More requests in such a command, whose failure logs a warning. The second fix caused [another bug](revocation-replaced-the-saved-head.md).
 - **Tests.** `test_saved_head_proves_a_loss_although_a_lost_roster_revokes_its_signer`,
   `test_number_that_another_admin_pinned_is_lost_although_a_lost_roster_revokes_its_signer` and
   `test_head_saved_at_a_revocation_is_signed_by_a_remaining_replica` in `tests/operations/test_recovery.py`.

@@ -7,14 +7,17 @@ import time
 from datetime import timedelta
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
+from cryptography.hazmat.primitives.serialization import Encoding
 from msgspec.structs import replace
 
 from tests.support.cluster import OBSERVER_ID, wait_until
 from volary.client.download import LocalModel, download_version, fetch_genesis, follow_route, plan_route
 from volary.client.store_client import StoreClient
+from volary.configuration import save_config
 from volary.evaluation.tracking import EvaluationState
 from volary.identity import certificates
 from volary.identity.pem import encode_pem, load_authority, load_certificate, load_private_key
@@ -23,11 +26,10 @@ from volary.identity.signatures import Signer, sign_object
 from volary.operations.administration import change_roster
 from volary.operations.change_log import ChangeLog
 from volary.protocol.blobs import BlobKind
-from volary.protocol.encoding import encode_object
 from volary.protocol.errors import InputError, Reason, RefusalError, UnavailableError
 from volary.protocol.evaluation import VersionQuality
 from volary.protocol.messages import Head, Witness
-from volary.protocol.roster import Signed
+from volary.protocol.roster import Role
 from volary.store.chain.index import RECENT_VERSION_COUNT
 
 
@@ -655,10 +657,10 @@ def test_saved_head_proves_a_loss_although_a_lost_roster_revokes_its_signer(stor
 def test_damaged_saved_head_is_named(store, run_volary):
     run_volary("pin admin.toml 1")
     change_log = ChangeLog.open_chain(store.admin_credentials, "")
-    signed = change_log.read_entry("head", 1, Signed)
-    change_log.save_entry("head", 1, encode_object(replace(signed, signature=signed.signature[::-1])))
+    (signed,) = change_log.read_heads(store.connect(OBSERVER_ID).verifier)
+    change_log.save_head(replace(signed, signature=signed.signature[::-1]))
     for command in ("store recover admin.toml", "pin admin.toml 1"):
-        with pytest.raises(InputError, match=r"1\.head is damaged; delete it"):
+        with pytest.raises(InputError, match=r"1\.\w+\.head is damaged; delete it"):
             run_volary(command)
 
 
@@ -716,17 +718,23 @@ def test_number_that_another_admin_pinned_is_lost_although_a_lost_roster_revokes
     store.assert_names_no_model(2)
 
 
+def read_saved_versions(change_log, client):
+    heads = (client.verifier.verify(signed, Head, Role.REPLICA) for signed in change_log.read_heads(client.verifier))
+    return {signer.member_id: head.version for head, signer in heads}
+
+
 @pytest.mark.parametrize("cluster", [{"replica_count": 3}], indirect=True)
-def test_head_saved_at_a_revocation_is_signed_by_a_remaining_replica(cluster):
-    store, change_log = RestorableStore(cluster), ChangeLog(cluster.directory / "changes")
+def test_head_saved_at_a_revocation_is_signed_by_a_remaining_replica(cluster, monkeypatch):
+    monkeypatch.setattr("volary.client.store_client._REPLICA_HEAD_TIMEOUT_SECONDS", 30)
+    store = RestorableStore(cluster)
     admin = store.connect(cluster.admin_id)
     roster, _ = store.call(admin.get_roster())
     for member_id in cluster.replica_ids:
         for endpoint in admin.replicas.rank_endpoints():
             endpoint.rank = float(endpoint.url != roster.members[member_id].url)
+        change_log = ChangeLog(cluster.directory / "changes" / member_id)
         store.call(change_log.save_revoked_evidence(admin, roster, revoke_members(roster, [member_id])))
-        signer = certificates.read_identity(change_log.read_entry("head", 0, Signed).certificate)
-        assert signer.member_id != member_id
+        assert read_saved_versions(change_log, admin).keys() == set(cluster.replica_ids) - {member_id}
 
 
 def test_pin_is_restored_with_the_files_of_a_renewal_in_another_directory(store, run_volary):
@@ -740,3 +748,88 @@ def test_pin_is_restored_with_the_files_of_a_renewal_in_another_directory(store,
     store.restore_backup()
     assert "Restored the lost pin of version 1." in run_volary(f"store recover {config_path}")
     assert store.view.pins == (1,)
+
+
+@pytest.mark.parametrize("cluster", [{"replica_count": 3}], indirect=True)
+def test_pin_saves_the_head_of_each_running_replica(cluster, run_volary, monkeypatch):
+    monkeypatch.setattr("volary.client.store_client._REPLICA_HEAD_TIMEOUT_SECONDS", 30)
+    store = RestorableStore(cluster)
+    change_log, admin = ChangeLog.open_chain(store.admin_credentials, ""), store.connect(cluster.admin_id)
+    save_config(Path("single.toml"), cluster.get_client_config(cluster.admin_id, 0))
+    store.commit_versions()
+    run_volary("pin single.toml 1")
+    assert read_saved_versions(change_log, admin) == dict.fromkeys(cluster.replica_ids, 1)
+    store.commit_versions()
+    store.call(cluster.stop_replica(2))
+    run_volary("pin single.toml 2")
+    assert read_saved_versions(change_log, admin) == dict(zip(cluster.replica_ids, (2, 2, 1), strict=True))
+    assert len(change_log.read_heads(admin.verifier)) == 3
+
+
+def test_pin_saves_a_head_although_every_replica_exceeds_the_head_timeout(store, run_volary, monkeypatch):
+    monkeypatch.setattr("volary.client.store_client._REPLICA_HEAD_TIMEOUT_SECONDS", 0)
+    store.commit_versions()
+    run_volary("pin admin.toml 2")
+    store.restore_backup()
+    assert "Lost: version 2." in run_volary("store recover admin.toml")
+
+
+def sign_head_as_added_replica(store):
+    """Return the current head, signed by a replica that the backup's roster does not list."""
+    key, identity = certificates.create_private_key(), certificates.Identity("added", "store", Role.REPLICA)
+    authority = load_authority(store.cluster.consortium.directory)
+    certificate = certificates.issue_certificate(authority, identity, key.public_key())
+    return sign_object(store.poll_head(), certificate.public_bytes(Encoding.DER), key)
+
+
+@pytest.mark.parametrize("later_count", [0, 1])
+def test_head_of_an_added_replica_does_not_replace_the_head_of_a_pin(store, run_volary, later_count):
+    store.commit_versions()
+    run_volary("pin admin.toml 2")
+    for _ in range(later_count):
+        store.commit_versions()
+    ChangeLog.open_chain(store.admin_credentials, "").save_head(sign_head_as_added_replica(store))
+    store.restore_backup()
+    assert "Lost: version 2." in run_volary("store recover admin.toml")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the store ignores a head whose signer its roster does not list"
+)
+def test_pinned_number_is_lost_although_only_an_added_replica_signed_its_head(store, run_volary, monkeypatch):
+    store.commit_versions()
+    signed = sign_head_as_added_replica(store)
+    monkeypatch.setattr(StoreClient, "fetch_replica_heads", AsyncMock(return_value=[signed]))
+    run_volary("pin admin.toml 2")
+    store.restore_backup()
+    assert "Lost: version 2." in run_volary("store recover admin.toml")
+
+
+def test_interrupted_revocation_has_saved_the_head(store, run_volary, monkeypatch):
+    replica_id, put_roster = store.cluster.replica_ids[0], StoreClient.put_roster
+
+    async def put_roster_and_fail(client, signed):
+        await put_roster(client, signed)
+        raise UnavailableError("interrupted")
+
+    store.commit_versions()
+    store.renew_certificate(replica_id, has_new_key=True)
+    store.restart_replica()
+    with monkeypatch.context() as patch:
+        patch.setattr(StoreClient, "put_roster", put_roster_and_fail)
+        with pytest.raises(UnavailableError, match="interrupted"):
+            run_volary(f"consortium revoke admin.toml {replica_id} --old-certificates")
+    store.restore_backup()
+    assert "Lost: version 2." in run_volary("store recover admin.toml")
+
+
+def test_revocation_after_a_restore_presents_the_head_of_the_revoked_signer_first(store, run_volary):
+    replica_id = store.cluster.replica_ids[0]
+    store.commit_versions()
+    run_volary("pin admin.toml 2")
+    store.restore_backup()
+    store.renew_certificate(replica_id, has_new_key=True)
+    store.restart_replica()
+    with pytest.raises(UnavailableError, match="volary store recover"):
+        run_volary(f"consortium revoke admin.toml {replica_id} --old-certificates --timeout 1")
+    assert "Lost: version 2." in run_volary("store recover admin.toml")

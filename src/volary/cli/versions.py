@@ -106,14 +106,14 @@ def restore_version(
         raise InputError("give either VERSION or --best")
 
     async def restore(client: StoreClient, change_log: ChangeLog) -> None:
-        await change_log.present_saved_head(client)
+        await change_log.present_saved_heads(client)
         restored_version = find_best_version(await client.get_status()) if version is None else version
         new_version = await roll_back(
             client,
             restored_version,
             lambda number: change_log.save_entry("rollback", number, encode_object(restored_version)),
         )
-        await _save_head(client, change_log)
+        await _save_heads(client, change_log, new_version)
         typer.echo(f"Version {new_version} has the parameters of version {restored_version}.")
 
     _run_with_change_log(config, timeout, restore)
@@ -139,19 +139,19 @@ def reset_evaluation(config: AdminConfigArgument, timeout: TimeoutOption = DEFAU
 
 
 async def _save_pin(client: StoreClient, change_log: ChangeLog, version: int) -> None:
-    await change_log.present_saved_head(client)
+    await change_log.present_saved_heads(client)
     await pin_recoverable_version(client, version)
     if version > 0:  # The store always retains version 0, and does not list it as a pin.
         change_log.save_entry("pin", version)
         with contextlib.suppress(UnavailableError):
             change_log.save_pin(version, await client.get_status())
-        await _save_head(client, change_log)
+        await _save_heads(client, change_log, version)
 
 
-async def _save_head(client: StoreClient, change_log: ChangeLog) -> None:
+async def _save_heads(client: StoreClient, change_log: ChangeLog, min_version: int) -> None:
     """The store has already accepted the change, so a failure here does not fail the command."""
     with contextlib.suppress(UnavailableError):
-        change_log.save_head(await client.poll_head())
+        await change_log.save_current_heads(client, (await client.get_roster())[0], min_version)
 
 
 def _run_with_change_log(

@@ -62,6 +62,7 @@ ROSTER_QUERY_TIMEOUT_SECONDS = 120.0
 """Ends a response that trickles. The slowest link carries the largest consortium's roster in less."""
 
 _SLOW_CALL_SECONDS = 5.0
+_REPLICA_HEAD_TIMEOUT_SECONDS = 2.0
 
 
 class ForkError(IntegrityError):
@@ -223,6 +224,26 @@ class StoreClient:
         if isinstance(result, ForkError):
             raise result
         return result
+
+    async def fetch_replica_heads(self, roster: Roster, min_version: int) -> list[Signed]:
+        """Return the head of each replica of `roster` that answers in time, having waited briefly for `min_version`."""
+        replicas = roster.select_members(Role.REPLICA).values()
+        query = HeadQuery(min_version - 1, _REPLICA_HEAD_TIMEOUT_SECONDS / 2)
+        heads: list[Signed] = []
+
+        async def fetch_head(url: str) -> None:
+            request = Request("GET", f"/v1/head?{_encode_query(query)}", wait_seconds=query.timeout)
+            request.server_fingerprints = [fingerprint for member in replicas for fingerprint in member.fingerprints]
+            with contextlib.suppress(VolaryError, TimeoutError):
+                async with asyncio.timeout(_REPLICA_HEAD_TIMEOUT_SECONDS):
+                    body = await self._transport.send_request(url, request, self.replicas.get_stall_timeout())
+                signed = _decode_json(body, HeadResponse).head
+                self._verify_signed(signed, Head)
+                heads.append(signed)
+
+        urls = {*self.replicas.urls, *(member.url for member in replicas if member.url)}
+        await asyncio.gather(*map(fetch_head, urls))
+        return heads
 
     async def get_manifests(self, first: int, last: int) -> list[bytes]:
         """Return the encoded manifests of versions `first` to `last`, each verified to be the parent of the next."""

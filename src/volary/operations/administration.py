@@ -33,6 +33,8 @@ async def change_roster(
         check_roster(roster, current)
         _check_own_certificate(roster, signer)
         signed = signer.sign(roster, signed.chain_id)
+        if change_log is not None:  # The command may be interrupted once the store has accepted `roster`.
+            await change_log.save_revoked_evidence(client, current, roster)
         try:
             await client.put_roster(signed)
         except RefusalError as error:

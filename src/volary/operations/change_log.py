@@ -4,13 +4,15 @@ Each change is one file, so concurrent commands need no lock.
 """
 
 import logging
+from fnmatch import fnmatch
 from pathlib import Path
 from typing import Self, TypeVar
 
-from volary.client.store_client import StoreClient, VerifiedHead
+from volary.client.store_client import StoreClient
 from volary.configuration import Credentials
 from volary.files import create_directory, write_file_atomically
 from volary.identity.pem import load_certificate
+from volary.identity.signatures import Verifier
 from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
 from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError, VolaryError
@@ -34,8 +36,8 @@ def _collect_fingerprints(roster: Roster, role: Role) -> set[str]:
 class ChangeLog:
     """The changes of one chain, in the files `NUMBER.roster`, `VERSION.pin` and `VERSION.rollback`.
 
-    `VERSION.head` is the signed head at the last pin, rollback or revocation of a replica or an admin:
-    proof that those numbers were used.
+    `VERSION.SIGNER.head` is the newest saved head of one replica certificate: proof that those numbers were used.
+    Every signer's is kept, since a restored store ignores the replicas that its roster does not list.
     """
 
     def __init__(self, directory: Path) -> None:
@@ -50,7 +52,12 @@ class ChangeLog:
         return [cls(directory) for directory in sorted(_get_consortium_directory(credentials).glob("*/"))]
 
     def list_numbers(self, kind: str) -> list[int]:
-        return sorted(int(path.stem) for path in self.directory.glob(f"*.{kind}") if path.stem.isdecimal())
+        return [number for number, _ in self._list_entries(kind)]
+
+    def _list_entries(self, pattern: str) -> list[tuple[int, str]]:
+        """Return the number and the kind of each entry whose kind matches the glob `pattern`, in order."""
+        names = (path.name.partition(".") for path in self.directory.glob(f"*.{pattern}"))
+        return sorted((int(number), kind) for number, _, kind in names if number.isdecimal() and fnmatch(kind, pattern))
 
     def save_entry(self, kind: str, number: int, data: bytes = b"") -> None:
         """The store has already accepted the change, so a failure here does not fail the command."""
@@ -102,24 +109,41 @@ class ChangeLog:
         has_count = self._get_path("pin", version).stat().st_size > 0
         return has_count and dict(status.unpin_counts or ()).get(version, 0) > self.read_entry("pin", version, int)
 
-    async def present_saved_head(self, client: StoreClient) -> None:
-        """The store halts if it has lost that head. This admin may have pinned a version that no trainer has seen."""
-        for version in self.list_numbers("head")[-1:]:
+    def read_heads(self, verifier: Verifier) -> list[Signed]:
+        """Return the saved heads, highest version first."""
+        heads: list[Signed] = []
+        for version, kind in reversed(self._list_entries("*.head")):
             try:
-                signed = self.read_entry("head", version, Signed)
+                signed = self.read_entry(kind, version, Signed)
             except FileNotFoundError:  # A concurrent command has presented and replaced it.
-                return
+                continue
             try:
-                client.verifier.verify(signed, Head, Role.REPLICA)
+                verifier.verify(signed, Head, Role.REPLICA)
             except IntegrityError as error:
-                raise self._create_damage_error("head", version, error) from error
+                raise self._create_damage_error(kind, version, error) from error
+            heads.append(signed)
+        return heads
+
+    async def present_saved_heads(self, client: StoreClient) -> None:
+        """The store halts if it has lost one. This admin may have pinned a version that no trainer has seen."""
+        for signed in self.read_heads(client.verifier):
             await client.present_witness(Witness(signed))
 
-    def save_head(self, head: VerifiedHead) -> None:
-        """Replaces the saved head, so call `present_saved_head` first."""
-        self.save_entry("head", head.head.version, encode_object(head.response.head))
-        for version in self.list_numbers("head")[:-1]:
-            self.delete_entry("head", version)
+    def save_head(self, signed: Signed) -> None:
+        """Replaces the saved head of the same signer, so call `present_saved_heads` first."""
+        kind = f"{compute_hash(signed.certificate)[:16]}.head"
+        self.save_entry(kind, decode_object(signed.body, Head).version, encode_object(signed))
+        for version in self.list_numbers(kind)[:-1]:
+            self.delete_entry(kind, version)
+
+    async def save_current_heads(self, client: StoreClient, roster: Roster, min_version: int) -> None:
+        """Call `save_head` for each reachable replica of `roster`. The store has reached `min_version`."""
+        heads = await client.fetch_replica_heads(roster, min_version)
+        for signed in heads:
+            self.save_head(signed)
+        if all(decode_object(signed.body, Head).version < min_version for signed in heads):  # As on a slow link.
+            head = await client.poll_head(server_fingerprints=_collect_fingerprints(roster, Role.REPLICA))
+            self.save_head(head.response.head)
 
     async def save_revoked_evidence(self, client: StoreClient, parent: Roster, roster: Roster) -> None:
         """Replace what the certificates that `roster` revokes can no longer contribute to a recovery.
@@ -132,9 +156,9 @@ class ChangeLog:
         if not revokes_admin and _collect_fingerprints(parent, Role.REPLICA) <= replica_fingerprints:
             return
         try:
-            await self.present_saved_head(client)
+            await self.present_saved_heads(client)
             status = await client.get_status()
-            self.save_head(await client.poll_head(server_fingerprints=replica_fingerprints))
+            await self.save_current_heads(client, roster, status.head.version if status.head else 0)
         except VolaryError as error:
             logger.warning("`store recover` may miss lost versions and pins, since the head was not saved: %s", error)
             return

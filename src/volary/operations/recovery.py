@@ -19,7 +19,7 @@ from volary.operations.change_log import ChangeLog, open_change_log
 from volary.operations.lost_parameters import pin_recoverable_version, restore_lost_parameters
 from volary.protocol.encoding import decode_object
 from volary.protocol.errors import Reason, RefusalError, UnavailableError, VolaryError
-from volary.protocol.messages import Loss
+from volary.protocol.messages import Loss, Witness
 from volary.protocol.roster import Member, Role, Roster, Signed
 from volary.protocol.version_ranges import format_ranges
 from volary.retry import is_transient
@@ -58,12 +58,12 @@ class Recovery:
 
     async def _recover_as_member(self) -> None:
         change_log = await self._regain_membership()
-        # A lost roster may revoke the signer of the saved head, or add it. So the head is presented before and after.
+        # A lost roster may revoke the signer of a saved head, or add it. So the heads are presented before and after.
         with contextlib.suppress(UnavailableError):
-            await self._present_saved_head(change_log)
+            await self._present_saved_heads(change_log)
         # Before the store resumes, so that a revoked member cannot write in between.
         await self._restore_rosters(change_log)
-        await self._present_saved_head(change_log)
+        await self._present_saved_heads(change_log)
         refusal = loss = None
         try:
             loss = await self.client.recover_store()
@@ -81,14 +81,16 @@ class Recovery:
         if refusal is not None and not self._has_found_loss:
             raise refusal
 
-    async def _present_saved_head(self, change_log: ChangeLog) -> None:
+    async def _present_saved_heads(self, change_log: ChangeLog) -> None:
         # A halted store answers with a transient refusal, which the client would otherwise retry until its timeout.
         timeout, self.client.timeout = self.client.timeout, 0
         try:
-            await change_log.present_saved_head(self.client)
-        except UnavailableError:
-            if (await self.client.get_status()).waiting_for != "recovery":
-                raise
+            for signed in change_log.read_heads(self.client.verifier):
+                try:
+                    await self.client.present_witness(Witness(signed))
+                except UnavailableError:
+                    if (await self.client.get_status()).waiting_for != "recovery":
+                        raise
         finally:
             self.client.timeout = timeout
 
