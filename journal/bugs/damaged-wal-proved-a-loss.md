@@ -7,8 +7,6 @@ and `store recover` withdrew every version and pin since A had last regained its
 
 **Cause.** etcd keeps writing to the open file, so A stayed `ready`. The WAL on disk ended before B's last write, which A took for proof that the cluster lacked it.
 
-**Fix.** A WAL that ends before etcd's applied index proves nothing, and the replica logs an error.
-
-**What remains.** A votes without a durable log until its next start, which detects the damage and rejoins. Until then it cannot prove a real loss.
+**Fix.** A WAL that ends before etcd's applied index proves nothing, and the replica logs an error. It also [rejoins](damaged-wal-kept-voting.md).
 
 **Test.** `test_damaged_wal_of_a_running_member_proves_no_loss` in `tests/store/test_reverted_disk.py`.

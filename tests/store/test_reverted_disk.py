@@ -137,6 +137,31 @@ async def test_returning_replica_halts_the_store_if_it_proves_a_lost_update(tmp_
         assert cluster.replicas[1].supervisor.rejoin_count == is_reverted
 
 
+def damage_wal(directory, backup, damage):
+    for path in (directory / "member/wal").glob("*.wal"):
+        os.truncate(path, 0) if damage == "truncated" else path.unlink()
+        if damage == "replaced":
+            shutil.copy(backup / "member/wal" / path.name, path)
+
+
+@pytest.mark.parametrize("damage", ["deleted", "truncated", "replaced"])
+async def test_running_member_with_a_damaged_wal_rejoins(tmp_path, damage):
+    async with EtcdCluster(tmp_path) as cluster:
+        damaged, *others = await cluster.start()
+        loss_reporter = Mock(report_lost_write=AsyncMock(), get_indexed_version=lambda: 0)
+        for replica in cluster:
+            replica.supervisor.set_loss_reporter(loss_reporter)
+        backup = damaged.copy_directory()
+        await damaged.put("before")
+        damaged.supervisor._directory.refresh_summary()
+        damage_wal(damaged.directory, backup, damage)
+        await others[0].put("after")
+        await wait_until(lambda: damaged.supervisor.rejoin_count)
+        assert await damaged.read_keys() == {"before", "after"}
+        assert [replica.supervisor.rejoin_count for replica in others] == [0, 0]
+        loss_reporter.report_lost_write.assert_not_awaited()
+
+
 @pytest.mark.parametrize("damage", ["deleted", "truncated", "replaced"])
 async def test_damaged_wal_of_a_running_member_proves_no_loss(tmp_path, damage):
     async with EtcdCluster(tmp_path, checkpoint_seconds=600) as cluster:
@@ -145,10 +170,7 @@ async def test_damaged_wal_of_a_running_member_proves_no_loss(tmp_path, damage):
         damaged.supervisor.set_loss_reporter(loss_reporter)
         backup = damaged.copy_directory()
         await damaged.put("unread")
-        for path in (damaged.directory / "member/wal").glob("*.wal"):
-            os.truncate(path, 0) if damage == "truncated" else path.unlink()
-            if damage == "replaced":
-                shutil.copy(backup / "member/wal" / path.name, path)
+        damage_wal(damaged.directory, backup, damage)
         await restarted.put("saved")
         for _ in range(2):
             await restarted.read_keys()

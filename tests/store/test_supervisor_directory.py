@@ -125,6 +125,31 @@ def test_torn_record_is_ignored_and_a_flipped_bit_never_gives_a_wrong_position(t
         read_position(directory)
 
 
+def test_index_check_accepts_a_partly_written_record_after_that_index(tmp_path):
+    writer, log = LogWriter(tmp_path), WriteAheadLog(tmp_path)
+    writer.append_entry(1, 1)
+    writer.append_entry(1, 2)
+    data = writer.path.read_bytes()
+    writer.path.write_bytes(data[:-16] + bytes(1024))
+    with pytest.raises(IntegrityError):
+        log.read_summary()
+    log.check_last_index(1)
+    with pytest.raises(IntegrityError):
+        log.check_last_index(2)
+    writer.path.write_bytes(data)
+    log.check_last_index(2)
+
+
+def test_index_check_detects_a_truncation_of_records_that_were_already_read(tmp_path):
+    writer, log = LogWriter(tmp_path), WriteAheadLog(tmp_path)
+    writer.append_entry(1, 1)
+    log.check_last_index(1)
+    writer.path.write_bytes(bytes(writer.path.stat().st_size))
+    writer.append_entry(1, 2)
+    with pytest.raises(IntegrityError, match="has changed"):
+        log.check_last_index(2)
+
+
 def test_torn_record_before_the_last_segment_is_corruption(tmp_path):
     writer = LogWriter(tmp_path)
     writer.append_entry(1, 1)

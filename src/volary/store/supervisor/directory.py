@@ -123,6 +123,19 @@ class MemberDirectory:
             self.summary = self._log.read_summary()
             return self.summary.position.last_index
 
+    def check_running_log(self, min_index: int) -> None:
+        """Distrust the directory and raise IntegrityError if the WAL lacks `min_index`, which etcd has written.
+
+        etcd keeps writing to a segment that was deleted, truncated or replaced.
+        """
+        with self._lock:
+            try:
+                self._log.check_last_index(min_index)
+            except IntegrityError:
+                # Without its marker, the log is not presented as proof: an older copy can end with replaced entries.
+                self.distrust()
+                raise
+
     def write_checkpoint(self, **changes: object) -> None:
         """Replace the token and record the WAL's progress and `changes`.
 

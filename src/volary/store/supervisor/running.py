@@ -65,6 +65,8 @@ class RunningMember:
         self._next_comparison_time = 0.0
         self._log_anchor: LogAnchor | None = None
         self._leader_id = 0
+        self._written_index = 0
+        """etcd has written its log up to this index."""
         self._unanswered_count = self._stalled_check_count = 0
         self._unlisted_since: dict[EtcdMember, float] = {}
 
@@ -166,7 +168,10 @@ class RunningMember:
             await asyncio.to_thread(self._log_check.read_own_entries, was_confirmed=True)
 
     async def _probe_quorum(self) -> None:
+        applied_index = self.status.raft_applied_index if self.status else 0
         await self._gateway.commit_barrier()
+        # etcd can apply a batch of entries while it writes them, but it finishes that write before the next batch.
+        self._written_index = max(self._written_index, applied_index)
         await self._expire_confirmation()
         self._quorum_time = time.monotonic()
         self._stalled_check_count = 0
@@ -189,6 +194,8 @@ class RunningMember:
         return ExitCause.STALLED if self._stalled_check_count > max_count else None
 
     async def _write_checkpoint(self) -> None:
+        if self._written_index:
+            await asyncio.to_thread(self._directory.check_running_log, self._written_index)
         await asyncio.to_thread(self._directory.write_checkpoint)
 
     async def _check_own_membership(self) -> ExitCause | None:

@@ -90,6 +90,16 @@ class WriteAheadLog:
                 break
         return self._summarize()
 
+    def check_last_index(self, min_index: int) -> None:
+        """Raise IntegrityError unless the log reaches `min_index`, which etcd wrote before this call."""
+        try:
+            if (last_index := self.read_summary().position.last_index) < min_index:
+                raise IntegrityError(f"etcd has written index {min_index}, but the WAL ends at {last_index}")
+        except IntegrityError:
+            # A record after `min_index` can fail its CRC while etcd writes it.
+            if self._summarize().position.last_index < min_index:
+                raise
+
     def read_entries(self, first_segment: Path, offset: int, crc: int, commit_index: int) -> list[LogEntry]:
         """Return the consecutive entries from `offset` on. `crc` is the value up to `offset`.
 
@@ -145,6 +155,8 @@ class WriteAheadLog:
         self._segment = segment
         self._offset = 0
         self._crc = 0
+        self._last_frame = b""
+        """The bytes that end at `_offset`. After a truncation, etcd continues at its own offset and leaves a hole."""
         self._last_records: dict[int, bytes] = {}
 
     def _read_segments(self, segments: list[Path]) -> None:
@@ -152,9 +164,11 @@ class WriteAheadLog:
             if self._is_stop_index_committed():
                 return
             if segment != self._segment:
-                self._segment, self._offset = segment, 0
+                self._segment, self._offset, self._last_frame = segment, 0, b""
             with segment.open("rb") as file:
-                file.seek(self._offset)
+                file.seek(self._offset - len(self._last_frame))
+                if file.read(len(self._last_frame)) != self._last_frame:
+                    raise IntegrityError(f"{segment}: the record before offset {self._offset} has changed")
                 is_torn = self._read_frames(file)
                 os.fdatasync(file.fileno())
             if is_torn and segment != segments[-1]:
@@ -177,6 +191,7 @@ class WriteAheadLog:
                     return True
                 raise IntegrityError(f"{self._segment}: {error} at offset {self._offset}") from error
             self._offset += _LENGTH_SIZE + frame_size
+            self._last_frame = frame
             if self._is_stop_index_committed():
                 break
         return False
