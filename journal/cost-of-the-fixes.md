@@ -1,4 +1,4 @@
-# What the fixes of release 0.7.0 cost the store
+# What the fixes of release 0.7.0 cost
 
 `python -m benchmarks.store_load run DIR --parameter-count 50000000 --rate 42 --duration 45 --process-count 6`: five replicas and 1,200
 identities on one idle machine with 32 AMD EPYC cores. Release 0.6.0 (2b686d0) and 952eb05 ran alternately, three times each. No run broke a promise.
@@ -38,3 +38,24 @@ again. It came after the store's runs above, and then [moved into C](bugs/rare-e
 |---|---|---|
 | `trained` | 1.74, 1.59, 1.79 | 2.32, 2.19, 2.02 |
 | `uniform` | 2.96, 2.70, 2.97 | 5.33, 4.35, 5.23 |
+
+## At the release
+
+Release 0.6.0 and e8d0d89 ran alternately, three times each, on the same kind of machine. Later commits change neither the rule nor the path of an update.
+
+| | 0.6.0 | e8d0d89 |
+|---|---|---|
+| Step in seconds, with the three workloads at once: `trained` | 1.34, 1.35, 1.34 | 2.74, 2.31, 2.30 |
+| `uniform` | 2.63, 2.41, 2.33 | 4.23, 3.95, 4.05 |
+| `dense` | 3.81, 3.74, 3.40 | 5.24, 3.86, 3.88 |
+| A version's record, in KB | 31.7 | 40.3 |
+| `store_load` as above with `--rate 100`: merged updates/s | 66.7, 95.0, 102.6 | 92.5, 96.0, 93.9 |
+| Acknowledgement p99, in seconds | 23.5, 8.1, 8.6 | 9.6, 6.5, 11.7 |
+| Median seal to commit, in seconds | 3.6, 3.1, 2.8 | 3.8, 4.2, 3.9 |
+| The peers' `volary` trial: seconds to hold the target, seed 1 | 7.1, 7.2, 7.4 | 9.0, 12.8, 8.8 |
+| Seed 2 | 7.1, 8.8, 8.7 | 11.7, 11.2, 12.6 |
+| Seed 3 | 7.3, 7.6, 7.3 | 12.6, 12.6, 10.1 |
+| Cores that one such trial uses | 3.2 to 3.7 | 3.8 to 3.9 |
+
+No load run broke a promise. Each holds only 3 to 6 versions, so its rate is coarse. The trials used `benchmarks/peers/1m.toml` with `duration_seconds = 45` and `--jobs 3`.
+Their final AUPRC was 0.3 to 1.2 points below release 0.6.0's. Flower and APPFL were not run again.
