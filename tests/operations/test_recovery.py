@@ -833,3 +833,18 @@ def test_revocation_after_a_restore_presents_the_head_of_the_revoked_signer_firs
     with pytest.raises(UnavailableError, match="volary store recover"):
         run_volary(f"consortium revoke admin.toml {replica_id} --old-certificates --timeout 1")
     assert "Lost: version 2." in run_volary("store recover admin.toml")
+
+
+def test_revocation_succeeds_although_the_roster_changes_whenever_it_saves_heads(store, run_volary, monkeypatch):
+    replica_id, fetch_replica_heads = store.cluster.replica_ids[0], StoreClient.fetch_replica_heads
+
+    async def change_roster_and_fetch(client, roster, min_version):
+        await change_roster(client, Signer(store.admin_credentials), lambda current: current)
+        return await fetch_replica_heads(client, roster, min_version)
+
+    store.renew_certificate(replica_id, has_new_key=True)
+    store.restart_replica()
+    monkeypatch.setattr(StoreClient, "fetch_replica_heads", change_roster_and_fetch)
+    run_volary(f"consortium revoke admin.toml {replica_id} --old-certificates")
+    roster, _ = store.call(store.connect(OBSERVER_ID).get_roster())
+    assert len(roster.members[replica_id].fingerprints) == 1

@@ -24,7 +24,7 @@ async def change_roster(
     client: StoreClient, signer: Signer, edit: Callable[[Roster], Roster], change_log: ChangeLog | None = None
 ) -> Roster:
     """Apply `edit` to the current roster, again after each lost race, and return the roster that the store accepted."""
-    backoff = Backoff(client.timeout)
+    backoff, has_saved_evidence = Backoff(client.timeout), False
     while True:
         if change_log is not None and await change_log.find_lost_rosters(client):
             raise InputError(f"the store lacks rosters that are in {change_log.directory}; run `volary store recover`")
@@ -33,8 +33,11 @@ async def change_roster(
         check_roster(roster, current)
         _check_own_certificate(roster, signer)
         signed = signer.sign(roster, signed.chain_id)
-        if change_log is not None:  # The command may be interrupted once the store has accepted `roster`.
+        # The command may be interrupted once the store has accepted `roster`. The evidence is saved only before the
+        # first attempt: a silent replica delays that, and every attempt would lose against frequent roster changes.
+        if change_log is not None and not has_saved_evidence:
             await change_log.save_revoked_evidence(client, current, roster)
+            has_saved_evidence = True
         try:
             await client.put_roster(signed)
         except RefusalError as error:
