@@ -6,6 +6,7 @@ import fcntl
 import os
 import secrets
 from collections.abc import Iterable, Iterator
+from fnmatch import fnmatchcase
 from pathlib import Path
 
 from volary.protocol.encoding import Buffer
@@ -17,6 +18,14 @@ TEMPORARY_SUFFIX = ".tmp"
 def is_data_lost(error: OSError) -> bool:
     """Return whether a read failed because the file is gone or its blocks are unreadable."""
     return error.errno in (errno.ENOENT, errno.EIO, errno.EBADMSG)
+
+
+def list_files(directory: Path, pattern: str) -> list[Path]:
+    """Like `directory.glob(pattern)`, which from Python 3.12 on returns nothing after any OSError, such as EMFILE."""
+    try:
+        return [path for path in directory.iterdir() if fnmatchcase(path.name, pattern)]
+    except (FileNotFoundError, NotADirectoryError):
+        return []
 
 
 def read_file_if_readable(path: Path) -> bytes | None:

@@ -4,6 +4,7 @@ import errno
 import os
 import shutil
 import subprocess
+from unittest.mock import Mock
 
 import google_crc32c
 import pytest
@@ -148,6 +149,19 @@ def test_index_check_detects_a_truncation_of_records_that_were_already_read(tmp_
     writer.append_entry(1, 2)
     with pytest.raises(IntegrityError, match="has changed"):
         log.check_last_index(2)
+
+
+@pytest.mark.parametrize("error_number", [errno.EMFILE, errno.ENOMEM, errno.EACCES])
+def test_failed_directory_listing_is_no_damage_of_the_wal(tmp_path, monkeypatch, error_number):
+    """`Path.glob` ignores EACCES, and from Python 3.12 on every error."""
+    LogWriter(tmp_path).append_entry(1, 1)
+    log = WriteAheadLog(tmp_path)
+    with monkeypatch.context() as patch:
+        for name in ("listdir", "scandir"):
+            patch.setattr(os, name, Mock(side_effect=OSError(error_number, "listing failed")))
+        with pytest.raises(OSError, match="listing failed"):
+            log.check_last_index(1)
+    log.check_last_index(1)
 
 
 def test_torn_record_before_the_last_segment_is_corruption(tmp_path):

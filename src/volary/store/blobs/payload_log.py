@@ -19,7 +19,7 @@ from pathlib import Path
 
 import msgspec
 
-from volary.files import is_data_lost, sync_directory
+from volary.files import is_data_lost, list_files, sync_directory
 from volary.protocol.blobs import BlobKind, verify_blob
 from volary.protocol.encoding import FORMAT_VERSION, Buffer
 from volary.protocol.errors import IntegrityError
@@ -63,7 +63,7 @@ class PayloadLog:
         self._index_lock = threading.Lock()
         self._append_lock = threading.Lock()
         self.corrupt_record_count = 0
-        segments = sorted(int(path.stem) for path in directory.glob("[0-9]*.log"))
+        segments = sorted(int(path.stem) for path in list_files(directory, "[0-9]*.log"))
         for segment in segments:
             try:
                 self._add_locations(segment, self._scan_segment(segment))

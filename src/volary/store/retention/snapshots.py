@@ -14,7 +14,7 @@ from volary.codec.layout import FloatArray, Layout
 from volary.codec.snapshot import describe_snapshot, split_chunks
 from volary.codec.sparse import apply_delta
 from volary.concurrency import map_concurrently
-from volary.files import TEMPORARY_SUFFIX, create_directory, read_file_if_readable, write_file_atomically
+from volary.files import TEMPORARY_SUFFIX, create_directory, list_files, read_file_if_readable, write_file_atomically
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import CHUNK_VALUE_COUNT, Manifest, Snapshot
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
@@ -39,7 +39,7 @@ def is_description_intact(path: Path) -> bool:
 
 def list_snapshot_manifests(directory: Path) -> list[tuple[int, str]]:
     """Return the version and manifest hash of each snapshot after version 0. It needs no chain index."""
-    names = [path.name.split(".") for path in directory.glob("[1-9]*.*.*") if is_description_intact(path)]
+    names = [path.name.split(".") for path in list_files(directory, "[1-9]*.*.*") if is_description_intact(path)]
     return [(int(name[0]), name[1]) for name in names]
 
 

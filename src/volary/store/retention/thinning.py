@@ -8,6 +8,7 @@ import itertools
 import logging
 from pathlib import Path
 
+from volary.files import list_files
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest, Snapshot
 from volary.protocol.encoding import decode_object
@@ -26,7 +27,7 @@ def delete_redundant_snapshots(snapshot_directory: Path, blobs: BlobDirectory, c
     """
     head_version = max((manifest.version for manifest in blobs.read_recent_manifests().values()), default=0)
     oldest_version = RetentionPlan(config, head_version, ()).oldest_version
-    paths = filter(is_description_intact, snapshot_directory.glob("*"))
+    paths = filter(is_description_intact, list_files(snapshot_directory, "*"))
     snapshots = {path: decode_object(path.read_bytes(), Snapshot) for path in paths}
     ordered = sorted(snapshots.items(), key=lambda item: item[1].version)
     start_version = max((item.version for _, item in ordered if item.version <= oldest_version), default=0)

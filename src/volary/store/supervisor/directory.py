@@ -19,7 +19,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from volary.files import create_directory, is_data_lost, sync_directory, write_file_atomically
+from volary.files import create_directory, is_data_lost, list_files, sync_directory, write_file_atomically
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import IntegrityError
 from volary.store.config import StoreConfig
@@ -214,7 +214,7 @@ class MemberDirectory:
         self.distrust()
         for path in (*self._member_path.glob("volary-*"), *self.wal_path.glob("*.tmp")):
             path.unlink()
-        if not any(self._member_path.glob("*")):
+        if not list_files(self._member_path, "*"):
             return
         if self._retired_path.exists():
             self._move_to_previous(self._member_path)

@@ -12,6 +12,7 @@ from typing import BinaryIO, NamedTuple
 import google_crc32c
 import msgspec
 
+from volary.files import list_files
 from volary.protocol.errors import IntegrityError
 from volary.store.supervisor.protobuf import parse_message
 
@@ -61,7 +62,7 @@ def get_first_index(segment: Path) -> int:
 
 
 def list_segments(directory: Path) -> list[Path]:
-    return sorted(directory.glob("*.wal"))
+    return sorted(list_files(directory, "*.wal"))
 
 
 class WriteAheadLog:
