@@ -724,8 +724,9 @@ def read_saved_versions(change_log, client):
 
 
 @pytest.mark.parametrize("cluster", [{"replica_count": 3}], indirect=True)
-def test_head_saved_at_a_revocation_is_signed_by_a_remaining_replica(cluster, monkeypatch):
-    monkeypatch.setattr("volary.client.store_client._REPLICA_HEAD_TIMEOUT_SECONDS", 30)
+@pytest.mark.parametrize(("head_timeout", "signer_count"), [(30, 2), (0, 1)])
+def test_head_saved_at_a_revocation_is_signed_by_a_remaining_replica(cluster, monkeypatch, head_timeout, signer_count):
+    monkeypatch.setattr("volary.client.store_client._REPLICA_HEAD_TIMEOUT_SECONDS", head_timeout)
     store = RestorableStore(cluster)
     admin = store.connect(cluster.admin_id)
     roster, _ = store.call(admin.get_roster())
@@ -734,7 +735,9 @@ def test_head_saved_at_a_revocation_is_signed_by_a_remaining_replica(cluster, mo
             endpoint.rank = float(endpoint.url != roster.members[member_id].url)
         change_log = ChangeLog(cluster.directory / "changes" / member_id)
         store.call(change_log.save_revoked_evidence(admin, roster, revoke_members(roster, [member_id])))
-        assert read_saved_versions(change_log, admin).keys() == set(cluster.replica_ids) - {member_id}
+        signer_ids = read_saved_versions(change_log, admin).keys()
+        assert len(signer_ids) == signer_count
+        assert signer_ids <= set(cluster.replica_ids) - {member_id}
 
 
 def test_pin_is_restored_with_the_files_of_a_renewal_in_another_directory(store, run_volary):
