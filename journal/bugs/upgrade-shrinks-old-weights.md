@@ -5,6 +5,9 @@
 **Symptom.** After the upgrade of a reference model that release 0.6.0 had trained for long, recall on one bank's own category fell from 82% to 5%. It recovered in about
 200 versions. Recall was 14 points lower for up to 800 versions.
 
+`benchmarks.upgrade`, with 24 real trainers, fell from 44.8 to 40.9 within 90 s of the trainers' upgrade, and so fails its limit of 2 points. It had fallen by 0.7 while small consortia had
+a [lower final rate](small-consortia-decline.md). That run does not separate the decay from the decline that release 0.6.0 also has.
+
 **Cause.** Release 0.6.0 has no [weight decay](../weight-decay.md), so its gain grows without limit. In simulations of eight banks it was 6 to 26 times the decay's limit
 after 1,000 versions. The decay then removes most of it in 20 versions. All banks restore the shared patterns at once, but one bank restores its own slowly.
 
