@@ -1,6 +1,9 @@
 import contextlib
 import copy
+import errno
 import json
+import os
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -55,6 +58,16 @@ def test_trainers_score_the_exact_version_and_keep_their_local_work(tmp_path, mo
     assert np.array_equal(saved_values, values)
     assert module[0].weight.min() > 4
     assert all(submodule.training for submodule in module.modules())
+
+
+def test_failed_directory_listing_does_not_drop_the_references(tmp_path, monkeypatch):
+    (tmp_path / "references.1").mkdir()
+    files = ReferenceFiles(tmp_path, Mock(size=1))
+    with monkeypatch.context() as patch:
+        for name in ("listdir", "scandir"):
+            patch.setattr(os, name, Mock(side_effect=OSError(errno.EACCES, "listing failed")))
+        with pytest.raises(OSError, match="listing failed"):
+            files.open_references()
 
 
 def test_preserved_parameters_are_not_rounded():

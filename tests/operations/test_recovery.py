@@ -1,6 +1,7 @@
 """A store that was restored from an older backup: the halt, `store recover`, and what both report."""
 
 import errno
+import os
 import re
 import shutil
 import time
@@ -462,6 +463,31 @@ def test_read_only_change_log_hides_no_loss(store, run_volary, monkeypatch):
     output = run_volary("store recover admin.toml")
     assert "The pin of version 2 is lost" in output
     assert "The rollback to version 1 in version 3 is lost" in output
+
+
+@pytest.mark.parametrize("command", ["store recover admin.toml", "consortium revoke admin.toml bank2"])
+def test_unreadable_change_log_hides_no_lost_revocation(store, run_volary, monkeypatch, command):
+    witness = store.commit_versions()
+    run_volary("consortium revoke admin.toml bank3")
+    store.restore_backup()
+    if "recover" in command:
+        store.halt_store(witness)
+
+    def inject_error(function):
+        def call_function(path, *arguments, **options):
+            if ".changes" in str(path):
+                raise OSError(errno.EACCES, "Permission denied", str(path))
+            return function(path, *arguments, **options)
+
+        return call_function
+
+    with monkeypatch.context() as patch:
+        for name in ("listdir", "scandir", "open"):
+            patch.setattr(os, name, inject_error(getattr(os, name)))
+        with pytest.raises(InputError, match=r"\.changes.*Permission denied"):
+            run_volary(command)
+    run_volary("store recover admin.toml")
+    assert "bank3/trainer" not in store.view.roster.members
 
 
 def test_unrecoverable_best_version_does_not_block_a_reset_of_the_evaluation(store, run_volary, monkeypatch):

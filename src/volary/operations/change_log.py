@@ -10,7 +10,7 @@ from typing import Self, TypeVar
 
 from volary.client.store_client import StoreClient
 from volary.configuration import Credentials
-from volary.files import create_directory, write_file_atomically
+from volary.files import create_directory, list_files, write_file_atomically
 from volary.identity.pem import load_certificate
 from volary.identity.signatures import Verifier
 from volary.protocol.blobs import BlobKind
@@ -27,6 +27,14 @@ logger = logging.getLogger(__name__)
 def _get_consortium_directory(credentials: Credentials) -> Path:
     authority_hash = compute_hash(load_certificate(credentials.authority_certificate).tbs_certificate_bytes)
     return credentials.private_key.with_suffix(".changes") / authority_hash[:16]
+
+
+def _list_saved_files(directory: Path, pattern: str) -> list[Path]:
+    """An unreadable directory is an error, since it may hold a change that the store has lost."""
+    try:
+        return sorted(list_files(directory, pattern))
+    except OSError as error:
+        raise InputError(f"cannot read the admin's saved changes in {directory}: {error.strerror}") from error
 
 
 def _collect_fingerprints(roster: Roster, role: Role) -> set[str]:
@@ -49,14 +57,14 @@ class ChangeLog:
 
     @classmethod
     def open_all_chains(cls, credentials: Credentials) -> list[Self]:
-        return [cls(directory) for directory in sorted(_get_consortium_directory(credentials).glob("*/"))]
+        return [cls(path) for path in _list_saved_files(_get_consortium_directory(credentials), "*") if path.is_dir()]
 
     def list_numbers(self, kind: str) -> list[int]:
         return [number for number, _ in self._list_entries(kind)]
 
     def _list_entries(self, pattern: str) -> list[tuple[int, str]]:
         """Return the number and the kind of each entry whose kind matches the glob `pattern`, in order."""
-        names = (path.name.partition(".") for path in self.directory.glob(f"*.{pattern}"))
+        names = (path.name.partition(".") for path in _list_saved_files(self.directory, f"*.{pattern}"))
         return sorted((int(number), kind) for number, _, kind in names if number.isdecimal() and fnmatch(kind, pattern))
 
     def save_entry(self, kind: str, number: int, data: bytes = b"") -> None:

@@ -11,7 +11,7 @@ import numpy as np
 
 from volary.codec.layout import FloatArray, Layout
 from volary.evaluation.versions import ModelVersion
-from volary.files import create_directory, write_file_atomically
+from volary.files import create_directory, list_files, write_file_atomically
 from volary.protocol.errors import IntegrityError
 
 
@@ -49,7 +49,7 @@ class ReferenceFiles:
         self._value_count = layout.size
 
     def open_references(self) -> list[ModelVersion]:
-        paths = [path for path in self._directory.glob("*") if path.name.isdecimal()]
+        paths = [path for path in list_files(self._directory, "*") if path.name.isdecimal()]
         versions = sorted(int(path.name) for path in paths if path.stat().st_size == 4 * self._value_count)
         return [ModelVersion(version, ModelFile((self._directory / str(version)).open("rb"))) for version in versions]
 
