@@ -542,6 +542,40 @@ def test_head_reveals_a_lost_roster_although_its_client_states_none(store, run_v
     assert "has seen roster 1, but the store has roster 0" in run_volary("store recover admin.toml")
 
 
+@pytest.mark.parametrize("has_lost_pin", [False, True])
+def test_repeated_recovery_reports_the_losses_of_an_interrupted_one(store, run_volary, has_lost_pin):
+    run_volary("consortium revoke admin.toml bank3")
+    witness = store.commit_versions()
+    shutil.rmtree(store.admin_credentials.private_key.with_suffix(".changes"))
+    if has_lost_pin:
+        run_volary("pin admin.toml 1")
+    store.restore_backup()
+    store.halt_store(witness)
+    store.call(store.connect(store.cluster.admin_id).recover_store())  # The command ends before it prints the result.
+    try:
+        output = run_volary("store recover admin.toml")
+    except RefusalError as error:
+        output = str(error)
+    assert ("Restored the lost pin" in output) == has_lost_pin
+    assert "lost version 2" in output
+    assert "has seen roster 1, but the store has roster 0" in output
+
+
+def test_recovery_of_an_older_backup_keeps_the_changes_for_that_of_a_newer_one(store, run_volary):
+    store.commit_versions()
+    data_directory, newer_backup = store.cluster.configs[0].data_directory, store.cluster.directory / "newer-backup"
+    store.restart_replica(lambda: shutil.copytree(data_directory, newer_backup))
+    for command in ("pin admin.toml 2", "rollback admin.toml 1"):
+        run_volary(command)
+    store.restore_backup()
+    assert "The pin of version 2 is lost" in run_volary("store recover admin.toml")
+    with pytest.raises(RefusalError, match="not halted"):
+        run_volary("store recover admin.toml")
+    store.restart_replica(lambda: (shutil.rmtree(data_directory), newer_backup.rename(data_directory)))
+    assert "The rollback to version 1 in version 3 is lost" in run_volary("store recover admin.toml")
+    assert store.view.pins == (2,)
+
+
 @pytest.mark.xfail(strict=True, reason="release 0.6.0 saves no pin outside the store, so nothing records its loss")
 def test_lost_pin_of_release_0_6_0_is_reported(store, run_volary):
     store.call(store.connect(store.cluster.admin_id).pin_version(1))

@@ -78,8 +78,10 @@ class Recovery:
         await self._report_lost_rosters(change_log, loss)
         if message := await restore_lost_parameters(self.client):
             self._report_loss(message)
-        if refusal is not None and not self._has_found_loss:
-            raise refusal
+        if refusal is not None:
+            if not self._has_found_loss:
+                raise refusal
+            self.print_line(f"Note: {refusal.message}.")  # It lists the losses that an interrupted run did not print.
 
     async def _present_saved_heads(self, change_log: ChangeLog) -> None:
         # A halted store answers with a transient refusal, which the client would otherwise retry until its timeout.
@@ -97,6 +99,14 @@ class Recovery:
     def _report_loss(self, message: str) -> None:
         self._has_found_loss = True
         self.print_line(message)
+
+    def _report_lost_entry(self, change_log: ChangeLog, kind: str, version: int, message: str) -> None:
+        """The entry is kept: this store may be a copy, or may be replaced by a newer backup that has `version`."""
+        if version in change_log.list_numbers(f"reported-{kind}"):
+            self.print_line(f"Reported before: {message}")
+        else:
+            self._report_loss(message)
+            change_log.save_entry(f"reported-{kind}", version)
 
     async def _regain_membership(self) -> ChangeLog:
         """A store that has lost this admin's certificate accepts nothing from it but the child of its roster."""
@@ -193,8 +203,8 @@ class Recovery:
                 try:
                     await pin_recoverable_version(self.client, version)
                 except RefusalError as error:
-                    self._report_loss(f"The pin of version {version} is lost: {error.message}")
-                    change_log.delete_entry("pin", version)
+                    message = f"The pin of version {version} is lost: {error.message}"
+                    self._report_lost_entry(change_log, "pin", version, message)
                 else:
                     self._report_loss(f"Restored the lost pin of version {version}.")
                     change_log.save_pin(version, status)
@@ -208,8 +218,8 @@ class Recovery:
                 if error.reason is not Reason.NOT_FOUND:
                     raise
             if rollback is None or rollback.version != restored_version:
-                self._report_loss(f"The rollback to version {restored_version} in version {version} is lost.")
-                change_log.delete_entry("rollback", version)
+                message = f"The rollback to version {restored_version} in version {version} is lost."
+                self._report_lost_entry(change_log, "rollback", version, message)
 
 
 def _revokes_certificate(previous: Member, member: Member) -> bool:

@@ -249,4 +249,9 @@ def _extend_loss(loss: Loss, first_version: int, last_version: int) -> Loss:
 
 def _describe_running_store(view: LedgerView) -> str:
     history = f"; earlier recoveries lost {format_ranges(view.get_lost_versions())}" if view.losses else ""
+    if (roster_number := max((loss.roster_number for loss in view.losses), default=-1)) > view.roster.number:
+        history += (
+            f"; a trainer has seen roster {roster_number}, but the store has roster {view.roster.number}, "
+            "so later revocations and other roster changes are lost"
+        )
     return f"the store is not halted: no client has presented proof of lost data in epoch {view.control.epoch}{history}"
