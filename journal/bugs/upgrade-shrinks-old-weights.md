@@ -1,12 +1,18 @@
-# The weight decay shrinks a model that 0.6.0 trained for long (open)
+# The weight decay shrinks a model that 0.6.0 trained for long
 
 **Found by** an independent tester of the rule (a model), with no attacker.
 
 **Symptom.** After the upgrade of a reference model that release 0.6.0 had trained for long, recall on one bank's own category fell from 82% to 5%. It recovered in about
 200 versions. Recall was 14 points lower for up to 800 versions.
 
-`benchmarks.upgrade`, with 24 real trainers, fell from 44.8 to 40.9 within 90 s of the trainers' upgrade, and so fails its limit of 2 points. It had fallen by 0.7 while small consortia had
-a [lower final rate](small-consortia-decline.md). That run does not separate the decay from the decline that release 0.6.0 also has.
+`benchmarks.upgrade`, with 24 real trainers, fell from 44.8 to 40.9 within 90 s of the trainers' upgrade, and so failed its limit of 2 points. Controls on seed 0, one run each, show that the decay causes it.
+Each figure is a mean of five samples:
+
+| Upgrade to | Before the replicas' upgrade | Before the trainers' upgrade | Lowest afterwards |
+|---|---|---|---|
+| Release 0.6.0 again | 45.9 | 45.3 | 45.2 |
+| The new code with the decay | 44.0 | 44.9 | 42.1 |
+| The new code without it | 44.0 | 42.8 | 42.9 |
 
 **Cause.** Release 0.6.0 has no [weight decay](../weight-decay.md), so its gain grows without limit. In simulations of eight banks it was 6 to 26 times the decay's limit
 after 1,000 versions. The decay then removes most of it in 20 versions. All banks restore the shared patterns at once, but one bank restores its own slowly.
@@ -16,12 +22,42 @@ after 1,000 versions. The decay then removes most of it in 20 versions. All bank
 | Decay | That category's recall, first 300 s | 1,200 to 2,400 s | That bank's AUPRC, 1,200 to 2,400 s |
 |---|---|---|---|
 | None | 40 | 30 | 14 |
-| The present one | 24 | 37 | 17 |
+| The full one | 24 | 37 | 17 |
 | Times (2 limit / gain)^1.5 | 43 | 39 | 17 |
 | Times (2 limit / gain)^3 | 39 | 28 | 15 |
 
 The first form only postponed the fall: on one seed, recall was 8 in the next 300 s, against 53 without the decay. The second keeps the old model's memorized frauds.
 Both let a model escape the decay once its gain is high. That recall also varies between 12 and 95 under release 0.6.0 itself, so these runs cannot show a small gain.
 
-**Test.** `test_model_that_was_trained_without_decay_keeps_a_category_of_one_bank` in `tests/fraud/test_weight_decay.py` is expected to fail. Recall is 10% to 47% with
-three OpenBLAS kernels, and 100% without the decay.
+**Fix.** A model keeps the regularization with which its training began. `volary train` reads the rule version in the seal of version 1, and applies no decay if it is below 7.
+`create-successor` appends the predecessor's value to the new `chain_id`, as in `v2.HEX.rule6`, so successors of any depth inherit it. The updates of a new consortium are unchanged.
+
+Other stored values do not work. Release 0.7.0 also creates `category_format` 2, and an old model's successor can adopt format 3. Release 0.6.0 rejects a new field of the model's
+specification, and its replicas would drop a new field of the genesis, which changes its hash.
+
+**Simulations.** Eight banks of one trainer, and six of four, on `payments` and `issuers` with seeds 9101 and 9102, which were not used for the design. Release 0.6.0's step runs without decay
+for 4,000 or 2,000 s. The run then continues for three quarters as long, either unchanged or upgraded. Attackers are the fastest trainers, a quarter of the buffer, and start after the upgrade.
+Final AUPRC against the unchanged run, as the mean and range of eight pairs:
+
+| Attack | Upgraded with the fix | Upgraded with the decay |
+|---|---|---|
+| None | +0.3 (-0.1 to +0.9) | +4.0 (+0.8 to +7.6) |
+| `false_positives` | +0.2 (-0.3 to +1.0) | +3.0 (-0.2 to +4.8) |
+| `label_flip` | -1.3 (-9.3 to +1.4) | +1.3 (-7.3 to +5.5) |
+| `sign_flip` | -0.9 (-12.8 to +2.6) | +3.4 (-0.9 to +5.2) |
+
+Without attackers, mean recall on one bank's own category differed by -0.4 to +0.6 with the fix, and by -9.3 to +6.7 with the decay.
+Twelve more pairs of eight banks with `sign_flip`, on seeds 9103 to 9108, differed by -1.8 to +14 with the fix.
+
+**Cost.** An upgraded model still memorizes frauds as under 0.6.0, and forgoes the decay's gain in the table. That gain did not appear in the 90 s of `benchmarks.upgrade`.
+
+**What remains.** Three of the 36 attacked runs ended over 2 points below the unchanged run, all with eight banks. Two have `label_flip` and also lose with the decay, so
+[rule version 7](late-false-labels.md) causes those. The third, with [`sign_flip`](late-sign-flipper-of-a-small-consortium.md), lost 12.8 points, and none with the decay.
+In one of four honest runs on the design's seed, the own category's recall was about 20 for 100 versions, with or without the decay, against 27 to 61 [under the old rule](bank-with-own-pattern.md).
+
+The decay still applies to an old export from which a new consortium is created, or a successor of a consortium that began with 0.7.0. It also applies to a successor that 0.6.0 created but never trained.
+
+**Not adopted.** A gain limit equal to the gain at the upgrade. It ended -1.8 to +3.6 points from the fix in 23 simulations, and avoided the loss of 12.8 in another. But that version's
+parameters expire, so trainers that start later could not compute the same limit.
+
+**Tests.** `test_model_that_was_trained_without_decay_keeps_a_category_of_one_bank` in `tests/fraud/test_weight_decay.py`, whose recall is 47% without the fix, and `tests/operations/test_lineage.py`.

@@ -1,13 +1,21 @@
 """Which weights the reference trainer decays (journal/weight-decay.md)."""
 
+import threading
+from unittest import mock
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from tests.operations.test_lineage import set_rule_version_6
+from tests.operations.test_verification import alter_versions
+from tests.support.cluster import run_cluster
 from volary.fraud.input.dataset import Dataset, concatenate_datasets
+from volary.fraud.input.local_data import DataConfig
 from volary.fraud.input.schema import FEATURES_PER_NUMERIC_COLUMN, FeatureSchema
-from volary.fraud.model.network import FraudModel, design_model
+from volary.fraud.model.network import FraudModel, design_model, encode_specification
 from volary.fraud.training.controller import UpdateController
+from volary.fraud.training.node import TrainConfig, run_node
 from volary.fraud.training.optimizer import DEFAULT_STEP_COUNT, LocalOptimizer
 from volary.fraud.training.regularizer import LocalRegularizer
 from volary.testbed.simulator import SimulationSettings, run_simulation
@@ -70,19 +78,46 @@ def generate_records(rng, has_own_pattern):
     return Dataset(numeric, channels, labels, np.where(labels, 0, -1).astype(np.int16))
 
 
-LARGE_GAIN_DIP = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/upgrade-shrinks-old-weights.md"
-)
+def create_node_optimizer(cluster, monkeypatch):
+    """Return the `LocalOptimizer` that `volary train` configures for `cluster`."""
+    controller_class = mock.Mock(wraps=UpdateController)
+    monkeypatch.setattr("volary.fraud.training.node.UpdateController", controller_class)
+    path = cluster.directory / "records.csv"
+    path.write_text("amount,channel,is_fraud\n" + "".join(f"{index},web,{index % 2}\n" for index in range(200)))
+    client_config = cluster.get_client_config(cluster.trainer_ids[-1])
+    config = TrainConfig(
+        credentials=client_config.credentials,
+        replica_urls=client_config.replica_urls,
+        state_directory=cluster.directory / "state",
+        data=DataConfig(path=path),
+    )
+    run_node(config, stop := threading.Event(), stop.set)
+    return controller_class.call_args.args[0]
 
 
-@pytest.mark.parametrize("is_decaying", [False, pytest.param(True, marks=LARGE_GAIN_DIP)])
-def test_model_that_was_trained_without_decay_keeps_a_category_of_one_bank(monkeypatch, is_decaying):
-    rng, model = np.random.default_rng(0), FraudModel(design_model(SCHEMA, 20_000))
+@pytest.fixture
+def cluster(tmp_path):
+    model = FraudModel(design_model(SCHEMA, 20_000))
+    with run_cluster(tmp_path, tensors=model.tensors, application=encode_specification(model.specification)) as running:
+        yield running
+
+
+def test_new_consortium_has_weight_decay_before_and_after_version_1(cluster, monkeypatch):
+    assert create_node_optimizer(cluster, monkeypatch).has_weight_decay
+    cluster.call(cluster.commit_versions())
+    assert create_node_optimizer(cluster, monkeypatch).has_weight_decay
+
+
+def test_model_that_was_trained_without_decay_keeps_a_category_of_one_bank(cluster, monkeypatch):
+    alter_versions(monkeypatch, {1}, set_rule_version_6)
+    assert cluster.call(cluster.commit_versions(2)).manifest.seal.rule_version > 6
+    optimizer = create_node_optimizer(cluster, monkeypatch)
+    rng, model = np.random.default_rng(0), optimizer.model
+    model.flat[:] = FraudModel(model.specification).flat
     own_records, other_records = generate_records(rng, True), generate_records(rng, False)
     LocalOptimizer(model, concatenate_datasets([own_records, other_records]), rng).run_steps(10_000)
-    if not is_decaying:
-        monkeypatch.setattr("volary.fraud.training.optimizer._MAX_GAIN_INCREASE", np.inf)
-    optimizer = LocalOptimizer(model, other_records, rng)
+    monkeypatch.setattr(optimizer, "_rng", rng)
+    optimizer.set_dataset(other_records)
     controller = UpdateController(optimizer)
     for _ in range(30):
         controller.start_update()

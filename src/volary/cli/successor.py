@@ -25,6 +25,8 @@ from volary.cli.read_options import (
     parse_read_options,
 )
 from volary.cli.samples import SampleOption, report_unstandardized_columns
+from volary.client.lineage import fetch_first_rule_version
+from volary.client.store_client import StoreClient
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.model.files import add_sample_statistics, load_model, load_new_schema
 from volary.fraud.model.network import encode_specification
@@ -32,7 +34,7 @@ from volary.fraud.model.warm_start import change_schema, find_holdout_columns
 from volary.operations.model_files import InitialModel, load_initial_model
 from volary.operations.successor import SuccessorPlan, create_successor, transfer_tensors
 from volary.protocol.errors import InputError
-from volary.protocol.roster import Role
+from volary.protocol.roster import Role, Roster
 from volary.trainer.constant_buffers import transfer_constants
 
 
@@ -61,16 +63,22 @@ def create_successor_model(
     """Start a new model with the current members and certificates, from the weights of an export."""
     admin = load_admin_config(config)
     initial_model = _load_warm_start(context, export, schema, model, sample or [])
-    roster, signed = run_with_client(admin, timeout, lambda client: client.get_roster())
-    plan = SuccessorPlan(name, port_offset, output_directory or Path(name))
+    roster, chain_id, first_rule_version = run_with_client(admin, timeout, _fetch_predecessor)
+    plan = SuccessorPlan(name, port_offset, output_directory or Path(name), first_rule_version)
     with report_system_errors():
-        paths = create_successor(plan, admin.credentials, roster, signed.chain_id, initial_model)
+        paths = create_successor(plan, admin.credentials, roster, chain_id, initial_model)
     typer.echo(f"Created model {name}. Each bank copies {plan.output_directory}/BANK/* to the directory of its keys.")
     for member_id in roster.select_members(Role.ADMIN):
         typer.echo(f"{member_id} (admin): {paths[member_id]}")
     for member_id in roster.select_members(Role.REPLICA):
         file_name = paths[member_id].name
         typer.echo(f"{member_id} (replica): volary store init {file_name} && volary store run {file_name}")
+
+
+async def _fetch_predecessor(client: StoreClient) -> tuple[Roster, str, int | None]:
+    """Return the roster, `chain_id` and first rule version of the current model."""
+    roster, signed = await client.get_roster()
+    return roster, signed.chain_id, await fetch_first_rule_version(client, await client.poll_head())
 
 
 def _report_new_holdout(old_schema: FeatureSchema, schema: FeatureSchema) -> None:

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from volary.client.lineage import append_rule_version
 from volary.configuration import Credentials
 from volary.files import create_directory, lock_directories, sync_directory
 from volary.identity.certificates import compute_fingerprint, parse_member_id
@@ -40,6 +41,8 @@ class SuccessorPlan:
     """Added to every port of every replica."""
     output_directory: Path
     """Receives one directory per bank, whose content belongs beside that bank's keys."""
+    first_rule_version: int | None = None
+    """The predecessor's result of `fetch_first_rule_version`."""
 
 
 def create_successor(
@@ -51,7 +54,8 @@ def create_successor(
     """
     if not _NAME_PATTERN.fullmatch(plan.name):
         raise InputError(f"NAME is {plan.name!r}, expected 1 to 32 ASCII letters, digits, '_' and '-'")
-    chain_id, admin_directory = f"{plan.name}.{secrets.token_hex(16)}", admin.authority_certificate.parent
+    chain_id = append_rule_version(f"{plan.name}.{secrets.token_hex(16)}", plan.first_rule_version)
+    admin_directory = admin.authority_certificate.parent
     genesis_directory = admin_directory / get_genesis_name(chain_id)
     pending_directory = admin_directory / f"pending-{genesis_directory.name}"
     with lock_directories([admin_directory]):

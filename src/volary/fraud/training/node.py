@@ -10,6 +10,7 @@ from collections.abc import Callable
 import numpy as np
 
 from volary.client.download import fetch_genesis
+from volary.client.lineage import fetch_first_rule_version
 from volary.client.store_client import StoreClient
 from volary.fraud.evaluation.holdout import describe_holdout
 from volary.fraud.input.local_data import DataConfig, LocalData, ResamplingOptimizer, describe_sample
@@ -17,7 +18,7 @@ from volary.fraud.input.sampling import Sample
 from volary.fraud.model.network import FraudModel, ModelSpecification, decode_specification
 from volary.fraud.training.controller import UpdateController
 from volary.fraud.training.loop import WorkSchedule, run_training
-from volary.fraud.training.optimizer import LocalOptimizer, OptimizerConfig
+from volary.fraud.training.optimizer import FIRST_WEIGHT_DECAY_RULE_VERSION, LocalOptimizer, OptimizerConfig
 from volary.fraud.training.state_lock import lock_existing_state, lock_split
 from volary.protocol.encoding import Count
 from volary.protocol.errors import InputError
@@ -38,18 +39,20 @@ class TrainConfig(TrainerConfig, frozen=True, kw_only=True):
     """Exit once this version is committed. None trains until a signal arrives."""
 
 
-async def fetch_specification(config: TrainerConfig) -> tuple[ModelSpecification, str]:
-    """Also return the hash of the genesis."""
+async def fetch_specification(config: TrainerConfig) -> tuple[ModelSpecification, str, bool]:
+    """Also return the hash of the genesis, and whether the model is trained with weight decay."""
     async with StoreClient(config, timeout=config.timeout_seconds) as client:
         client.replace_replica_list(read_replica_list(config.state_directory))
         head = await client.poll_head()
         genesis = await fetch_genesis(client, head)
+        first_rule_version = await fetch_first_rule_version(client, head)
     if not genesis.application:
         raise InputError(
             f"consortium {genesis.name!r} was created with --model, and `volary train` needs one created with "
             "--schema; train its model with volary.Trainer"
         )
-    return decode_specification(genesis.application), head.manifest.genesis_hash
+    has_weight_decay = first_rule_version is None or first_rule_version >= FIRST_WEIGHT_DECAY_RULE_VERSION
+    return decode_specification(genesis.application), head.manifest.genesis_hash, has_weight_decay
 
 
 def set_holdout(trainer: Trainer, model: FraudModel, sample: Sample) -> None:
@@ -69,7 +72,7 @@ def run_node(config: TrainConfig, stop: threading.Event, on_ready: Callable[[], 
 
 def _train_model(config: TrainConfig, stop: threading.Event, on_ready: Callable[[], None]) -> None:
     logger.info("connecting to the store", extra={"replica_urls": config.replica_urls})
-    specification, genesis_hash = asyncio.run(fetch_specification(config))
+    specification, genesis_hash, has_weight_decay = asyncio.run(fetch_specification(config))
     model = FraudModel(specification)
     observer = functools.partial(stop_at_version, config.final_version, stop)
     trainer = Trainer(config, model.tensors, observer)
@@ -78,6 +81,7 @@ def _train_model(config: TrainConfig, stop: threading.Event, on_ready: Callable[
         data = LocalData(config.data, model.specification.schema, np.random.default_rng(), config.state_directory)
         sample = data.draw_sample()
     optimizer = LocalOptimizer(model, sample.training, np.random.default_rng(), config.optimizer)
+    optimizer.has_weight_decay = has_weight_decay
     controller = UpdateController(optimizer)
     optimizer.defence, trainer.stop_event = trainer.defence, stop
     on_refresh = functools.partial(set_holdout, trainer, model)
@@ -86,7 +90,7 @@ def _train_model(config: TrainConfig, stop: threading.Event, on_ready: Callable[
         trainer,
         ResamplingOptimizer(optimizer, data, sample.training_record_count, on_refresh) as resampling_optimizer,
     ):
-        fields = describe_sample(sample)
+        fields = describe_sample(sample) | {"has_weight_decay": has_weight_decay}
         del sample  # The first sample is freed when the optimizer replaces it.
         on_ready()
         with contextlib.suppress(WaitCancelledError):

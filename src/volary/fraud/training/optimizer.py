@@ -30,6 +30,9 @@ from volary.fraud.training.regularizer import (
 DEFAULT_STEP_COUNT = 32
 DEFAULT_LEARNING_RATES = {"sgd": 1.0, "adam": 0.015}
 DEFAULT_SHARED_MOMENT_SHARE = 0.97
+FIRST_WEIGHT_DECAY_RULE_VERSION = 7
+"""A model whose training began under an earlier rule version has no weight decay. Its gain can be many times the limit,
+and decaying it would erase the patterns of single banks (journal/bugs/upgrade-shrinks-old-weights.md)."""
 
 _MAX_GRADIENT_NORM = 1.3
 _OUTPUT_RATE_FACTOR = 0.25
@@ -98,6 +101,7 @@ class LocalOptimizer:
         self.embedding_rate_factor = _EMBEDDING_RATE_FACTORS[self.config.name]
         self.step_count = 0
         self.trainer_count = 1
+        self.has_weight_decay = True
         self.regularizer: LocalRegularizer | None = None
         self.defence: TriggerDefence | None = None
         self._rng = rng
@@ -185,7 +189,8 @@ class LocalOptimizer:
         else:
             gradient *= clip_factor * self.learning_rate
         if self.regularizer is not None:
-            self._add_weight_decay(gradient, norm * clip_factor / _MAX_GRADIENT_NORM)
+            if self.has_weight_decay:
+                self._add_weight_decay(gradient, norm * clip_factor / _MAX_GRADIENT_NORM)
             self.regularizer.correct_step(gradient)
         self.model.dense -= gradient
         if self.model.embedding.size:

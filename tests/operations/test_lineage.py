@@ -1,0 +1,54 @@
+"""Successors inherit the first rule version, which selects the reference trainer's weight decay."""
+
+import asyncio
+import shutil
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from tests.operations.test_verification import alter_versions
+from volary.configuration import load_config
+from volary.fraud.input.schema import FeatureSchema
+from volary.fraud.model.network import FraudModel, design_model, encode_specification
+from volary.fraud.training.node import fetch_specification
+from volary.identity.roster import parse_url
+from volary.trainer.config import TrainerConfig
+
+MODEL = FraudModel(design_model(FeatureSchema(numeric_columns=("amount",), category_format=2), 2000))
+CLUSTER_OPTIONS = {"tensors": MODEL.tensors, "application": encode_specification(MODEL.specification)}
+
+
+def set_rule_version_6(manifest, delta):
+    return replace(manifest, seal=replace(manifest.seal, rule_version=6)), delta
+
+
+def copy_credentials(cluster, root_directory):
+    """Copy each member's credentials to the paths that a successor's configuration files name."""
+    for member_id, credentials in cluster.consortium.credentials.items():
+        (stem := root_directory / member_id).parent.mkdir(parents=True, exist_ok=True)
+        shutil.copy(credentials.authority_certificate, stem.parent)
+        shutil.copy(credentials.certificate, f"{stem}.crt")
+        shutil.copy(credentials.private_key, f"{stem}.key")
+
+
+@pytest.mark.parametrize("cluster", [CLUSTER_OPTIONS], indirect=True)
+@pytest.mark.parametrize("is_upgraded", [False, True])
+def test_successors_inherit_the_weight_decay(cluster, run_volary, start_store, network, monkeypatch, is_upgraded):
+    if is_upgraded:
+        alter_versions(monkeypatch, {1}, set_rule_version_6)
+    cluster.call(cluster.commit_versions(2))
+    Path("schema.toml").write_text('numeric_columns = ["amount", "distance"]\ncategory_format = 3')
+    root_directory, admin_config, port = Path("banks"), "admin.toml", parse_url(cluster.urls[0])[1]
+    copy_credentials(cluster, root_directory)
+    for name, options in [("v2", ""), ("v3", "--schema schema.toml")]:
+        run_volary(f"export {admin_config} head.safetensors")
+        port_offset = network.reserve_port() - port
+        command = f"consortium create-successor {admin_config} {name} head.safetensors"
+        run_volary(f"{command} --port-offset {port_offset} {options}")
+        shutil.copytree(name, root_directory, dirs_exist_ok=True)
+        start_store(root_directory / f"{cluster.replica_ids[0]}-{name}.toml")
+        admin_config, port = next(root_directory.rglob(f"admin-{name}.toml")), port + port_offset
+        config = load_config(root_directory / f"{cluster.trainer_ids[0]}-{name}.toml", TrainerConfig)
+        _, _, has_weight_decay = asyncio.run(fetch_specification(config))
+        assert has_weight_decay is not is_upgraded
