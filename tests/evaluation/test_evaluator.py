@@ -150,7 +150,7 @@ def test_legitimate_weight_equals_repeating_the_legitimate_rows():
         (np.array(["a", "b"]), [0, 1], "numeric array"),
         (np.array([1, 2**60]), [0, 1], "2\\*\\*53"),
         ((), [0, 1], "no column"),
-        (np.zeros((2, 3)), [0, 1], r"shape \(2, 3\) for 2 records"),
+        (np.zeros((4, 3)), [0, 1, 0, 1], r"shape \(4, 3\) for 4 records"),
     ],
 )
 def test_invalid_holdout_is_refused(features, labels, message):

@@ -114,7 +114,8 @@ class DefenceProbe:
         is_categorical, column_count = holdout.is_categorical, len(holdout.is_categorical)
         is_selected = np.array([~is_categorical, is_categorical, np.ones_like(is_categorical)])[self._search_index % 3]
         is_selected |= not candidates.is_set[:, is_selected].any()
-        known = Triggers.from_substitutions(column_count, [entry.trigger for entry in self.pool])
+        valid_triggers = [entry.trigger for entry in self.pool if holdout.accepts_values(*entry.trigger)]
+        known = Triggers.from_substitutions(column_count, valid_triggers)
         searched = comparison.select_cases(search_rows)
         trigger = yield from find_trigger(
             searched, candidates.select_columns(is_selected), known.select_columns(is_selected), self._rng

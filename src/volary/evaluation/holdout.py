@@ -14,6 +14,8 @@ from volary.protocol.errors import InputError
 ScoreFunction: TypeAlias = Callable[..., ArrayLike]
 
 BATCH_ROW_COUNT = 4096
+CHECKED_ROW_COUNT = 3
+"""`set_holdout` checks a batch of this size. Smaller ones are padded, since `squeeze` breaks a batch of one."""
 _ID_BYTE_COUNT = 6
 
 
@@ -46,6 +48,8 @@ class Holdout:
         self.min_categories: Matrix = np.where(is_hashed, 0, self.matrix.min(axis=0, initial=math.inf))
         """By column: the lowest category that is known to be valid."""
         self.id = int.from_bytes(blake3(self.matrix.tobytes() + self.labels.tobytes()).digest(_ID_BYTE_COUNT))
+        self._max_values: Matrix = self.matrix.max(axis=0, initial=-math.inf)
+        """By column. NaN if a value is missing."""
         self._score = score
         self._formats = [(array.dtype, array.shape[1:]) for array in arrays]
         self._boundaries = np.cumsum(widths)[:-1]
@@ -53,6 +57,12 @@ class Holdout:
     @property
     def has_both_classes(self) -> bool:
         return 0 < self.fraud_count < len(self.labels)
+
+    def accepts_values(self, columns: NDArray[np.intp], values: Matrix) -> bool:
+        """Return whether each category is within its column's range, and each NaN is in a column that has one."""
+        max_values = self._max_values[columns]
+        is_in_range = (self.min_categories[columns] <= values) & (values <= max_values)
+        return bool(np.where(self.is_categorical[columns], is_in_range, ~np.isnan(values) | np.isnan(max_values)).all())
 
     def score_rows(self, matrix: Matrix) -> Matrix:
         """Return one finite score per row of `matrix`, from the parameters that the model holds. NaN ranks lowest."""
@@ -63,6 +73,9 @@ class Holdout:
         return scores
 
     def _score_batch(self, matrix: Matrix) -> Matrix:
+        if (padding_count := CHECKED_ROW_COUNT - len(matrix)) > 0:
+            padding = self.matrix.take(np.arange(padding_count), axis=0, mode="wrap")
+            return self._score_batch(np.concatenate([matrix, padding]))[: len(matrix)]
         row_count, blocks = len(matrix), zip(np.hsplit(matrix, self._boundaries), self._formats, strict=True)
         arrays = [cast_features(block, dtype).reshape(row_count, *shape) for block, (dtype, shape) in blocks]
         scores = np.asarray(self._score(*arrays), np.float64)

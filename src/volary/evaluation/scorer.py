@@ -41,7 +41,6 @@ class VersionScorer:
                     self._load_version(model)
                     self.loaded_model = model
                 end = start + self._batch_row_count
-                end -= end == len(matrix) - 1  # A score function that squeezes its result fails on a single row.
                 scores[index, start:end] = self._score_batch(matrix[start:end])
                 start = end
                 yield

@@ -164,6 +164,14 @@ class HoldoutReporter:
             logger.warning("version %d is not scored: the score function did not return after a signal", model.version)
             self._finish_time = time.monotonic()
             return False
+        except Exception as error:
+            if holdout is self.holdout:
+                raise
+            logger.warning(
+                "version %d is not scored: the replaced holdout's evaluation failed: %r", model.version, error
+            )
+            self._finish_time = time.monotonic()
+            return False
         if report is None:
             self._unfinished, self._resume_time = (holdout, model), time.monotonic() + MAX_SCORING_SECONDS
             self._scoring_seconds += time.monotonic() - start_time

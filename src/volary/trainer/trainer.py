@@ -14,7 +14,7 @@ from typing import Any, Self
 from numpy.typing import ArrayLike, NDArray
 
 from volary.evaluation.defence import TriggerDefence
-from volary.evaluation.holdout import Holdout, ScoreFunction
+from volary.evaluation.holdout import CHECKED_ROW_COUNT, Holdout, ScoreFunction
 from volary.identity.node_config import load_node_config
 from volary.identity.signatures import Signer
 from volary.protocol.chain import Genesis
@@ -141,7 +141,7 @@ class Trainer(BaseTrainer):
         holdout = Holdout(features, labels, score, legitimate_weight)
         if holdout.has_both_classes:
             with contextlib.suppress(DeferralTimeoutError), self._parameters.preserve_values():
-                holdout.score_rows(holdout.matrix[:3])
+                holdout.score_rows(holdout.matrix[:CHECKED_ROW_COUNT])
         else:
             message = (
                 "this trainer evaluates no version: its holdout has %d fraud records of %d, and needs both classes"
