@@ -13,11 +13,13 @@ import pytest
 import volary
 from tests.support.cluster import run_cluster
 from tests.support.trainers import RecordedTrainer, create_trainer_config, poll_until
+from tests.trainer.test_signal_handlers import expect_child_signal_error
 from volary import files
 from volary.codec.sparse import apply_delta
 from volary.protocol.roster import Parameters
-from volary.trainer import accumulator, base
+from volary.trainer import accumulator, base, signals
 from volary.trainer.parameters import ArrayParameters
+from volary.trainer.session import Session
 from volary.trainer.state import StateDirectory
 
 TENSORS = {name: np.full(20, value, np.float32) for name, value in (("first", 50), ("second", -70))}
@@ -166,4 +168,23 @@ def test_failed_write_of_the_outbox_keeps_the_work_once(cluster, monkeypatch, er
         with monkeypatch.context() as patch:
             patch.setattr(files, function_name, raise_error, raising=False)
             trainer.submit()
+    np.testing.assert_allclose(take_saved_work(cluster, trainer), WORK, atol=1e-3)
+
+
+@pytest.mark.parametrize(
+    ("owner", "function_name"), [(signals, "_read_action"), (Session, "stop"), (volary.Trainer, "_save_residual")]
+)
+def test_worker_that_dies_while_the_block_ends_keeps_the_work(cluster, monkeypatch, owner, function_name):
+    """`_read_action` runs before the handlers are postponed."""
+    function = getattr(owner, function_name)
+
+    def send_signal(*arguments):
+        monkeypatch.setattr(owner, function_name, function)
+        signal.raise_signal(signal.SIGCHLD)
+        return function(*arguments)
+
+    with expect_child_signal_error(), RecordedTrainer(cluster, 1) as trainer:
+        trainer.synchronize()
+        trainer.flat += WORK
+        monkeypatch.setattr(owner, function_name, send_signal)
     np.testing.assert_allclose(take_saved_work(cluster, trainer), WORK, atol=1e-3)

@@ -108,3 +108,27 @@ def test_one_signal_ends_a_score_function_that_hangs(tmp_path, monkeypatch, numb
     finally:
         signal.signal(number, previous_handler)
     assert seen_values == [False] and score_version(401)
+
+
+@contextlib.contextmanager
+def expect_child_signal_error():
+    """Like the handler that PyTorch's DataLoader installs, this one raises when a worker has died."""
+
+    def raise_error(*_):
+        raise RuntimeError("worker was killed")
+
+    previous_handler = signal.signal(signal.SIGCHLD, raise_error)
+    try:
+        with pytest.raises(RuntimeError, match="worker was killed"):
+            yield
+    finally:
+        signal.signal(signal.SIGCHLD, previous_handler)
+
+
+def test_score_function_learns_of_a_dead_worker_at_once():
+    weight, is_interrupted = np.ones(1, np.float32), True
+    with expect_child_signal_error(), ArrayParameters({"weight": weight}).preserve_values():
+        weight[...] = 5
+        signal.raise_signal(signal.SIGCHLD)
+        is_interrupted = False
+    assert is_interrupted and weight[0] == 1

@@ -46,7 +46,7 @@ class ParameterAdapter(ABC):
 
         Raises DeferralTimeoutError if SIGINT or SIGTERM aborted the block and its handler raised nothing.
         """
-        with defer_signals():
+        with defer_signals(is_sigchld_deferred=False):
             self.restore_preserved_values()
             try:
                 self._preserved_values = {name: self._copy_tensor(name) for name in self.tensor_shapes}

@@ -37,12 +37,14 @@ def _set_handler(number: int, handler: Callable[[int, FrameType | None], object]
 
 
 @contextlib.contextmanager
-def defer_signals(is_abortable: bool = False) -> Iterator[None]:
+def defer_signals(is_abortable: bool = False, is_sigchld_deferred: bool = True) -> Iterator[None]:
     """Run the Python handlers of the signals that arrive inside the block when it ends. Blocks may nest.
 
     With `is_abortable`, only SIGINT and SIGTERM wait, and DeferralTimeoutError is raised in the block after
     MAX_DEFERRAL_SECONDS: a signal to the process group can end the workers for which the block is waiting.
+    PyTorch's handler of SIGCHLD raises if a worker has died. A block that may wait for one must not defer it.
     """
+    numbers = (signal.SIGCHLD, *_SIGNAL_NUMBERS) if is_sigchld_deferred else _SIGNAL_NUMBERS
     handlers: dict[int, Callable[[int, FrameType | None], object]] = {}
     actions: dict[int, bytes] = {}
     arrival_times: dict[int, float] = {}
@@ -67,7 +69,7 @@ def defer_signals(is_abortable: bool = False) -> Iterator[None]:
 
     try:
         if threading.current_thread() is threading.main_thread():  # Handlers run in no other thread.
-            for number in _TERMINATION_SIGNAL_NUMBERS if is_abortable else _SIGNAL_NUMBERS:
+            for number in _TERMINATION_SIGNAL_NUMBERS if is_abortable else numbers:
                 if callable(handler := signal.getsignal(number)):
                     actions[number] = _read_action(number)
                     handlers[number] = handler

@@ -96,7 +96,8 @@ class Trainer(BaseTrainer):
 
     def __exit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
         """Wait briefly for the acknowledgement, and save the unsent work for the next start."""
-        with defer_signals(), self._resources:
+        # The first `_resources` is still open at its exit only if a handler raised before it was deferred.
+        with self._resources, defer_signals(), self._resources:
             shared = self._session.shared
             if exception_type is None and shared.error is None:
                 with contextlib.suppress(VolaryError):
@@ -106,8 +107,9 @@ class Trainer(BaseTrainer):
 
     def _close_session(self) -> None:
         try:
-            self._session.stop()
-            self._save_residual()
+            with defer_signals():
+                self._session.stop()
+                self._save_residual()
         finally:
             self._open_session = None
 
