@@ -1,9 +1,12 @@
 """A replica keeps space for its metadata, and can free space without a commit."""
 
+import asyncio
+import collections
 import contextlib
 import shutil
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -11,9 +14,13 @@ from tests.support.cluster import wait_until
 from tests.support.retention import ModelCluster, create_retention
 from volary.files import TEMPORARY_SUFFIX
 from volary.protocol.blobs import BlobKind
+from volary.protocol.durability import Inventory
+from volary.protocol.encoding import compute_hash
+from volary.protocol.errors import RefusalError
 from volary.store.ballast import BALLAST_BYTES, Ballast
-from volary.store.blobs.directory import BlobDirectory
+from volary.store.blobs.directory import Blob, BlobDirectory
 from volary.store.replica import Replica
+from volary.store.retention.archive import Archive
 
 MIN_FREE_BYTES = 100_000
 
@@ -109,6 +116,95 @@ async def test_returning_replica_without_space_for_a_second_snapshot_catches_up(
             return (await archive.list_local_versions()).can_rebuild(26)
 
         await wait_until(can_rebuild_head)
+
+
+@contextlib.asynccontextmanager
+async def start_nearly_full_cluster(directory, capacities, monkeypatch):
+    """Yield three `ready` replicas that need snapshot 16 and have no space for it beside snapshot 8, and a function
+    that runs one retention pass. Their retention loops are suspended, and the health of their peers is stale."""
+    apply_retention, locks = Archive.apply_retention, collections.defaultdict(asyncio.Lock)
+
+    async def apply_retention_with_lock(archive):
+        async with locks[archive]:
+            await apply_retention(archive)
+
+    async def run_retention_pass(index):
+        with contextlib.suppress(RefusalError):
+            await apply_retention(cluster.replicas[index].archive)
+
+    monkeypatch.setattr(Archive, "apply_retention", apply_retention_with_lock)
+    cluster = ModelCluster(directory, create_retention(1, 8), 3)
+    cluster.configs = [replace(config, min_free_disk_bytes=2) for config in cluster.configs]
+    async with cluster:
+        await cluster.advance_head(10)
+        await cluster.wait_for_retention()
+        replicas = cluster.replicas.values()
+        for replica in replicas:
+            await locks[replica.archive].acquire()
+        await cluster.advance_head(7)
+        health = {}
+        for replica in replicas:
+            await replica.ledger.refresh()
+            await replica.chain.catch_up()
+            await replica.blobs.repair_blobs(BlobKind.DELTA, replica.chain.list_delta_hashes(9, 17))
+            await replica.blobs.delete_locally(BlobKind.DELTA, replica.chain.list_delta_hashes(1, 8))
+            root = replica.blobs.directory.root
+            capacities[root] = measure_usage(root) + 2 * cluster.layout.size
+            health[replica.member_id] = replace(
+                replica.get_health(), state="ready", head_version=17, inventory=Inventory(16, (), 0)
+            )
+        for replica in replicas:
+            monkeypatch.setattr(replica.peers, "get_health", health.__getitem__)
+        yield cluster, run_retention_pass
+
+
+async def list_holders(cluster, version):
+    return [
+        index
+        for index, replica in sorted(cluster.replicas.items())
+        if (await replica.archive.list_local_versions()).can_rebuild(version)
+    ]
+
+
+async def test_nearly_full_replicas_replace_their_snapshots_one_at_a_time(tmp_path, capacities, monkeypatch):
+    async with start_nearly_full_cluster(tmp_path, capacities, monkeypatch) as (cluster, run_retention_pass):
+        for index in [0, 1, 2] * 6:
+            await run_retention_pass(index)
+            assert len(await list_holders(cluster, 17)) >= 2
+        assert [sorted(replica.snapshots.by_version) for replica in cluster.replicas.values()] == [[0, 16]] * 3
+        for replica in cluster.replicas.values():
+            assert np.array_equal(await replica.archive.build_model(17), cluster.models[17])
+
+
+async def test_replica_does_not_rely_on_a_peer_with_a_deletion_in_progress(tmp_path, capacities, monkeypatch):
+    async with start_nearly_full_cluster(tmp_path, capacities, monkeypatch) as (cluster, run_retention_pass):
+        snapshots, is_deleting, may_delete = cluster.replicas[2].snapshots, asyncio.Event(), asyncio.Event()
+        delete_snapshots = snapshots.delete_snapshots
+
+        async def delete_snapshots_after_event(versions):
+            is_deleting.set()
+            await may_delete.wait()
+            await delete_snapshots(versions)
+
+        monkeypatch.setattr(snapshots, "delete_snapshots", delete_snapshots_after_event)
+        for index in (0, 1):
+            await run_retention_pass(index)
+        deletion = asyncio.create_task(run_retention_pass(2))
+        await is_deleting.wait()
+        for index in (0, 1):
+            await run_retention_pass(index)
+        may_delete.set()
+        await deletion
+        assert await list_holders(cluster, 17) == [0, 1]
+
+
+async def test_nearly_full_replica_deletes_the_chunks_of_an_incomplete_snapshot(tmp_path, capacities, monkeypatch):
+    async with start_nearly_full_cluster(tmp_path, capacities, monkeypatch) as (cluster, run_retention_pass):
+        blobs = cluster.replicas[0].blobs
+        expected_names = await blobs.list_local_names(BlobKind.CHUNK)
+        await blobs.store_locally(Blob(BlobKind.CHUNK, compute_hash(b"data"), memoryview(b"data")))
+        await run_retention_pass(0)
+        assert await blobs.list_local_names(BlobKind.CHUNK) == expected_names
 
 
 async def test_start_on_a_full_volume_deletes_only_redundant_snapshots_and_needs_no_ledger(tmp_path, capacities):

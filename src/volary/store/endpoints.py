@@ -89,6 +89,7 @@ def _create_route_groups(replica: Replica, metrics: Metrics) -> list[RouteGroup]
             blobs=replica.blobs,
             chain=replica.chain,
             snapshots=replica.snapshots,
+            archive=replica.archive,
             rewinder=replica.rewinder,
             membership=replica.membership,
             check_free_space=check_free_space,

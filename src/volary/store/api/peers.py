@@ -23,6 +23,7 @@ from volary.store.chain.index import ChainIndex
 from volary.store.chain.rewind import HeadRewinder
 from volary.store.contacts import Contacts
 from volary.store.ledger.membership import Membership
+from volary.store.retention.archive import Archive
 from volary.store.retention.snapshots import Snapshots
 from volary.store.supervisor import EtcdSupervisor
 
@@ -57,6 +58,7 @@ class PeerApi:
     blobs: ReplicatedBlobs
     chain: ChainIndex
     snapshots: Snapshots
+    archive: Archive
     rewinder: HeadRewinder
     membership: Membership
     contacts: Contacts
@@ -72,6 +74,7 @@ class PeerApi:
             ("POST", "reads/{kind}", self._read_blobs),
             ("GET", "history/{manifest_hash}/{version_count}", self._get_history),
             ("GET", "snapshots/{manifest_hash}/{version}", self._get_snapshot),
+            ("GET", "copies/{manifest_hash}/{version}", self._confirm_copy),
             ("GET", "committed-versions", self._get_committed_versions),
             ("GET", "health", self._get_health),
             ("GET", "contacts", self._get_contacts),
@@ -153,6 +156,13 @@ class PeerApi:
         if query.is_intact and await self.blobs.select_missing(BlobKind.CHUNK, snapshot.chunk_hashes):
             raise RefusalError(Reason.NOT_FOUND, f"the local snapshot of version {path.version} lacks chunks")
         return create_json_response(snapshot)
+
+    async def _confirm_copy(self, request: web.Request, caller: Identity) -> web.Response:
+        path = parse_fields(request.match_info, _SnapshotPath)
+        has_copy = await self.archive.can_confirm_copy(path.version)
+        if not has_copy or self.chain.get_hash(path.version) != path.manifest_hash:
+            raise RefusalError(Reason.NOT_FOUND, f"no local copy of version {path.version} that a peer can rely on")
+        return create_empty_response()
 
     async def _get_committed_versions(self, request: web.Request, caller: Identity) -> web.Response:
         if (versions := await self.rewinder.list_committed_versions()) is None:

@@ -92,6 +92,10 @@ class ReplicatedBlobs:
             self._reads[key].add_done_callback(lambda _: retrieve_exception(self._reads.pop(key)))
         return await asyncio.shield(self._reads[key])
 
+    async def read_without_storing(self, kind: BlobKind, name: str) -> bytes:
+        data = await self.read_locally(kind, name)
+        return await self._fetch_from_peers(kind, name) if data is None else data
+
     async def repair_blobs(self, kind: BlobKind, names: Iterable[str]) -> None:
         """Fetch each blob that has no local file. Raise UnavailableError, after trying all, if any is unobtainable."""
         for error in (await self.fetch_missing(kind, names)).values():

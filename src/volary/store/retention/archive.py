@@ -39,6 +39,8 @@ class Archive:
         self._snapshots = snapshots
         self._expiry = expiry
         self._collector = ArchiveCollector(chain, blobs, snapshots)
+        self._applied_plan: RetentionPlan | None = None
+        """The plan of the latest retention pass, which may still be deleting."""
 
     def get_plan(self) -> RetentionPlan:
         view = self._ledger.view
@@ -118,6 +120,14 @@ class Archive:
             version for versions in plan.list_version_ranges() for version in local.list_missing_versions(*versions)
         ]
 
+    async def can_confirm_copy(self, version: int) -> bool:
+        """Return whether a peer may delete its copy of `version` because of this replica's. The deletion in progress is
+        tested before the disk is listed: in the other order, one that ends in between would be missed."""
+        plan = self._applied_plan
+        if self._collector.is_relying_on_peers or plan is None or not plan.is_retained(version):
+            return False
+        return not await self.list_missing_versions(plan)
+
     async def repair_deltas(self) -> None:
         """A delta that only audits need may be gone from every replica, which is no error."""
         plan = await self.update_plan()
@@ -139,6 +149,7 @@ class Archive:
         local_deltas = await self._blobs.list_local_names(BlobKind.DELTA)
         await self._ledger.refresh()
         is_sealed = self._ledger.view.is_sealed
+        self._applied_plan = self.get_plan()
         plan = await self.update_plan()
         versions = set(plan.list_snapshot_versions()) - await self._snapshots.list_intact_versions()
         if is_full := self._blobs.directory.is_full():

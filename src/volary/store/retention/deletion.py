@@ -3,7 +3,8 @@
 Invariant: whatever leads up to a retained range is kept until the snapshot that replaces it is intact on this replica,
 and a majority can do without it. A snapshot inside a range is kept until this replica has read what replaces it.
 Neither depends on the settings under which the files were written. A replica without space for the replacement may rely
-on its peers' instead.
+on its peers' copies instead. It confirms no copy of its own from before it asks them until it has deleted, so the last
+of several such replicas to ask counts none of the others.
 """
 
 import contextlib
@@ -38,9 +39,17 @@ class ArchiveCollector:
         self._snapshots = snapshots
         self._unreferenced_deltas: dict[tuple[str, int], int] = {}
         """(name, modification time) to the head version at which it was first seen unreferenced."""
+        self.is_relying_on_peers = False
 
     async def delete_expired(self, plan: RetentionPlan, local_deltas: set[str], shortage: SpaceShortage | None) -> None:
         """`local_deltas` was listed before the ledger was read for `plan`."""
+        self.is_relying_on_peers = shortage is not None
+        try:
+            await self._delete_files(plan, local_deltas, shortage)
+        finally:
+            self.is_relying_on_peers = False
+
+    async def _delete_files(self, plan: RetentionPlan, local_deltas: set[str], shortage: SpaceShortage | None) -> None:
         snapshots = self._snapshots
         planned_versions = set(plan.list_snapshot_versions())
         # `min_version` is an estimate, so it never causes a deletion.
@@ -51,9 +60,8 @@ class ArchiveCollector:
         inner_versions = {version for version in unplanned_versions if plan.is_retained(version)}
         expired_versions = unplanned_versions - inner_versions
         expired_deltas = local_deltas - self._chain.collect_delta_hashes(plan.list_delta_ranges())
-        for base_version, version in await self._list_unreplaced_ranges(
-            plan, expired_versions, expired_deltas, shortage
-        ):
+        unreplaced_ranges = await self._list_unreplaced_ranges(plan, expired_versions, expired_deltas, shortage)
+        for base_version, version in unreplaced_ranges:
             expired_versions = {other for other in expired_versions if not base_version <= other <= version}
             expired_deltas -= self._collect_local_deltas(base_version + 1, version, local_deltas)
         await snapshots.delete_snapshots(expired_versions)
@@ -67,7 +75,10 @@ class ArchiveCollector:
             if await self._is_redundant(version, base_versions, plan):
                 await snapshots.delete_snapshots([version])
         # Until then, a chunk that no snapshot names may belong to a copy in progress or to a damaged description.
-        if snapshots.by_version.keys() >= planned_versions:
+        # A full replica keeps such chunks only if a range may have no other source.
+        if snapshots.by_version.keys() >= planned_versions or (
+            shortage is not None and all(shortage.local.can_rebuild(version) for _, version in unreplaced_ranges)
+        ):
             await snapshots.delete_unused_chunks(await self._blobs.list_local_names(BlobKind.CHUNK))
 
     async def _list_unreplaced_ranges(

@@ -125,23 +125,20 @@ class Snapshots:
         health = self._peers.get_health(peer)
         if health.state == "ready" and health.inventory is not None and (health.head_version or 0) >= version:
             return True
-        return await self._has_intact_snapshot(peer, version)
-
-    async def _has_intact_snapshot(self, peer: str, version: int) -> bool:
         with contextlib.suppress(UnavailableError):
             return await self._peers.fetch_resource(peer, f"{self._get_peer_path(version)}?is_intact=true") is not None
         return False
 
     async def can_rely_on_peers(self, version: int, has_local_copy: bool) -> bool:
         """Return whether the peers can rebuild `version` without this replica: a majority if it has a copy to give up,
-        and otherwise any."""
+        and otherwise any. A peer's health may be stale, so each must confirm its copy (`Archive.can_confirm_copy`)."""
+        path = f"/v1/peer/copies/{self._chain.get_hash(version)}/{version}"
 
         async def can_rebuild(peer: str) -> bool:
-            health = self._peers.get_health(peer)
-            if health.state != "ready" or health.inventory is None:
-                return False
-            is_recent = health.inventory.oldest_version <= version <= (health.head_version or 0)
-            return is_recent or await self._has_intact_snapshot(peer, version)
+            if self._peers.get_health(peer).state == "ready":
+                with contextlib.suppress(UnavailableError):
+                    return await self._peers.fetch_resource(peer, path) is not None
+            return False
 
         holder_count = sum(await map_concurrently(can_rebuild, self._peers.list_reachable_peers()))
         return 2 * holder_count > 1 + len(self._peers.list_peers()) if has_local_copy else holder_count > 0
@@ -232,8 +229,10 @@ class Snapshots:
             model = await self._restore_model(start_version, rollbacks)
         else:
             model = np.empty(self._layout.size, np.float32)
+            # The chunks of a peer's snapshot would take the space of the snapshot that is built from them.
+            read_blob = self._blobs.read_blob if base.version in self.by_version else self._blobs.read_without_storing
             for index, name in enumerate(base.chunk_hashes):
-                chunk = np.frombuffer(await self._blobs.read_blob(BlobKind.CHUNK, name), "<f4")
+                chunk = np.frombuffer(await read_blob(BlobKind.CHUNK, name), "<f4")
                 model[index * CHUNK_VALUE_COUNT :][: len(chunk)] = chunk
         for first in range(start_version + 1, version + 1, _DELTAS_PER_BATCH):
             for name in self._chain.list_delta_hashes(first, min(version, first + _DELTAS_PER_BATCH - 1)):
