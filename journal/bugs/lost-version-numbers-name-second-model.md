@@ -29,7 +29,8 @@ did. The range then starts at the first point that has.
 | Record only the versions at which the store started | They do not tell a restore from a restart, so surviving versions would be withdrawn |
 | Detect restored files by inode and ctime | A reverted volume keeps both |
 
-**What remains.** Each case needs a restored store that commits and restarts before any client presents a lost head.
+**What remains.** Each case needs a restored store that commits and restarts before any client presents a lost head, and a head whose
+[sampled hashes](halt-withdrew-common-versions.md) omit the reused number.
 
 - The lost history has 64 or more branch points, and the restored store's clock is behind the time of the oldest that the head lists. A bounded head
   cannot do without the clock: the backup may end at any dropped point, and only random bits tell that one from the restored store's own.

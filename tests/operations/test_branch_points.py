@@ -9,6 +9,7 @@ import pytest
 from tests.operations.test_recovery import RestorableStore
 from volary.protocol.encoding import decode_object
 from volary.protocol.messages import Head, ReplicaHealth, TracedHead, Witness
+from volary.store.chain import version_hashes
 from volary.store.commit.rule_adoption import runs_earlier_release
 from volary.store.ledger import branch_points
 from volary.store.ledger.branch_points import find_divergent_version
@@ -120,29 +121,34 @@ def test_ids_that_a_head_has_dropped_do_not_withdraw_its_ancestors(monkeypatch, 
 
 
 @pytest.mark.parametrize(
-    "is_clock_behind",
+    ("is_clock_behind", "sampled_point_count"),
     [
-        False,
+        (False, 1),
+        (True, 2),
         pytest.param(
             True,
+            1,
             marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither an ID nor a time differs"),
         ),
     ],
 )
 def test_reused_number_is_found_after_more_restarts_than_a_head_lists(
-    cluster, run_volary, monkeypatch, is_clock_behind
+    cluster, run_volary, monkeypatch, is_clock_behind, sampled_point_count
 ):
+    monkeypatch.setattr(version_hashes, "SAMPLED_BRANCH_POINT_COUNT", sampled_point_count)
     monkeypatch.setattr(branch_points, "MAX_BRANCH_POINT_COUNT", 2)
     store = RestorableStore(cluster)
     store.commit_versions()
     store.create_backup()
-    witness = commit_with_restarts(store, 2)
+    store.commit_versions(2)
+    store.restart_replica()
+    witness = store.commit_versions(4)
     store.restore_backup()
     if is_clock_behind:
         monkeypatch.setattr(branch_points, "time", SimpleNamespace(time=lambda: 0.0))
     commit_with_restarts(store, 1)
     store.halt_store(witness)
-    assert "Lost: versions 2 to 3." in run_volary("store recover admin.toml")
+    assert "Lost: versions 2 to 7." in run_volary("store recover admin.toml")
 
 
 def mark_number_as_reused(*values, reason):
@@ -151,15 +157,19 @@ def mark_number_as_reused(*values, reason):
 
 
 @pytest.mark.parametrize(
-    "restart_count", [2, mark_number_as_reused(3, reason="the ledger has dropped the first point")]
+    ("restart_count", "sampled_point_count"),
+    [(2, 1), (3, 2), mark_number_as_reused(3, 1, reason="the ledger has dropped the first point")],
 )
 def test_reused_number_is_found_after_the_restored_store_restarts_repeatedly(
-    cluster, run_volary, monkeypatch, restart_count
+    cluster, run_volary, monkeypatch, restart_count, sampled_point_count
 ):
+    monkeypatch.setattr(version_hashes, "SAMPLED_BRANCH_POINT_COUNT", sampled_point_count)
     monkeypatch.setattr(branch_points, "MAX_BRANCH_POINT_COUNT", 2)
     store = RestorableStore(cluster)
     store.commit_versions()
     store.create_backup()
+    store.commit_versions(2)
+    store.restart_replica()
     witness = store.commit_versions(4)
     store.restore_backup()
     commit_with_restarts(store, restart_count)

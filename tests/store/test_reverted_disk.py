@@ -148,7 +148,9 @@ def damage_wal(directory, backup, damage):
 async def test_running_member_with_a_damaged_wal_rejoins(tmp_path, damage):
     async with EtcdCluster(tmp_path) as cluster:
         damaged, *others = await cluster.start()
-        loss_reporter = Mock(report_lost_write=AsyncMock(), get_indexed_version=lambda: 0)
+        loss_reporter = Mock(
+            report_lost_write=AsyncMock(), get_indexed_version=lambda: 0, sample_version_hashes=lambda _: ()
+        )
         for replica in cluster:
             replica.supervisor.set_loss_reporter(loss_reporter)
         backup = damaged.copy_directory()
@@ -212,7 +214,9 @@ async def test_member_that_ran_in_isolation_reports_the_lost_write_before_it_ser
         process = psutil.Process(isolated.supervisor.pid)
         process.suspend()
         revert_directory(reverted.directory, backup)
-        loss_reporter = Mock(report_lost_write=AsyncMock(), get_indexed_version=lambda: 0)
+        loss_reporter = Mock(
+            report_lost_write=AsyncMock(), get_indexed_version=lambda: 0, sample_version_hashes=lambda _: ()
+        )
         for replica in (reverted, outdated):
             replica.start()
             replica.supervisor.set_loss_reporter(loss_reporter)

@@ -107,7 +107,9 @@ async def test_holder_at_a_cold_start_adds_no_entry_and_reports_the_loss(tmp_pat
         await wait_until(lambda: reverted.supervisor._create_report().was_confirmed)
         await asyncio.gather(reverted.kill(), outdated.kill())
 
-        loss_reporter = Mock(report_lost_write=AsyncMock(), get_indexed_version=lambda: 0)
+        loss_reporter = Mock(
+            report_lost_write=AsyncMock(), get_indexed_version=lambda: 0, sample_version_hashes=lambda _: ()
+        )
         for replica in (reverted, intact):
             replica.start()
             replica.supervisor.set_loss_reporter(loss_reporter)
@@ -259,7 +261,9 @@ async def test_holder_that_reaches_one_serving_replica_reports_the_loss_and_keep
             await holder.read_keys()
         await asyncio.gather(reverted.kill(), holder.kill())
         revert_directory(reverted.directory, backup)
-        loss_reporter = Mock(report_lost_write=AsyncMock(), get_indexed_version=lambda: 0)
+        loss_reporter = Mock(
+            report_lost_write=AsyncMock(), get_indexed_version=lambda: 0, sample_version_hashes=lambda _: ()
+        )
         for replica in (reverted, outdated):
             replica.start()
             replica.supervisor.set_loss_reporter(loss_reporter)
@@ -337,7 +341,9 @@ async def test_reverted_and_revoked_replica_form_no_second_store(tmp_path):
 async def test_member_of_a_second_store_reports_its_writes_before_it_rejoins(tmp_path):
     async with TunnelledCluster(tmp_path, rejoin_delay=0, stall_timeout=600) as cluster:
         reverted, intact, revoked = await start_reverted_and_revoked_replica(cluster)
-        loss_reporter = Mock(report_lost_write=AsyncMock(), get_indexed_version=lambda: 0)
+        loss_reporter = Mock(
+            report_lost_write=AsyncMock(), get_indexed_version=lambda: 0, sample_version_hashes=lambda _: ()
+        )
         intact.supervisor.set_loss_reporter(loss_reporter)
         await reverted.put("lost")
         for _ in range(2):

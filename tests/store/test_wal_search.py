@@ -79,7 +79,7 @@ async def test_comparison_parses_few_records_of_long_logs(tmp_path, monkeypatch)
     assert await peer_check.compare_peer_log(CompareLog(EntryDigest(10000, last_entry.hash), last_write, 7))
     peer_check.loss_reporter.report_lost_write.assert_not_awaited()
     assert await peer_check.compare_peer_log(CompareLog(last_entry, EntryDigest(2000, last_write.hash), 7))
-    peer_check.loss_reporter.report_lost_write.assert_awaited_once_with(7)
+    peer_check.loss_reporter.report_lost_write.assert_awaited_once_with(7, ())
 
 
 async def test_zeroed_record_in_a_running_log_proves_no_lost_write(tmp_path):

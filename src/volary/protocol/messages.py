@@ -65,6 +65,10 @@ class Head(msgspec.Struct, frozen=True, tag=True):
     hash: str
 
 
+VersionHashes = tuple[tuple[int, int], ...]
+"""Pairs of a version and the first 32 bits of its manifest's hash (`volary.store.chain.version_hashes`)."""
+
+
 class TracedHead(Head, frozen=True, tag="Head"):
     """The form in which a replica signs a `Head`. Clients decode it as `Head`, and present its bytes unchanged."""
 
@@ -74,6 +78,7 @@ class TracedHead(Head, frozen=True, tag="Head"):
     """Of the store's roster. It reveals a lost roster through a client of release 0.6.0, which states none."""
     branch_time: float | None = None
     """Of the oldest branch point in `branch_ids`, if that list is full."""
+    version_hashes: VersionHashes = ()
 
 
 class UpdateState(StrEnum):
@@ -160,6 +165,8 @@ class Loss(msgspec.Struct, frozen=True):
     recovery_roster_hash: str = ""
     recovery_version: int = 0
     """The first number after the lost ones when an admin ended `epoch`, under the roster `recovery_roster_hash`."""
+    reconnection_version: int | None = None
+    """That of the replica that created this loss. A witness withdraws every later version not proven to be common."""
 
     @property
     def version_ranges(self) -> VersionRanges:

@@ -1,5 +1,7 @@
 """What became of an update, and the check that nothing a client was told has been lost."""
 
+import asyncio
+import contextlib
 import logging
 
 from msgspec.structs import replace
@@ -8,17 +10,29 @@ from volary.identity.certificates import Identity, is_renewal_of, read_fingerpri
 from volary.identity.signatures import Verifier
 from volary.protocol.blobs import BlobKind
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
-from volary.protocol.messages import Acknowledgement, Head, Loss, Outcome, TracedHead, UpdateState, Witness
+from volary.protocol.messages import (
+    Acknowledgement,
+    Head,
+    Loss,
+    Outcome,
+    TracedHead,
+    UpdateState,
+    VersionHashes,
+    Witness,
+)
 from volary.protocol.roster import Role, Roster, Signed, decode_roster
 from volary.protocol.version_ranges import format_ranges, merge_ranges
 from volary.store.blobs.replication import BlobDestroyedError, ReplicatedBlobs
 from volary.store.chain.index import ChainIndex
+from volary.store.chain.version_hashes import DivergenceBounds, compute_divergence_bounds, sample_replica_hashes
 from volary.store.ledger.branch_points import find_divergent_version
 from volary.store.ledger.transactions import Ledger
 from volary.store.ledger.view import InboxEntry, LedgerView
 
 MAX_REVOKED_SIGNER_VERSION_COUNT = 1024
 """A head whose signer was revoked after a recovery withdraws at most this many numbers after that recovery."""
+_CATCH_UP_TIMEOUT = 2.0
+"""A peer presents its log for only a few seconds. An incomplete index must not prevent the halt."""
 
 logger = logging.getLogger(__name__)
 
@@ -144,18 +158,25 @@ class WitnessChecker:
         if self._is_known_head(head):
             return
         await self._chain.verify_entries(head.version)
-        lost_version = None
-        if self._chain.get_hash(head.version) != head.hash:
-            lost_version = first_lost_version or self._find_first_lost_version(head)
-        if await self._record_loss(head.epoch, head.version, lost_version, roster_number):
+        lost_version, common_version = first_lost_version, -1
+        if self._chain.get_hash(head.version) == head.hash:
+            lost_version = None
+        elif not first_lost_version:
+            bounds = compute_divergence_bounds(self._chain, head.version, head.version_hashes)
+            branch_version = find_divergent_version(self._ledger.view.branch_points, head) or head.version
+            lost_version = self._find_first_lost_version(head.epoch, min(head.version, branch_version), bounds)
+            common_version = bounds.last_common_version
+        if await self._record_loss(head.epoch, head.version, lost_version, roster_number, common_version):
             logger.critical(
                 "a client holds proof of a lost version", extra={"version": head.version, "hash": head.hash}
             )
 
-    def _find_first_lost_version(self, head: TracedHead) -> int:
-        view = self._ledger.view
-        first_version = min(head.version, view.head.version + 1)
-        return min(first_version, find_divergent_version(view.branch_points, head) or first_version)
+    def _find_first_lost_version(self, epoch: int, max_version: int, bounds: DivergenceBounds) -> int:
+        """Return the lowest version within `bounds` at which the ledger indicates a divergence."""
+        version = min(max_version, self._ledger.view.head.version + 1, bounds.first_divergent_version)
+        if (reconnection_version := self._get_loss(epoch).reconnection_version) is not None:
+            version = min(version, reconnection_version + 1)
+        return max(version, bounds.last_common_version + 1)
 
     async def _check_acknowledgement(self, acknowledgement: Acknowledgement, roster_number: int) -> None:
         update_id, epoch, base_version = acknowledgement.update_id, acknowledgement.epoch, acknowledgement.base_version
@@ -173,19 +194,30 @@ class WitnessChecker:
         except UnavailableError:
             return 0
 
-    async def report_lost_write(self, head_version: int) -> None:
+    def sample_version_hashes(self, head_version: int) -> VersionHashes:
+        """Raise UnavailableError if this finds the index damaged. `get_indexed_version` then returns 0."""
+        return sample_replica_hashes(self._chain, head_version)
+
+    async def report_lost_write(self, head_version: int, version_hashes: VersionHashes) -> None:
         """Halt, since a replica with `head_version` has a lost write, unless a recovery has passed that version."""
         view = await self._ledger.refresh()
         if view.control.min_version > head_version:
             return
-        lost_version = head_version if head_version > self._ledger.reconnection_version else None
-        if await self._record_loss(view.control.epoch, head_version, lost_version, roster_number=0):
+        epoch = view.control.epoch
+        with contextlib.suppress(UnavailableError, TimeoutError):
+            await asyncio.wait_for(self._chain.catch_up(), _CATCH_UP_TIMEOUT)
+        bounds = compute_divergence_bounds(self._chain, head_version, version_hashes)
+        first_version = self._find_first_lost_version(epoch, head_version + 1, bounds)
+        lost_version = first_version if first_version <= head_version else None
+        if await self._record_loss(epoch, head_version, lost_version, 0, bounds.last_common_version):
             logger.critical("a replica holds proof of a lost write", extra={"version": head_version})
 
-    async def _record_loss(self, epoch: int, seen_version: int, lost_version: int | None, roster_number: int) -> bool:
+    async def _record_loss(
+        self, epoch: int, seen_version: int, lost_version: int | None, roster_number: int, common_version: int = -1
+    ) -> bool:
         """Reserve the numbers up to `seen_version`, and halt unless an admin has already ended `epoch`.
 
-        The numbers from `lost_version` to `seen_version` are lost.
+        The numbers from `lost_version` to `seen_version` are lost. Both histories have `common_version`.
         Return whether the ledger changed. The caller has verified the index: damage at one replica must not halt.
         """
         while True:
@@ -195,6 +227,13 @@ class WitnessChecker:
                 control = replace(control, epoch=epoch, is_halted=True)
             loss = replace(loss, roster_number=max(loss.roster_number, roster_number))
             if lost_version is not None:
+                if loss.last_version < common_version:
+                    loss = replace(
+                        loss,
+                        first_version=common_version + 1,
+                        last_version=common_version,
+                        earlier_ranges=loss.version_ranges,
+                    )
                 loss = _extend_loss(loss, lost_version, seen_version)
             if control == view.control and loss in view.losses:
                 return False
@@ -211,7 +250,8 @@ class WitnessChecker:
         last_version = self._ledger.reconnection_version
         if epoch < view.control.epoch:  # Release 0.6.0 recorded only `min_version`.
             last_version = view.control.min_version - 1
-        return next((loss for loss in view.losses if loss.epoch >= epoch), Loss(epoch, last_version + 1, last_version))
+        new_loss = Loss(epoch, last_version + 1, last_version, reconnection_version=last_version)
+        return next((loss for loss in view.losses if loss.epoch >= epoch), new_loss)
 
     async def recover_store(self, request_id: str = "") -> Loss:
         """Start a new epoch whose first published version is above every witnessed one, and return what is lost."""

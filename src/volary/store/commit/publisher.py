@@ -15,6 +15,7 @@ from volary.protocol.errors import UnavailableError
 from volary.protocol.messages import Head, HeadQuery
 from volary.protocol.roster import Signed
 from volary.store.chain.index import ChainIndex
+from volary.store.chain.version_hashes import sample_head_hashes
 from volary.store.commit.commit_times import CommitTimes
 from volary.store.commit.pacing import Pacing
 from volary.store.ledger.branch_points import create_traced_head
@@ -74,9 +75,10 @@ class Publisher:
         head, view_time = self._ledger.view.get_head(), self._ledger.view_time
         if self.publication is None or self.publication.head != head:
             self._lag_start_time = min(self._lag_start_time, time.monotonic())
-            view = self._ledger.view
-            traced_head = create_traced_head(head, view.branch_points, view.roster.number)
+            points, roster_number = self._ledger.view.branch_points, self._ledger.view.roster.number
             await self._chain.catch_up()
+            version_hashes = sample_head_hashes(self._chain, head.version, points)
+            traced_head = create_traced_head(head, points, roster_number, version_hashes)
             [manifest] = self._chain.get_manifests(head.version, head.version)
             self._observe_merges(self.publication.head.version if self.publication else 0)
             self.publication = Publication(head, self._signer.sign(traced_head), manifest)

@@ -11,7 +11,7 @@ from collections.abc import Sequence
 
 import msgspec
 
-from volary.protocol.messages import Head, TracedHead
+from volary.protocol.messages import Head, TracedHead, VersionHashes
 
 MAX_BRANCH_POINT_COUNT = 64
 _ID_SIZE = 4
@@ -42,10 +42,12 @@ def clear_listing_flags(points: Sequence[BranchPoint]) -> list[BranchPoint]:
     return [msgspec.structs.replace(point, is_listed_by_all_replicas=False) for point in points]
 
 
-def create_traced_head(head: Head, points: Sequence[BranchPoint], roster_number: int) -> TracedHead:
+def create_traced_head(
+    head: Head, points: Sequence[BranchPoint], roster_number: int, version_hashes: VersionHashes = ()
+) -> TracedHead:
     branch_ids = b"".join(point.id for point in points)
     branch_time = points[0].unix_time if len(points) >= MAX_BRANCH_POINT_COUNT else None
-    return TracedHead(head.epoch, head.version, head.hash, branch_ids, roster_number, branch_time)
+    return TracedHead(head.epoch, head.version, head.hash, branch_ids, roster_number, branch_time, version_hashes)
 
 
 def find_divergent_version(points: Sequence[BranchPoint], head: TracedHead) -> int | None:

@@ -13,6 +13,7 @@ from typing import NamedTuple, Protocol
 
 from volary.protocol.encoding import compute_hash, encode_object
 from volary.protocol.errors import IntegrityError, UnavailableError
+from volary.protocol.messages import VersionHashes
 from volary.retry import retry_operation
 from volary.store.metadata.gateway import EtcdGateway
 from volary.store.supervisor import cluster_api
@@ -44,7 +45,9 @@ class CommittedEntries(NamedTuple):
 class LossReporter(Protocol):
     def get_indexed_version(self) -> int: ...
 
-    async def report_lost_write(self, head_version: int) -> None:
+    def sample_version_hashes(self, head_version: int) -> VersionHashes: ...
+
+    async def report_lost_write(self, head_version: int, version_hashes: VersionHashes) -> None:
         """A replica whose head is `head_version` has a committed write that the cluster lacks."""
 
 
@@ -129,7 +132,10 @@ class LogCheck:
                 self._are_entries_presented = True
 
     def _create_request(self, entries: CommittedEntries) -> CompareLog:
-        return CompareLog(*entries, self.loss_reporter.get_indexed_version() if self.loss_reporter else 0)
+        if self.loss_reporter is None:
+            return CompareLog(*entries, 0)
+        head_version = self.loss_reporter.get_indexed_version()
+        return CompareLog(*entries, head_version, self.loss_reporter.sample_version_hashes(head_version))
 
     async def _has_conflict(self, peer_id: str, peer_commit_index: int) -> bool:
         """An entry that either log cannot return proves nothing."""
@@ -164,7 +170,7 @@ class LogCheck:
         if (lost_entry := await asyncio.shield(search)) is None:
             return False
         if lost_entry == request.last_write and self.loss_reporter is not None:
-            await self.loss_reporter.report_lost_write(request.head_version)
+            await self.loss_reporter.report_lost_write(request.head_version, request.version_hashes)
         return True
 
     async def _search_log(self, entries: CommittedEntries, applied_index: int) -> EntryDigest | None:

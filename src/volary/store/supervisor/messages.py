@@ -4,6 +4,7 @@ from enum import StrEnum
 
 import msgspec
 
+from volary.protocol.messages import VersionHashes
 from volary.store.supervisor.wal import LogPosition
 
 
@@ -95,6 +96,7 @@ class CompareLog(msgspec.Struct, frozen=True, tag=True):
     last_write: EntryDigest | None
     head_version: int
     """The newest version that the requester has indexed."""
+    version_hashes: VersionHashes = ()
 
 
 class GetEntryDigest(msgspec.Struct, frozen=True, tag=True):

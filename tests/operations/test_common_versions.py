@@ -1,0 +1,107 @@
+"""A store that learns of a second history withdraws only the numbers at which the two differ."""
+
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from tests.operations.test_recovery import RestorableStore
+from volary.protocol.encoding import decode_object, encode_object
+from volary.store.blobs.replication import BlobDestroyedError
+from volary.store.chain import version_hashes
+from volary.store.supervisor.log_check import CommittedEntries, LogCheck
+from volary.store.supervisor.messages import CompareLog, EntryDigest
+
+WITNESS_KINDS = ["head", "log"]
+
+
+@pytest.fixture
+def store(cluster, run_volary):
+    """It has a backup of version 3, and a pin of version 2."""
+    restorable = RestorableStore(cluster)
+    restorable.commit_versions(3)
+    run_volary("pin admin.toml 2")
+    restorable.create_backup()
+    return restorable
+
+
+def create_second_history(store, witness_kind, version_count):
+    """Return a witness of `version_count` versions after the backup, which is then restored."""
+    witness = store.commit_versions(version_count) if version_count else None
+    if witness_kind == "log":
+        log_check = LogCheck(Mock(), Mock(), Mock())
+        log_check.loss_reporter = store.cluster.replicas[0].witnesses
+
+        async def create_request():
+            return log_check._create_request(CommittedEntries(EntryDigest(1, ""), None))
+
+        witness = decode_object(encode_object(store.call(create_request())), CompareLog)
+    store.restore_backup()
+    # Equals a replica that has run since version 0, while the second history ran on a copy of its directory.
+    store.cluster.replicas[0].ledger.reconnection_version = 0
+    return witness
+
+
+def present_witness(store, witness):
+    if isinstance(witness, CompareLog):
+        store.call(store.cluster.replicas[0].witnesses.report_lost_write(witness.head_version, witness.version_hashes))
+    else:
+        store.halt_store(witness)
+    assert store.view.control.is_halted
+
+
+@pytest.mark.parametrize("witness_kind", WITNESS_KINDS)
+@pytest.mark.parametrize("own_count", [0, 10])
+def test_second_history_withdraws_no_common_version(store, run_volary, witness_kind, own_count):
+    witness = create_second_history(store, witness_kind, 8)
+    if own_count:
+        store.commit_versions(own_count)
+    present_witness(store, witness)
+    assert "Lost: versions 4 to 11." in run_volary("store recover admin.toml")
+    assert store.view.pins == (2,)
+    for version in (2, 3):
+        run_volary(f"export admin.toml model --version {version}")
+    store.assert_names_no_model(4)
+
+
+@pytest.mark.parametrize("witness_kind", WITNESS_KINDS)
+def test_divergence_before_the_last_restart_is_found(store, monkeypatch, witness_kind):
+    witness = create_second_history(store, witness_kind, 2)
+    with monkeypatch.context() as patch:
+        patch.setattr("volary.store.ledger.transactions.append_branch_point", lambda points, *_: points)
+        store.commit_versions(3)
+    store.restart_replica()
+    present_witness(store, witness)
+    assert store.view.get_lost_versions() == ((4, 5),)
+
+
+@pytest.mark.parametrize("has_missing_blob", [False, True])
+def test_lost_write_without_a_version_halts_and_withdraws_nothing(store, monkeypatch, has_missing_blob):
+    witness = create_second_history(store, "log", 0)
+    if has_missing_blob:
+        witnesses = store.cluster.replicas[0].witnesses
+        chain = Mock(wraps=witnesses._chain, catch_up=AsyncMock(side_effect=BlobDestroyedError("no manifest")))
+        monkeypatch.setattr(witnesses, "_chain", chain)
+    present_witness(store, witness)
+    assert store.view.get_lost_versions() == ()
+
+
+@pytest.mark.parametrize("is_reversed", [False, True])
+def test_two_other_histories_withdraw_no_version_between_them(store, is_reversed):
+    witnesses = [create_second_history(store, "head", 1)]
+    store.commit_versions(3)
+    store.create_backup()
+    witnesses.append(create_second_history(store, "head", 2))
+    for witness in reversed(witnesses) if is_reversed else witnesses:
+        present_witness(store, witness)
+    assert store.view.get_lost_versions() == ((4, 4), (7, 8))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the sample omits the last common version")
+@pytest.mark.parametrize("witness_kind", WITNESS_KINDS)
+def test_long_second_history_withdraws_no_common_version(store, monkeypatch, witness_kind):
+    monkeypatch.setattr(version_hashes, "SAMPLED_BRANCH_POINT_COUNT", 1)
+    monkeypatch.setattr(version_hashes, "REPLICA_SAMPLE_DENSITY", 2)
+    store.commit_versions()
+    store.restart_replica()
+    present_witness(store, create_second_history(store, witness_kind, 4))
+    assert store.view.get_lost_versions() == ((4, 8),)
