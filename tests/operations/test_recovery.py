@@ -359,6 +359,20 @@ def test_lost_roster_is_restored_without_a_halt_and_blocks_other_changes(store, 
     run_volary("consortium set admin.toml --max-staleness 100")
 
 
+@pytest.mark.parametrize("has_change_log", [False, True])
+def test_successor_does_not_undo_a_lost_revocation(store, run_volary, has_change_log):
+    run_volary("consortium revoke admin.toml bank3")
+    witness = store.commit_versions()
+    run_volary("export admin.toml model.safetensors")
+    store.restore_backup()
+    if not has_change_log:  # Another admin made the revocation.
+        shutil.rmtree(store.admin_credentials.private_key.with_suffix(".changes"))
+        store.halt_store(witness)
+    with pytest.raises((InputError, UnavailableError), match="lacks rosters" if has_change_log else Reason.HALTED):
+        run_volary("consortium create-successor admin.toml next model.safetensors")
+    assert not list(Path().glob("**/*next*"))
+
+
 def test_revocation_is_restored_with_the_earlier_rosters_of_another_admin(store, run_volary):
     admin = store.connect(store.cluster.admin_id)
     for _ in range(2):

@@ -27,10 +27,12 @@ from volary.cli.read_options import (
 from volary.cli.samples import SampleOption, report_unstandardized_columns
 from volary.client.lineage import fetch_first_rule_version
 from volary.client.store_client import StoreClient
+from volary.configuration import Credentials
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.model.files import add_sample_statistics, load_model, load_new_schema
 from volary.fraud.model.network import encode_specification
 from volary.fraud.model.warm_start import change_schema, find_holdout_columns
+from volary.operations.change_log import open_change_log
 from volary.operations.model_files import InitialModel, load_initial_model
 from volary.operations.successor import SuccessorPlan, create_successor, transfer_tensors
 from volary.protocol.errors import InputError
@@ -63,7 +65,9 @@ def create_successor_model(
     """Start a new model with the current members and certificates, from the weights of an export."""
     admin = load_admin_config(config)
     initial_model = _load_warm_start(context, export, schema, model, sample or [])
-    roster, chain_id, first_rule_version = run_with_client(admin, timeout, _fetch_predecessor)
+    roster, chain_id, first_rule_version = run_with_client(
+        admin, timeout, lambda client: _fetch_predecessor(client, admin.credentials)
+    )
     plan = SuccessorPlan(name, port_offset, output_directory or Path(name), first_rule_version)
     with report_system_errors():
         paths = create_successor(plan, admin.credentials, roster, chain_id, initial_model)
@@ -75,10 +79,13 @@ def create_successor_model(
         typer.echo(f"{member_id} (replica): volary store init {file_name} && volary store run {file_name}")
 
 
-async def _fetch_predecessor(client: StoreClient) -> tuple[Roster, str, int | None]:
+async def _fetch_predecessor(client: StoreClient, credentials: Credentials) -> tuple[Roster, str, int | None]:
     """Return the roster, `chain_id` and first rule version of the current model."""
+    # `store recover` restores a lost revocation only in the predecessor. `poll_head` fails while the store is halted.
+    await (await open_change_log(client, credentials)).check_no_roster_is_lost(client)
+    head = await client.poll_head()
     roster, signed = await client.get_roster()
-    return roster, signed.chain_id, await fetch_first_rule_version(client, await client.poll_head())
+    return roster, signed.chain_id, await fetch_first_rule_version(client, head)
 
 
 def _report_new_holdout(old_schema: FeatureSchema, schema: FeatureSchema) -> None:

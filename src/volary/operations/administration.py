@@ -26,8 +26,8 @@ async def change_roster(
     """Apply `edit` to the current roster, again after each lost race, and return the roster that the store accepted."""
     backoff, has_saved_evidence = Backoff(client.timeout), False
     while True:
-        if change_log is not None and await change_log.find_lost_rosters(client):
-            raise InputError(f"the store lacks rosters that are in {change_log.directory}; run `volary store recover`")
+        if change_log is not None:
+            await change_log.check_no_roster_is_lost(client)
         current, signed = await client.get_roster()
         roster = replace(edit(current), number=current.number + 1, parent=compute_roster_hash(signed))
         check_roster(roster, current)

@@ -174,6 +174,10 @@ class ChangeLog:
         for version in status.pinned_versions if revokes_admin else ():
             self.save_pin(version, status)
 
+    async def check_no_roster_is_lost(self, client: StoreClient) -> None:
+        if await self.find_lost_rosters(client):
+            raise InputError(f"the store lacks rosters that are in {self.directory}; run `volary store recover`")
+
     async def find_lost_rosters(self, client: StoreClient) -> list[Signed]:
         """Return the saved rosters that the store lacks, oldest first. If none is lost, save other admins' rosters.
 
