@@ -207,6 +207,22 @@ async def test_nearly_full_replica_deletes_the_chunks_of_an_incomplete_snapshot(
         assert await blobs.list_local_names(BlobKind.CHUNK) == expected_names
 
 
+async def test_replica_is_full_while_the_snapshot_of_a_rollback_does_not_fit(tmp_path, capacities):
+    cluster = ModelCluster(tmp_path, create_retention(100, 100))
+    cluster.configs = [replace(config, min_free_disk_bytes=2) for config in cluster.configs]
+    async with cluster:
+        await cluster.advance_head(3)
+        replica = cluster.replicas[0]
+        root = replica.blobs.directory.root
+        capacities[root] = measure_usage(root) + 2 * cluster.layout.size
+        await cluster.restore_version(cluster.admin, 2)
+        await wait_until(lambda: replica.get_health().state == "disk_full")
+        assert (await cluster.admin.get_status()).waiting_for == "disk_space"
+        capacities.clear()
+        await cluster.advance_head(1)
+        await cluster.check_versions([4, 5])
+
+
 async def test_start_on_a_full_volume_deletes_only_redundant_snapshots_and_needs_no_ledger(tmp_path, capacities):
     async with create_cluster(tmp_path, create_retention(8, 2), 1) as cluster:
         await cluster.advance_head(5)

@@ -169,7 +169,7 @@ class Replica:
 
     @property
     def is_disk_full(self) -> bool:
-        return self.free_disk_bytes < self.config.min_free_disk_bytes
+        return self.free_disk_bytes < self.config.min_free_disk_bytes or self.archive.lacks_space_for_rollback
 
     def _get_state(self) -> str:
         if not self.publisher.is_caught_up:

@@ -142,7 +142,8 @@ class StatusReporter:
         if self.publisher.is_lagging and self.member_id not in full_replicas:
             return "catch_up", f"{self.member_id} cannot index version {self.ledger.view.head.version}"
         if reachable_count - len(full_replicas) < majority_size:
-            return "disk_space", f"free disk space is below min_free_disk_bytes at {', '.join(full_replicas)}"
+            cause = "free disk space is below min_free_disk_bytes, or too small for the snapshot of a rollback"
+            return "disk_space", f"{cause}, at {', '.join(full_replicas)}"
         return None
 
     def _describe_progress(self, trainer_count: int) -> tuple[str, str]:

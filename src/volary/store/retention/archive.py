@@ -41,6 +41,8 @@ class Archive:
         self._collector = ArchiveCollector(chain, blobs, snapshots)
         self._applied_plan: RetentionPlan | None = None
         """The plan of the latest retention pass, which may still be deleting."""
+        self.lacks_space_for_rollback = False
+        """No client can download a rollback's version, or a later one, from a snapshot before it."""
 
     def get_plan(self) -> RetentionPlan:
         view = self._ledger.view
@@ -168,6 +170,8 @@ class Archive:
             except RETRYABLE_ERRORS as error:
                 errors.append(error)
         plan = dataclasses.replace(plan, existing_snapshots=tuple(self._snapshots.by_version))
+        missing_versions = versions.intersection(plan.rollbacks).difference(plan.existing_snapshots)
+        self.lacks_space_for_rollback = bool(missing_versions) and not self._snapshots.has_space_for_snapshot()
         is_full |= any(isinstance(error, RefusalError) and error.reason is Reason.DISK_FULL for error in errors)
         shortage = SpaceShortage(await self.list_local_versions(), is_sealed) if is_full else None
         await self._collector.delete_expired(plan, local_deltas, shortage)

@@ -199,9 +199,12 @@ class Snapshots:
         await self._blobs.repair_blobs(BlobKind.CHUNK, snapshot.chunk_hashes)
         await self._add_snapshot(snapshot)
 
+    def has_space_for_snapshot(self) -> bool:
+        return self._blobs.directory.has_space_for(4 * self._layout.size)
+
     async def create_snapshot(self, version: int, plan: RetentionPlan) -> None:
         """Build it from the previous one. Copy a peer's instead if that takes more than one interval of deltas."""
-        if version not in self.by_version and not self._blobs.directory.has_space_for(4 * self._layout.size):
+        if version not in self.by_version and not self.has_space_for_snapshot():
             raise RefusalError(Reason.DISK_FULL, f"the snapshot of version {version} does not fit on the disk")
         base = await self.find_intact_snapshot(version - 1)
         with contextlib.suppress(UnavailableError):

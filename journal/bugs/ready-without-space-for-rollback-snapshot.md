@@ -1,0 +1,8 @@
+# Replicas were `ready` although the head could not be exported after a rollback
+
+- **Found by** an independent tester of the core (a model). Every disk was above `min_free_disk_bytes`, but had no space
+  for another snapshot. After a rollback, `volary export` timed out, and only the replicas' logs named the disk.
+- **Cause.** A download needs the rollback's snapshot. The state only required that the replica itself can rebuild the version.
+- **Fix.** While that snapshot does not fit, the replica is `disk_full` and `volary status` says so.
+- **Cost.** Such a replica refuses updates. The export still waits for space; the restored version has the same parameters.
+- **Test.** `tests/store/test_full_disk.py`.
