@@ -5,7 +5,7 @@
 **Symptom.** After the upgrade of a reference model that release 0.6.0 had trained for long, recall on one bank's own category fell from 82% to 5%. It recovered in about
 200 versions. Recall was 14 points lower for up to 800 versions.
 
-`benchmarks.upgrade`, with 24 real trainers, fell from 44.8 to 40.9 within 90 s of the trainers' upgrade, and so failed its limit of 2 points. Controls on seed 0, one run each, show that the decay causes it.
+`benchmarks.upgrade`, with 24 real trainers, fell from 44.8 to 40.9 within 90 s of the trainers' upgrade, and so failed its limit of 2 points. Controls on seed 0, one run each, show a fall of 2.8 points after the trainers' upgrade, and only with the decay.
 Each figure is a mean of five samples:
 
 | Upgrade to | Before the replicas' upgrade | Before the trainers' upgrade | Lowest afterwards |
@@ -34,6 +34,15 @@ Both let a model escape the decay once its gain is high. That recall also varies
 
 Other stored values do not work. Release 0.7.0 also creates `category_format` 2, and an old model's successor can adopt format 3. Release 0.6.0 rejects a new field of the model's
 specification, and its replicas would drop a new field of the genesis, which changes its hash.
+
+**The benchmark with the fix.** No run has a step at the trainers' upgrade. One still fails the limit of 2 points through a [steady decline](small-consortia-decline.md), as do two of four
+controls in which release 0.6.0 replaces itself. These are all runs, two or three at a time on 13 cores. None lost data, and the longest commit gap was 6.6 s.
+
+| Seed | Loss of AUPRC with the fix | Control |
+|---|---|---|
+| 0 | 0.8, 1.3 | 0.7 |
+| 9201 | 1.4 | **2.2** |
+| 9202 | **2.2** | 1.5, **2.3** |
 
 **Simulations.** Eight banks of one trainer, and six of four, on `payments` and `issuers` with seeds 9101 and 9102, which were not used for the design. Release 0.6.0's step runs without decay
 for 4,000 or 2,000 s. The run then continues for three quarters as long, either unchanged or upgraded. Attackers are the fastest trainers, a quarter of the buffer, and start after the upgrade.
