@@ -48,6 +48,9 @@ def export_version(
     output: Annotated[Path, typer.Argument(help="The safetensors file to write.")],
     version: Annotated[int | None, typer.Option(min=0, help="Default: the head.")] = None,
     best: BestOption = False,
+    is_withdrawn: Annotated[
+        bool, typer.Option("--withdrawn", help="--version is a pin whose number a halt has withdrawn. For admins.")
+    ] = False,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
     """Download a retained version, verify it, and write it as safetensors."""
@@ -67,11 +70,11 @@ def export_version(
         manifest, genesis, model = run_as_member(
             config,
             timeout,
-            lambda client: download_version(client, version, on_progress=report_progress),
+            lambda client: download_version(client, version, on_progress=report_progress, is_withdrawn=is_withdrawn),
         )
     with report_system_errors():
-        write_version(output, manifest, genesis, model)
-    typer.echo(f"Wrote version {manifest.version} to {output}.")
+        write_version(output, manifest, genesis, model, is_withdrawn)
+    typer.echo(f"Wrote {'the withdrawn ' if is_withdrawn else ''}version {manifest.version} to {output}.")
 
 
 def pin_version(

@@ -192,6 +192,7 @@ async def plan_route(
     head: VerifiedHead,
     version: int,
     fetch_cached_chunk: FetchCachedChunk | None = None,
+    is_withdrawn: bool = False,
 ) -> Route:
     """Return the cheapest route to `version`: deltas alone, or the missing chunks of a snapshot and later deltas.
 
@@ -215,7 +216,7 @@ async def plan_route(
         start, *steps = await chain.get_entries(snapshot.version, version)
         return Route(_list_missing_chunks(model, held, snapshot), start, _skip_undone_versions(steps), lost_versions)
 
-    snapshot_routes = [await create_route(snapshot := await client.get_snapshot(version))]
+    snapshot_routes = [await create_route(snapshot := await client.get_snapshot(version, is_withdrawn))]
     if position is None and oldest_version == 0 and snapshot.version > 0:
         routes.append(await create_route(model.genesis.snapshot))
     newest = snapshot_routes[0]
@@ -348,11 +349,15 @@ async def fetch_genesis(client: StoreClient, head: VerifiedHead | None = None) -
 
 
 async def download_version(
-    client: StoreClient, version: int | None = None, on_progress: ProgressCallback | None = None
+    client: StoreClient,
+    version: int | None = None,
+    on_progress: ProgressCallback | None = None,
+    is_withdrawn: bool = False,
 ) -> tuple[Manifest, Genesis, FloatArray]:
     """Return the verified manifest and flat model of `version`, by default the head.
 
     If retention deletes the head's snapshot during the download, the result is a later head.
+    With `is_withdrawn`, `version` must be a pin whose number a loss has withdrawn, and the client an admin.
     """
     head, is_head_requested = await client.poll_head(), version is None
     version = head.head.version if version is None else version
@@ -363,7 +368,7 @@ async def download_version(
     if version > head.head.version:
         raise RefusalError(Reason.NOT_FOUND, f"version {version} does not exist: the head is {head.head.version}")
     model = LocalModel(await fetch_genesis(client, head))
-    route = await plan_route(client, model, head, version)
+    route = await plan_route(client, model, head, version, is_withdrawn=is_withdrawn)
     failed_starts = []
     while True:
         try:
@@ -381,7 +386,7 @@ async def download_version(
             # another replica has built the same one since.
             failed_starts.append(route.start)
             model.position = None
-            route = await plan_route(client, model, head, version)
+            route = await plan_route(client, model, head, version, is_withdrawn=is_withdrawn)
             if failed_starts.count(route.start) > 1:
                 raise
     assert route.start is not None

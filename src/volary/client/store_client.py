@@ -276,9 +276,10 @@ class StoreClient:
         rotation = next(self._payload_indices) if kind is BlobKind.UPDATE else 0
         return await self.replicas.call_any(attempt, self.timeout, partial.__len__, rotation=rotation)
 
-    async def get_snapshot(self, version: int) -> Snapshot:
+    async def get_snapshot(self, version: int, is_withdrawn: bool = False) -> Snapshot:
         """Return the newest snapshot from which `version` can be rebuilt."""
-        return await self._call_json(Request("GET", f"/v1/snapshots/{version}"), Snapshot)
+        query = "?is_withdrawn=true" if is_withdrawn else ""
+        return await self._call_json(Request("GET", f"/v1/snapshots/{version}{query}"), Snapshot)
 
     async def get_roster(self) -> tuple[Roster, Signed]:
         """Return the current roster, verified to be signed by an admin, and its signed form."""

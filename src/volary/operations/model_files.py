@@ -47,7 +47,10 @@ def load_initial_model(path: Path) -> InitialModel:
     return InitialModel(tensors, application.encode(), skipped_names)
 
 
-def write_version(path: Path, manifest: Manifest, genesis: Genesis, model: FloatArray) -> None:
+def write_version(
+    path: Path, manifest: Manifest, genesis: Genesis, model: FloatArray, is_withdrawn: bool = False
+) -> None:
+    """With `is_withdrawn`, the metadata has no `version`, since that number names no model."""
     try:
         application = genesis.application.decode()
     except UnicodeDecodeError as error:
@@ -55,7 +58,7 @@ def write_version(path: Path, manifest: Manifest, genesis: Genesis, model: Float
     metadata = {
         "format_version": str(EXPORT_FORMAT_VERSION),
         "consortium": genesis.name,
-        VERSION_KEY: str(manifest.version),
+        "withdrawn_version" if is_withdrawn else VERSION_KEY: str(manifest.version),
         "hash": compute_hash(encode_object(manifest)),
         APPLICATION_KEY: application,
     }

@@ -18,7 +18,7 @@ from volary.protocol.errors import Reason, RefusalError
 from volary.protocol.messages import (
     MAX_MANIFESTS_PER_REQUEST,
 )
-from volary.protocol.roster import Signed
+from volary.protocol.roster import Role, Signed
 from volary.protocol.verification import VERIFIER_ROLES
 from volary.store.api.downloads import DownloadPacer
 from volary.store.api.messages import (
@@ -41,6 +41,10 @@ MANIFESTS_PER_SECOND = 16 * MAX_MANIFESTS_PER_REQUEST
 
 class _BlobQuery(msgspec.Struct):
     is_compressed: bool = False
+
+
+class _SnapshotQuery(msgspec.Struct):
+    is_withdrawn: bool = False
 
 
 class _ManifestQuery(msgspec.Struct):
@@ -119,7 +123,12 @@ class ObjectApi:
 
     async def _get_snapshot(self, request: web.Request, caller: Identity) -> web.Response:
         version = parse_fields(request.match_info, VersionPath).version
-        self.ledger.view.check_not_lost(version)
+        if parse_fields(request.query, _SnapshotQuery).is_withdrawn:
+            check_role(request, caller, [Role.ADMIN])
+            if version not in (view := await self.ledger.refresh()).saved_pins or version in view.pins:
+                raise RefusalError(Reason.NOT_RETAINED, f"version {version} is not a pin whose number was withdrawn")
+        else:
+            self.ledger.view.check_not_lost(version)
         return create_json_response(await self.archive.find_base_snapshot(version))
 
     async def _get_roster(self, request: web.Request, caller: Identity) -> web.Response:

@@ -315,9 +315,8 @@ class Ledger:
 
     async def replace_pins(self, pins: Sequence[int], max_head_version: int | None = None) -> bool:
         """`max_head_version` is the last head at which retention still keeps a newly pinned version."""
-        lost_pins = set(self.view.saved_pins) - set(self.view.pins)
-        puts = [(PINS_KEY, encode_object(sorted({*pins, *lost_pins})))]
-        if unpinned_versions := set(self.view.pins) - set(pins):
+        puts = [(PINS_KEY, encode_object(sorted(pins)))]
+        if unpinned_versions := set(self.view.saved_pins) - set(pins):
             counts = dict(self.view.unpin_counts)
             for version in unpinned_versions:
                 counts[version] = counts.pop(version, 0) + 1
@@ -385,6 +384,6 @@ class Ledger:
             (ROSTER_KEY, encode_object(roster_hash)),
             (CONTROL_KEY, encode_object(control)),
             (LOSSES_KEY, encode_object([losses[epoch] for epoch in sorted(losses)])),
-            (PINS_KEY, encode_object([pin for pin in view.pins if pin <= version])),
+            (PINS_KEY, encode_object([pin for pin in view.saved_pins if pin <= version])),
             (EVALUATION_KEY, encode_object(evaluation)),
         )

@@ -130,6 +130,7 @@ class LedgerView:
         self.losses: tuple[Loss, ...] = ()
         """In ascending order of epoch."""
         self.saved_pins: tuple[int, ...] = ()
+        """Retention keeps these, also after a loss has withdrawn their numbers."""
         self.pins: tuple[int, ...] = ()
         """`saved_pins` without the lost numbers."""
         self.unpin_counts: tuple[tuple[int, int], ...] = ()
@@ -273,6 +274,8 @@ class LedgerView:
     def check_not_lost(self, version: int) -> None:
         if self.is_version_lost(version):
             message = f"version {version} was lost before a recovery of the store, and its number names no model"
+            if version in self.saved_pins:
+                message += "; an admin can save the pinned parameters with `export --withdrawn`, or `unpin` them"
             raise RefusalError(Reason.NOT_RETAINED, message)
 
     def find_refusal(self, header: UpdateHeader) -> RefusalError | None:

@@ -46,7 +46,7 @@ class Archive:
 
     def get_plan(self) -> RetentionPlan:
         view = self._ledger.view
-        pins = {*view.pins, *(candidate.version for candidate in view.evaluation.candidates)}
+        pins = {*view.saved_pins, *(candidate.version for candidate in view.evaluation.candidates)}
         return RetentionPlan(
             self._config,
             view.head.version,
@@ -108,11 +108,13 @@ class Archive:
             self.check_retained(version)
             if len(pins) >= MAX_PIN_COUNT:
                 raise RefusalError(Reason.BAD_REQUEST, f"at most {MAX_PIN_COUNT} versions can be pinned")
-            await self._ledger.replace_pins([*pins, version], self.get_plan().get_last_pinning_head(version))
+            await self._ledger.replace_pins(
+                [*self._ledger.view.saved_pins, version], self.get_plan().get_last_pinning_head(version)
+            )
 
     async def unpin_version(self, version: int) -> None:
         await self._ledger.refresh()
-        while version in (pins := self._ledger.view.pins):
+        while version in (pins := self._ledger.view.saved_pins):
             await self._ledger.replace_pins([pin for pin in pins if pin != version])
 
     async def list_missing_versions(self, plan: RetentionPlan) -> list[int]:
