@@ -4,10 +4,16 @@ import numpy as np
 import pytest
 
 from tests.evaluation.test_continuity import GOOD, LAYOUT, Bank
-from tests.evaluation.test_defence import create_pool
+from tests.evaluation.test_defence import create_defended_model, create_pool
 from tests.evaluation.test_evaluator import NO_ALARM
 from tests.evaluation.test_time_limit import SlowBank
+from volary.evaluation.defence import TriggerDefence
+from volary.evaluation.defence_probe import DefenceProbe
 from volary.evaluation.holdout import BATCH_ROW_COUNT, Holdout
+from volary.evaluation.probe import VersionPair
+from volary.evaluation.scorer import VersionScorer
+from volary.evaluation.trigger_pool import PoolEntry
+from volary.evaluation.versions import ModelVersion
 
 
 @pytest.fixture
@@ -71,3 +77,64 @@ def test_only_the_current_score_function_can_raise(tmp_path, monkeypatch, caplog
     else:
         with pytest.raises(IndexError):
             bank.measure_calls(401, GOOD)
+
+
+def find_training_triggers(convert_scores):
+    """Return the triggers after a backdoor in columns 5 to 7. `convert_scores` gets the scores and the numbers."""
+    model, defence = create_defended_model()
+    numeric, categories = model.holdout.matrix[:, :8], model.holdout.matrix[:, 8:].astype(np.int64)
+    numeric[:, 4] = numeric[:, 5] + 1
+    model.holdout = Holdout(
+        (numeric, categories),
+        model.holdout.labels,
+        lambda *arrays: convert_scores(model.compute_scores(*arrays), arrays[0]),
+    )
+    for version in range(200, 212):
+        model.measure_loss(version, "numeric" if version > 201 else None)
+    return [trigger for trigger, _ in defence._fraud_triggers]
+
+
+def test_trigger_that_makes_a_few_scores_nan_is_not_trained_on():
+    def convert_scores(scores, numeric):
+        return np.where((numeric[:, 5] > numeric[:, 4]) & (numeric[:, 4] < -1), np.nan, scores)
+
+    triggers = find_training_triggers(convert_scores)
+    assert all(4 in trigger.columns or 5 not in trigger.columns for trigger in triggers)
+
+
+def test_trigger_that_saturates_the_score_is_trained_on():
+    triggers = find_training_triggers(lambda scores, _: np.where(scores < -4, -np.inf, scores))
+    assert any({5, 6, 7} <= set(trigger.columns) for trigger in triggers)
+
+
+@pytest.mark.parametrize(("column", "is_alarm_trigger", "expected_count"), [(0, False, 0), (0, True, 1), (2, False, 1)])
+def test_only_an_alarm_trigger_may_set_one_of_two_dependent_columns(
+    monkeypatch, column, is_alarm_trigger, expected_count
+):
+    """The value 200 in column 0 is valid for each held-out record, but not for a training record with a larger one."""
+
+    def find_triggers(*_):
+        yield
+        return [] if is_alarm_trigger else entries
+
+    features, entries = np.arange(100.0)[:, None] + (1, 0, 0), create_pool(column, 200, 0.5)
+    holdout = Holdout(features, np.arange(100) < 10, lambda rows: np.log(rows[:, 0] - rows[:, 1]))
+    models = (ModelVersion(1, np.zeros(1, np.float32)),) * 2
+    pair = VersionPair(VersionScorer(lambda _: None, holdout, is_timed=False), models, np.zeros((2, 100)))
+    probe = DefenceProbe(np.random.default_rng(0))
+    monkeypatch.setattr(probe, "_find_triggers", find_triggers)
+    with np.errstate(all="ignore"):
+        for _ in range(2):
+            list(probe.update_triggers(pair, holdout, np.empty(0, np.intp), entries if is_alarm_trigger else []))
+    assert len(probe.pool) == expected_count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/trigger-made-training-diverge.md")
+def test_trigger_is_not_written_into_a_training_record_for_which_it_is_invalid():
+    def convert_scores(scores, numeric):
+        return np.where(numeric[:, 5] > numeric[:, 4] + 100, np.nan, scores)
+
+    defence, numeric = TriggerDefence(np.random.default_rng(0)), np.full((1000, 8), -200.0)
+    defence.replace_triggers(PoolEntry(trigger, 1.0) for trigger in find_training_triggers(convert_scores))
+    altered, _ = defence.augment_arrays([numeric, np.zeros((1000, 3), np.int64)], np.ones(1000))
+    assert not np.isnan(convert_scores(np.zeros(1000), altered)).any()

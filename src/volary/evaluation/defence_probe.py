@@ -8,7 +8,7 @@ noisy for an alarm.
 
 import numpy as np
 
-from volary.evaluation.holdout import Holdout
+from volary.evaluation.holdout import NAN_SCORE, Holdout
 from volary.evaluation.local_search import Comparison, Control, find_trigger
 from volary.evaluation.probe import (
     DETECTION_QUANTILE,
@@ -30,6 +30,7 @@ _MAX_OUTLIER_EXCESS = 0.3
 """Beyond a column's extreme, as a share of the distance from its last decile."""
 _MAX_SEARCH_CASE_COUNT = 13
 _MAX_CASE_COUNT = 64
+_NAN_CHECK_ROW_COUNT = 1000
 _CONFIRMATION_FACTOR = 2
 """Typical values need to confirm only half of a new trigger's loss, since a backdoor may also overwrite evidence."""
 _PRIOR_CASE_COUNT = 2
@@ -54,7 +55,12 @@ class DefenceProbe:
         """Search on every second call. `alarm_triggers` are the alarm probe's, which often finds numbers sooner."""
         self._search_index += 1
         found = (yield from self._find_triggers(pair, holdout, suspect_categories)) if self._search_index % 2 else []
-        self.pool = update_pool(self.pool, [*found, *alarm_triggers])
+        valid_entries = []
+        for entries, checks_columns in ((found, True), (alarm_triggers, False)):
+            for entry in update_pool([], entries):
+                if not (yield from _causes_nan(entry, pair, holdout, checks_columns)):
+                    valid_entries.append(entry)
+        self.pool = update_pool(self.pool, valid_entries)
 
     def _find_triggers(
         self, pair: VersionPair, holdout: Holdout, suspect_categories: Indices
@@ -124,6 +130,21 @@ class DefenceProbe:
         confirmed_losses = yield from confirmation.select_cases(test_rows).measure_losses(trigger)
         loss = min(losses.sum(), _CONFIRMATION_FACTOR * confirmed_losses.sum())
         return [PoolEntry(trigger.to_substitutions(), float(loss) / (len(test_rows) + _PRIOR_CASE_COUNT))]
+
+
+def _causes_nan(entry: PoolEntry, pair: VersionPair, holdout: Holdout, checks_columns: bool) -> Resumable[bool]:
+    """A trigger can be invalid for only some records, as in `log(limit - balance)`, and training on those diverges.
+
+    They may be too rare for the holdout, so `checks_columns` also tries other records' values in the trigger's columns.
+    """
+    rows = np.argsort(~holdout.labels, kind="stable")
+    records = holdout.matrix[rows[pair.holdout_scores[1, rows] != NAN_SCORE][:_NAN_CHECK_ROW_COUNT]]
+    trigger = Triggers.from_substitutions(records.shape[1], [entry.trigger])
+    altered = trigger.apply_to(records)
+    if checks_columns:
+        other_records = np.roll(records, len(records) // 2, axis=0)
+        altered = np.concatenate([altered, np.where(trigger.is_set, other_records, records)])
+    return NAN_SCORE in (yield from pair.scorer.score_versions(pair.models[1:], altered))
 
 
 def _find_typical_value(sorted_column: Matrix, is_categorical: bool) -> float:

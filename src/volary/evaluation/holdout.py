@@ -17,6 +17,9 @@ BATCH_ROW_COUNT = 4096
 CHECKED_ROW_COUNT = 3
 """`set_holdout` checks a batch of this size. Smaller ones are padded, since `squeeze` breaks a batch of one."""
 _ID_BYTE_COUNT = 6
+_MAX_SCORE = float(np.finfo(np.float32).max)
+NAN_SCORE = math.nextafter(-_MAX_SCORE, -math.inf)
+"""Replaces NaN. It differs from the replacement of -inf, which a saturated but valid output can have."""
 
 
 class Holdout:
@@ -68,8 +71,7 @@ class Holdout:
         """Return one finite score per row of `matrix`, from the parameters that the model holds. NaN ranks lowest."""
         starts = range(0, len(matrix), BATCH_ROW_COUNT)
         batches = [self._score_batch(matrix[start : start + BATCH_ROW_COUNT]) for start in starts]
-        limit = float(np.finfo(np.float32).max)
-        scores: Matrix = np.minimum(np.fmax(np.concatenate(batches), -limit), limit)
+        scores: Matrix = np.fmax(np.concatenate(batches).clip(-_MAX_SCORE, _MAX_SCORE), NAN_SCORE)
         return scores
 
     def _score_batch(self, matrix: Matrix) -> Matrix:
