@@ -11,7 +11,7 @@ a halt in one, and both stores still served after 45 s in two. A client that pre
 **Failed attempt.** Sending the log comparison to any serving replica, not only to a majority of the own roster. In a test, a restarted A never got that far, since it first
 waits because its entries differ from B's. It would not have stopped a running A either.
 
-**Partial fix.** The second store now ends soon after A reaches B again, and the first one halts.
+**Partial fix.** If the first store has the higher Raft term, the second now ends soon after A reaches B again, and the first one halts.
 
 | Cause | Fix |
 |---|---|
@@ -22,6 +22,10 @@ waits because its entries differ from B's. It would not have stopped a running A
 With real processes, both stores served for over 50 s in one of four runs before the fix, and nothing halted in another. In four runs with it, the store halted 4 to 26 s after the partition ended.
 
 **What remains.** The second store itself. If C was down from before its revocation, A and C have the same bytes as when B has failed for good, and a version is then due within 60 s.
+
+Another independent tester (a model) gave the second store the higher term, with A as its leader. Both clusters have one ID, so B and D followed A's heartbeats and lost their
+quorum. In two runs that lasted for all 120 s, with no halt. In another, D and B discarded their logs and joined A, which halted: the first store's later writes were lost.
+Stopping A in time restored the quorum in 4 s. No fix was tried. The peer proxy would have to exclude a replica with conflicting entries until it has replaced its directory.
 
 **Rejected.** Stopping C's votes once it has been refused as `not_a_member`. The refusal carries no proof, and a store that was restored from a backup sends it to a valid replica too.
 Sending C the newer roster as proof would disclose the members to a revoked key. Neither helps if C has reached no replica since its revocation.
