@@ -70,6 +70,8 @@ class ReplicaTasks:
             run_periodically(
                 self._when_ready(replica.inventory_checker.update_inventory), INVENTORY_INTERVAL, self._repaired
             ),
+            run_periodically(self._retry_unreadable_blobs, REPAIR_INTERVAL),
+            run_periodically(self._when_ready(self._repair_unreadable_descriptions), REPAIR_INTERVAL),
             run_periodically(self._when_ready(self._pack_chain_blobs), PACK_INTERVAL),
             run_periodically(self._when_ready(replica.scrubber.scrub_retained_blobs), SCRUB_INTERVAL),
             run_periodically(self._when_ready(self._scrub_history), SCRUB_INTERVAL),
@@ -155,6 +157,19 @@ class ReplicaTasks:
             await self._replica.retained_payloads.repair_payloads()
         if not self._replica.inventory_checker.is_complete:
             self._repaired.notify_all()
+
+    async def _retry_unreadable_blobs(self) -> None:
+        """Also runs before the replica has caught up, which may need these blobs."""
+        replica = self._replica
+        await asyncio.to_thread(replica.blobs.directory.retry_unreadable_blobs)
+        if replica.publisher.is_ready and replica.inventory_checker.is_complete:
+            replica.blobs.directory.payloads.abandon_incomplete_scans(replica.ledger.view.pending)
+
+    async def _repair_unreadable_descriptions(self) -> None:
+        replica = self._replica
+        if replica.inventory_checker.is_complete:
+            replica.snapshots.delete_expired_descriptions(replica.archive.get_plan())
+        await replica.snapshots.retry_unreadable_descriptions()
 
     async def _pack_chain_blobs(self) -> None:
         await asyncio.to_thread(self._replica.blobs.directory.pack_chain_blobs)

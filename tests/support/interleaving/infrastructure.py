@@ -144,6 +144,9 @@ class MemoryDisk:
     def read_blob(self, kind, name):
         return self.blobs[kind].get(name)
 
+    def is_absent(self, kind, name):
+        return name not in self.blobs[kind]
+
     def list_names(self, kind):
         return set(self.blobs[kind])
 

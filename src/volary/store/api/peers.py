@@ -122,7 +122,13 @@ class PeerApi:
         return create_empty_response()
 
     async def _get_blob(self, request: web.Request, caller: Identity) -> web.Response:
-        return web.Response(body=(await self._read_local_blob(request)).data)
+        """NOT_FOUND lets the caller declare the blob destroyed, so an unreadable one is UNAVAILABLE."""
+        try:
+            return web.Response(body=(await self._read_local_blob(request)).data)
+        except RefusalError:
+            path = parse_fields(request.match_info, BlobPath)
+            await self.blobs.check_absent(path.kind, path.name)
+            raise
 
     async def _read_local_blob(self, request: web.Request) -> Blob:
         path = parse_fields(request.match_info, BlobPath)

@@ -1,6 +1,9 @@
 """One replica's blob directory. Every call blocks.
 
 Invariant: a file that has its final name was complete and fsynced before it received that name.
+
+A read error may be transient, so it deletes nothing. An unreadable blob counts as missing, which makes repair replace
+it, but not as absent, which would let the store declare it destroyed.
 """
 
 import contextlib
@@ -37,7 +40,11 @@ class Blob(msgspec.Struct, frozen=True, array_like=True):
 
 
 def read_blob_file(
-    root: Path, kind: BlobKind, name: str, on_corruption: Callable[[], None] = lambda: None
+    root: Path,
+    kind: BlobKind,
+    name: str,
+    on_corruption: Callable[[], None] = lambda: None,
+    on_read_error: Callable[[OSError], None] = lambda _: None,
 ) -> bytes | None:
     """Return verified bytes, or None. A corrupt file is deleted, so that repair sees it as missing."""
     path = root / kind / name
@@ -46,9 +53,12 @@ def read_blob_file(
         verify_blob(kind, name, data)
     except FileNotFoundError:
         return None
-    except (IntegrityError, OSError) as error:
-        if isinstance(error, OSError) and not is_data_lost(error):
+    except OSError as error:
+        if not is_data_lost(error):
             raise
+        on_read_error(error)
+        return None
+    except IntegrityError:
         logger.warning("deleted a corrupt blob", extra={"kind": kind, "blob": name})
         on_corruption()
         path.unlink(missing_ok=True)
@@ -70,9 +80,10 @@ class BlobDirectory:
         self.packs = ChainPacks(root / _PACK_DIRECTORY)
         self._chain_files: set[str] = set()
         self._corrupt_file_count = 0
+        self._unreadable_names: dict[BlobKind, set[str]] = {kind: set() for kind in BlobKind}
 
     def count_corrupt_blobs(self) -> int:
-        """Return how many files and payloads reads have found corrupt since the start."""
+        """Return how many files and payloads reads have found corrupt or unreadable since the start."""
         return self._corrupt_file_count + self.payloads.corrupt_record_count
 
     def _record_corrupt_file(self) -> None:
@@ -88,12 +99,35 @@ class BlobDirectory:
         for blob in blobs:
             if blob.kind is not BlobKind.UPDATE:
                 write_file_atomically(self.root / blob.kind / blob.name, blob.data)
+                self._unreadable_names[blob.kind].discard(blob.name)
 
     def read_blob(self, kind: BlobKind, name: str) -> bytes | None:
         if kind is BlobKind.UPDATE:
             return self.payloads.read_envelope(name)
-        data = read_blob_file(self.root, kind, name, self._record_corrupt_file)
+        errors: list[OSError] = []
+        data = read_blob_file(self.root, kind, name, self._record_corrupt_file, errors.append)
+        if not errors:
+            self._unreadable_names[kind].discard(name)
+        elif name not in self._unreadable_names[kind]:
+            logger.warning("a file is unreadable", extra={"path": self.root / kind / name, "error": str(errors[0])})
+            self._unreadable_names[kind].add(name)
+            self._record_corrupt_file()
         return self.packs.read_blob(name) if data is None and kind is BlobKind.CHAIN else data
+
+    def retry_unreadable_blobs(self) -> None:
+        for kind, names in self._unreadable_names.items():
+            for name in names.copy():
+                self.read_blob(kind, name)
+        self.payloads.retry_unreadable_records()
+        self.packs.retry_unreadable_packs()
+
+    def is_absent(self, kind: BlobKind, name: str) -> bool:
+        """Return whether the blob is certainly in no file, whether readable or not."""
+        if kind is BlobKind.UPDATE:
+            return self.payloads.is_absent(name)
+        if name in self._unreadable_names[kind] or os.path.exists(f"{self.root}/{kind}/{name}"):
+            return False
+        return kind is not BlobKind.CHAIN or self.packs.is_absent(name)
 
     def read_blobs(self, kind: BlobKind, names: Iterable[str]) -> list[bytes | None]:
         """Return one element for each of the first `names`, until they exceed MAX_PACK_BYTES."""
@@ -106,8 +140,11 @@ class BlobDirectory:
 
     def select_missing(self, kind: BlobKind, names: Iterable[str]) -> set[str]:
         if kind is BlobKind.UPDATE:
-            return {name for name in names if self.payloads.find_location(name) is None}
-        missing_names = {name for name in names if not os.path.exists(f"{self.root}/{kind}/{name}")}
+            return self.payloads.select_missing(names)
+        unreadable_names = self._unreadable_names[kind]
+        missing_names = {
+            name for name in names if name in unreadable_names or not os.path.exists(f"{self.root}/{kind}/{name}")
+        }
         return missing_names - self.packs.select_packed(missing_names) if kind is BlobKind.CHAIN else missing_names
 
     def detect_chain_loss(self) -> bool:
@@ -118,7 +155,7 @@ class BlobDirectory:
         return is_lost
 
     def pack_chain_blobs(self) -> None:
-        if len(names := self.list_names(BlobKind.CHAIN)) < 2 * UNPACKED_CHAIN_BLOB_COUNT:
+        if len(names := self.list_file_names(BlobKind.CHAIN)) < 2 * UNPACKED_CHAIN_BLOB_COUNT:
             return
         modification_times = {}
         for name in names:
@@ -126,14 +163,19 @@ class BlobDirectory:
                 modification_times[name] = (self.root / BlobKind.CHAIN / name).stat().st_mtime_ns
         old_names = sorted(modification_times, key=modification_times.__getitem__)[:-UNPACKED_CHAIN_BLOB_COUNT]
         while blobs := self.read_blobs(BlobKind.CHAIN, old_names):
-            self.packs.write_pack(filter(None, blobs))
-            self.delete_blobs(BlobKind.CHAIN, old_names[: len(blobs)])
+            if readable_blobs := {name: data for name, data in zip(old_names, blobs, strict=False) if data is not None}:
+                self.packs.write_pack(filter(None, readable_blobs.values()))
+                self.delete_blobs(BlobKind.CHAIN, readable_blobs)
             del old_names[: len(blobs)]
 
     def list_names(self, kind: BlobKind) -> set[str]:
-        """Packed blobs are not listed."""
+        """Packed and unreadable blobs are not listed."""
         if kind is BlobKind.UPDATE:
             return self.payloads.list_update_ids()
+        return self.list_file_names(kind) - self._unreadable_names[kind]
+
+    def list_file_names(self, kind: BlobKind) -> set[str]:
+        """Unreadable files are listed too."""
         return {name for name in os.listdir(self.root / kind) if not name.endswith(TEMPORARY_SUFFIX)}
 
     def read_recent_manifests(self) -> dict[str, Manifest]:
@@ -150,6 +192,7 @@ class BlobDirectory:
         else:
             for name in names:
                 (self.root / kind / name).unlink(missing_ok=True)
+                self._unreadable_names[kind].discard(name)
 
     def has_space_for(self, size: int) -> bool:
         """Return whether `size` more bytes of deltas or snapshots fit."""

@@ -44,9 +44,10 @@ class ChainPacks:
         self._directory = directory
         self._database_path = directory / "locations.sqlite"
         self._connection: sqlite3.Connection | None = None
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
         self._is_closed = False
         self._has_lost_blobs = False
+        self._unreadable_files: set[str] = set()
 
     def close(self) -> None:
         with self._lock:
@@ -81,8 +82,10 @@ class ChainPacks:
         """Index new packs and forget absent ones."""
         files = {file for file in os.listdir(self._directory) if file.endswith(_SUFFIX)}
         indexed_files = {file for (file,) in database.execute("SELECT file FROM packs")}
-        for file in files - indexed_files:
-            _index_pack(database, file, self._read_file(file))
+        self._unreadable_files &= files
+        for file in files - indexed_files - self._unreadable_files:
+            if (data := self._read_file(file)) is not None:
+                _index_pack(database, file, data)
         with database:
             database.executemany("DELETE FROM packs WHERE file = ?", [(file,) for file in indexed_files - files])
         if not indexed_files <= files:
@@ -97,15 +100,42 @@ class ChainPacks:
             has_lost_blobs, self._has_lost_blobs = self._has_lost_blobs, False
         return has_lost_blobs
 
-    def _read_file(self, file: str, offset: int = 0, size: int = -1) -> bytes:
+    def retry_unreadable_packs(self) -> None:
+        for file in self._unreadable_files.copy():
+            if self._read_file(file) is not None:
+                with self._use_database() as database:
+                    self._unreadable_files.discard(file)
+                    self._synchronize_database(database)
+
+    def delete_unreadable_packs(self) -> None:
+        """Call only if a check that began with the latest `detect_loss` found no blob of the chain missing."""
+        with self._lock:
+            if not self._has_lost_blobs:
+                for file in self._unreadable_files:
+                    (self._directory / file).unlink(missing_ok=True)
+
+    def is_absent(self, name: str) -> bool:
+        """An unreadable pack may not be indexed, so it may hold any blob."""
+        with self._lock:
+            return self._find_location(name) is None and not self._unreadable_files
+
+    def _read_file(self, file: str, offset: int = 0, size: int = -1) -> bytes | None:
+        """Return None if `file` is unreadable, and no bytes if it does not exist."""
         try:
             with open(f"{self._directory}/{file}", "rb", buffering=0) as stream:
                 stream.seek(offset)
                 return stream.read(size)
+        except FileNotFoundError:
+            return b""
         except OSError as error:
             if not is_data_lost(error):
                 raise
-            return b""
+            with self._lock:
+                if file not in self._unreadable_files:
+                    logger.warning("a file is unreadable", extra={"path": self._directory / file, "error": str(error)})
+                    self._unreadable_files.add(file)
+                    self._has_lost_blobs = True
+            return None
 
     def write_pack(self, blobs: Iterable[Buffer]) -> None:
         data = b"".join([_PREFIX, *(part for blob in blobs for part in (_LENGTH.pack(len(blob)), blob))])
@@ -113,6 +143,7 @@ class ChainPacks:
         write_file_atomically(self._directory / file, data)
         with self._use_database() as database:
             _index_pack(database, file, data)
+            self._unreadable_files.discard(file)
 
     def _find_location(self, name: str) -> tuple[str, int, int] | None:
         with self._use_database() as database:
@@ -127,14 +158,14 @@ class ChainPacks:
     def read_containing_pack(self, name: str) -> dict[str, memoryview]:
         """Return every blob of the pack that holds the blob `name`, by its hash."""
         location = self._find_location(name)
-        data = memoryview(self._read_file(location[0]) if location else b"")
+        data = memoryview((self._read_file(location[0]) if location else None) or b"")
         return {blob_hash: data[offset : offset + size] for blob_hash, offset, size in _list_blobs(data)}
 
     def read_blob(self, name: str) -> bytes | None:
         """Return verified bytes, or None. A corrupt blob is forgotten, so that repair sees it as missing."""
         if (location := self._find_location(name)) is None:
             return None
-        if compute_hash(data := self._read_file(*location)) == name:
+        if (data := self._read_file(*location)) is None or compute_hash(data) == name:
             return data
         logger.warning("deleted a corrupt blob", extra={"pack": location[0], "blob": name})
         self._forget_corrupt_blobs(location[0], name)
@@ -142,7 +173,9 @@ class ChainPacks:
 
     def _forget_corrupt_blobs(self, file: str, name: str) -> None:
         """Forget the blob `name`, and every other blob that is corrupt in the pack `file`."""
-        data = memoryview(self._read_file(file))
+        if (content := self._read_file(file)) is None:
+            return
+        data = memoryview(content)
         with self._use_database() as database, database:
             query = """SELECT name, CAST(offset AS INTEGER), CAST(size AS INTEGER) FROM blobs JOIN packs ON pack = id
                 WHERE file = ?"""
@@ -152,9 +185,11 @@ class ChainPacks:
             self._has_lost_blobs = True
 
     def select_packed(self, names: Iterable[str]) -> set[str]:
-        query = "SELECT name FROM blobs JOIN packs ON pack = id WHERE name IN (SELECT value FROM json_each(?))"
+        """The blobs of unreadable packs are omitted."""
+        query = "SELECT name, file FROM blobs JOIN packs ON pack = id WHERE name IN (SELECT value FROM json_each(?))"
         with self._use_database() as database:
-            return {name for (name,) in database.execute(query, (msgspec.json.encode(list(names)).decode(),))}
+            rows = database.execute(query, (msgspec.json.encode(list(names)).decode(),))
+            return {name for name, file in rows if file not in self._unreadable_files}
 
 
 def _list_blobs(data: Buffer) -> list[tuple[str, int, int]]:

@@ -14,7 +14,7 @@ import struct
 import threading
 import zlib
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
@@ -39,15 +39,24 @@ class Location(msgspec.Struct, frozen=True, array_like=True):
     size: int
 
 
-def read_envelope_into(directory: Path, update_id: str, location: Location, target: Buffer) -> bool:
-    """Fill `target`, which has `location.size` bytes. Return False if the record is gone or corrupt."""
+def read_envelope_into(
+    directory: Path,
+    update_id: str,
+    location: Location,
+    target: Buffer,
+    on_read_error: Callable[[OSError], None] = lambda _: None,
+) -> bool:
+    """Fill `target`, which has `location.size` bytes. Return False if the record is gone, corrupt or unreadable."""
     try:
         with open(f"{directory}/{location.segment}.log", "rb", buffering=0) as file:
             os.preadv(file.fileno(), [target], location.offset)
         verify_blob(BlobKind.UPDATE, update_id, target)
-    except (IntegrityError, OSError) as error:
-        if isinstance(error, OSError) and not is_data_lost(error):
+    except (IntegrityError, FileNotFoundError):
+        return False
+    except OSError as error:
+        if not is_data_lost(error):
             raise
+        on_read_error(error)
         return False
     return True
 
@@ -60,17 +69,18 @@ class PayloadLog:
         self._segment_size = segment_size
         self._locations: dict[str, Location] = {}
         self._record_counts: Counter[int] = Counter()
-        self._index_lock = threading.Lock()
+        self._unreadable_ids: set[str] = set()
+        """A subset of `_locations`. These records count as missing, but keep their segment."""
+        self._scan_offsets: dict[int, int] = {}
+        """By segment whose scan is incomplete: the offset of the next header. These segments are not deleted."""
+        self._index_lock = threading.RLock()
         self._append_lock = threading.Lock()
         self.corrupt_record_count = 0
         segments = sorted(int(path.stem) for path in list_files(directory, "[0-9]*.log"))
         for segment in segments:
-            try:
-                self._add_locations(segment, self._scan_segment(segment))
-            except OSError as error:
-                if not is_data_lost(error):
-                    raise
-                logger.warning("skipped the rest of an unreadable segment", extra={"path": self._get_path(segment)})
+            self._scan_offsets[segment] = self._record_counts[segment] = 0
+            if error := self._resume_scan(segment):
+                logger.warning("a file is unreadable", extra={"path": self._get_path(segment), "error": str(error)})
         # An existing segment may end in a torn record, so none is appended to.
         self._segment_numbers = itertools.count(max(segments, default=0) + 1)
         self._active_segment: int | None = None
@@ -78,25 +88,67 @@ class PayloadLog:
     def _get_path(self, segment: int) -> Path:
         return self.directory / f"{segment}.log"
 
-    def _scan_segment(self, segment: int) -> Iterator[tuple[str, Location]]:
+    def _resume_scan(self, segment: int) -> OSError | None:
+        """Return the read error that left the scan incomplete, if any."""
+        try:
+            with contextlib.suppress(FileNotFoundError):
+                self._scan_segment(segment)
+        except OSError as error:
+            if not is_data_lost(error):
+                raise
+            return error
+        with self._index_lock:
+            del self._scan_offsets[segment]
+        return None
+
+    def _scan_segment(self, segment: int) -> None:
         """Stop at the first damaged header: repair fetches the records after it from the other replicas."""
         with self._get_path(segment).open("rb", buffering=0) as file:
-            offset, file_size = _HEADER_SIZE, os.fstat(file.fileno()).st_size
+            offset, file_size = self._scan_offsets[segment] + _HEADER_SIZE, os.fstat(file.fileno()).st_size
             while offset <= file_size:
                 header = os.pread(file.fileno(), _HEADER_SIZE, offset - _HEADER_SIZE)
                 _, update_id, size = _FIELDS.unpack_from(header)
                 if header != _encode_header(update_id, size) or offset + size > file_size:
                     return
                 name, location = update_id.hex(), Location(segment, offset, size)
-                # A second copy that a power loss tore must not replace the first, which may have been acknowledged.
-                if name not in self._locations or read_envelope_into(self.directory, name, location, bytearray(size)):
-                    yield name, location
+                self._add_scanned_record(name, location)
+                self._scan_offsets[segment] = offset + size
                 offset += size + _HEADER_SIZE
+
+    def _add_scanned_record(self, update_id: str, location: Location) -> None:
+        """A second copy that a power loss tore must not replace the first, which may have been acknowledged."""
+        with self._index_lock:
+            if update_id not in self._locations:
+                self._add_locations(location.segment, [(update_id, location)])
+                return
+        errors: list[OSError] = []
+        if read_envelope_into(self.directory, update_id, location, bytearray(location.size), errors.append):
+            self._add_locations(location.segment, [(update_id, location)])
+        elif errors:
+            raise errors[0]
+
+    def retry_unreadable_records(self) -> None:
+        """Must not run concurrently with itself or with `abandon_incomplete_scans`."""
+        for segment in list(self._scan_offsets):
+            self._resume_scan(segment)
+        for update_id in self._unreadable_ids.copy():
+            self.read_envelope(update_id)
+
+    def abandon_incomplete_scans(self, required_ids: Iterable[str]) -> None:
+        """Allow the deletion of their segments, unless one of `required_ids` is missing."""
+        with self._index_lock:
+            if self._scan_offsets and not self.select_missing(required_ids):
+                self._scan_offsets.clear()
+
+    def _can_append_to(self, segment: int) -> bool:
+        with self._index_lock:
+            is_readable = all(self._locations[name].segment != segment for name in self._unreadable_ids)
+        return is_readable and self._get_path(segment).exists()
 
     def append_envelopes(self, envelopes: Sequence[tuple[str, Buffer]]) -> None:
         parts = [(_encode_header(bytes.fromhex(name), len(data)), data) for name, data in envelopes]
         with self._append_lock:
-            if self._active_segment is None or not self._get_path(self._active_segment).exists():
+            if self._active_segment is None or not self._can_append_to(self._active_segment):
                 self._active_segment = next(self._segment_numbers)
             segment, is_reusable = self._active_segment, False
             locations: list[tuple[str, Location]] = []
@@ -131,6 +183,7 @@ class PayloadLog:
     def _remove_location(self, update_id: str) -> None:
         if (location := self._locations.pop(update_id, None)) is not None:
             self._record_counts[location.segment] -= 1
+            self._unreadable_ids.discard(update_id)
 
     def find_location(self, update_id: str) -> Location | None:
         with self._index_lock:
@@ -138,7 +191,16 @@ class PayloadLog:
 
     def list_update_ids(self) -> set[str]:
         with self._index_lock:
-            return set(self._locations)
+            return self._locations.keys() - self._unreadable_ids
+
+    def select_missing(self, update_ids: Iterable[str]) -> set[str]:
+        with self._index_lock:
+            return {name for name in update_ids if name not in self._locations or name in self._unreadable_ids}
+
+    def is_absent(self, update_id: str) -> bool:
+        """A segment whose scan is incomplete may hold any update."""
+        with self._index_lock:
+            return update_id not in self._locations and not self._scan_offsets
 
     def list_locations(self) -> dict[str, Location]:
         with self._index_lock:
@@ -149,14 +211,23 @@ class PayloadLog:
         location = self.find_location(update_id)
         if location is None:
             return None
-        if read_envelope_into(self.directory, update_id, location, data := bytearray(location.size)):
-            return bytes(data)
+        errors: list[OSError] = []
+        data = bytearray(location.size)
+        is_intact = read_envelope_into(self.directory, update_id, location, data, errors.append)
         with self._index_lock:
             if self._locations.get(update_id) is location:
-                logger.warning("dropped a corrupt payload", extra={"update_id": update_id})
-                self.corrupt_record_count += 1
-                self._remove_location(update_id)
-        return None
+                if is_intact:
+                    self._unreadable_ids.discard(update_id)
+                elif not errors:
+                    logger.warning("dropped a corrupt payload", extra={"update_id": update_id})
+                    self.corrupt_record_count += 1
+                    self._remove_location(update_id)
+                elif update_id not in self._unreadable_ids:
+                    fields = {"path": self._get_path(location.segment), "update_id": update_id, "error": str(errors[0])}
+                    logger.warning("a file is unreadable", extra=fields)
+                    self.corrupt_record_count += 1
+                    self._unreadable_ids.add(update_id)
+        return bytes(data) if is_intact else None
 
     def delete_envelopes(self, update_ids: Iterable[str]) -> None:
         self.delete_records({name: location for name in update_ids if (location := self.find_location(name))})
@@ -170,7 +241,7 @@ class PayloadLog:
             empty_segments = [
                 segment
                 for segment, record_count in self._record_counts.items()
-                if record_count == 0 and segment != self._active_segment
+                if record_count == 0 and segment != self._active_segment and segment not in self._scan_offsets
             ]
             for segment in empty_segments:
                 del self._record_counts[segment]

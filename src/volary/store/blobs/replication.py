@@ -29,7 +29,11 @@ class BlobMissingError(UnavailableError):
 
 
 class BlobDestroyedError(BlobMissingError):
-    """Every replica answered that it lacks the blob."""
+    """Every replica answered that it lacks the blob, and has no unreadable file that may hold it."""
+
+
+class BlobUnreadableError(BlobMissingError):
+    """A local file that is unreadable, perhaps temporarily, may hold the blob."""
 
 
 class ReplicatedBlobs:
@@ -151,6 +155,14 @@ class ReplicatedBlobs:
     async def list_local_names(self, kind: BlobKind) -> set[str]:
         return await asyncio.to_thread(self.directory.list_names, kind)
 
+    async def list_file_names(self, kind: BlobKind) -> set[str]:
+        return await asyncio.to_thread(self.directory.list_file_names, kind)
+
+    async def check_absent(self, kind: BlobKind, name: str) -> None:
+        """Raise BlobUnreadableError if a local file may hold the blob, although a read did not return it."""
+        if not await asyncio.to_thread(self.directory.is_absent, kind, name):
+            raise BlobUnreadableError(f"{kind} blob {name} may be in a file that {self._member_id} could not read")
+
     async def delete_locally(self, kind: BlobKind, names: Iterable[str]) -> None:
         await asyncio.to_thread(self.directory.delete_blobs, kind, names)
 
@@ -174,6 +186,7 @@ class ReplicatedBlobs:
                     return data
                 missing_count += 1
         if missing_count > len(self._peers.list_peers()):
+            await self.check_absent(kind, name)
             raise BlobDestroyedError(f"no replica holds {kind} blob {name}")
         error_type = BlobMissingError if missing_count >= self._membership.majority_size else UnavailableError
         raise error_type(f"no reachable replica holds {kind} blob {name}")

@@ -18,7 +18,7 @@ from volary.protocol.durability import VersionRange
 from volary.protocol.encoding import decode_object
 from volary.protocol.errors import InputError, UnavailableError
 from volary.protocol.messages import Outcome, UpdateState
-from volary.store.blobs.replication import BlobDestroyedError, ReplicatedBlobs
+from volary.store.blobs.replication import BlobDestroyedError, BlobUnreadableError, ReplicatedBlobs
 from volary.store.chain.history import Page, load_page
 from volary.store.chain.index_database import IndexDatabase
 from volary.store.ledger.transactions import Ledger
@@ -192,10 +192,10 @@ class ChainIndex:
         return manifest
 
     async def _load_recent_version(self, head_version: int, data: bytes) -> tuple[Manifest, VersionRecord] | None:
-        """Return None if the record is on no disk, unless it is the head's, which the next step needs."""
+        """Return None if the record is in no readable file, unless it is the head's, which the next step needs."""
         try:
             return await self.load_version(data)
-        except BlobDestroyedError:
+        except (BlobDestroyedError, BlobUnreadableError):
             if self._decode_manifest(data).version == head_version:
                 raise
             return None

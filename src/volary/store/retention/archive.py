@@ -150,7 +150,7 @@ class Archive:
 
     async def apply_retention(self) -> None:
         """A failed repair is raised last: after a full disk, the deletions make room."""
-        local_deltas = await self._blobs.list_local_names(BlobKind.DELTA)
+        local_deltas = await self._blobs.list_file_names(BlobKind.DELTA)
         await self._ledger.refresh()
         is_sealed = self._ledger.view.is_sealed
         self._applied_plan = self.get_plan()

@@ -23,6 +23,8 @@ class ChainRepair:
         self._chain = chain
         self._blobs = blobs
         self._next_version = 0
+        self._is_detecting_loss = False
+        """Stays True after an interrupted detection, whose result is unknown."""
         self.checked_rosters: set[str] = set()
         self._lock = asyncio.Lock()
         self.missing_versions: set[int] = set()
@@ -32,7 +34,10 @@ class ChainRepair:
     async def repair_chain(self) -> None:
         """A cancelled call keeps its progress."""
         async with self._lock:
-            if await asyncio.to_thread(self._blobs.directory.detect_chain_loss):
+            was_interrupted, self._is_detecting_loss = self._is_detecting_loss, True
+            is_lost = await asyncio.to_thread(self._blobs.directory.detect_chain_loss)
+            self._is_detecting_loss = False
+            if is_lost or was_interrupted:
                 self._next_version, self.checked_rosters, self.is_checked = 0, set(), False
             end_version = self._ledger.view.head.version + 1
             await self._chain.catch_up()
@@ -43,6 +48,8 @@ class ChainRepair:
                 self._next_version = versions.stop
             await self._repair_rosters()
             self.is_checked = True
+            if not self.missing_versions:
+                await asyncio.to_thread(self._blobs.directory.packs.delete_unreadable_packs)
 
     async def _repair_versions(self, versions: range) -> None:
         names_by_version = {

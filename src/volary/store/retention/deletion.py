@@ -79,7 +79,7 @@ class ArchiveCollector:
         if snapshots.by_version.keys() >= planned_versions or (
             shortage is not None and all(shortage.local.can_rebuild(version) for _, version in unreplaced_ranges)
         ):
-            await snapshots.delete_unused_chunks(await self._blobs.list_local_names(BlobKind.CHUNK))
+            await snapshots.delete_unused_chunks(await self._blobs.list_file_names(BlobKind.CHUNK))
 
     async def _list_unreplaced_ranges(
         self, plan: RetentionPlan, expired_versions: set[int], expired_deltas: set[str], shortage: SpaceShortage | None

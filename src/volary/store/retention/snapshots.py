@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import logging
 from collections import Counter
 from collections.abc import Iterable, Mapping
@@ -33,13 +34,28 @@ _CHUNK_CONCURRENCY = 2
 logger = logging.getLogger(__name__)
 
 
+def _parse_version(path: Path) -> int:
+    """Return -1 if the name of `path` does not start with a version."""
+    prefix = path.name.partition(".")[0]
+    return int(prefix) if prefix.isdecimal() else -1
+
+
+def has_description_hash(path: Path, data: bytes) -> bool:
+    return path.suffix == f".{compute_hash(data)}"
+
+
 def is_description_intact(path: Path) -> bool:
-    return path.suffix == f".{compute_hash(read_file_if_readable(path) or b'')}"
+    return has_description_hash(path, read_file_if_readable(path) or b"")
 
 
 def list_snapshot_manifests(directory: Path) -> list[tuple[int, str]]:
-    """Return the version and manifest hash of each snapshot after version 0. It needs no chain index."""
-    names = [path.name.split(".") for path in list_files(directory, "[1-9]*.*.*") if is_description_intact(path)]
+    """Return the version and manifest hash of each snapshot after version 0 whose description is intact or unreadable.
+    It needs no chain index."""
+    names = [
+        path.name.split(".")
+        for path in list_files(directory, "[1-9]*.*.*")
+        if (data := read_file_if_readable(path)) is None or has_description_hash(path, data)
+    ]
     return [(int(name[0]), name[1]) for name in names]
 
 
@@ -57,18 +73,52 @@ class Snapshots:
         self._verified_versions: set[int] = set()
         self._confirmed_snapshots: set[Snapshot] = set()
         self.by_version: dict[int, Snapshot] = {}
+        self._unreadable_descriptions: dict[Path, set[str]] = {}
+        """The chunks that each may name: all that existed when it was to be loaded."""
 
     def load_snapshots(self) -> None:
         """Read the directory once the chain is indexed."""
         create_directory(self._directory)
-        self.by_version = {}
-        for path in self._directory.iterdir():
-            with contextlib.suppress(IntegrityError):
-                snapshot = decode_object(read_file_if_readable(path) or b"", Snapshot)
-                if path == self._get_path(snapshot) and path.suffix != TEMPORARY_SUFFIX:
-                    self.by_version[snapshot.version] = snapshot
-                    continue
-            path.unlink()
+        chunk_names = self._blobs.directory.list_file_names(BlobKind.CHUNK)
+        contents = {path: read_file_if_readable(path) for path in self._directory.iterdir()}
+        self.by_version, self._unreadable_descriptions = {}, {}
+        for path, data in contents.items():
+            if data is None:
+                logger.warning("a file is unreadable", extra={"path": path})
+                self._unreadable_descriptions[path] = chunk_names
+            else:
+                self._load_description(path, data)
+
+    def _load_description(self, path: Path, data: bytes) -> None:
+        """Delete `path` if its content `data` is corrupt or belongs to another chain."""
+        with contextlib.suppress(IntegrityError):
+            snapshot = decode_object(data, Snapshot)
+            if path == self._get_path(snapshot) and path.suffix != TEMPORARY_SUFFIX:
+                self.by_version[snapshot.version] = snapshot
+                return
+        path.unlink(missing_ok=True)
+
+    async def retry_unreadable_descriptions(self) -> None:
+        """Load those that are readable again, and replace those of which a peer has a copy."""
+        for path in list(self._unreadable_descriptions):
+            data = await asyncio.to_thread(read_file_if_readable, path)
+            await self._chain.catch_up()
+            if path not in self._unreadable_descriptions:
+                continue
+            if data is not None or not path.exists():
+                if data is not None:
+                    self._load_description(path, data)
+                del self._unreadable_descriptions[path]
+            elif (snapshot := await self.find_snapshot(_parse_version(path))) and path == self._get_path(snapshot):
+                await self._add_snapshot(snapshot)
+
+    def delete_expired_descriptions(self, plan: RetentionPlan) -> None:
+        """Delete the unreadable ones outside `plan`. Call only if this replica can rebuild every retained version."""
+        plan = dataclasses.replace(plan, min_version=0)
+        for path in list(self._unreadable_descriptions):
+            if not plan.is_retained(_parse_version(path)):
+                path.unlink(missing_ok=True)
+                del self._unreadable_descriptions[path]
 
     def _get_path(self, snapshot: Snapshot) -> Path:
         manifest_hash = self._chain.get_hash(snapshot.version)
@@ -84,6 +134,7 @@ class Snapshots:
     async def _add_snapshot(self, snapshot: Snapshot) -> None:
         await asyncio.to_thread(write_file_atomically, self._get_path(snapshot), encode_object(snapshot))
         self.by_version[snapshot.version] = snapshot
+        self._unreadable_descriptions.pop(self._get_path(snapshot), None)
 
     async def delete_snapshots(self, versions: Iterable[int]) -> None:
         snapshots = [self.by_version.pop(version) for version in versions]
@@ -94,6 +145,7 @@ class Snapshots:
 
     async def delete_unused_chunks(self, names: set[str]) -> None:
         unused_names = names.difference(*(snapshot.chunk_hashes for snapshot in self.by_version.values()))
+        unused_names.difference_update(*self._unreadable_descriptions.values())
         await self._blobs.delete_locally(BlobKind.CHUNK, unused_names)
 
     async def list_intact_versions(self) -> set[int]:

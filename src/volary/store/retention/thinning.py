@@ -8,14 +8,14 @@ import itertools
 import logging
 from pathlib import Path
 
-from volary.files import list_files
+from volary.files import list_files, read_file_if_readable
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest, Snapshot
 from volary.protocol.encoding import decode_object
 from volary.store.blobs.directory import BlobDirectory
 from volary.store.config import RetentionConfig
 from volary.store.retention.plan import RetentionPlan
-from volary.store.retention.snapshots import is_description_intact
+from volary.store.retention.snapshots import has_description_hash
 
 logger = logging.getLogger(__name__)
 
@@ -27,8 +27,13 @@ def delete_redundant_snapshots(snapshot_directory: Path, blobs: BlobDirectory, c
     """
     head_version = max((manifest.version for manifest in blobs.read_recent_manifests().values()), default=0)
     oldest_version = RetentionPlan(config, head_version, ()).oldest_version
-    paths = filter(is_description_intact, list_files(snapshot_directory, "*"))
-    snapshots = {path: decode_object(path.read_bytes(), Snapshot) for path in paths}
+    snapshots = {}
+    for path in list_files(snapshot_directory, "*"):
+        if (data := read_file_if_readable(path)) is None:
+            logger.warning("a file is unreadable", extra={"path": path})
+            return  # Its snapshot may share chunks with any other.
+        if has_description_hash(path, data):
+            snapshots[path] = decode_object(data, Snapshot)
     ordered = sorted(snapshots.items(), key=lambda item: item[1].version)
     start_version = max((item.version for _, item in ordered if item.version <= oldest_version), default=0)
     for (base_path, base), (path, snapshot) in itertools.pairwise(ordered):
