@@ -77,6 +77,35 @@ def test_residual_of_an_active_trainer_is_sent_until_it_expires(cluster, is_rest
     assert counts[-1]["first"] == 0 and counts[-1]["second"] > 1000
 
 
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_expired_residual_does_not_age_work_whose_deltas_are_gone(cluster, is_restarted):
+    with RecordedTrainer(cluster, 1) as trainer:
+        add_work(trainer, cluster, "first", 1)
+        submit_and_count(trainer, cluster)
+        if is_restarted:
+            trainer.__exit__(None)
+            cluster.call(cluster.commit_versions(MAX_STALENESS))
+            trainer.__enter__()
+        advance_head(trainer, cluster, 1 if is_restarted else MAX_STALENESS)
+        add_work(trainer, cluster, "second", 0.1)
+        trainer._model.recent_deltas = None
+        advance_head(trainer, cluster, 1)
+        counts = submit_and_count(trainer, cluster)
+    assert counts["first"] == 0 and counts["second"] > 1000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/expired-residual-aged-new-work.md")
+@pytest.mark.parametrize("cluster", [0], indirect=True)
+def test_recent_residual_does_not_age_work_whose_deltas_are_gone(cluster):
+    with RecordedTrainer(cluster, 1) as trainer:
+        add_work(trainer, cluster, "first", 1)
+        submit_and_count(trainer, cluster)
+        add_work(trainer, cluster, "second", 0.1)
+        trainer._model.recent_deltas = None
+        advance_head(trainer, cluster, MAX_STALENESS)
+        assert trainer.submit() is not None and trainer.discard_count == 0
+
+
 def test_work_that_was_moved_to_the_residual_expires_with_it(cluster):
     with RecordedTrainer(cluster, 1) as trainer:
         add_work(trainer, cluster, "first", 1)

@@ -261,6 +261,8 @@ class BaseTrainer(ABC):
                         self._discard_stale_work(self._get_status())
                     if is_exact:
                         self._discard_expired_residual(self._get_status(), will_receive_work=True)
+                    elif self._accumulator.needs_deltas:  # Once they are gone, the residual would age the work.
+                        self._discard_expired_residual(self._get_status()._replace(is_outdated=False))
                     lookahead = get_lookahead()
                     if is_exact or not self._accumulator.rebase_work(model.values, model.recent_deltas, lookahead):
                         self._accumulator.load_model(model.values, lookahead)
