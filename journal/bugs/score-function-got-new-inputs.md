@@ -11,6 +11,8 @@ comparing the calls with those of 0.6.0, and showed them only in one process. Al
 | 2 | The search kept its triggers when the holdout was replaced, and passed a category outside the new range, or a NaN that the new column lacks | The search omits those triggers. Training still uses them, as in 0.6.0 |
 | 3 | A paused evaluation called the previous score function after `set_holdout`, when its resources may be closed | An exception then drops the evaluation with a warning |
 
+**First fix of case 3.** It also swallowed the exception of a postponed signal handler, as an independent tester of the fix (a model) showed.
+
 **Not chosen.** Dropping the paused evaluation at each `set_holdout`: a loop that replaces its holdout often would never finish a slow evaluation.
 
 **Other differences from 0.6.0.** Numbers stay within the range that 0.6.0 tried, and the types and shapes are the same. A record can have more than

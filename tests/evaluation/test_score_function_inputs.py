@@ -1,5 +1,7 @@
 """A score function that accepts its holdout's records must not end the training program."""
 
+import signal
+
 import numpy as np
 import pytest
 
@@ -77,6 +79,24 @@ def test_only_the_current_score_function_can_raise(tmp_path, monkeypatch, caplog
     else:
         with pytest.raises(IndexError):
             bank.measure_calls(401, GOOD)
+
+
+def test_replaced_holdout_does_not_swallow_the_exception_of_a_signal_handler(tmp_path, monkeypatch):
+    def raise_error(*_):
+        raise TimeoutError
+
+    bank = SlowBank(tmp_path, monkeypatch, 0.02)
+    bank.reporter.copy_version(400, np.array(GOOD, np.float32))
+    assert not bank.reporter.score_due_version(LAYOUT)
+    score_rows = bank.holdout.score_rows
+    monkeypatch.setattr(bank.holdout, "score_rows", lambda rows: signal.raise_signal(signal.SIGHUP) or score_rows(rows))
+    bank.refresh_holdout()
+    bank.reporter.holdout, previous_handler = bank.holdout, signal.signal(signal.SIGHUP, raise_error)
+    try:
+        with pytest.raises(TimeoutError):
+            bank.measure_calls(401, GOOD)
+    finally:
+        signal.signal(signal.SIGHUP, previous_handler)
 
 
 def find_training_triggers(convert_scores):

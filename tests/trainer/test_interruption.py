@@ -188,3 +188,17 @@ def test_worker_that_dies_while_the_block_ends_keeps_the_work(cluster, monkeypat
         trainer.flat += WORK
         monkeypatch.setattr(owner, function_name, send_signal)
     np.testing.assert_allclose(take_saved_work(cluster, trainer), WORK, atol=1e-3)
+
+
+def test_repeated_signal_interrupts_the_end_of_the_block(cluster, monkeypatch):
+    def stop_with_signals(session):
+        stop_session(session)
+        for _ in range(2):
+            signal.raise_signal(signal.SIGCHLD)
+        uninterrupted_sessions.append(session)
+
+    stop_session, uninterrupted_sessions = Session.stop, []
+    monkeypatch.setattr(signals, "MAX_DEFERRAL_SECONDS", 0.0)
+    with expect_child_signal_error(), RecordedTrainer(cluster, 1):
+        monkeypatch.setattr(Session, "stop", stop_with_signals)
+    assert not uninterrupted_sessions

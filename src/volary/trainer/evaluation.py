@@ -152,9 +152,16 @@ class HoldoutReporter:
         saved_versions = {reference.version for reference in evaluator.references}
         try:
             with self._parameters.preserve_values():
-                report = evaluator.continue_evaluation(
-                    holdout, model, self._receipt, lambda: time.monotonic() - start_time >= MAX_SCORING_SECONDS
-                )
+                try:  # Inside the block, whose end runs the postponed signal handlers.
+                    report = evaluator.continue_evaluation(
+                        holdout, model, self._receipt, lambda: time.monotonic() - start_time >= MAX_SCORING_SECONDS
+                    )
+                except Exception as error:
+                    if holdout is self.holdout or isinstance(error, IntegrityError):
+                        raise
+                    logger.warning("version %d is not scored on the replaced holdout: %r", model.version, error)
+                    self._finish_time = time.monotonic()
+                    return False
         except IntegrityError as error:
             logger.warning("cannot read version %d or its reference, so both are dropped: %s", model.version, error)
             evaluator.drop_unreadable_versions()
@@ -162,14 +169,6 @@ class HoldoutReporter:
             return False
         except DeferralTimeoutError:
             logger.warning("version %d is not scored: the score function did not return after a signal", model.version)
-            self._finish_time = time.monotonic()
-            return False
-        except Exception as error:
-            if holdout is self.holdout:
-                raise
-            logger.warning(
-                "version %d is not scored: the replaced holdout's evaluation failed: %r", model.version, error
-            )
             self._finish_time = time.monotonic()
             return False
         if report is None:

@@ -96,20 +96,22 @@ class Trainer(BaseTrainer):
 
     def __exit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
         """Wait briefly for the acknowledgement, and save the unsent work for the next start."""
-        # The first `_resources` is still open at its exit only if a handler raised before it was deferred.
-        with self._resources, defer_signals(), self._resources:
-            shared = self._session.shared
-            if exception_type is None and shared.error is None:
-                with contextlib.suppress(VolaryError):
-                    self._session.wait_until(
-                        lambda: shared.outbox is None or shared.is_outbox_acknowledged, _CLOSE_TIMEOUT_SECONDS
-                    )
+        try:
+            with defer_signals(), self._resources:
+                shared = self._session.shared
+                if exception_type is None and shared.error is None:
+                    with contextlib.suppress(VolaryError):
+                        self._session.wait_until(
+                            lambda: shared.outbox is None or shared.is_outbox_acknowledged, _CLOSE_TIMEOUT_SECONDS
+                        )
+        finally:
+            with defer_signals():
+                self._resources.close()  # They are still open if a handler raised before it was deferred.
 
     def _close_session(self) -> None:
         try:
-            with defer_signals():
-                self._session.stop()
-                self._save_residual()
+            self._session.stop()
+            self._save_residual()
         finally:
             self._open_session = None
 
