@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from tests.support.cluster import wait_until
 from tests.support.retention import ModelCluster, create_retention
+from volary.client.download import download_version
 from volary.files import TEMPORARY_SUFFIX
 from volary.protocol.blobs import BlobKind
 from volary.protocol.durability import Inventory
@@ -221,6 +222,24 @@ async def test_replica_is_full_while_the_snapshot_of_a_rollback_does_not_fit(tmp
         capacities.clear()
         await cluster.advance_head(1)
         await cluster.check_versions([4, 5])
+
+
+async def test_commits_continue_if_a_peer_has_the_snapshot_of_a_rollback(tmp_path, capacities):
+    cluster = create_cluster(tmp_path, create_retention(100, 100), 3)
+    cluster.configs = [replace(config, min_free_disk_bytes=2) for config in cluster.configs]
+    async with cluster:
+        await cluster.advance_head(3)
+        for replica in (cluster.replicas[1], cluster.replicas[2]):
+            root = replica.blobs.directory.root
+            capacities[root] = measure_usage(root) + 3 * cluster.layout.size
+        await cluster.restore_version(cluster.admin, 2)
+        await wait_until(lambda: 4 in cluster.replicas[0].snapshots.by_version)
+        for replica in (cluster.replicas[1], cluster.replicas[2]):
+            with pytest.raises(RefusalError, match="snapshot of version 4 does not fit"):
+                await replica.archive.apply_retention()
+        await wait_until(lambda: not any(replica.is_disk_full for replica in cluster.replicas.values()))
+        await cluster.advance_head(1)
+        assert np.array_equal((await download_version(cluster.admin, 5))[-1], cluster.models[5])
 
 
 async def test_start_on_a_full_volume_deletes_only_redundant_snapshots_and_needs_no_ledger(tmp_path, capacities):

@@ -172,13 +172,20 @@ class Archive:
             except RETRYABLE_ERRORS as error:
                 errors.append(error)
         plan = dataclasses.replace(plan, existing_snapshots=tuple(self._snapshots.by_version))
-        missing_versions = versions.intersection(plan.rollbacks).difference(plan.existing_snapshots)
-        self.lacks_space_for_rollback = bool(missing_versions) and not self._snapshots.has_space_for_snapshot()
         is_full |= any(isinstance(error, RefusalError) and error.reason is Reason.DISK_FULL for error in errors)
         shortage = SpaceShortage(await self.list_local_versions(), is_sealed) if is_full else None
         await self._collector.delete_expired(plan, local_deltas, shortage)
+        missing_versions = versions.intersection(plan.rollbacks).difference(plan.existing_snapshots)
+        self.lacks_space_for_rollback = await self._needs_space_for_snapshots(missing_versions)
         if errors:
             raise errors[0]
+
+    async def _needs_space_for_snapshots(self, missing_versions: set[int]) -> bool:
+        """Return whether a snapshot does not fit that no peer can serve instead."""
+        for version in () if self._snapshots.has_space_for_snapshot() else missing_versions:
+            if (snapshot := await self._snapshots.find_peer_snapshot(version)) is None or snapshot.version < version:
+                return True
+        return False
 
 
 def _create_not_retained_error(plan: RetentionPlan, version: int) -> RefusalError:
