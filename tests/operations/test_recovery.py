@@ -415,6 +415,17 @@ def test_revocation_that_conflicts_with_a_newer_roster_is_reported(store, run_vo
     run_volary("consortium revoke admin.toml bank3")
 
 
+def test_reported_revocation_is_listed_again_after_another_restore(store, run_volary):
+    run_volary("consortium revoke admin.toml bank3")
+    witness = store.commit_versions()
+    store.restore_backup()
+    store.change_roster(lambda roster: replace(roster, parameters=replace(roster.parameters, max_staleness=99)))
+    assert "Repeat the lost roster change: revoke bank3/trainer" in run_volary("store recover admin.toml")
+    store.restore_backup()
+    store.halt_store(witness)
+    assert re.search(r"Reported before.*revoke bank3/trainer", run_volary("store recover admin.toml"))
+
+
 def test_only_the_lost_changes_of_a_conflicting_roster_are_listed(store, run_volary):
     first, second, third, fourth = store.cluster.trainer_ids[:4]
     for command in ("set admin.toml -S 50 --max-trainers-per-bank 4", f"revoke admin.toml {third} {fourth}"):

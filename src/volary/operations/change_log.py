@@ -47,6 +47,7 @@ class ChangeLog:
     `VERSION.SIGNER.head` is the newest saved head of one replica certificate: proof that those numbers were used.
     Every signer's is kept, since a restored store ignores the replicas that its roster does not list.
     `VERSION.reported-pin` and `VERSION.reported-rollback` mark the entries that a recovery has reported as lost.
+    `NUMBER.reported-roster` lists the changes of the rosters that a recovery could not restore.
     """
 
     def __init__(self, directory: Path) -> None:

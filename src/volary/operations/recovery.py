@@ -17,7 +17,7 @@ from volary.identity.certificates import read_identity
 from volary.identity.signatures import Signer
 from volary.operations.change_log import ChangeLog, open_change_log
 from volary.operations.lost_parameters import pin_recoverable_version, restore_lost_parameters
-from volary.protocol.encoding import decode_object
+from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import Reason, RefusalError, UnavailableError, VolaryError
 from volary.protocol.messages import Loss, Witness
 from volary.protocol.roster import Member, Role, Roster, Signed
@@ -159,6 +159,12 @@ class Recovery:
         return None
 
     async def _report_lost_rosters(self, change_log: ChangeLog, loss: Loss | None) -> None:
+        reported_changes = {
+            number: change_log.read_entry("reported-roster", number, list[str])
+            for number in change_log.list_numbers("reported-roster")
+        }
+        for command in dict.fromkeys(itertools.chain.from_iterable(reported_changes.values())):
+            self.print_line(f"Reported before as lost; check whether it is still needed: {command}.")
         error = await self._restore_rosters(change_log)
         lost_rosters = [
             decode_object(signed.body, Roster) for signed in await change_log.find_lost_rosters(self.client)
@@ -171,8 +177,12 @@ class Recovery:
             else:
                 base = lost_rosters[0]
                 self.print_line(f"The change of roster {base.number} is unknown, since its parent was not saved.")
-            for command in _list_lost_changes(base, lost_rosters, current):
+            commands = list(_list_lost_changes(base, lost_rosters, current))
+            for command in commands:
                 self.print_line(f"Repeat the lost roster change: {command}.")
+            # The rosters would block other roster commands, but a later restore may lose their changes again.
+            number = lost_rosters[0].number
+            change_log.save_entry("reported-roster", number, encode_object(reported_changes.get(number, []) + commands))
             for roster in reversed(lost_rosters):
                 change_log.delete_entry("roster", roster.number)
         if loss is not None and loss.roster_number > max(roster.number for roster in (current, *lost_rosters)):
