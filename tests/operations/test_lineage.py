@@ -52,3 +52,18 @@ def test_successors_inherit_the_weight_decay(cluster, run_volary, start_store, n
         config = load_config(root_directory / f"{cluster.trainer_ids[0]}-{name}.toml", TrainerConfig)
         _, _, has_weight_decay = asyncio.run(fetch_specification(config))
         assert has_weight_decay is not is_upgraded
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/upgrade-shrinks-old-weights.md")
+@pytest.mark.parametrize("cluster", [CLUSTER_OPTIONS], indirect=True)
+def test_new_consortium_from_an_old_export_has_no_weight_decay(cluster, run_volary, start_store, network, monkeypatch):
+    alter_versions(monkeypatch, {1}, set_rule_version_6)
+    cluster.call(cluster.commit_versions())
+    run_volary("export admin.toml old.safetensors")
+    url = f"https://127.0.0.1:{network.reserve_port()}"
+    run_volary(f"consortium create second --model old.safetensors --embedded-url {url}")
+    start_store("second/store.toml")
+    run_volary("consortium request lab/trainer")
+    run_volary("consortium add second/admin.toml --bank lab lab/trainer.csr")
+    _, _, has_weight_decay = asyncio.run(fetch_specification(load_config(Path("lab/trainer.toml"), TrainerConfig)))
+    assert not has_weight_decay
