@@ -23,9 +23,7 @@ With real processes, both stores served for over 50 s in one of four runs before
 
 **What remains.** The second store itself. If C was down from before its revocation, A and C have the same bytes as when B has failed for good, and a version is then due within 60 s.
 
-Another independent tester (a model) gave the second store the higher term, with A as its leader. Both clusters have one ID, so B and D followed A's heartbeats and lost their
-quorum. In two runs that lasted for all 120 s, with no halt. In another, D and B discarded their logs and joined A, which halted: the first store's later writes were lost.
-Stopping A in time restored the quorum in 4 s. No fix was tried. The peer proxy would have to exclude a replica with conflicting entries until it has replaced its directory.
+A second store with the higher term has [its own entry](second-store-with-higher-term.md).
 
 **Rejected.** Stopping C's votes once it has been refused as `not_a_member`. The refusal carries no proof, and a store that was restored from a backup sends it to a valid replica too.
 Sending C the newer roster as proof would disclose the members to a revoked key. Neither helps if C has reached no replica since its revocation.

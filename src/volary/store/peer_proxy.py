@@ -23,10 +23,15 @@ MAX_HANDSHAKE_COUNT = 64
 _HANDSHAKE_TIMEOUT = 5.0
 _ACCEPT_INTERVAL_SECONDS = 0.002
 """Limits handshakes to 500 per second, about half a core."""
+_SNAPSHOT_REQUEST_PREFIX = b"POST /raft/snapshot "
+"""etcd's HTTP/1.1 client does not pipeline, so each request begins a read."""
 
 
 class ProxyOptions(msgspec.Struct, frozen=True):
-    """The process's only argument, as JSON. Each line of its standard input replaces the fingerprints by URL."""
+    """The process's only argument, as JSON.
+
+    Each line of its standard input is JSON too: the fingerprints by URL, or whether Raft snapshots are accepted.
+    """
 
     listener_descriptor: int
     tunnel_descriptor: int
@@ -49,6 +54,7 @@ class _PeerProxy:
         )
         os.chdir(socket_directory)  # A Unix socket's address has at most 107 bytes.
         self._fingerprints: list[str] = []
+        self._accepts_snapshots = True
         self._handshake_hosts: dict[asyncio.Task[None], str] = {}
         self._admitted_fingerprints: dict[asyncio.Task[None], str] = {}
 
@@ -56,16 +62,24 @@ class _PeerProxy:
         """Return at the end of standard input."""
         loop, lines = asyncio.get_running_loop(), asyncio.StreamReader()
         await loop.connect_read_pipe(lambda: asyncio.StreamReaderProtocol(lines), sys.stdin)
-        self._replace_fingerprints(await lines.readline())
+        self._apply_line(await lines.readline())
         await self._tunnels.start_server(socket.socket(fileno=self._options.tunnel_descriptor))
         async with asyncio.TaskGroup() as group:
             acceptor = group.create_task(self._accept_connections())
             async for line in lines:
-                self._replace_fingerprints(line)
+                self._apply_line(line)
             acceptor.cancel()
 
-    def _replace_fingerprints(self, line: bytes) -> None:
-        fingerprints_by_url = msgspec.json.decode(line or b"{}", type=dict[str, list[str]])
+    def _apply_line(self, line: bytes) -> None:
+        if isinstance(value := msgspec.json.decode(line or b"{}"), bool):
+            self._accepts_snapshots = value
+        else:
+            self._replace_fingerprints(value)
+
+    def _is_refused_snapshot(self, data: bytes) -> bool:
+        return not self._accepts_snapshots and data.startswith(_SNAPSHOT_REQUEST_PREFIX)
+
+    def _replace_fingerprints(self, fingerprints_by_url: dict[str, list[str]]) -> None:
         self._tunnels.replace_fingerprints(fingerprints_by_url)
         self._fingerprints = [item for fingerprints in fingerprints_by_url.values() for item in fingerprints]
         for task, fingerprint in self._admitted_fingerprints.items():
@@ -104,7 +118,7 @@ class _PeerProxy:
             stack.callback(self._admitted_fingerprints.pop, task)
             etcd_reader, etcd_writer = await asyncio.open_unix_connection(self._socket_name)
             stack.callback(etcd_writer.close)
-            await join_streams((reader, writer), (etcd_reader, etcd_writer))
+            await join_streams((reader, writer), (etcd_reader, etcd_writer), self._is_refused_snapshot)
 
     async def _complete_handshake(self, connection: socket.socket) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
         configure_socket(connection)

@@ -10,7 +10,7 @@ import contextlib
 import functools
 import socket
 import ssl
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
 from volary.identity.certificates import (
@@ -137,9 +137,9 @@ def read_peer_fingerprint(writer: asyncio.StreamWriter) -> str:
     return read_fingerprint(ssl_object.getpeercert(binary_form=True))
 
 
-async def join_streams(first: Stream, second: Stream) -> None:
-    """Copy in both directions until one ends."""
-    directions = ((first[0], second[1]), (second[0], first[1]))
+async def join_streams(first: Stream, second: Stream, is_refused: Callable[[bytes], bool] | None = None) -> None:
+    """Copy in both directions until one ends, or until `is_refused` is true of a read from `first`."""
+    directions = ((first[0], second[1], is_refused), (second[0], first[1], None))
     copies = [asyncio.create_task(_copy_stream(*direction)) for direction in directions]
     try:
         await next(asyncio.as_completed(copies))
@@ -148,8 +148,12 @@ async def join_streams(first: Stream, second: Stream) -> None:
             copy.cancel()
 
 
-async def _copy_stream(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+async def _copy_stream(
+    reader: asyncio.StreamReader, writer: asyncio.StreamWriter, is_refused: Callable[[bytes], bool] | None
+) -> None:
     with contextlib.suppress(OSError):
         while (data := await reader.read(_READ_SIZE)) and not writer.is_closing():
+            if is_refused is not None and is_refused(data):
+                return
             writer.write(data)
             await writer.drain()

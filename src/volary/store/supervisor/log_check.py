@@ -102,24 +102,36 @@ class LogCheck:
             await asyncio.to_thread(self._directory.inspect)
         self.discard_own_entries()
 
-    async def check_common_history(self, reports: Mapping[str, Report]) -> None:
-        """Raise UnavailableError if a peer has other committed entries, and no majority has this member's.
+    async def check_common_history(self, reports: Mapping[str, Report]) -> frozenset[str]:
+        """Return the peers with other committed entries. Raise UnavailableError if the rest is no majority.
 
         If one of the two led the other, Raft would append the entries of one history to the other.
         """
         member_id, majority = self._peers.member_id, get_majority(len(self._peers.get_peer_urls()))
         if not reports[member_id].was_confirmed or sum(report.is_serving for report in reports.values()) >= majority:
-            return
-        peer_ids = [key for key, report in reports.items() if report.was_confirmed and key != member_id]
-        results = await asyncio.gather(*(self._has_conflict(key, reports[key].commit_index) for key in peer_ids))
-        names = [key for key, has_conflict in zip(peer_ids, results, strict=True) if has_conflict]
+            return frozenset()
+        names = await self.list_conflicting_peers(reports)
         trusted_count = sum(report.directory_state is DirectoryState.TRUSTED for report in reports.values())
-        if names and trusted_count - len(names) < majority:
-            await self.present_own_entries({key: reports[key] for key in names})
+        if not names:
+            return frozenset()
+        await self.present_own_entries({key: reports[key] for key in names})
+        if trusted_count - len(names) < majority:
             raise UnavailableError(
                 f"its committed log entries differ from those of {', '.join(sorted(names))}, so a disk was reverted; "
                 'start the absent replicas, or see "Lost majority" in the manual'
             )
+        return frozenset(names)
+
+    async def list_conflicting_peers(self, reports: Mapping[str, Report]) -> list[str]:
+        peer_ids = [key for key, report in reports.items() if report.was_confirmed and key != self._peers.member_id]
+        results = await asyncio.gather(*(self._has_conflict(key, reports[key].commit_index) for key in peer_ids))
+        return [key for key, has_conflict in zip(peer_ids, results, strict=True) if has_conflict]
+
+    async def is_conflict_resolved(self, peer_id: str) -> bool:
+        """Return whether a peer that `check_common_history` returned has since discarded its log."""
+        if (report := await self._peers.fetch_report(peer_id)) is None:
+            return False
+        return not report.was_confirmed or await self._has_conflict(peer_id, report.commit_index) is False
 
     async def present_own_entries(self, reports: Mapping[str, Report]) -> None:
         """Let a store with another history halt, although this member reaches no majority of it. The log is kept."""
@@ -137,8 +149,8 @@ class LogCheck:
         head_version = self.loss_reporter.get_indexed_version()
         return CompareLog(*entries, head_version, self.loss_reporter.sample_version_hashes(head_version))
 
-    async def _has_conflict(self, peer_id: str, peer_commit_index: int) -> bool:
-        """An entry that either log cannot return proves nothing."""
+    async def _has_conflict(self, peer_id: str, peer_commit_index: int) -> bool | None:
+        """Return None if either log cannot return the entry, which proves nothing."""
         log_index = min(peer_commit_index, self._directory.summary.commit_index)
         if self._conflicts.get(peer_id, (None,))[0] != log_index:
             try:
@@ -146,8 +158,10 @@ class LogCheck:
                     self.read_entry_digest(log_index), self._peers.fetch_entry_digest(peer_id, log_index)
                 )
             except UnavailableError:
-                return False
-            self._conflicts[peer_id] = log_index, None not in digests and digests[0] != digests[1]
+                return None
+            if None in digests:
+                return None
+            self._conflicts[peer_id] = log_index, digests[0] != digests[1]
         return self._conflicts[peer_id][1]
 
     async def read_entry_digest(self, log_index: int) -> EntryDigest | None:

@@ -70,10 +70,13 @@ def _create_tunnel_authority(directory: Path, credentials: Credentials) -> Path:
 
 
 async def follow_replicas(
-    proxy: ChildProcess, get_replicas: Callable[[], Mapping[str, Member]], interval_seconds: float
+    proxy: ChildProcess,
+    get_replicas: Callable[[], Mapping[str, Member]],
+    may_install_snapshot: Callable[[], bool],
+    interval_seconds: float,
 ) -> ExitCause:
-    """Send `proxy` the replicas' fingerprints by peer URL whenever they change, and return when it has exited."""
-    sent_line = None
+    """Send `proxy` each change of the replicas' fingerprints or of `may_install_snapshot`, until it has exited."""
+    sent_line, accepts_snapshots = None, True
     async with asyncio.TaskGroup() as group:
         exit_task = group.create_task(proxy.wait_for_exit())
         while not exit_task.done():
@@ -82,6 +85,9 @@ async def follow_replicas(
             ).decode()
             if line != sent_line:
                 proxy.write_line(sent_line := line)
+            if may_install_snapshot() != accepts_snapshots:
+                accepts_snapshots = not accepts_snapshots
+                proxy.write_line(msgspec.json.encode(accepts_snapshots).decode())
             await asyncio.wait([exit_task], timeout=interval_seconds)
     return ExitCause.EXTERNAL
 

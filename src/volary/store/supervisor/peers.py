@@ -1,10 +1,9 @@
 """Requests to the other replicas' supervisors."""
 
 import asyncio
-import contextlib
 import random
 import secrets
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Collection, Mapping
 
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import UnavailableError, VolaryError
@@ -68,9 +67,10 @@ class SupervisorPeers:
             raise UnavailableError(f"{peer_id}: {reply.error}")
         return reply.membership
 
-    async def find_member(self, etcd_id: int) -> EtcdMember | None:
+    async def find_member(self, etcd_id: int, excluded_ids: Collection[str] = ()) -> EtcdMember | None:
         """Return None if no serving replica lists `etcd_id`. They may be of two clusters, after two forced starts."""
-        reports = {key: report for key, report in (await self.collect_reports()).items() if report.is_serving}
+        reports = await self.collect_reports()
+        reports = {key: report for key, report in reports.items() if report.is_serving and key not in excluded_ids}
         if not reports:
             raise UnavailableError("no other replica has a quorum")
         for peer_id, report in reports.items():
@@ -89,17 +89,24 @@ class SupervisorPeers:
         """Return whether a serving majority lacks the entries in `request`. A replica of release 0.6.0 cannot tell.
 
         One peer's answer is not enough to discard a log: that peer may be the one that has another history.
+        Raise UnavailableError if the result depends on a peer that fails: a follower of another history's leader
+        reports `is_serving`, but commits nothing.
         """
         serving_ids = [key for key, report in reports.items() if report.is_serving]
         peer_ids = [key for key in serving_ids if reports[key].instance_id]
         random.shuffle(peer_ids)
         if not peer_ids or not await self._compare_log_at(peer_ids[0], request):
             return False
-        holder_count = 0
+        holder_count, errors = 0, []
         for peer_id in peer_ids[1:]:
-            with contextlib.suppress(UnavailableError):
+            try:
                 holder_count += not await self._compare_log_at(peer_id, request)
-        return len(serving_ids) - holder_count >= get_majority(len(self.get_peer_urls()))
+            except UnavailableError as error:
+                errors.append(error)
+        max_lacking_count, majority = len(serving_ids) - holder_count, get_majority(len(self.get_peer_urls()))
+        if max_lacking_count - len(errors) < majority <= max_lacking_count:
+            raise errors[0]
+        return max_lacking_count >= majority
 
     async def _compare_log_at(self, peer_id: str, request: CompareLog) -> bool:
         reply = await self._send_request(peer_id, request, _OPERATION_TIMEOUT)

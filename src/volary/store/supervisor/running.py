@@ -3,8 +3,9 @@
 import asyncio
 import contextlib
 import logging
+import math
 import time
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Collection, Mapping
 
 from volary.concurrency import cancel_tasks
 from volary.protocol.errors import IntegrityError, UnavailableError
@@ -31,6 +32,8 @@ from volary.store.supervisor.voters import Voters
 logger = logging.getLogger(__name__)
 
 _STALL_CHECK_COUNT = 4
+_SNAPSHOT_DELAY_FACTOR = 3
+"""Times `stall_timeout`. A stalled member is stopped before that, even if every check waits for a silent replica."""
 
 Duty = Callable[[], Awaitable[ExitCause | None]]
 """Returns a cause if etcd must be stopped."""
@@ -46,6 +49,7 @@ class RunningMember:
         create_report: Callable[[], Report],
         log_check: LogCheck,
         restriction: PeerRestriction | None,
+        conflicting_ids: Collection[str] = (),
     ) -> None:
         self.is_voter = False
         """A barrier has been committed through this process, which etcd refuses on a learner."""
@@ -61,8 +65,11 @@ class RunningMember:
         self._settings = settings
         self._log_check = log_check
         self._restriction = restriction
+        self._conflicting_ids = set(conflicting_ids)
+        """The peers with other committed entries. etcd would follow one with a higher term, and append nothing."""
         self._start_time = self._quorum_time = time.monotonic()
         self._next_comparison_time = 0.0
+        self._history_check_time = -math.inf
         self._log_anchor: LogAnchor | None = None
         self._leader_id = 0
         self._written_index = 0
@@ -83,7 +90,7 @@ class RunningMember:
         stall_check_seconds = self._settings.stall_timeout / _STALL_CHECK_COUNT
         duties = (
             process.wait_for_exit(),
-            follow_replicas(proxy, self._select_peers, self._settings.poll_seconds),
+            follow_replicas(proxy, self._select_peers, self._may_install_snapshot, self._settings.poll_seconds),
             _repeat_duty(self._probe_quorum, stall_check_seconds),
             _repeat_duty(lambda: self._check_progress(stall_count), stall_check_seconds),
             _repeat_duty(self._poll_status, self._settings.poll_seconds),
@@ -91,6 +98,8 @@ class RunningMember:
             _repeat_duty(self._compare_ledgers, self._settings.poll_seconds / 4),
             _repeat_duty(self._expire_confirmation, self._settings.poll_seconds),
             _repeat_duty(self._write_checkpoint, self._settings.checkpoint_seconds),
+            _repeat_duty(self._check_majority_history, self._settings.poll_seconds),
+            _repeat_duty(self._readmit_peers, self._settings.maintenance_seconds),
             _repeat_duty(self._check_own_membership, self._settings.maintenance_seconds),
             _repeat_duty(self._remove_unlisted_members, self._settings.maintenance_seconds),
             _repeat_duty(self._reclaim_space, self._settings.maintenance_seconds),
@@ -108,10 +117,31 @@ class RunningMember:
         return self._restriction if time.monotonic() - self._start_time < self._restriction.timeout else None
 
     def _select_peers(self) -> Mapping[str, Member]:
-        replicas = self._peers.get_replicas()
+        replicas = {key: item for key, item in self._peers.get_replicas().items() if key not in self._conflicting_ids}
         if (restriction := self._get_restriction()) is None:
             return replicas
         return {key: member for key, member in replicas.items() if key in restriction.member_ids}
+
+    def _may_install_snapshot(self) -> bool:
+        """A member that has just committed needs no Raft snapshot. One from another history would replace its keys."""
+        if not self.has_voted or self._history_check_time > self._quorum_time:
+            return True
+        return time.monotonic() - self._quorum_time > _SNAPSHOT_DELAY_FACTOR * self._settings.stall_timeout
+
+    async def _check_majority_history(self) -> None:
+        """Permit a snapshot early if this member only lags behind a serving majority."""
+        start_time = time.monotonic()
+        if self._may_install_snapshot() or start_time - self._quorum_time < self._settings.stall_timeout / 2:
+            return
+        reports = {key: report for key, report in (await self._peers.collect_reports()).items() if report.is_serving}
+        has_majority = len(reports) >= get_majority(len(self._peers.get_peer_urls()))
+        if has_majority and not await self._log_check.list_conflicting_peers(reports):
+            self._history_check_time = start_time
+
+    async def _readmit_peers(self) -> None:
+        for peer_id in self._conflicting_ids & self._peers.get_peer_urls().keys():
+            if await self._log_check.is_conflict_resolved(peer_id):
+                self._conflicting_ids.remove(peer_id)
 
     async def _poll_status(self) -> ExitCause | None:
         try:
@@ -205,7 +235,7 @@ class RunningMember:
         await asyncio.to_thread(self._directory.refresh_summary)
         if not (etcd_id := self._directory.summary.etcd_id):
             return None
-        own_member = await self._peers.find_member(etcd_id)
+        own_member = await self._peers.find_member(etcd_id, self._conflicting_ids)
         is_overdue = time.monotonic() - self._start_time > self._settings.learner_timeout
         return ExitCause.REPLACE if own_member is None or (own_member.is_learner and is_overdue) else None
 

@@ -112,6 +112,7 @@ class EtcdSupervisor:
         self._removal_time = -math.inf
         self._has_waited = False
         self._restriction: PeerRestriction | None = None
+        self._conflicting_ids: frozenset[str] = frozenset()
         self._log_check = LogCheck(self._gateway, self._directory, self._peers)
         self._sole_writer_count = 0
         self._logged_reasons: set[str] = set()
@@ -260,7 +261,9 @@ class EtcdSupervisor:
             replica_ids = self._peers.get_peer_urls().keys()
             self._has_waited = not has_quorum and is_wait_finished(self._peers.member_id, replica_ids, reports)
             try:
-                await self._log_check.check_common_history(reports)
+                self._conflicting_ids = await self._log_check.check_common_history(reports)
+                # A peer with another history has neither the newest log nor a cluster that this member may join.
+                reports |= dict.fromkeys(self._conflicting_ids, Report(directory_state=DirectoryState.SUSPECT))
                 if reason := self._describe_unvouched_start(reports):
                     if time.monotonic() < unvouched_deadline:
                         start_time = time.monotonic()
@@ -367,6 +370,7 @@ class EtcdSupervisor:
             self._create_report,
             self._log_check,
             self._restriction,
+            self._conflicting_ids,
         )
         with create_socket_directory() as socket_directory:
             async with (
