@@ -3,6 +3,7 @@
 import builtins
 import contextlib
 import errno
+import functools
 import io
 import os
 from pathlib import Path
@@ -10,6 +11,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from tests.store.test_lost_blobs import list_unrecoverable_versions, recover_store
 from tests.support.cluster import Cluster, wait_until
 from volary.client.download import download_version
 from volary.protocol.blobs import BlobKind
@@ -101,6 +103,22 @@ async def assert_store_intact(cluster, expected_models, update_id):
         assert np.array_equal((await download_version(admin, version))[-1], model)
     await cluster.commit_versions()
     assert (await admin.get_outcome(update_id)).state is UpdateState.MERGED
+
+
+async def test_recovery_does_not_roll_back_a_head_whose_delta_is_unreadable(tmp_path, read_fault):
+    async with Cluster(tmp_path) as cluster:
+        await cluster.commit_versions(3)
+        await cluster.stop_replica(0)
+        read_fault.add_files(cluster.configs[0].data_directory, f"blobs/{BlobKind.DELTA}/*")
+        await cluster.start_replicas(0)
+        admin, blobs = await cluster.connect(cluster.admin_id), cluster.replicas[0].blobs
+        for name in await blobs.list_file_names(BlobKind.DELTA):
+            assert await blobs.read_locally(BlobKind.DELTA, name) is None
+        await wait_until(functools.partial(list_unrecoverable_versions, admin))
+        with pytest.raises(UnavailableError, match="could not read"):
+            await recover_store(cluster)
+        read_fault.close()
+        assert (await download_version(admin))[0].version == 3
 
 
 @pytest.mark.parametrize("replica_count", [1, 3])

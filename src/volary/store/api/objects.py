@@ -28,7 +28,7 @@ from volary.store.api.messages import (
     parse_fields,
 )
 from volary.store.api.routes import ANY_ROLE, Route, check_role
-from volary.store.blobs.replication import BlobMissingError, ReplicatedBlobs
+from volary.store.blobs.replication import BlobMissingError, BlobUnreadableError, ReplicatedBlobs
 from volary.store.chain.index import ChainIndex
 from volary.store.ledger.transactions import Ledger
 from volary.store.metrics import Metrics
@@ -98,6 +98,8 @@ class ObjectApi:
         async def read_data() -> bytes:
             try:
                 data = await self.blobs.read_blob(path.kind, path.name)
+            except BlobUnreadableError:
+                raise  # After NOT_FOUND, `store recover` would roll back an intact head.
             except BlobMissingError as error:
                 raise RefusalError(Reason.NOT_FOUND, str(error)) from error
             if path.kind is BlobKind.CHAIN and caller.role not in OPERATOR_ROLES and not is_public_chain_blob(data):
