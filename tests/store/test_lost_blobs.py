@@ -5,6 +5,7 @@ import dataclasses
 import functools
 import itertools
 import shutil
+from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
@@ -22,6 +23,7 @@ from volary.operations.rollback import roll_back
 from volary.protocol.blobs import BlobKind
 from volary.protocol.errors import RefusalError, UnavailableError
 from volary.protocol.messages import Head, RollbackRequest, Witness
+from volary.store.commit.committer import Committer
 from volary.store.ledger.branch_points import create_traced_head
 from volary.store.retention.plan import RetentionPlan
 from volary.store.supervisor.administration import trust_member
@@ -236,6 +238,23 @@ async def test_recovery_rolls_back_if_a_delta_is_on_no_disk(tmp_path):
         assert cluster.replicas[0].ledger.view.pins == ()
         with pytest.raises(RefusalError, match="not halted"):
             await recover_store(cluster)
+
+
+async def test_recovery_discards_a_sealed_buffer_whose_step_needs_a_destroyed_delta(tmp_path, monkeypatch):
+    async with ModelCluster(tmp_path, RETENTION) as cluster:
+        await cluster.advance_head(3)
+        with monkeypatch.context() as patch:
+            patch.setattr(Committer, "commit_sealed_buffer", AsyncMock())
+            trainer = await cluster.connect(cluster.trainer_ids[0])
+            update_id = (await trainer.submit_update(*cluster.create_update(cluster.trainer_ids[0], 4, 3))).update_id
+            await wait_until(lambda: cluster.replicas[0].ledger.view.is_sealed)
+            await lose_files(cluster, [list_blob_paths(cluster, 3)["delta"]])
+            await halt_store(cluster, 6)
+        blobs = cluster.replicas[0].blobs
+        await blobs.delete_locally(BlobKind.UPDATE, await blobs.list_local_names(BlobKind.UPDATE) - {update_id})
+        assert "Version 8 has the parameters of version 2." in await recover_store(cluster)
+        assert (await cluster.admin.get_outcome(update_id)).reason == "buffer_discarded"
+        assert await assert_head_has_parameters(cluster, 2) == 8
 
 
 @pytest.mark.parametrize("has_saved_roster", [False, True])

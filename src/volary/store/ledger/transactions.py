@@ -246,6 +246,11 @@ class Ledger:
         amended = msgspec.structs.replace(seal, unavailable_ids=(*seal.unavailable_ids, *unavailable_ids))
         return await self._write_if_sealed(seal, (SEAL_KEY, encode_versioned(amended)))
 
+    async def discard_sealed_buffer(self, seal: Seal) -> bool:
+        """Make the step reject every update. A step that was computed for `seal` can no longer commit."""
+        amended = msgspec.structs.replace(seal, is_discarded=True)
+        return await self._write_if_sealed(seal, (SEAL_KEY, encode_versioned(amended)))
+
     async def defer_updates(self, seal: Seal, update_ids: Sequence[str], seed: bytes, is_full: bool) -> bool:
         """Move updates to the next buffer by writing their inbox entries again, which puts them after the cut.
 
