@@ -105,3 +105,11 @@ def test_long_second_history_withdraws_no_common_version(store, monkeypatch, wit
     store.restart_replica()
     present_witness(store, create_second_history(store, witness_kind, 4))
     assert store.view.get_lost_versions() == ((4, 8),)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restored copy signs its heads with the store's keys")
+def test_copy_of_a_backup_does_not_halt_the_intact_store(store):
+    witness = create_second_history(store, "log", 2)
+    store.commit_versions(4)
+    store.call(store.cluster.replicas[0].witnesses.report_lost_write(witness.head_version, witness.version_hashes))
+    assert not store.view.control.is_halted

@@ -937,3 +937,17 @@ def test_revocation_succeeds_although_the_roster_changes_whenever_it_saves_heads
     run_volary(f"consortium revoke admin.toml {replica_id} --old-certificates")
     roster, _ = store.call(store.connect(OBSERVER_ID).get_roster())
     assert len(roster.members[replica_id].fingerprints) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/recovery-forgot-a-reported-revocation.md")
+def test_reported_revocation_is_restored_after_another_restore(store, run_volary):
+    run_volary("consortium revoke admin.toml bank3")
+    witness = store.commit_versions()
+    store.restore_backup()
+    admin = store.connect(store.cluster.admin_id)
+    store.call(change_roster(admin, Signer(store.admin_credentials), lambda roster: roster))
+    run_volary("store recover admin.toml")
+    store.restore_backup()
+    store.halt_store(witness)
+    run_volary("store recover admin.toml")
+    assert "bank3/trainer" not in store.view.roster.members
