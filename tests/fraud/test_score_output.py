@@ -249,7 +249,9 @@ RECORD_LINES = ["merchant,id,amount", "a,t1,0.1", "Total,t2,", "b,t3,1200.2"]
         "Total,,1200.3",
         ',Grand Total:,"1,200.30"',
         "SUMME,,1200.3\n",
-        *(pytest.param(row, marks=UNLABELLED_TOTAL) for row in (",,1200.3", "TRL,3,", "SUMME,3,1200.3")),
+        "TRL,3,",
+        "SUMME,3,1200.3",
+        pytest.param(",,1200.3", marks=UNLABELLED_TOTAL),
     ],
 )
 def test_total_row_gets_no_score(tmp_path, model_path, monkeypatch, caplog, total, block_length):
@@ -272,11 +274,33 @@ def test_total_row_gets_no_score(tmp_path, model_path, monkeypatch, caplog, tota
         ["merchant,amount", "a,0.001", "b,0.001", "Total,0.004"],
         [*RECORD_LINES, "Total,t4,1200.3", "c,t5,1"],
         ["merchant,amount", "Total,50", "Total,50"],
+        ["merchant,id,amount", "a,0,10", "b,1,20", "Total,2,30"],
+        ["merchant,amount", "a,10", "b,20", "TRL,2"],
+        ["merchant,amount", "a,10", "b,NULL", "TRL,2"],
+        ["merchant,amount", "a,10", "b,20", "TRL,30"],
+        ["merchant,amount", "a,10", "b,20", "Trailer,"],
+        ["merchant,amount", "a,10", "7-Eleven,20", "Total,2"],
+        ["merchant,amount", "a,10", "7-Eleven,20", "TRL,2"],
+        ["merchant,amount", "a,10", "Q8,20", "TRL,2"],
+        ["merchant,amount", "TRL,1"],
+        [*RECORD_LINES, "TRL,3,50"],
+        [*RECORD_LINES, "TRL,17,"],
     ],
 )
 def test_record_that_resembles_a_total_gets_a_score(tmp_path, monkeypatch, lines, block_length):
     monkeypatch.setattr(csv_syntax, "_BLOCK_LENGTH", block_length)
     assert count_records(tmp_path, lines) == len(lines) - 1
+
+
+@pytest.mark.parametrize("block_length", [1, 1000])
+@pytest.mark.parametrize("prefix", ["t", "100", "2024-03-0"])
+@pytest.mark.parametrize(
+    "trailer", ["TRL,0000002,", "TRAILER,4,30.5", "Record count:,,2", "EOF,,", "TRL,,30.5", "Total,2,30.5"]
+)
+def test_trailer_below_identifiers_gets_no_score(tmp_path, monkeypatch, caplog, trailer, prefix, block_length):
+    monkeypatch.setattr(csv_syntax, "_BLOCK_LENGTH", block_length)
+    assert count_records(tmp_path, ["id,merchant,amount", f"{prefix}1,a,10", f"{prefix}2,b,20.5", trailer]) == 2
+    assert "row 4 is skipped as the total" in caplog.text
 
 
 @pytest.mark.parametrize(

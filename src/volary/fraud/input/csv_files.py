@@ -191,9 +191,9 @@ def _select_rows(
 ) -> RawBatch:
     if not is_selected.all():
         table, row_numbers = table.filter(is_selected), row_numbers[is_selected]
-    last_row = (column[-1].as_py().strip() for column in table.columns if len(table))
+    last_rows = zip(*(map(str.strip, column[-2:].to_pylist()) for column in table.columns), strict=True)
     columns = {column: table[index].combine_chunks() for column, index in indices.items()}
-    return RawBatch(columns, row_numbers, tuple(filter(None, last_row)))
+    return RawBatch(columns, row_numbers, tuple(last_rows))
 
 
 def _count_names(row: list[str], expected_names: set[str]) -> int:

@@ -237,9 +237,7 @@ def _stream_file(
         if deferred_total is not None:  # It was not the file's last row.
             yield deferred_total
             deferred_total = None
-        if total_detector and total_detector.add_batch(
-            [columns[name] for name in number_columns], batch.last_row_values
-        ):
+        if total_detector and total_detector.add_batch([columns[name] for name in number_columns], batch):
             deferred_total = SourcedBatch(path, row_numbers[-1:], dataset.select_rows(slice(-1, None)))
             dataset, row_numbers = dataset.select_rows(slice(-1)), row_numbers[:-1]
         if len(dataset):
