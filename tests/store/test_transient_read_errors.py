@@ -7,11 +7,12 @@ import functools
 import io
 import os
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
 
-from tests.store.test_lost_blobs import list_unrecoverable_versions, recover_store
+from tests.store.test_lost_blobs import halt_store, list_blob_paths, list_unrecoverable_versions, recover_store
 from tests.support.cluster import Cluster, wait_until
 from volary.client.download import download_version
 from volary.protocol.blobs import BlobKind
@@ -20,6 +21,8 @@ from volary.protocol.errors import UnavailableError
 from volary.protocol.messages import UpdateState
 from volary.store.blobs.directory import Blob, BlobDirectory
 from volary.store.blobs.replication import BlobDestroyedError
+from volary.store.commit.committer import Committer
+from volary.store.commit.step_process import StepProcess, StepResponse
 from volary.store.config import RetentionConfig
 from volary.store.retention.snapshots import list_snapshot_manifests
 from volary.store.retention.thinning import delete_redundant_snapshots
@@ -250,3 +253,37 @@ async def test_embedded_store_starts_with_an_unreadable_earlier_record(tmp_path,
         assert (await cluster.commit_versions()).head.version == 4
         read_fault.close()
         await wait_until_ready(cluster)
+
+
+async def test_recovery_keeps_a_sealed_buffer_whose_step_needs_an_unreadable_delta(tmp_path, read_fault, monkeypatch):
+    async with Cluster(tmp_path) as cluster:
+        await cluster.commit_versions(3)
+        with monkeypatch.context() as patch:
+            patch.setattr(Committer, "commit_sealed_buffer", AsyncMock())
+            for trainer in cluster.trainer_ids[:3]:
+                client = await cluster.connect(trainer)
+                await client.submit_update(*cluster.create_update(trainer, 4, 3))
+            await wait_until(lambda: cluster.replicas[0].ledger.view.is_sealed)
+            await halt_store(cluster, 6)
+        replica, delta_path = cluster.replicas[0], list_blob_paths(cluster, 3)["delta"]
+        update_ids, blobs = set(replica.ledger.view.pending), replica.blobs
+        await blobs.delete_locally(BlobKind.UPDATE, await blobs.list_local_names(BlobKind.UPDATE) - update_ids)
+        read_fault.add_files(delta_path.parent, delta_path.name)
+        blobs._cached_deltas.clear()
+        run_step = StepProcess.run_step
+
+        async def run_step_without_delta(process, buffer):
+            """`read_fault` does not affect the step's process."""
+            if buffer.seal.version == 4 and not buffer.seal.is_discarded:
+                return StepResponse(missing_blobs=((BlobKind.DELTA, delta_path.name),))
+            return await run_step(process, buffer)
+
+        with monkeypatch.context() as patch:
+            patch.setattr(StepProcess, "run_step", run_step_without_delta)
+            await replica.witnesses.recover_store()
+            with pytest.raises(UnavailableError, match="could not read"):
+                await replica.committer.commit_sealed_buffer(replica.ledger.view.seal)
+        read_fault.close()
+        admin = await cluster.connect(cluster.admin_id)
+        assert (await admin.poll_head()).head.version == 7
+        assert {(await admin.get_outcome(name)).state for name in update_ids} == {UpdateState.MERGED}

@@ -139,10 +139,14 @@ class Committer:
     async def _restore_input(self, buffer: SealedBuffer, kind: BlobKind, name: str) -> None:
         try:
             data = await self._blobs.read_blob(kind, name)
-        except BlobMissingError:
+        except BlobMissingError as read_error:
             if kind is not BlobKind.DELTA:
                 raise
-            data = await self._recompute_delta(buffer.parent_hash)
+            try:
+                data = await self._recompute_delta(buffer.parent_hash)
+            except BlobDestroyedError as input_error:
+                # Only `read_error` tells whether the delta itself is destroyed, or in an unreadable file.
+                raise read_error from input_error
         # The step process reads neither packs nor the cache of deltas.
         if kind is not BlobKind.UPDATE:
             await self._blobs.store_locally(Blob(kind, name, memoryview(data)))
