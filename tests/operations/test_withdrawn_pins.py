@@ -6,12 +6,13 @@ from safetensors import safe_open
 from safetensors.numpy import load_file
 
 from tests.operations.test_recovery import OBSERVER_ID, RestorableStore
+from volary.cli.status_report import print_status
 from volary.client.download import download_version
 from volary.protocol.errors import Reason, RefusalError
 from volary.store.config import RetentionConfig
 
 
-def test_admin_exports_a_withdrawn_pin_until_it_is_unpinned(cluster, run_volary):
+def test_admin_exports_a_withdrawn_pin_until_it_is_unpinned(cluster, run_volary, capsys):
     store = RestorableStore(cluster)
     store.commit_versions()
     store.create_backup()
@@ -30,6 +31,8 @@ def test_admin_exports_a_withdrawn_pin_until_it_is_unpinned(cluster, run_volary)
     assert not archive.get_plan().is_retained(4)
 
     store.assert_names_no_model(3)
+    print_status(store.call(store.connect(OBSERVER_ID).get_status()))
+    assert "Pinned         10\nWithdrawn pins 3\n" in capsys.readouterr().out
     run_volary("export admin.toml actual --version 3 --withdrawn")
     np.testing.assert_equal(load_file("actual"), load_file("expected"))
     with safe_open("actual", "numpy") as actual, safe_open("expected", "numpy") as expected:
@@ -41,6 +44,7 @@ def test_admin_exports_a_withdrawn_pin_until_it_is_unpinned(cluster, run_volary)
 
     run_volary("unpin admin.toml 3")
     assert not archive.get_plan().is_retained(3)
+    assert store.call(store.connect(OBSERVER_ID).get_status()).withdrawn_pins == ()
     for version in (3, 10):
         with pytest.raises(RefusalError, match="not a pin whose number was withdrawn"):
             run_volary(f"export admin.toml actual --version {version} --withdrawn")

@@ -252,6 +252,8 @@ class Status(msgspec.Struct, frozen=True):
     """None from release 0.5.0."""
     unpin_counts: tuple[tuple[int, int], ...] | None = None
     """The versions that were unpinned last, each with its number of unpins. None from release 0.6.0."""
+    withdrawn_pins: tuple[int, ...] = ()
+    """Pinned versions whose numbers a loss has withdrawn. The store retains their parameters until an unpin."""
 
     @property
     def is_current(self) -> bool:

@@ -91,6 +91,7 @@ class StatusReporter:
             trainer_count=trainer_count,
             replicas=tuple(sorted(replicas, key=lambda health: health.member_id)),
             pinned_versions=self.ledger.view.pins,
+            withdrawn_pins=tuple(filter(self.ledger.view.is_version_lost, self.ledger.view.saved_pins)),
             unpin_counts=self.ledger.view.unpin_counts,
             refused_proposals=dict(self.committer.refused_proposals),
             waiting_for=waiting_for,
