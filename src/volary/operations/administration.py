@@ -1,5 +1,6 @@
 """Roster changes on a running store."""
 
+import asyncio
 from collections.abc import Callable
 from pathlib import Path
 
@@ -15,9 +16,13 @@ from volary.identity.signatures import Signer
 from volary.operations.change_log import ChangeLog
 from volary.operations.node_files import PUBLIC_FILE_MODE
 from volary.protocol.blobs import BlobKind
-from volary.protocol.errors import InputError, Reason, RefusalError
-from volary.protocol.roster import Roster, decode_roster
+from volary.protocol.errors import InputError, Reason, RefusalError, UnavailableError
+from volary.protocol.roster import Role, Roster, decode_roster
 from volary.retry import Backoff
+from volary.store.commit.rule_adoption import runs_earlier_release
+
+_FAILURE_DETECTION_SECONDS = 2.5
+"""Above the sum of the replicas' heartbeat interval and timeout, after which status shows a failed replica."""
 
 
 async def change_roster(
@@ -32,6 +37,7 @@ async def change_roster(
         roster = replace(edit(current), number=current.number + 1, parent=compute_roster_hash(signed))
         check_roster(roster, current)
         _check_own_certificate(roster, signer)
+        await _check_addition_quorum(client, current, roster)
         signed = signer.sign(roster, signed.chain_id)
         # The command may be interrupted once the store has accepted `roster`. The evidence is saved only before the
         # first attempt: a silent replica delays that, and every attempt would lose against frequent roster changes.
@@ -63,6 +69,24 @@ def _check_own_certificate(roster: Roster, signer: Signer) -> None:
         raise InputError(
             f"this would revoke the certificate of {member_id} that the command uses; "
             "install the renewed certificate and its key first"
+        )
+
+
+async def _check_addition_quorum(client: StoreClient, parent: Roster, roster: Roster) -> None:
+    """Raise UnavailableError if `roster` adds a replica and would end the quorum, which release 0.6.0 accepts."""
+    parent_count, replica_count = (len(item.select_members(Role.REPLICA)) for item in (parent, roster))
+    if not 1 < parent_count < replica_count:
+        return
+    if not any(map(runs_earlier_release, (await client.get_status()).replicas)):
+        return
+    await asyncio.sleep(_FAILURE_DETECTION_SECONDS)
+    replicas = (await client.get_status()).replicas
+    absent_ids = [health.member_id for health in replicas if health.state in ("unreachable", "starting", "no_quorum")]
+    serving_count = parent_count - len(absent_ids)
+    if 2 * serving_count <= replica_count:
+        raise UnavailableError(
+            f"after this change {serving_count} of {replica_count} replicas would serve, which is no majority; "
+            f"start or revoke {', '.join(absent_ids)} first"
         )
 
 
