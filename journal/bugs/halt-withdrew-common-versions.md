@@ -27,6 +27,10 @@ that all later ones differ. The earlier rules now decide only between those boun
 versions. The common versions in that gap are then withdrawn too. A head of bounded size cannot list every version. A replica could find the exact one in further
 requests, but the halt would then depend on their success. A head from 0.6.0 has no hashes, so it still withdraws every version since the replica's start.
 
+So does an acknowledgement whose base version is above the head, if no trusted head comes with it. The SDK presents both, so this takes another client of
+the HTTP API, or a head whose signer the roster does not list. Without hashes, the store cannot tell a second history from its own restore, after which those
+versions do reuse numbers. Hashes in each acknowledgement would add the cost below to every submit.
+
 **Cost.** A signed head is up to about 700 bytes longer, and its publication reads up to 70 rows of the index. A starting replica reads and sends about 2,600
 hashes at a million versions.
 

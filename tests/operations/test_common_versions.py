@@ -6,6 +6,7 @@ import pytest
 
 from tests.operations.test_recovery import RestorableStore
 from volary.protocol.encoding import decode_object, encode_object
+from volary.protocol.messages import Witness
 from volary.store.blobs.replication import BlobDestroyedError
 from volary.store.chain import version_hashes
 from volary.store.supervisor.log_check import CommittedEntries, LogCheck
@@ -113,3 +114,23 @@ def test_copy_of_a_backup_does_not_halt_the_intact_store(store):
     store.commit_versions(4)
     store.call(store.cluster.replicas[0].witnesses.report_lost_write(witness.head_version, witness.version_hashes))
     assert not store.view.control.is_halted
+
+
+@pytest.mark.parametrize(
+    "has_head",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="an acknowledgement has no hashes"),
+        ),
+    ],
+)
+def test_acknowledgement_of_a_second_history_withdraws_no_common_version(store, has_head):
+    head = store.commit_versions(2).head
+    trainer = store.cluster.trainer_ids[0]
+    client = store.connect(trainer)
+    store.call(client.submit_update(*store.cluster.create_update(trainer, 6, 5)))
+    create_second_history(store, "head", 0)
+    store.halt_store(Witness(head if has_head else None, client.witness.acknowledgement))
+    assert store.view.get_lost_versions() == ((4, 5),)
