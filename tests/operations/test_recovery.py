@@ -373,6 +373,20 @@ def test_successor_does_not_undo_a_lost_revocation(store, run_volary, has_change
     assert not list(Path().glob("**/*next*"))
 
 
+def test_successor_is_refused_if_the_store_has_lost_a_saved_head(store, run_volary):
+    store.commit_versions()
+    run_volary("pin admin.toml 2")
+    store.restore_backup()
+    store.commit_versions()
+    run_volary("export admin.toml model.safetensors --version 2")
+    with pytest.raises(UnavailableError, match="volary store recover"):
+        run_volary("consortium create-successor admin.toml next model.safetensors --timeout 1")
+    assert not list(Path().glob("**/*next*"))
+    assert "Lost: version 2." in run_volary("store recover admin.toml")
+    run_volary("export admin.toml model.safetensors")
+    assert "Created model next" in run_volary("consortium create-successor admin.toml next model.safetensors")
+
+
 def test_revocation_is_restored_with_the_earlier_rosters_of_another_admin(store, run_volary):
     admin = store.connect(store.cluster.admin_id)
     for _ in range(2):
@@ -939,7 +953,6 @@ def test_revocation_succeeds_although_the_roster_changes_whenever_it_saves_heads
     assert len(roster.members[replica_id].fingerprints) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/recovery-forgot-a-reported-revocation.md")
 def test_reported_revocation_is_restored_after_another_restore(store, run_volary):
     run_volary("consortium revoke admin.toml bank3")
     witness = store.commit_versions()

@@ -82,7 +82,9 @@ def create_successor_model(
 async def _fetch_predecessor(client: StoreClient, credentials: Credentials) -> tuple[Roster, str, int | None]:
     """Return the roster, `chain_id` and first rule version of the current model."""
     # `store recover` restores a lost revocation only in the predecessor. `poll_head` fails while the store is halted.
-    await (await open_change_log(client, credentials)).check_no_roster_is_lost(client)
+    change_log = await open_change_log(client, credentials)
+    await change_log.check_no_roster_is_lost(client)
+    await change_log.present_saved_heads(client)
     head = await client.poll_head()
     roster, signed = await client.get_roster()
     return roster, signed.chain_id, await fetch_first_rule_version(client, head)

@@ -48,6 +48,7 @@ class ChangeLog:
     Every signer's is kept, since a restored store ignores the replicas that its roster does not list.
     `VERSION.reported-pin` and `VERSION.reported-rollback` mark the entries that a recovery has reported as lost.
     `NUMBER.reported-roster` lists the changes of the rosters that a recovery could not restore.
+    `INDEX.lost-revocations` holds their revocations (`volary.operations.lost_revocations`).
     """
 
     def __init__(self, directory: Path) -> None:

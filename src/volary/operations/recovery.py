@@ -4,6 +4,7 @@ Invariant: an entry leaves the change log only after its loss was reported, so t
 """
 
 import contextlib
+import functools
 import itertools
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
@@ -13,10 +14,18 @@ from msgspec.structs import asdict
 from volary.aggregator.recomputation import fetch_manifest
 from volary.client.store_client import StoreClient
 from volary.configuration import Credentials
-from volary.identity.certificates import read_identity
+from volary.identity.certificates import read_fingerprint, read_identity
 from volary.identity.signatures import Signer
+from volary.operations.administration import change_roster
 from volary.operations.change_log import ChangeLog, open_change_log
 from volary.operations.lost_parameters import pin_recoverable_version, restore_lost_parameters
+from volary.operations.lost_revocations import (
+    LostRevocation,
+    apply_revocations,
+    read_lost_revocations,
+    save_lost_revocations,
+    select_missing_revocations,
+)
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import Reason, RefusalError, UnavailableError, VolaryError
 from volary.protocol.messages import Loss, Witness
@@ -75,7 +84,10 @@ class Recovery:
             self._report_lost_versions(loss)
         await self._restore_pins(change_log)
         await self._report_lost_rollbacks(change_log)
+        earlier_revocations = read_lost_revocations(change_log)
         await self._report_lost_rosters(change_log, loss)
+        if earlier_revocations:
+            await self._repeat_revocations(change_log, earlier_revocations)
         if message := await restore_lost_parameters(self.client):
             self._report_loss(message)
         if refusal is not None:
@@ -183,6 +195,7 @@ class Recovery:
             # The rosters would block other roster commands, but a later restore may lose their changes again.
             number = lost_rosters[0].number
             change_log.save_entry("reported-roster", number, encode_object(reported_changes.get(number, []) + commands))
+            save_lost_revocations(change_log, number)
             for roster in reversed(lost_rosters):
                 change_log.delete_entry("roster", roster.number)
         if loss is not None and loss.roster_number > max(roster.number for roster in (current, *lost_rosters)):
@@ -191,6 +204,21 @@ class Recovery:
                 "revocations and other roster changes are lost. Run this command as the admin that made them, or "
                 "repeat them."
             )
+
+    async def _repeat_revocations(self, change_log: ChangeLog, revocations: Sequence[LostRevocation]) -> None:
+        await change_log.check_no_roster_is_lost(self.client)  # This also saves the store's rosters.
+        signer = Signer(self.credentials)
+        missing_revocations = [
+            revocation
+            for revocation in select_missing_revocations(change_log, revocations)
+            if revocation.fingerprint != read_fingerprint(signer.certificate)
+        ]
+        edit_roster = functools.partial(apply_revocations, revocations=missing_revocations)
+        current, _ = await self.client.get_roster()
+        members = edit_roster(current).members
+        if member_ids := sorted(key for key, member in current.members.items() if member != members.get(key)):
+            await change_roster(self.client, signer, edit_roster, change_log)
+            self._report_loss(f"Repeated the lost revocation for {', '.join(member_ids)}.")
 
     def _report_lost_versions(self, loss: Loss | None) -> None:
         self.print_line("The store accepts writes.")

@@ -1,0 +1,97 @@
+"""`store recover` repeats the revocations that an earlier recovery could not restore."""
+
+import pytest
+
+from tests.operations.test_recovery import RestorableStore, add_second_admin
+from volary.identity.signatures import Signer
+from volary.operations.administration import change_roster
+from volary.protocol.errors import Reason, RefusalError
+
+ADD_TRAINER_COMMAND = "consortium add admin.toml bank9/trainer.csr --bank bank9"
+
+
+@pytest.fixture
+def store(cluster):
+    restorable = RestorableStore(cluster)
+    restorable.create_backup()
+    return restorable
+
+
+def recover_with_conflicting_roster(store, run_volary):
+    store.restore_backup()
+    admin = store.connect(store.cluster.admin_id)
+    store.call(change_roster(admin, Signer(store.admin_credentials), lambda roster: roster))
+    if "Repeat the lost roster change: revoke" not in (output := run_volary("store recover admin.toml")):
+        pytest.fail(f"the recovery listed no revocation: {output}")
+
+
+def test_revocation_of_an_admin_is_repeated_after_other_rosters_are_restored(store, run_volary):
+    add_second_admin(run_volary)
+    store.create_backup()
+    run_volary("consortium revoke admin.toml second")
+    recover_with_conflicting_roster(store, run_volary)
+    run_volary("consortium set admin.toml -S 50")
+    store.restore_backup()
+    assert "Repeated the lost revocation for second/admin-1." in run_volary("store recover admin.toml")
+    assert store.view.roster.parameters.max_staleness == 50
+    with pytest.raises(RefusalError, match=Reason.NOT_A_MEMBER):
+        run_volary("consortium show second/admin-1.toml")
+    with pytest.raises(RefusalError, match="not halted"):
+        run_volary("store recover admin.toml")
+
+
+@pytest.mark.parametrize("is_renewal_lost", [False, True])
+def test_revocation_of_an_old_certificate_is_repeated(store, run_volary, is_renewal_lost):
+    trainer = store.cluster.trainer_ids[0]
+    store.renew_certificate(trainer, has_new_key=True)
+    if not is_renewal_lost:
+        store.create_backup()
+    run_volary(f"consortium revoke admin.toml {trainer} --old-certificates")
+    expected = store.view.roster.members
+    recover_with_conflicting_roster(store, run_volary)
+    store.restore_backup()
+    run_volary("store recover admin.toml")
+    assert store.view.roster.members == expected
+
+
+def test_member_that_was_revoked_and_added_again_remains(store, run_volary):
+    run_volary("consortium request bank9/trainer")
+    run_volary(ADD_TRAINER_COMMAND)
+    store.create_backup()
+    expected = store.view.roster.members
+    run_volary("consortium revoke admin.toml bank9")
+    recover_with_conflicting_roster(store, run_volary)
+    run_volary("consortium revoke admin.toml bank9")
+    run_volary(ADD_TRAINER_COMMAND)
+    with pytest.raises(RefusalError, match="not halted"):
+        run_volary("store recover admin.toml")
+    store.restore_backup()
+    run_volary("store recover admin.toml")
+    assert store.view.roster.members == expected
+
+
+def test_second_revocation_of_a_certificate_is_repeated(store, run_volary):
+    run_volary("consortium request bank9/trainer")
+    for _ in range(2):
+        run_volary(ADD_TRAINER_COMMAND)
+        store.create_backup()
+        run_volary("consortium revoke admin.toml bank9")
+    recover_with_conflicting_roster(store, run_volary)
+    store.restore_backup()
+    run_volary("store recover admin.toml")
+    assert "bank9/trainer" not in store.view.roster.members
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/recovery-forgot-a-reported-revocation.md")
+def test_revocation_of_a_replica_certificate_is_repeated(store, run_volary):
+    replica_id = store.cluster.replica_ids[0]
+    (fingerprint,) = store.view.roster.members[replica_id].fingerprints
+    store.renew_certificate(replica_id, has_new_key=True)
+    store.create_backup()
+    run_volary(f"consortium revoke admin.toml {replica_id} --old-certificates")
+    witness = store.commit_versions()
+    recover_with_conflicting_roster(store, run_volary)
+    store.restore_backup()
+    store.halt_store(witness)
+    run_volary("store recover admin.toml")
+    assert fingerprint not in store.view.roster.members[replica_id].fingerprints
