@@ -44,3 +44,17 @@ def test_distributed_wrapper_is_not_called(tmp_path):
     module.register_forward_hook(lambda _, inputs, __: batch_sizes.append(len(inputs[0])))
     set_holdout(tmp_path, Wrapper(module))
     assert batch_sizes == [3]
+
+
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_scoring_compiles_no_graph_and_training_still_does(tmp_path, is_nested):
+    def record_graph(graph, _inputs):
+        graphs.append(graph)
+        return graph
+
+    torch.compiler.reset()
+    graphs, module = [], torch.compile(torch.nn.Linear(2, 1), backend=record_graph, fullgraph=True, dynamic=False)
+    set_holdout(tmp_path, torch.nn.Sequential(module) if is_nested else module)
+    assert not graphs
+    module(torch.ones(8, 2))
+    assert len(graphs) == 1

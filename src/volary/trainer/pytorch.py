@@ -25,6 +25,7 @@ from volary.trainer.config import TrainerConfig
 from volary.trainer.events import Observer
 from volary.trainer.parameters import ParameterAdapter
 from volary.trainer.torch_constants import encode_constants, is_constant, load_constants, read_bytes
+from volary.trainer.torch_eager import call_uncompiled
 from volary.trainer.torch_modules import (
     describe_memory,
     find_distributed_wrapper,
@@ -187,7 +188,7 @@ class TorchTrainer(Trainer):
             try:
                 module.eval()
                 with torch.no_grad():
-                    return _convert_to_array((module if score is None else score)(*tensors))
+                    return _convert_to_array(call_uncompiled(module if score is None else score, *tensors))
             finally:
                 for submodule, is_training in modes:
                     if submodule.training != is_training:
