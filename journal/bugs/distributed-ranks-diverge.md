@@ -11,5 +11,7 @@
   `InputError`. Refusing every wrapper of several ranks was rejected, because it also stops the programs that do broadcast.
 - **Still open.** The count does not say which call was made, so a loop that makes another one there at every step, such as a barrier, is not stopped. Neither is a
   trainer that is given `model.module`, or a backend without a count. Only a comparison of the ranks' weights would be conclusive, and that is a collective call again.
+- **Also tried.** A broadcast leaves the version counter of the sender's tensor unchanged. PyTorch's flight recorder does name each call, but it is
+  private, keeps only the last 2,000 calls and took 29 ms to read. It also cannot show whether an `all_reduce` copied parameters, so it could stop valid loops.
 - **Cost.** A loop that copies the parameters through a third group, or with NCCL's `send`, must pass `model.module`. The counter is a private method of PyTorch. NCCL was not run.
 - **Test.** `tests/trainer/test_distributed_ranks.py`. The loops with a barrier and with `model.module` are expected to fail.

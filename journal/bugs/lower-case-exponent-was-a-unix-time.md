@@ -13,6 +13,7 @@ for one time in 10,000 that are whole seconds.
 
 **Cost.** An exact value of that form is refused if it is alone, as in `Scorer`.
 
-**Still open.** A few rounded values among exact ones are accepted.
+**Still open.** A few rounded values among exact ones are accepted. Arrow writes the exact 1799440000000 as `1.79944e+12`, and `%g` writes
+1799440061000 in the same way, so refusing one refuses the other.
 
 **Test.** The last three tests of `tests/fraud/test_column_types.py`. One is expected to fail.
