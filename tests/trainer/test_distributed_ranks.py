@@ -1,6 +1,7 @@
 """The documented loop for DistributedDataParallel, with two CPU ranks in their own processes."""
 
 import contextlib
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -108,3 +109,32 @@ def test_ranks_stay_equal_and_the_version_learns(tmp_path, cluster, collective, 
 def test_training_without_a_broadcast_is_refused(tmp_path, cluster, backend):
     arguments = tmp_path, create_trainer_config(cluster), backend
     torch.multiprocessing.spawn(run_rank_without_broadcast, arguments, RANK_COUNT)
+
+
+def run_rank_with_score_function(rank, directory, config):
+    def call_wrapper(features):
+        assert not model.will_sync_module_buffers()  # A broadcast of one rank alone would deadlock the ranks.
+        return model(features)[:, 0]
+
+    dist.init_process_group("gloo", f"file://{directory}/rendezvous", rank=rank, world_size=RANK_COUNT)
+    model = torch.nn.parallel.DistributedDataParallel(torch.nn.BatchNorm1d(4))
+    for _ in range(2):
+        if rank == 0:
+            TorchTrainer(config, model).set_holdout(torch.randn(20, 4), torch.arange(20) < 5, call_wrapper)
+        assert model.will_sync_module_buffers()
+        model(torch.randn(8, 4)).sum().backward()
+    dist.barrier()
+    dist.destroy_process_group()
+
+
+def test_score_function_may_call_the_wrapper(tmp_path, cluster):
+    torch.multiprocessing.spawn(run_rank_with_score_function, (tmp_path, create_trainer_config(cluster)), RANK_COUNT)
+
+
+def test_documented_loop_copies_parameters_and_buffers(monkeypatch):
+    blocks = (Path(__file__).parents[2] / "docs/sdk.md").read_text().split("```")
+    [code] = [block.removeprefix("python") for block in blocks[1::2] if "distributed.broadcast" in block]
+    monkeypatch.setattr(dist, "broadcast", lambda tensor, _source: tensor.fill_(7))
+    model = torch.nn.BatchNorm1d(4)
+    exec(code, {"torch": torch, "model": model, "rank": 1})
+    assert all((tensor == 7).all() for tensor in model.state_dict().values())

@@ -34,7 +34,7 @@ from volary.trainer.torch_modules import (
     remove_wrapper_names,
     separate_elements,
 )
-from volary.trainer.torch_ranks import BroadcastCheck
+from volary.trainer.torch_ranks import BroadcastCheck, suspend_buffer_broadcast
 from volary.trainer.trainer import Trainer
 
 logger = logging.getLogger(__name__)
@@ -187,7 +187,7 @@ class TorchTrainer(Trainer):
             modes = [(submodule, submodule.training) for submodule in module.modules()]
             try:
                 module.eval()
-                with torch.no_grad():
+                with torch.no_grad(), suspend_buffer_broadcast(module if score is None else self._module):
                     return _convert_to_array(call_uncompiled(module if score is None else score, *tensors))
             finally:
                 for submodule, is_training in modes:

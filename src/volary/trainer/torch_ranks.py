@@ -1,6 +1,7 @@
-"""Stops a DistributedDataParallel job whose other ranks cannot have received the parameters that the SDK wrote."""
+"""Keeps the ranks of a DistributedDataParallel job consistent, although only one of them runs the SDK."""
 
 import contextlib
+from collections.abc import Iterator
 from typing import Any
 
 import torch
@@ -32,9 +33,21 @@ class BroadcastCheck:
             raise InputError(
                 "the trainer changed this rank's parameters and no broadcast followed, so the ranks of "
                 "DistributedDataParallel would diverge: before each forward pass, call torch.distributed.broadcast on "
-                "every parameter in every rank; if the loop copies them otherwise, pass `model.module` to TorchTrainer"
+                "every parameter and buffer in every rank; if the loop copies them otherwise, pass `model.module` to "
+                "TorchTrainer"
             )
         self._collective_count = None
+
+
+@contextlib.contextmanager
+def suspend_buffer_broadcast(module: torch.nn.Module) -> Iterator[None]:
+    """Let one rank call the wrappers in `module` without gradients, and keep its next forward pass like the others'."""
+    with contextlib.ExitStack() as stack:
+        for wrapper in module.modules():
+            if isinstance(wrapper, torch.nn.parallel.DistributedDataParallel):
+                stack.callback(setattr, wrapper, "require_forward_param_sync", wrapper.require_forward_param_sync)
+                wrapper.require_forward_param_sync = False
+        yield
 
 
 def _count_collectives(wrapper: torch.nn.parallel.DistributedDataParallel) -> int | None:

@@ -1,0 +1,11 @@
+# The documented broadcast omitted buffers
+
+**Found by** an independent tester of the clients (a model).
+
+**Symptom.** With `broadcast_buffers=False`, only rank 0 had the input statistics of version 0. The export's AUPRC was 1 to 3 points lower, with no error.
+
+**Cause.** The SDK also writes buffers, but the loop in docs/sdk.md and the error for a missing broadcast named only parameters.
+
+**Fix.** Both include the buffers.
+
+**Test.** `test_documented_loop_copies_parameters_and_buffers` runs the page's code.
