@@ -18,6 +18,12 @@ FOREIGN_RULE_TIMEOUT = 20.0
 """During an upgrade, how long a step of a later rule version is left to the replicas that run it."""
 
 
+def rank_replicas(replicas: Sequence[ReplicaHealth], version: int) -> list[str]:
+    """Return the IDs of the ready replicas that are not slow, in the order in which they attempt `version`."""
+    ready_ids = {health.member_id for health in replicas if health.state == "ready"}
+    return rank_candidates(ready_ids - select_slow_replicas(replicas), str(version))
+
+
 class CommitScheduler:
     def __init__(
         self, ledger: Ledger, committer: Committer, list_health: Callable[[], Sequence[ReplicaHealth]]
@@ -50,8 +56,7 @@ class CommitScheduler:
         if self._opportunity != (opportunity := (action, version, view.seal.rule_version)):
             self._opportunity, self._opportunity_time = opportunity, time.monotonic()
         replicas = self._list_health()
-        ready_ids = {health.member_id for health in replicas if health.state == "ready"}
-        ranking = rank_candidates(ready_ids - select_slow_replicas(replicas), str(version))
+        ranking = rank_replicas(replicas, version)
         own_id = replicas[0].member_id
         rank = ranking.index(own_id) if own_id in ranking else len(ranking)
         return time.monotonic() - self._opportunity_time >= rank * stagger_seconds

@@ -8,7 +8,7 @@ import contextlib
 import itertools
 import random
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 
 from volary.concurrency import Notifier
 from volary.protocol.roster import Role
@@ -33,11 +33,12 @@ from volary.testbed.launch.monitor import MONITOR_ID
 from volary.testbed.launch.nodes import Node
 
 _MAX_EXTENSION_SECONDS = EFFECT_TIMEOUT_SECONDS + RECOVERY_TIMEOUT_SECONDS
+_MID_STEP_KINDS = (Kind.KILL_MID_STEP, Kind.PAUSE_MID_STEP)
 _PARTITION_KINDS = (Kind.PARTITION, Kind.PEER_PARTITION, Kind.PARTIAL_PARTITION, Kind.ONE_WAY_PARTITION)
 _INJECTORS: dict[Kind, InjectFault] = {
     Kind.KILL: process_faults.kill_node,
     Kind.PAUSE: process_faults.pause_node,
-    **dict.fromkeys((Kind.KILL_MID_STEP, Kind.PAUSE_MID_STEP), process_faults.interrupt_step),
+    **dict.fromkeys(_MID_STEP_KINDS, process_faults.interrupt_step),
     Kind.CLOCK_SKEW: process_faults.skew_clock,
     **dict.fromkeys(_PARTITION_KINDS, network_faults.partition_node),
     **dict.fromkeys((Kind.BLOCKED_INBOUND, Kind.BLOCKED_OUTBOUND), network_faults.block_connections),
@@ -199,10 +200,18 @@ class _Injector:
         if spec.kind is Kind.FULL_DISK:
             return _list_fillable_nodes(self._cluster, spec.target.role)
         if spec.target in (Target.LEADER, Target.ETCD):
-            nodes = [node for node in nodes if node.member_id not in self._affected_ids]
-            flags = await asyncio.gather(*(self._probes[node.member_id].is_leader() for node in nodes))
-            return list(itertools.compress(nodes, flags))
+            return await self._filter_replicas(nodes, ReplicaProbe.is_leader)
+        if spec.target is Target.STEP or (spec.target is Target.REPLICA and spec.kind in _MID_STEP_KINDS):
+            return await self._filter_replicas(nodes, ReplicaProbe.has_upcoming_step) or nodes
         return nodes
+
+    async def _filter_replicas(
+        self, nodes: Sequence[Node], predicate: Callable[[ReplicaProbe], Awaitable[bool]]
+    ) -> list[Node]:
+        """Return the replicas without a fault whose probe satisfies `predicate`."""
+        nodes = [node for node in nodes if node.member_id not in self._affected_ids]
+        flags = await asyncio.gather(*(predicate(self._probes[node.member_id]) for node in nodes))
+        return list(itertools.compress(nodes, flags))
 
     def _start_fault(self, spec: FaultSpec, nodes: Sequence[Node]) -> list[asyncio.Task[None]]:
         number, tasks = next(self._numbers), []

@@ -16,6 +16,7 @@ from volary.protocol.chain import Snapshot
 from volary.protocol.encoding import decode_object
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
 from volary.protocol.messages import Head, HeadResponse, Outcome, Status
+from volary.store.commit.scheduler import rank_replicas
 from volary.testbed.checking.history import (
     HistoryWriter,
     ModelEvent,
@@ -47,6 +48,14 @@ class ReplicaProbe:
         with contextlib.suppress(RefusalError, UnavailableError):
             replicas = (await self._get_json("/v1/status", Status)).replicas
             return any(h.member_id == self._member_id and h.state == "ready" and h.is_metadata_leader for h in replicas)
+        return False
+
+    async def has_upcoming_step(self) -> bool:
+        """Return whether the replica ranks first for version head + 2. The step of head + 1 may be nearly complete."""
+        with contextlib.suppress(RefusalError, UnavailableError):
+            status = await self._get_json("/v1/status", Status)
+            if status.head is not None:
+                return rank_replicas(status.replicas, status.head.version + 2)[:1] == [self._member_id]
         return False
 
     async def wait_for_recovery(self) -> None:
