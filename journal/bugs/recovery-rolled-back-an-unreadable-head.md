@@ -6,6 +6,7 @@
 
 **Cause.** The replica kept the unreadable files, but answered a download with `not_found`, which the command takes as proof of a loss.
 
-**Fix.** It answers `unavailable`, and the command fails with the read error. The version that it had selected for the rollback can stay pinned.
+**Fix.** It answers `unavailable`, and the command fails with the read error. At first the version that it had selected for the rollback stayed pinned, as another
+independent tester (a model) found. The command now removes that pin before it fails.
 
 **Test.** `test_recovery_does_not_roll_back_a_head_whose_delta_is_unreadable` in `tests/store/test_transient_read_errors.py`.

@@ -15,6 +15,9 @@ import pytest
 from tests.store.test_lost_blobs import halt_store, list_blob_paths, list_unrecoverable_versions, recover_store
 from tests.support.cluster import Cluster, wait_until
 from volary.client.download import download_version
+from volary.operations.change_log import ChangeLog
+from volary.operations.lost_parameters import restore_lost_parameters
+from volary.operations.recovery import Recovery
 from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import UnavailableError
@@ -24,7 +27,7 @@ from volary.store.blobs.replication import BlobDestroyedError
 from volary.store.commit.committer import Committer
 from volary.store.commit.step_process import StepProcess, StepResponse
 from volary.store.config import RetentionConfig
-from volary.store.retention.snapshots import list_snapshot_manifests
+from volary.store.retention.snapshots import Snapshots, list_snapshot_manifests
 from volary.store.retention.thinning import delete_redundant_snapshots
 
 RETENTION = RetentionConfig(snapshot_interval=2, delta_versions=2, update_versions=2)
@@ -122,6 +125,20 @@ async def test_recovery_does_not_roll_back_a_head_whose_delta_is_unreadable(tmp_
             await recover_store(cluster)
         read_fault.close()
         assert (await download_version(admin))[0].version == 3
+
+
+async def test_failed_recovery_removes_its_temporary_pin(tmp_path, read_fault):
+    async with Cluster(tmp_path) as cluster:
+        await cluster.commit_versions(3)
+        delta_path = list_blob_paths(cluster, 3)["delta"]
+        await cluster.stop_replica(0)
+        read_fault.add_files(delta_path.parent, delta_path.name)
+        await cluster.start_replicas(0)
+        await cluster.replicas[0].blobs.read_locally(BlobKind.DELTA, delta_path.name)
+        await wait_until(functools.partial(list_unrecoverable_versions, await cluster.connect(cluster.admin_id)), 30)
+        with pytest.raises(UnavailableError, match="could not read"):
+            await restore_lost_parameters(await cluster.connect(cluster.admin_id, timeout=2))
+        assert cluster.replicas[0].ledger.view.pins == ()
 
 
 @pytest.mark.parametrize("replica_count", [1, 3])
@@ -287,3 +304,60 @@ async def test_recovery_keeps_a_sealed_buffer_whose_step_needs_an_unreadable_del
         admin = await cluster.connect(cluster.admin_id)
         assert (await admin.poll_head()).head.version == 7
         assert {(await admin.get_outcome(name)).state for name in update_ids} == {UpdateState.MERGED}
+
+
+async def test_recovery_does_not_roll_back_a_head_whose_only_holder_cannot_read_it(tmp_path, read_fault):
+    async with Cluster(tmp_path, replica_count=3) as cluster:
+        await cluster.commit_versions(2)
+        await cluster.replicas[0].ledger.refresh()
+        expected = await cluster.replicas[0].archive.build_model(2)
+        delta_path = list_blob_paths(cluster, 2)["delta"]
+        for index in range(3):
+            await cluster.stop_replica(index)
+        read_fault.add_files(delta_path.parent, delta_path.name)
+        for config in cluster.configs[1:]:
+            (config.data_directory / "blobs/delta" / delta_path.name).unlink(missing_ok=True)
+        await cluster.start_replicas(0, 1, 2)
+        await cluster.replicas[0].blobs.read_locally(BlobKind.DELTA, delta_path.name)
+        admin = await cluster.connect(cluster.admin_id)
+
+        async def is_loss_reported():
+            return all([await list_unrecoverable_versions(client) for client in clients])
+
+        clients = [await cluster.connect(cluster.admin_id, index) for index in range(3)]
+        await wait_until(is_loss_reported, 30)
+        with pytest.raises(UnavailableError, match=f"{cluster.replica_ids[0]} could not read"):
+            await restore_lost_parameters(admin)
+        read_fault.close()
+        await wait_until_ready(cluster)
+        assert np.array_equal((await download_version(admin))[-1], expected)
+        assert (await admin.get_status()).pinned_versions == ()
+
+
+@pytest.mark.parametrize("is_description", [False, True])
+async def test_recovery_fails_until_it_can_restore_a_pin_with_an_unreadable_file(
+    tmp_path, read_fault, monkeypatch, is_description
+):
+    async with Cluster(tmp_path, retention=RetentionConfig(snapshot_interval=2, delta_versions=8)) as cluster:
+        await cluster.commit_versions(3)
+        replica, root = cluster.replicas[0], cluster.configs[0].data_directory
+        await wait_until(lambda: 2 in replica.archive.get_plan().existing_snapshots)
+        # Retention would rewrite the description, which ends `read_fault` for that file.
+        monkeypatch.setattr(Snapshots, "_add_snapshot", AsyncMock())
+        credentials, lines = cluster.consortium.credentials[cluster.admin_id], []
+        for version in (1, 3):
+            ChangeLog.open_chain(credentials, "").save_entry("pin", version)
+        delta_name = list_blob_paths(cluster, 1)["delta"].name
+        read_fault.add_files(root, "snapshots/0.*" if is_description else f"blobs/delta/{delta_name}")
+        await replica.blobs.read_locally(BlobKind.DELTA, delta_name)
+        admin = await cluster.connect(cluster.admin_id)
+        await wait_until(functools.partial(list_unrecoverable_versions, admin), 30)
+        with pytest.raises(UnavailableError, match="could not read"):
+            await Recovery(
+                await cluster.connect(cluster.admin_id, timeout=2), credentials, lines.append
+            ).recover_store()
+        assert replica.ledger.view.pins == (3,)
+        assert not any("is lost" in line for line in lines)
+        read_fault.close()
+        await wait_until_ready(cluster)
+        assert "Restored the lost pin of version 1." in await recover_store(cluster)

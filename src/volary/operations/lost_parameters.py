@@ -6,8 +6,22 @@ from volary.client.download import download_version
 from volary.client.store_client import StoreClient, VerifiedHead
 from volary.operations.rollback import commit_rollback
 from volary.protocol.errors import InputError, Reason, RefusalError, UnavailableError
-from volary.protocol.messages import RollbackRequest
+from volary.protocol.messages import RollbackRequest, Status
 from volary.protocol.version_ranges import format_ranges, subtract_ranges
+
+
+class UnreadableFilesError(UnavailableError):
+    """A version may be intact although no replica can rebuild it now."""
+
+
+def _check_files_readable(status: Status, version: int) -> None:
+    if member_ids := [
+        item.member_id for item in status.replicas if item.inventory and item.inventory.has_unreadable_files
+    ]:
+        raise UnreadableFilesError(
+            f"version {version} may need files that {', '.join(member_ids)} could not read; their paths are in the "
+            "replica's log. Repair them, or delete them to accept the loss, and run this command again"
+        )
 
 
 async def restore_lost_parameters(client: StoreClient) -> str | None:
@@ -34,7 +48,15 @@ async def restore_lost_parameters(client: StoreClient) -> str | None:
     else:
         version = 0
     message = None
-    if not await _can_download_head(client):
+    try:
+        if not (can_download := await _can_download_head(client)):
+            for checked_status in (status, await client.get_status()):
+                _check_files_readable(checked_status, head.head.version)
+    except UnavailableError:
+        if version not in status.pinned_versions:
+            await client.unpin_version(version)
+        raise
+    if not can_download:
         message = f"No replica can rebuild {format_ranges(status.unrecoverable_versions)}"
         if version not in versions:
             raise InputError(f"{message}, or any pin. Select an earlier version for `volary rollback`")
@@ -51,8 +73,10 @@ async def pin_recoverable_version(client: StoreClient, version: int) -> None:
     try:
         await client.pin_version(version)
     except UnavailableError as error:
-        if subtract_ranges([(version, version)], (await client.get_status()).unrecoverable_versions):
+        status = await client.get_status()
+        if subtract_ranges([(version, version)], status.unrecoverable_versions):
             raise
+        _check_files_readable(status, version)
         raise RefusalError(Reason.NOT_RETAINED, f"no replica can rebuild version {version}") from error
 
 

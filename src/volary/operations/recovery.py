@@ -18,7 +18,7 @@ from volary.identity.certificates import read_fingerprint, read_identity
 from volary.identity.signatures import Signer
 from volary.operations.administration import change_roster
 from volary.operations.change_log import ChangeLog, open_change_log
-from volary.operations.lost_parameters import pin_recoverable_version, restore_lost_parameters
+from volary.operations.lost_parameters import UnreadableFilesError, pin_recoverable_version, restore_lost_parameters
 from volary.operations.lost_revocations import (
     LostRevocation,
     apply_revocations,
@@ -82,7 +82,7 @@ class Recovery:
             refusal = error
         else:
             self._report_lost_versions(loss)
-        await self._restore_pins(change_log)
+        pin_error = await self._restore_pins(change_log)
         await self._report_lost_rollbacks(change_log)
         earlier_revocations = read_lost_revocations(change_log)
         await self._report_lost_rosters(change_log, loss)
@@ -90,6 +90,8 @@ class Recovery:
             await self._repeat_revocations(change_log, earlier_revocations)
         if message := await restore_lost_parameters(self.client):
             self._report_loss(message)
+        if pin_error is not None:
+            raise pin_error
         if refusal is not None:
             if not self._has_found_loss:
                 raise refusal
@@ -230,8 +232,9 @@ class Recovery:
             "and `volary audit` with each trainer's file."
         )
 
-    async def _restore_pins(self, change_log: ChangeLog) -> None:
-        status = await self.client.get_status()
+    async def _restore_pins(self, change_log: ChangeLog) -> UnreadableFilesError | None:
+        """Return the error of a pin that needs unreadable files, which must not delay the other steps."""
+        status, pin_error = await self.client.get_status(), None
         for version in change_log.list_numbers("pin"):
             if version in status.pinned_versions:
                 change_log.save_pin(version, status)  # The store may have lost unpins too.
@@ -240,12 +243,16 @@ class Recovery:
             else:
                 try:
                     await pin_recoverable_version(self.client, version)
+                except UnreadableFilesError as error:
+                    self.print_line(f"The pin of version {version} is not restored yet.")
+                    pin_error = error
                 except RefusalError as error:
                     message = f"The pin of version {version} is lost: {error.message}"
                     self._report_lost_entry(change_log, "pin", version, message)
                 else:
                     self._report_loss(f"Restored the lost pin of version {version}.")
                     change_log.save_pin(version, status)
+        return pin_error
 
     async def _report_lost_rollbacks(self, change_log: ChangeLog) -> None:
         for version in change_log.list_numbers("rollback"):

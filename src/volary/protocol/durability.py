@@ -20,6 +20,8 @@ class Inventory(msgspec.Struct, frozen=True):
     missing_versions: VersionRanges
     """It lacks their manifest or record, or they are retained and it cannot rebuild them alone."""
     missing_payload_count: int
+    has_unreadable_files: bool = False
+    """A read error on a delta or a snapshot, which may be transient, can be the cause of `missing_versions`."""
 
 
 class VersionCopies(msgspec.Struct, frozen=True):

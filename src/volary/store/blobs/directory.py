@@ -121,6 +121,9 @@ class BlobDirectory:
         self.payloads.retry_unreadable_records()
         self.packs.retry_unreadable_packs()
 
+    def has_unreadable_files(self, kind: BlobKind) -> bool:
+        return bool(self._unreadable_names[kind])
+
     def is_absent(self, kind: BlobKind, name: str) -> bool:
         """Return whether the blob is certainly in no file, whether readable or not."""
         if kind is BlobKind.UPDATE:

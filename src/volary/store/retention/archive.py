@@ -124,6 +124,11 @@ class Archive:
             version for versions in plan.list_version_ranges() for version in local.list_missing_versions(*versions)
         ]
 
+    async def has_unreadable_files(self) -> bool:
+        return (
+            self._blobs.directory.has_unreadable_files(BlobKind.DELTA) or await self._snapshots.has_unreadable_files()
+        )
+
     async def can_confirm_copy(self, version: int) -> bool:
         """Return whether a peer may delete its copy of `version` because of this replica's. The deletion in progress is
         tested before the disk is listed: in the other order, one that ends in between would be missed."""

@@ -39,6 +39,7 @@ class InventoryChecker:
         self._complete_time = -math.inf
         self._head_version = 0
         self._unfetched_ids: set[str] = set()
+        self._had_unreadable_files = False
         self.inventory: Inventory | None = None
 
     @property
@@ -50,6 +51,7 @@ class InventoryChecker:
         was_clean = self._scrubber.is_clean
         plan = await self._archive.update_plan()
         model_versions = await self._archive.list_missing_versions(plan)
+        has_unreadable_files = bool(model_versions) and await self._archive.has_unreadable_files()
         payload_versions = await self._payloads.find_missing_payloads(plan.head_version)
         unfetched_ids = await self._payload_repair.list_unfetched()
         # A write waits for a majority only, so the blobs that are new since the last inventory may still be in transit.
@@ -64,7 +66,10 @@ class InventoryChecker:
         payload_count = sum(expired_version < version <= last_version for version in payload_versions.values())
         payload_count += len(unfetched_ids & self._unfetched_ids if was_complete else unfetched_ids)
         ranges = collect_ranges(versions)
-        self.inventory = Inventory(current_plan.oldest_version, ranges, payload_count)
+        # A read error may have ended just after `model_versions` was listed.
+        may_be_unreadable = bool(model_versions) and (has_unreadable_files or self._had_unreadable_files)
+        self.inventory = Inventory(current_plan.oldest_version, ranges, payload_count, may_be_unreadable)
+        self._had_unreadable_files = has_unreadable_files
         self._head_version, self._unfetched_ids = plan.head_version, unfetched_ids
         self._complete_time = -math.inf if ranges or payload_count or not was_clean else time.monotonic()
         if self.is_complete and not was_complete:

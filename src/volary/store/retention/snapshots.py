@@ -160,6 +160,14 @@ class Snapshots:
             if chunks.issuperset(snapshot.chunk_hashes) and self._get_path(snapshot) in paths
         }
 
+    async def has_unreadable_files(self) -> bool:
+        if self._unreadable_descriptions or self._blobs.directory.has_unreadable_files(BlobKind.CHUNK):
+            return True
+        paths = list(map(self._get_path, self.by_version.values()))
+        return await asyncio.to_thread(
+            lambda: any(read_file_if_readable(path) is None and path.exists() for path in paths)
+        )
+
     async def find_replicated_version(self, max_version: int) -> int:
         """Return the newest version up to `max_version` whose snapshot is intact here and on a majority, or 0."""
         for version in sorted((version for version in self.by_version if 0 < version <= max_version), reverse=True):
