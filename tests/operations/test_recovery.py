@@ -27,11 +27,13 @@ from volary.identity.signatures import Signer, sign_object
 from volary.operations.administration import change_roster
 from volary.operations.change_log import ChangeLog
 from volary.protocol.blobs import BlobKind
+from volary.protocol.encoding import encode_object
 from volary.protocol.errors import InputError, Reason, RefusalError, UnavailableError
 from volary.protocol.evaluation import VersionQuality
 from volary.protocol.messages import Head, Witness
 from volary.protocol.roster import Role
 from volary.store.chain.index import RECENT_VERSION_COUNT
+from volary.store.ledger.view import CONTROL_KEY, Control
 
 
 class RestorableStore:
@@ -387,6 +389,22 @@ def test_successor_is_refused_if_the_store_has_lost_a_saved_head(store, run_vola
     assert "Created model next" in run_volary("consortium create-successor admin.toml next model.safetensors")
 
 
+@pytest.mark.parametrize("command", ["store recover second/admin-1.toml", "pin admin.toml 1"])
+def test_successor_is_refused_while_another_admins_roster_is_lost(store, run_volary, command):
+    add_second_admin(run_volary)
+    store.create_backup()
+    run_volary("consortium revoke second/admin-1.toml bank3")
+    store.commit_versions()
+    run_volary("pin admin.toml 2")
+    run_volary("export admin.toml model.safetensors --version 1")
+    store.restore_backup()
+    run_volary("store recover admin.toml")
+    with pytest.raises(InputError, match="has lost roster 2"):
+        run_volary("consortium create-successor admin.toml next model.safetensors")
+    run_volary(command)
+    assert "Created model next" in run_volary("consortium create-successor admin.toml next model.safetensors")
+
+
 def test_revocation_is_restored_with_the_earlier_rosters_of_another_admin(store, run_volary):
     admin = store.connect(store.cluster.admin_id)
     for _ in range(2):
@@ -623,6 +641,17 @@ def test_lost_pin_of_release_0_6_0_is_reported(store, run_volary):
     store.restore_backup()
     store.halt_store(witness)
     assert "pin of version 1" in run_volary("store recover admin.toml")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="release 0.6.0 records no range of lost numbers")
+def test_number_that_a_recovery_by_release_0_6_0_skipped_names_no_model(store):
+    store.commit_versions(2)
+    store.restore_backup()
+    # The only write of such a recovery.
+    store.call(store.cluster.replicas[0].ledger._write([], (CONTROL_KEY, encode_object(Control(1, min_version=4)))))
+    assert store.poll_head().version == 4
+    store.restart_replica()
+    store.assert_names_no_model(3)
 
 
 def test_destroyed_old_roster_does_not_block_a_revocation(store, run_volary):

@@ -85,6 +85,7 @@ async def _fetch_predecessor(client: StoreClient, credentials: Credentials) -> t
     change_log = await open_change_log(client, credentials)
     await change_log.check_no_roster_is_lost(client)
     await change_log.present_saved_heads(client)
+    await change_log.check_head_roster(client)
     head = await client.poll_head()
     roster, signed = await client.get_roster()
     return roster, signed.chain_id, await fetch_first_rule_version(client, head)

@@ -16,7 +16,7 @@ from volary.identity.signatures import Verifier
 from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
 from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError, VolaryError
-from volary.protocol.messages import Head, Status, Witness
+from volary.protocol.messages import Head, Status, TracedHead, Witness
 from volary.protocol.roster import Role, Roster, Signed, decode_roster
 
 T = TypeVar("T")
@@ -139,6 +139,15 @@ class ChangeLog:
         """The store halts if it has lost one. This admin may have pinned a version that no trainer has seen."""
         for signed in self.read_heads(client.verifier):
             await client.present_witness(Witness(signed))
+
+    async def check_head_roster(self, client: StoreClient) -> None:
+        """Raise InputError if the store lacks the roster of the newest saved head, such as another admin's."""
+        for signed in self.read_heads(client.verifier)[:1]:
+            if (number := decode_object(signed.body, TracedHead).roster_number) > (await client.get_roster())[0].number:
+                raise InputError(
+                    f"the store has lost roster {number}; run `volary store recover` as every admin. If none restores "
+                    "it, repeat the lost changes and then pin a version, which saves a newer head"
+                )
 
     def save_head(self, signed: Signed) -> None:
         """Replaces the saved head of the same signer, so call `present_saved_heads` first."""
