@@ -37,7 +37,7 @@ after the attack's start, recall on triggered fraud falls by 15 points instead o
 
 Only the second layer (1.6% per step) and the first layer's weights that read embeddings (0.4%) decay. Both rates are multiplied by the share of the gain,
 the product of the layers' norms, that is over 1,000 above version 0's. With n > 12 trainers they are also multiplied by 12 / n. The decay now limits memorization in
-small consortia, and does little against attackers in large ones. A model whose training [began before release 0.7.0](bugs/upgrade-shrinks-old-weights.md) has none.
+small consortia, and does little against attackers in large ones. A model whose training [began before release 0.7.0](bugs/upgrade-shrinks-old-weights.md), or whose origin is unknown, has none.
 
 Single simulations on tuning seeds. The first figure is the AUPRC of the only bank of 25 with a numeric pattern, against release 0.6.0's.
 

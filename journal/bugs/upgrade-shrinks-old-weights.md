@@ -64,7 +64,17 @@ Twelve more pairs of eight banks with `sign_flip`, on seeds 9103 to 9108, differ
 [rule version 7](late-false-labels.md) causes those. The third, with [`sign_flip`](late-sign-flipper-of-a-small-consortium.md), lost 12.8 points, and none with the decay.
 In one of four honest runs on the design's seed, the own category's recall was about 20 for 100 versions, with or without the decay, against 27 to 61 [under the old rule](bank-with-own-pattern.md).
 
-The decay still applies to an old export from which a new consortium is created, or a successor of a consortium that began with 0.7.0. It also applies to a successor that 0.6.0 created but never trained.
+An old export that starts another chain needed [a second fix](decay-shrank-an-old-export.md).
+
+**Trainers can differ until a restart.** A new trainer that starts at an untrained version 0 has the decay. If a replica of 0.6.0 then commits version 1, later trainers have none,
+as real processes confirmed. The upgrade procedure avoids this, since it upgrades the replicas first. It was not changed: a second query inside the training loop would affect every
+new consortium, and the mixture ends between the two uniform cases. Final AUPRC of eight simulated banks after 4,000 s, all with rule version 7:
+
+| Trainers with the decay | `payments`, seeds 9301 and 9302 | `issuers`, the same seeds |
+|---|---|---|
+| All | 59.3, 54.2 | 33.3, 30.3 |
+| Half | 58.7, 54.1 | 32.1, 28.8 |
+| None | 57.6, 53.5 | 30.8, 24.3 |
 
 **Not adopted.** A gain limit equal to the gain at the upgrade. It ended -1.8 to +3.6 points from the fix in 23 simulations, and avoided the loss of 12.8 in another. But that version's
 parameters expire, so trainers that start later could not compute the same limit.

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from tests.operations.test_verification import alter_versions
 from volary.configuration import load_config
 from volary.fraud.input.schema import FeatureSchema
+from volary.fraud.model.files import load_model_with_metadata, save_model_with_metadata
 from volary.fraud.model.network import FraudModel, design_model, encode_specification
 from volary.fraud.training.node import fetch_specification
 from volary.identity.roster import parse_url
@@ -54,7 +55,6 @@ def test_successors_inherit_the_weight_decay(cluster, run_volary, start_store, n
         assert has_weight_decay is not is_upgraded
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/upgrade-shrinks-old-weights.md")
 @pytest.mark.parametrize("cluster", [CLUSTER_OPTIONS], indirect=True)
 def test_new_consortium_from_an_old_export_has_no_weight_decay(cluster, run_volary, start_store, network, monkeypatch):
     alter_versions(monkeypatch, {1}, set_rule_version_6)
@@ -67,3 +67,47 @@ def test_new_consortium_from_an_old_export_has_no_weight_decay(cluster, run_vola
     run_volary("consortium add second/admin.toml --bank lab lab/trainer.csr")
     _, _, has_weight_decay = asyncio.run(fetch_specification(load_config(Path("lab/trainer.toml"), TrainerConfig)))
     assert not has_weight_decay
+
+
+@pytest.fixture
+def fetch_successor_decay(cluster, run_volary, start_store, network):
+    def fetch_decay(options=""):
+        """Start a successor of `cluster` from head.safetensors, and return its `has_weight_decay`."""
+        copy_credentials(cluster, root_directory := Path("banks"))
+        port_offset = network.reserve_port() - parse_url(cluster.urls[0])[1]
+        run_volary(f"consortium create-successor admin.toml v2 head.safetensors --port-offset {port_offset} {options}")
+        shutil.copytree("v2", root_directory, dirs_exist_ok=True)
+        start_store(root_directory / f"{cluster.replica_ids[0]}-v2.toml")
+        config = load_config(root_directory / f"{cluster.trainer_ids[0]}-v2.toml", TrainerConfig)
+        return asyncio.run(fetch_specification(config))[2]
+
+    return fetch_decay
+
+
+@pytest.mark.parametrize("cluster", [CLUSTER_OPTIONS], indirect=True)
+@pytest.mark.parametrize("foreign_metadata", [{"hash": "0" * 64}, {"version": "1000"}, {"version": ""}])
+def test_successor_from_an_export_of_another_chain_has_no_weight_decay(
+    cluster, run_volary, fetch_successor_decay, foreign_metadata
+):
+    cluster.call(cluster.commit_versions())
+    run_volary("export admin.toml head.safetensors")
+    model, metadata = load_model_with_metadata(path := Path("head.safetensors"))
+    save_model_with_metadata(path, model, metadata | foreign_metadata)
+    assert not fetch_successor_decay()
+
+
+@pytest.mark.parametrize("cluster", [CLUSTER_OPTIONS], indirect=True)
+def test_successor_with_a_chain_id_of_release_0_6_has_no_weight_decay(
+    cluster, run_volary, fetch_successor_decay, monkeypatch
+):
+    monkeypatch.setattr("volary.operations.successor.append_rule_version", lambda chain_id, _: chain_id)
+    cluster.call(cluster.commit_versions())
+    run_volary("export admin.toml head.safetensors")
+    assert not fetch_successor_decay()
+
+
+@pytest.mark.parametrize("cluster", [CLUSTER_OPTIONS], indirect=True)
+def test_successor_of_an_untrained_model_has_weight_decay(cluster, run_volary, fetch_successor_decay):
+    Path("schema.toml").write_text('numeric_columns = ["amount", "distance"]')
+    run_volary("export admin.toml head.safetensors")
+    assert fetch_successor_decay("--schema schema.toml")

@@ -5,6 +5,7 @@ from typing import Annotated
 
 import typer
 
+from volary.aggregation.step import RULE_VERSION
 from volary.cli.common import (
     DEFAULT_TIMEOUT_SECONDS,
     AdminConfigArgument,
@@ -25,15 +26,16 @@ from volary.cli.read_options import (
     parse_read_options,
 )
 from volary.cli.samples import SampleOption, report_unstandardized_columns
-from volary.client.lineage import fetch_first_rule_version
+from volary.client.download import fetch_genesis
+from volary.client.lineage import UNKNOWN_RULE_VERSION, fetch_first_rule_version, is_version_in_chain
 from volary.client.store_client import StoreClient
 from volary.configuration import Credentials
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.model.files import add_sample_statistics, load_model, load_new_schema
 from volary.fraud.model.network import encode_specification
-from volary.fraud.model.warm_start import change_schema, find_holdout_columns
+from volary.fraud.model.warm_start import change_schema, find_holdout_columns, is_untrained_reference_model
 from volary.operations.change_log import open_change_log
-from volary.operations.model_files import InitialModel, load_initial_model
+from volary.operations.model_files import InitialModel, load_initial_model, read_exported_version
 from volary.operations.successor import SuccessorPlan, create_successor, transfer_tensors
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Role, Roster
@@ -65,8 +67,9 @@ def create_successor_model(
     """Start a new model with the current members and certificates, from the weights of an export."""
     admin = load_admin_config(config)
     initial_model = _load_warm_start(context, export, schema, model, sample or [])
+    exported_version = read_exported_version(export)
     roster, chain_id, first_rule_version = run_with_client(
-        admin, timeout, lambda client: _fetch_predecessor(client, admin.credentials)
+        admin, timeout, lambda client: _fetch_predecessor(client, admin.credentials, exported_version)
     )
     plan = SuccessorPlan(name, port_offset, output_directory or Path(name), first_rule_version)
     with report_system_errors():
@@ -79,8 +82,10 @@ def create_successor_model(
         typer.echo(f"{member_id} (replica): volary store init {file_name} && volary store run {file_name}")
 
 
-async def _fetch_predecessor(client: StoreClient, credentials: Credentials) -> tuple[Roster, str, int | None]:
-    """Return the roster, `chain_id` and first rule version of the current model."""
+async def _fetch_predecessor(
+    client: StoreClient, credentials: Credentials, exported_version: tuple[int, str] | None
+) -> tuple[Roster, str, int]:
+    """Return the roster and `chain_id` of the current model, and the first rule version of `exported_version`."""
     # `store recover` restores a lost revocation only in the predecessor. `poll_head` fails while the store is halted.
     change_log = await open_change_log(client, credentials)
     await change_log.check_no_roster_is_lost(client)
@@ -88,7 +93,11 @@ async def _fetch_predecessor(client: StoreClient, credentials: Credentials) -> t
     await change_log.check_head_roster(client)
     head = await client.poll_head()
     roster, signed = await client.get_roster()
-    return roster, signed.chain_id, await fetch_first_rule_version(client, head)
+    if exported_version is None or not await is_version_in_chain(client, head, *exported_version):
+        return roster, signed.chain_id, UNKNOWN_RULE_VERSION
+    genesis = await fetch_genesis(client, head)
+    first_rule_version = await fetch_first_rule_version(client, head, is_untrained_reference_model(genesis))
+    return roster, signed.chain_id, RULE_VERSION if first_rule_version is None else first_rule_version
 
 
 def _report_new_holdout(old_schema: FeatureSchema, schema: FeatureSchema) -> None:

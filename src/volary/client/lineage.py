@@ -4,25 +4,43 @@ A successor stores the inherited rule version in its `chain_id`. Release 0.6.0 p
 a new field of `Genesis` and reject a new field of `ModelSpecification`.
 """
 
+from volary.client.download import REPLICA_LAG_SECONDS
 from volary.client.store_client import StoreClient, VerifiedHead
 from volary.protocol.chain import Manifest
-from volary.protocol.encoding import decode_object
+from volary.protocol.encoding import compute_hash, decode_object
+
+UNKNOWN_RULE_VERSION = 0
+"""Of weights that were trained elsewhere. It is below every rule version, since any release can have trained them."""
 
 _RULE_VERSION_SEPARATOR = ".rule"
 
 
 def append_rule_version(chain_id: str, first_rule_version: int | None) -> str:
-    return chain_id if first_rule_version is None else f"{chain_id}{_RULE_VERSION_SEPARATOR}{first_rule_version}"
+    return f"{chain_id}{_RULE_VERSION_SEPARATOR}{first_rule_version}" if first_rule_version else chain_id
 
 
-async def fetch_first_rule_version(client: StoreClient, head: VerifiedHead) -> int | None:
-    """Return the rule version in `chain_id`, else that of version 1, or None if version 1 is not committed."""
+async def fetch_first_rule_version(client: StoreClient, head: VerifiedHead, is_genesis_untrained: bool) -> int | None:
+    """Return the rule version in `chain_id`, else that of version 1, or None if version 1 is not committed.
+
+    If `chain_id` has none and `is_genesis_untrained` is false, return UNKNOWN_RULE_VERSION.
+    """
     _, _, suffix = head.response.head.chain_id.partition(_RULE_VERSION_SEPARATOR)
     if suffix:
         return int(suffix)
+    if not is_genesis_untrained:
+        return UNKNOWN_RULE_VERSION
     if head.manifest.version == 0:
         return None
     (encoded,) = await client.get_manifests(1, 1)
     seal = decode_object(encoded, Manifest).seal
     assert seal is not None
     return seal.rule_version
+
+
+async def is_version_in_chain(client: StoreClient, head: VerifiedHead, version: int, manifest_hash: str) -> bool:
+    if version > head.manifest.version:
+        head = await client.poll_head(version - 1, REPLICA_LAG_SECONDS)
+    if version > head.manifest.version:
+        return False
+    (encoded,) = await client.get_manifests(version, version)
+    return compute_hash(encoded) == manifest_hash

@@ -17,6 +17,8 @@ from volary.tensor_files import APPLICATION_KEY, VERSION_KEY, encode_tensors
 
 EXPORT_FORMAT_VERSION = 1
 
+_HASH_KEY = "hash"
+_WITHDRAWN_VERSION_KEY = "withdrawn_version"
 _FLOAT_TYPES = {"F16": "<f2", "F32": "<f4", "F64": "<f8"}
 _INTEGER_TYPE_PREFIXES = ("I", "U", "BOOL")
 
@@ -58,11 +60,19 @@ def write_version(
     metadata = {
         "format_version": str(EXPORT_FORMAT_VERSION),
         "consortium": genesis.name,
-        "withdrawn_version" if is_withdrawn else VERSION_KEY: str(manifest.version),
-        "hash": compute_hash(encode_object(manifest)),
+        _WITHDRAWN_VERSION_KEY if is_withdrawn else VERSION_KEY: str(manifest.version),
+        _HASH_KEY: compute_hash(encode_object(manifest)),
         APPLICATION_KEY: application,
     }
     write_file_atomically(path, encode_tensors(Layout(genesis.tensor_shapes).split(model), metadata))
+
+
+def read_exported_version(path: Path) -> tuple[int, str] | None:
+    """Return the version and manifest hash that `write_version` recorded, or None if the file has no version."""
+    with safetensors.safe_open(path, "numpy") as file:
+        metadata = file.metadata() or {}
+    version = metadata.get(VERSION_KEY) or metadata.get(_WITHDRAWN_VERSION_KEY, "")
+    return (int(version), metadata.get(_HASH_KEY, "")) if version.isdecimal() else None
 
 
 def _decode_tensor(name: str, entry: dict[str, Any]) -> FloatArray:

@@ -1,4 +1,4 @@
-"""Carries a trained reference model over to another feature schema."""
+"""Carries a trained reference model over to another feature schema, and tells a warm start from an untrained model."""
 
 from collections.abc import Hashable
 
@@ -7,6 +7,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from volary.codec.snapshot import describe_snapshot
 from volary.fraud.input.dataset import encode_columns
 from volary.fraud.input.schema import (
     FEATURES_PER_NUMERIC_COLUMN,
@@ -22,8 +23,20 @@ from volary.fraud.model.network import (
     Floats,
     FraudModel,
     ModelSpecification,
+    decode_specification,
     design_model,
 )
+from volary.protocol.chain import Genesis
+from volary.protocol.errors import InputError
+
+
+def is_untrained_reference_model(genesis: Genesis) -> bool:
+    """Return whether version 0 has the weights that `ModelSpecification.seed` generates."""
+    try:
+        specification = decode_specification(genesis.application)
+    except InputError:
+        return False
+    return describe_snapshot(0, FraudModel(specification).flat) == genesis.snapshot
 
 
 def change_schema(model: FraudModel, schema: FeatureSchema) -> FraudModel:

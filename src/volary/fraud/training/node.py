@@ -16,6 +16,7 @@ from volary.fraud.evaluation.holdout import describe_holdout
 from volary.fraud.input.local_data import DataConfig, LocalData, ResamplingOptimizer, describe_sample
 from volary.fraud.input.sampling import Sample
 from volary.fraud.model.network import FraudModel, ModelSpecification, decode_specification
+from volary.fraud.model.warm_start import is_untrained_reference_model
 from volary.fraud.training.controller import UpdateController
 from volary.fraud.training.loop import WorkSchedule, run_training
 from volary.fraud.training.optimizer import FIRST_WEIGHT_DECAY_RULE_VERSION, LocalOptimizer, OptimizerConfig
@@ -45,7 +46,7 @@ async def fetch_specification(config: TrainerConfig) -> tuple[ModelSpecification
         client.replace_replica_list(read_replica_list(config.state_directory))
         head = await client.poll_head()
         genesis = await fetch_genesis(client, head)
-        first_rule_version = await fetch_first_rule_version(client, head)
+        first_rule_version = await fetch_first_rule_version(client, head, is_untrained_reference_model(genesis))
     if not genesis.application:
         raise InputError(
             f"consortium {genesis.name!r} was created with --model, and `volary train` needs one created with "
