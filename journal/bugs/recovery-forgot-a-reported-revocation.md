@@ -8,7 +8,8 @@
 
 **Fix.** Its changes are saved as text, and every later recovery lists them. With only that, the store still accepted the revoked key. So the revoked fingerprints are saved
 too, and a later recovery removes them in a new roster. `add` can list a revoked certificate again, so a revocation is repeated only if the store's rosters revoke
-that fingerprint less often than the lost ones did.
+that fingerprint less often than the lost ones did. At first a revoked member kept a certificate that another admin had renewed meanwhile, as another independent
+tester (a model) found. Such a member is now removed.
 
 | Rejected | Reason |
 |---|---|

@@ -3,6 +3,7 @@
 import pytest
 
 from tests.operations.test_recovery import RestorableStore, add_second_admin
+from volary.identity.roster import renew_member
 from volary.identity.signatures import Signer
 from volary.operations.administration import change_roster
 from volary.protocol.errors import Reason, RefusalError
@@ -95,3 +96,14 @@ def test_revocation_of_a_replica_certificate_is_repeated(store, run_volary):
     store.halt_store(witness)
     run_volary("store recover admin.toml")
     assert fingerprint not in store.view.roster.members[replica_id].fingerprints
+
+
+def test_revocation_of_a_member_is_repeated_after_another_admin_renews_it(store, run_volary):
+    trainer = store.cluster.trainer_ids[0]
+    run_volary(f"consortium revoke admin.toml {trainer}")
+    store.restore_backup()
+    admin, signer = store.connect(store.cluster.admin_id), Signer(store.admin_credentials)
+    store.call(change_roster(admin, signer, lambda roster: renew_member(roster, trainer, "0" * 64)))
+    for _ in range(2):
+        run_volary("store recover admin.toml")
+    assert trainer not in store.view.roster.members

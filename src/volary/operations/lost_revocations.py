@@ -57,9 +57,10 @@ def apply_revocations(roster: Roster, revocations: Sequence[LostRevocation]) -> 
     revoked_fingerprints = {item.fingerprint for item in revocations}
     members = dict(roster.members)
     for member_id, remaining in {item.member_id: item.remaining_fingerprints for item in revocations}.items():
-        if (member := members.get(member_id)) is None:
+        if (member := members.get(member_id)) is None or revoked_fingerprints.isdisjoint(member.fingerprints):
             continue
-        for candidates in (member.fingerprints, remaining):
+        # A member that was revoked as a whole also loses any later renewal.
+        for candidates in (member.fingerprints, remaining) if remaining else ():
             if fingerprints := tuple(item for item in candidates if item not in revoked_fingerprints):
                 members[member_id] = replace(member, fingerprints=fingerprints)
                 break
