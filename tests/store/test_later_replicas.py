@@ -3,9 +3,11 @@
 import asyncio
 import shutil
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
+from tests.store.test_replica_membership import edit_roster
 from tests.support.cluster import Cluster, wait_until
 from tests.support.etcd import EtcdCluster
 from tests.support.trainers import change_roster
@@ -17,6 +19,7 @@ from volary.identity.tls import create_client_context
 from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import UnavailableError
+from volary.protocol.messages import ReplicaHealth
 from volary.protocol.roster import Role, Signed
 from volary.store.founding import get_founding_record_path
 from volary.store.ledger.membership import Membership
@@ -144,3 +147,44 @@ async def test_chains_with_equal_addresses_have_different_etcd_clusters(tmp_path
             await replica.kill()
             replica.wipe()
         assert len(cluster_ids) == 2
+
+
+async def test_sole_replica_adopts_a_newer_roster_only_from_a_serving_replica(tmp_path, monkeypatch):
+    """The founder's state equals that after a revert to before the store grew."""
+    async with Cluster(tmp_path, replica_count=2) as cluster:
+        founder, later_id = cluster.replicas[0], cluster.replica_ids[1]
+        members = founder.membership.roster.members
+        await edit_roster(cluster, lambda roster: revoke_members(roster, [later_id]), replica_index=0)
+        await cluster.stop_replica(1)
+        await cluster.commit_versions()
+        roster = replace(founder.membership.roster, number=2, parent=founder.membership.hash, members=members)
+        signed = Signer(cluster.consortium.credentials[cluster.admin_id]).sign(roster, founder.signer.chain_id)
+        state, paths = "no_quorum", []
+
+        async def answer_request(url, path, *_):
+            paths.append(path)
+            if path == "/v1/peer/health":
+                return msgspec.json.encode(ReplicaHealth(later_id, url, state))
+            if path == "/v1/peer/roster" and founder.publisher.is_ready:
+                return encode_object(signed)
+            raise UnavailableError(f"{path} is not served")
+
+        monkeypatch.setattr(founder.peers, "_request", answer_request)
+        context = create_client_context(cluster.consortium.credentials[later_id])
+        peers = Peers(
+            later_id, Membership(tmp_path / "later-roster", signed, founder.verifier), context, signed.chain_id
+        )
+
+        async def send_heartbeats_until(condition):
+            async with asyncio.timeout(30):
+                while not condition():
+                    await peers.send_heartbeats()
+                    await asyncio.sleep(0.1)
+
+        try:
+            await send_heartbeats_until(lambda: paths.count("/v1/peer/health") >= 2)
+            assert founder.membership.roster.number == 1
+            state = "ready"
+            await send_heartbeats_until(lambda: founder.membership.roster.number == 2)
+        finally:
+            await peers.close()

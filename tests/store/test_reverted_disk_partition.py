@@ -338,6 +338,22 @@ async def test_reverted_and_revoked_replica_form_no_second_store(tmp_path):
         assert await reverted.read_keys() == await intact.read_keys()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is a majority of its outdated roster")
+async def test_founder_reverted_to_before_the_store_grew_forms_no_second_store(tmp_path):
+    async with TunnelledCluster(tmp_path, 1) as cluster:
+        (founder,) = await cluster.start()
+        backup, old_roster = founder.copy_directory(), dict(cluster.roster)
+        for _ in range(2):
+            (added := cluster.add_replica()).start()
+            await added.wait_until_voter()
+        await founder.kill()
+        revert_directory(founder.directory, backup)
+        founder.roster = old_roster
+        founder.start()
+        await founder.put("lost")
+        assert await founder.read_keys() == await added.read_keys()
+
+
 async def test_member_of_a_second_store_reports_its_writes_before_it_rejoins(tmp_path):
     async with TunnelledCluster(tmp_path, rejoin_delay=0, stall_timeout=600) as cluster:
         reverted, intact, revoked = await start_reverted_and_revoked_replica(cluster)

@@ -207,6 +207,18 @@ class Peers:
             self._health[peer] = health
             self._durations[peer].append(time.monotonic() - start_time)
 
+    async def has_serving_announcer(self) -> bool:
+        """Return whether an unlisted replica has a quorum. One without may only be left over from before a restore."""
+        announced_urls = self._membership.announced_urls
+        for member_id, url in list(announced_urls.items()):
+            with contextlib.suppress(UnavailableError, IntegrityError, TimeoutError, msgspec.DecodeError):
+                async with asyncio.timeout(_HEARTBEAT_TIMEOUT_SECONDS):
+                    body = await self._request(url, "/v1/peer/health", None, _FETCH_STALL_SECONDS, ())
+                if msgspec.json.decode(body or b"", type=ReplicaHealth).state not in ("starting", "no_quorum"):
+                    return True
+            announced_urls.pop(member_id, None)  # Its next heartbeat announces it again.
+        return False
+
     async def discover_roster(self, seed_urls: Sequence[str], verifier: Verifier) -> None:
         """Adopt a newer roster from any replica: the saved one may list certificates that were since replaced.
 

@@ -100,6 +100,11 @@ class ReplicaTasks:
         replica = self._replica
         if not replica.publisher.is_ready or (replica.supervisor and replica.supervisor.has_conflicting_peer):
             await replica.peers.discover_roster(replica.config.seed_urls, replica.verifier)
+        elif (
+            replica.supervisor and len(replica.membership.replicas) == 1 and await replica.peers.has_serving_announcer()
+        ):
+            # It is its own majority, also if its disk was reverted to before the store grew.
+            await replica.peers.discover_roster((), replica.verifier)
 
     async def _follow_ledger(self) -> None:
         replica = self._replica

@@ -164,7 +164,7 @@ class AccessControl:
         except IntegrityError as error:
             raise RefusalError(Reason.NOT_A_MEMBER, str(error)) from error
         if not self._membership.has_certificate(caller.member_id, caller.role, fingerprint):
-            if caller.role is Role.REPLICA and not self._publisher.is_ready:
+            if caller.role is Role.REPLICA and (not self._publisher.is_ready or len(self._membership.replicas) == 1):
                 query = request.query
                 self._membership.record_announcement(caller.member_id, query.get("url", ""), query.get("chain_id", ""))
             # A member that was just added may be ahead of this replica's view.

@@ -20,7 +20,7 @@ class Membership:
         self._saved_data = self.data
         self._chain_id = initial_roster.chain_id
         self.announced_urls: dict[str, str] = {}
-        """By member ID: unlisted replicas that called while this one did not serve. They may have a newer roster."""
+        """By member ID: unlisted replicas that called while this one did not serve, or was the only listed one."""
 
     def record_announcement(self, member_id: str, url: str, chain_id: str) -> None:
         if chain_id == self._chain_id:
