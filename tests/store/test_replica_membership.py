@@ -8,6 +8,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from msgspec.structs import replace
 
+from tests.store.test_reverted_disk import revert_directory
 from tests.support.cluster import Cluster, wait_until
 from tests.support.etcd import EtcdCluster, SupervisedReplica
 from volary.aggregation.step import RULE_VERSION
@@ -262,3 +263,24 @@ async def test_old_machine_of_a_replaced_replica_removes_no_member(tmp_path):
         await wait_until(lambda: "another process answers" in (old_machine.supervisor.wait_reason or ""), 30)
         await asyncio.gather(second.put("saved"), replacement.put("saved"))
         assert await replacement.list_members() == members
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/cloned-replica-stops-the-store.md")
+async def test_clone_of_a_running_replica_starts_no_etcd(tmp_path):
+    async with EtcdCluster(tmp_path) as cluster:
+        *_, original = await cluster.start()
+        await original.kill()
+        backup = original.copy_directory()
+        original.start()
+        await original.wait_until_voter()
+
+        urls = {key: f"https://127.0.0.1:{cluster._network.reserve_port()}" for key in ("client", "peer")}
+        etcd_config = replace(original.config.etcd, listen_client_url=urls["client"], listen_peer_url=urls["peer"])
+        config = replace(original.config, data_directory=tmp_path / "clone", etcd=etcd_config)
+        clone = SupervisedReplica(cluster, original.member_id, config)
+        shutil.copytree(backup, clone.directory)
+        revert_directory(clone.directory, backup)
+        cluster.push_async_callback(clone.kill)
+        clone.start()
+        await wait_until(lambda: clone.supervisor.pid or "another process" in (clone.supervisor.wait_reason or ""), 60)
+        assert clone.supervisor.pid is None

@@ -1,0 +1,13 @@
+# A running clone of a replica stops the store (open)
+
+**Found by** an independent tester of the core (a model), on real processes.
+
+**Symptom.** A block-level copy of a follower started at another address while the original ran, and at first reached only the partitioned leader. In three of four
+runs nothing committed for 75 s or more after the partition. Stopping the clone ended that. No loss was seen.
+
+**Cause.** The copy looks intact, so it passes the start gate and votes under the original's etcd ID. The peers check `instance_id` only for a change of the members.
+
+**Not implemented.** A peer could compare `instance_id` at the replica's URL before each start. Every restart would then depend on that request, and a clone that was
+taken with its memory passes no gate.
+
+**Test.** `test_clone_of_a_running_replica_starts_no_etcd` in `tests/store/test_replica_membership.py` is expected to fail. It shows the second process with one ID, not the outage.
