@@ -10,6 +10,7 @@ step. With five replicas and four versions in 45 s, the fault misses in 0.8^4 = 
 **Fix.** Such a fault, and one that targets the `step` process, selects the replica that ranks first for the version
 after the next. If that one has another fault, it selects at random as before. The scenario and its timeout are
 unchanged. Stopping the other replicas' step processes was rejected, since it delays commits and interferes with
-overlapping faults.
+overlapping faults. An independent tester (a model) found that the first fix hit one replica although `count` was 2, so a
+larger `count` selects at random as before.
 
 **Test.** `test_step_fault_selects_replica_of_upcoming_version`.

@@ -36,3 +36,4 @@ def test_step_fault_selects_replica_of_upcoming_version(monkeypatch, kind, targe
         status.head.version = version
         [node] = asyncio.run(injector._select_nodes(spec))
         assert node.member_id == rank_candidates(MEMBER_IDS[1:], str(version + 2))[0]
+    assert len(asyncio.run(injector._select_nodes(msgspec.structs.replace(spec, count=2)))) == 2

@@ -201,7 +201,8 @@ class _Injector:
             return _list_fillable_nodes(self._cluster, spec.target.role)
         if spec.target in (Target.LEADER, Target.ETCD):
             return await self._filter_replicas(nodes, ReplicaProbe.is_leader)
-        if spec.target is Target.STEP or (spec.target is Target.REPLICA and spec.kind in _MID_STEP_KINDS):
+        needs_step = spec.target is Target.STEP or (spec.target is Target.REPLICA and spec.kind in _MID_STEP_KINDS)
+        if needs_step and spec.count == 1:
             return await self._filter_replicas(nodes, ReplicaProbe.has_upcoming_step) or nodes
         return nodes
 
