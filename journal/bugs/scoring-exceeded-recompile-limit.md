@@ -11,6 +11,6 @@
 **Cost.** Scoring has the speed and memory use of the uncompiled module. The stance is global, so other threads also run uncompiled during a batch, and
 the PyTorch trainers of one process score one batch at a time.
 
-**Still open.** PyTorch 2.4 and 2.5 have no `set_stance`. They were not run.
+**Still open.** PyTorch 2.4 and 2.5 have no `set_stance`. They were not run; an expected failure removes that function instead.
 
 **Test.** `test_scoring_compiles_no_graph_and_training_still_does`.

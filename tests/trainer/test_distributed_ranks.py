@@ -132,9 +132,44 @@ def test_score_function_may_call_the_wrapper(tmp_path, cluster):
 
 
 def test_documented_loop_copies_parameters_and_buffers(monkeypatch):
+    def broadcast_tensor(tensor, _source):
+        assert tensor.is_contiguous()
+        tensor.fill_(7)
+
     blocks = (Path(__file__).parents[2] / "docs/sdk.md").read_text().split("```")
     [code] = [block.removeprefix("python") for block in blocks[1::2] if "distributed.broadcast" in block]
-    monkeypatch.setattr(dist, "broadcast", lambda tensor, _source: tensor.fill_(7))
+    monkeypatch.setattr(dist, "broadcast", broadcast_tensor)
     model = torch.nn.BatchNorm1d(4)
+    model.broadcast_buffers = False
+    model.register_buffer("expanded", torch.ones(1).expand(4))
+    model.register_buffer("column", torch.ones(4, 2)[:, 0])
     exec(code, {"torch": torch, "model": model, "rank": 1})
     assert all((tensor == 7).all() for tensor in model.state_dict().values())
+
+
+def run_rank_without_buffer_broadcast(rank, directory, config):
+    dist.init_process_group("gloo", f"file://{directory}/rendezvous", rank=rank, world_size=RANK_COUNT)
+    model = torch.nn.parallel.DistributedDataParallel(torch.nn.BatchNorm1d(4), broadcast_buffers=False)
+    with TorchTrainer(config, model) if rank == 0 else contextlib.nullcontext() as trainer:
+        if trainer:
+            trainer.synchronize()
+        for parameter in model.parameters():
+            dist.broadcast(parameter.detach(), 0)
+        model(torch.ones(8, 4)).sum().backward()
+        torch.save(model.module.running_mean, directory / f"mean-{rank}")
+        dist.barrier()
+        dist.destroy_process_group()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a broadcast of the parameters alone passes the check")
+def test_buffers_of_ranks_stay_equal_without_their_broadcast(tmp_path, monkeypatch):
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
+    module = torch.nn.BatchNorm1d(4)
+    module.running_mean.fill_(5)
+    save_initial_model(module, tmp_path / "model.safetensors")
+    tensors = safetensors.numpy.load_file(tmp_path / "model.safetensors")
+    with run_cluster(tmp_path, parameters=SINGLE_UPDATE, tensors=tensors) as cluster:
+        arguments = tmp_path, create_trainer_config(cluster)
+        torch.multiprocessing.spawn(run_rank_without_buffer_broadcast, arguments, RANK_COUNT)
+    first, second = (torch.load(tmp_path / f"mean-{rank}") for rank in range(RANK_COUNT))
+    assert torch.equal(first, second)

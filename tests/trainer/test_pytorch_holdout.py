@@ -46,13 +46,20 @@ def test_distributed_wrapper_is_not_called(tmp_path):
     assert batch_sizes == [3]
 
 
-@pytest.mark.parametrize("is_nested", [False, True])
-def test_scoring_compiles_no_graph_and_training_still_does(tmp_path, is_nested):
+NO_STANCE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="PyTorch before 2.6 has no `set_stance`")
+
+
+@pytest.mark.parametrize(
+    ("is_nested", "has_stance"), [(False, True), (True, True), pytest.param(False, False, marks=NO_STANCE)]
+)
+def test_scoring_compiles_no_graph_and_training_still_does(tmp_path, monkeypatch, is_nested, has_stance):
     def record_graph(graph, _inputs):
         graphs.append(graph)
         return graph
 
     torch.compiler.reset()
+    if not has_stance:
+        monkeypatch.delattr("torch._dynamo.set_stance")
     graphs, module = [], torch.compile(torch.nn.Linear(2, 1), backend=record_graph, fullgraph=True, dynamic=False)
     set_holdout(tmp_path, torch.nn.Sequential(module) if is_nested else module)
     assert not graphs
