@@ -140,7 +140,6 @@ def test_documented_loop_copies_parameters_and_buffers(monkeypatch):
     [code] = [block.removeprefix("python") for block in blocks[1::2] if "distributed.broadcast" in block]
     monkeypatch.setattr(dist, "broadcast", broadcast_tensor)
     model = torch.nn.BatchNorm1d(4)
-    model.broadcast_buffers = False
     model.register_buffer("expanded", torch.ones(1).expand(4))
     model.register_buffer("column", torch.ones(4, 2)[:, 0])
     exec(code, {"torch": torch, "model": model, "rank": 1})
