@@ -9,6 +9,7 @@ from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import UnavailableError, VolaryError
 from volary.protocol.roster import Member
 from volary.store.supervisor.decisions import get_majority
+from volary.store.supervisor.downgrades import DowngradeDelays
 from volary.store.supervisor.messages import (
     CompareLog,
     EntryDigest,
@@ -43,6 +44,7 @@ class SupervisorPeers:
         self.member_id = member_id
         self.instance_id = secrets.token_hex(16)
         self.get_replicas = get_replicas
+        self.downgrades = DowngradeDelays(settings.downgrade_delay)
         self._call_peer = call_peer
         self._settings = settings
 
@@ -120,9 +122,12 @@ class SupervisorPeers:
 
     async def fetch_report(self, peer_id: str) -> Report | None:
         try:
-            return (await self._send_request(peer_id, GetReport(), self._settings.report_timeout)).report
+            report = (await self._send_request(peer_id, GetReport(), self._settings.report_timeout)).report
         except UnavailableError:
             return None
+        if report is not None:
+            self.downgrades.record_report(peer_id, report.instance_id)
+        return report
 
     async def _send_request(self, peer_id: str, operation: Operation, timeout: float) -> Reply:
         try:

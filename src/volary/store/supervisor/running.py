@@ -117,7 +117,8 @@ class RunningMember:
         return self._restriction if time.monotonic() - self._start_time < self._restriction.timeout else None
 
     def _select_peers(self) -> Mapping[str, Member]:
-        replicas = {key: item for key, item in self._peers.get_replicas().items() if key not in self._conflicting_ids}
+        excluded_ids = self._conflicting_ids | self._peers.downgrades.list_delayed_peers()
+        replicas = {key: item for key, item in self._peers.get_replicas().items() if key not in excluded_ids}
         if (restriction := self._get_restriction()) is None:
             return replicas
         return {key: member for key, member in replicas.items() if key in restriction.member_ids}
@@ -200,6 +201,7 @@ class RunningMember:
     async def _probe_quorum(self) -> None:
         applied_index = self.status.raft_applied_index if self.status else 0
         await self._gateway.commit_barrier()
+        self._peers.downgrades.record_quorum()
         # etcd can apply a batch of entries while it writes them, but it finishes that write before the next batch.
         self._written_index = max(self._written_index, applied_index)
         await self._expire_confirmation()
@@ -209,9 +211,9 @@ class RunningMember:
     async def _check_progress(self, restart_count: int) -> ExitCause | None:
         """etcd 3.5 has no read timeout on its peer streams, and keeps a silently dropped connection for 165 s.
 
-        Checks are counted instead of seconds, so a pause of this process is no stall. Nor is a `PeerRestriction`.
+        Checks are counted instead of seconds, so a pause of this process is no stall. Nor is a wait for a peer.
         """
-        if self._get_restriction() is not None:
+        if self._get_restriction() is not None or self._peers.downgrades.list_delayed_peers():
             return None
         self._stalled_check_count += 1
         if self._stalled_check_count <= _STALL_CHECK_COUNT // 2:

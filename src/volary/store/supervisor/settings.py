@@ -21,6 +21,8 @@ class SupervisorSettings:
     """
     max_cold_start_seconds: float = 15.0
     """A trusted member then starts regardless, since the replica with the newest log may be unable to run etcd."""
+    downgrade_delay: float = 15.0
+    """A member without a quorum refuses a peer for this long after that has returned to release 0.6.0."""
     first_start_seconds: float = 2.5
     """Before a cluster is created, the replicas of an existing one get this long to send a heartbeat."""
     checkpoint_seconds: float = 5.0

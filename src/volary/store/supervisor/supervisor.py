@@ -209,6 +209,7 @@ class EtcdSupervisor:
             return encode_object(Reply(error=str(error)))
 
     async def _create_reply(self, request: Request) -> Reply:
+        self._peers.downgrades.record_request(request.member_id, request.instance_id)
         if isinstance(request.operation, GetReport):
             if self._member is not None and not self._member.is_serving:
                 await asyncio.to_thread(self._directory.refresh_summary)
