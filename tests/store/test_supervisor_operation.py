@@ -20,7 +20,7 @@ from volary.retry import retry_operation
 from volary.store.config import EtcdConfig
 from volary.store.metadata import gateway
 from volary.store.metadata.interface import Transaction
-from volary.store.supervisor import initialize_member
+from volary.store.supervisor import cluster_api, initialize_member, running
 from volary.store.supervisor.binary import find_binary
 from volary.store.supervisor.settings import SupervisorSettings
 
@@ -130,6 +130,32 @@ async def test_space_alarm_is_disarmed_and_the_file_shrinks(tmp_path):
         assert await replica.read_keys() == {"key"}
         await retry_operation(lambda: put_value(b""), TIMEOUT, max_delay=0.1)
         await wait_until(lambda: (replica.directory / "member/snap/db").stat().st_size < quota_bytes / 2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stall check also counts during a defragmentation")
+async def test_defragmentation_may_outlast_the_stall_timeout(tmp_path, monkeypatch):
+    async with EtcdCluster(tmp_path, 1, stall_timeout=2, max_unanswered_polls=1000) as cluster:
+        (replica,) = await cluster.start()
+        outcomes = asyncio.Queue()
+
+        async def defragment_slowly(_):
+            """Like a real defragmentation, the pause blocks every write."""
+            process = psutil.Process(replica.supervisor.pid or -1)
+            process.suspend()
+            try:
+                await asyncio.sleep(30)
+            except asyncio.CancelledError:
+                outcomes.put_nowait("stopped")
+                raise
+            finally:
+                process.resume()
+            outcomes.put_nowait("finished")
+
+        monkeypatch.setattr(cluster_api, "defragment_database", defragment_slowly)
+        monkeypatch.setattr(running, "should_defragment", lambda *_: True)
+        outcome = await asyncio.wait_for(outcomes.get(), TIMEOUT)
+        monkeypatch.undo()
+        assert outcome == "finished"
 
 
 async def test_rejoin_and_failover_at_80_ms_round_trips(tmp_path):
