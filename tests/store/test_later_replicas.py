@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
@@ -17,17 +18,19 @@ from volary.identity.roster import add_members, revoke_members
 from volary.identity.signatures import Signer
 from volary.identity.tls import create_client_context
 from volary.protocol.blobs import BlobKind
-from volary.protocol.encoding import decode_object, encode_object
+from volary.protocol.encoding import compute_hash, decode_object, encode_object
 from volary.protocol.errors import UnavailableError
 from volary.protocol.messages import ReplicaHealth
 from volary.protocol.roster import Role, Signed
 from volary.store.founding import get_founding_record_path
 from volary.store.ledger.membership import Membership
+from volary.store.ledger.view import Control
 from volary.store.peers import Peers
 from volary.store.server import initialize_store
 from volary.store.supervisor import initialize_member
 from volary.store.supervisor.administration import trust_member
 from volary.store.supervisor.messages import AddLearner
+from volary.store.tasks import ReplicaTasks
 
 
 async def start_later_replica(cluster):
@@ -147,6 +150,36 @@ async def test_chains_with_equal_addresses_have_different_etcd_clusters(tmp_path
             await replica.kill()
             replica.wipe()
         assert len(cluster_ids) == 2
+
+
+@pytest.mark.parametrize("case", ["reverted", "recovered", "diverged"])
+async def test_sole_replica_adopts_no_roster_of_an_abandoned_history(tmp_path, monkeypatch, case):
+    async with Cluster(tmp_path, replica_count=2) as cluster:
+        founder, later_id = cluster.replicas[0], cluster.replica_ids[1]
+        roster, parent = founder.membership.roster, founder.membership.hash
+        await edit_roster(cluster, lambda roster: revoke_members(roster, [later_id]), replica_index=0)
+        await cluster.stop_replica(1)
+        await cluster.commit_versions()
+        first_number, parent = (1, parent) if case == "diverged" else (2, founder.membership.hash)
+        signer, responses = Signer(cluster.consortium.credentials[cluster.admin_id]), {}
+        for number in range(first_number, 4):
+            data = encode_object(signer.sign(replace(roster, number=number, parent=parent), founder.signer.chain_id))
+            parent = compute_hash(data)
+            responses["/v1/peer/roster"] = responses[f"/v1/peer/blobs/{BlobKind.CHAIN}/{parent}"] = data
+        own_roster = decode_object(founder.membership.data, Signed)
+    membership = Membership(tmp_path / "sole-roster", own_roster, founder.verifier)
+    membership.record_announcement(later_id, url := roster.members[later_id].url, own_roster.chain_id)
+    responses["/v1/peer/health"] = msgspec.json.encode(ReplicaHealth(later_id, url, "ready"))
+    peers = Peers(founder.member_id, membership, create_client_context(founder.config.credentials), own_roster.chain_id)
+    monkeypatch.setattr(peers, "_request", AsyncMock(side_effect=lambda _, path, *__: responses[path]))
+    replica = Mock(peers=peers, membership=membership, verifier=founder.verifier)
+    replica.publisher.is_ready, replica.supervisor.has_conflicting_peer = True, False
+    replica.ledger.view.control = Control(epoch=int(case == "recovered"))
+    try:
+        await ReplicaTasks._discover_roster(Mock(_replica=replica))
+    finally:
+        await peers.close()
+    assert membership.roster.number == (3 if case == "reverted" else 1)
 
 
 async def test_sole_replica_adopts_a_newer_roster_only_from_a_serving_replica(tmp_path, monkeypatch):

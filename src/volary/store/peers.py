@@ -219,7 +219,9 @@ class Peers:
             announced_urls.pop(member_id, None)  # Its next heartbeat announces it again.
         return False
 
-    async def discover_roster(self, seed_urls: Sequence[str], verifier: Verifier) -> None:
+    async def discover_roster(
+        self, seed_urls: Sequence[str], verifier: Verifier, *, requires_descendant: bool = False
+    ) -> None:
         """Adopt a newer roster from any replica: the saved one may list certificates that were since replaced.
 
         Anyone with a revoked replica's key can announce a URL. A roster from there must descend from one that a listed
@@ -233,6 +235,8 @@ class Peers:
                 data = await self._request(url, "/v1/peer/roster", None, _FETCH_STALL_SECONDS, ()) or b""
                 signed = decode_object(data, Signed)
                 roster, _ = verifier.verify(signed, Roster, Role.ADMIN)
+                if requires_descendant and not await self._descends_from_own_roster(url, roster):
+                    return
                 is_credible = (
                     url in known_urls
                     or membership.roster.number == 0
@@ -243,6 +247,17 @@ class Peers:
 
         await asyncio.gather(*map(ask_replica, {*known_urls, *membership.announced_urls.values()}))
 
+    async def _fetch_roster(self, url: str, roster_hash: str) -> Signed:
+        path = f"/v1/peer/blobs/{BlobKind.CHAIN}/{roster_hash}"
+        data = await self._request(url, path, None, _FETCH_STALL_SECONDS, ()) or b""
+        verify_blob(BlobKind.CHAIN, roster_hash, data)
+        return decode_object(data, Signed)
+
+    async def _descends_from_own_roster(self, url: str, roster: Roster) -> bool:
+        while roster.number > self._membership.roster.number + 1 and roster.parent is not None:
+            roster = decode_object((await self._fetch_roster(url, roster.parent)).body, Roster)
+        return roster.parent == self._membership.hash
+
     async def _has_listed_ancestor(self, url: str, signed: Signed, verifier: Verifier) -> bool:
         """Return whether `signed` follows, by valid signatures, from a newer roster that a listed admin has signed."""
         roster, admin = verifier.verify(signed, Roster, Role.ADMIN)
@@ -250,10 +265,7 @@ class Peers:
             fingerprint = read_fingerprint(signed.certificate)
             if self._membership.has_certificate(admin.member_id, Role.ADMIN, fingerprint):
                 return True
-            path = f"/v1/peer/blobs/{BlobKind.CHAIN}/{roster.parent}"
-            data = await self._request(url, path, None, _FETCH_STALL_SECONDS, ()) or b""
-            verify_blob(BlobKind.CHAIN, roster.parent, data)
-            signed = decode_object(data, Signed)
+            signed = await self._fetch_roster(url, roster.parent)
             roster, parent_admin = verifier.verify(signed, Roster, Role.ADMIN)
             member = roster.select_members(Role.ADMIN).get(admin.member_id)
             if member is None or fingerprint not in member.fingerprints:

@@ -101,10 +101,14 @@ class ReplicaTasks:
         if not replica.publisher.is_ready or (replica.supervisor and replica.supervisor.has_conflicting_peer):
             await replica.peers.discover_roster(replica.config.seed_urls, replica.verifier)
         elif (
-            replica.supervisor and len(replica.membership.replicas) == 1 and await replica.peers.has_serving_announcer()
+            replica.supervisor
+            and len(replica.membership.replicas) == 1
+            and replica.ledger.view.control.epoch == 0
+            and await replica.peers.has_serving_announcer()
         ):
-            # It is its own majority, also if its disk was reverted to before the store grew.
-            await replica.peers.discover_roster((), replica.verifier)
+            # It is its own majority, also if its disk was reverted to before the store grew. After a recovery
+            # or with a diverged roster, the announcers may instead hold a history that an admin has abandoned.
+            await replica.peers.discover_roster((), replica.verifier, requires_descendant=True)
 
     async def _follow_ledger(self) -> None:
         replica = self._replica
