@@ -127,7 +127,7 @@ async def test_recovery_does_not_roll_back_a_head_whose_delta_is_unreadable(tmp_
         assert (await download_version(admin))[0].version == 3
 
 
-async def test_failed_recovery_removes_its_temporary_pin(tmp_path, read_fault):
+async def test_failed_recovery_keeps_the_last_intact_version_pinned(tmp_path, read_fault):
     async with Cluster(tmp_path) as cluster:
         await cluster.commit_versions(3)
         delta_path = list_blob_paths(cluster, 3)["delta"]
@@ -136,9 +136,9 @@ async def test_failed_recovery_removes_its_temporary_pin(tmp_path, read_fault):
         await cluster.start_replicas(0)
         await cluster.replicas[0].blobs.read_locally(BlobKind.DELTA, delta_path.name)
         await wait_until(functools.partial(list_unrecoverable_versions, await cluster.connect(cluster.admin_id)), 30)
-        with pytest.raises(UnavailableError, match="could not read"):
+        with pytest.raises(UnavailableError, match=r"could not read.*Version 2 stays pinned"):
             await restore_lost_parameters(await cluster.connect(cluster.admin_id, timeout=2))
-        assert cluster.replicas[0].ledger.view.pins == ()
+        assert cluster.replicas[0].ledger.view.pins == (2,)
 
 
 @pytest.mark.parametrize("replica_count", [1, 3])
@@ -331,7 +331,7 @@ async def test_recovery_does_not_roll_back_a_head_whose_only_holder_cannot_read_
         read_fault.close()
         await wait_until_ready(cluster)
         assert np.array_equal((await download_version(admin))[-1], expected)
-        assert (await admin.get_status()).pinned_versions == ()
+        assert (await admin.get_status()).pinned_versions == (1,)
 
 
 @pytest.mark.parametrize("is_description", [False, True])

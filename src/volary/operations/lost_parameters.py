@@ -52,9 +52,11 @@ async def restore_lost_parameters(client: StoreClient) -> str | None:
         if not (can_download := await _can_download_head(client)):
             for checked_status in (status, await client.get_status()):
                 _check_files_readable(checked_status, head.head.version)
-    except UnavailableError:
-        if version not in status.pinned_versions:
-            await client.unpin_version(version)
+    except UnavailableError as error:
+        if version in versions and version not in status.pinned_versions:
+            raise UnavailableError(
+                f"{error}. Version {version} stays pinned for a rollback; unpin it once the head can be exported"
+            ) from error
         raise
     if not can_download:
         message = f"No replica can rebuild {format_ranges(status.unrecoverable_versions)}"
