@@ -1,4 +1,4 @@
-"""`store recover` repeats the revocations that an earlier recovery could not restore."""
+"""`store recover` repeats the revocations that it or an earlier recovery could not restore."""
 
 import pytest
 
@@ -24,16 +24,18 @@ def recover_with_conflicting_roster(store, run_volary):
     store.call(change_roster(admin, Signer(store.admin_credentials), lambda roster: roster))
     if "Repeat the lost roster change: revoke" not in (output := run_volary("store recover admin.toml")):
         pytest.fail(f"the recovery listed no revocation: {output}")
+    return output
 
 
 def test_revocation_of_an_admin_is_repeated_after_other_rosters_are_restored(store, run_volary):
     add_second_admin(run_volary)
     store.create_backup()
     run_volary("consortium revoke admin.toml second")
-    recover_with_conflicting_roster(store, run_volary)
+    output = recover_with_conflicting_roster(store, run_volary)
+    assert "Repeated the lost revocation for second/admin-1." in output
     run_volary("consortium set admin.toml -S 50")
     store.restore_backup()
-    assert "Repeated the lost revocation for second/admin-1." in run_volary("store recover admin.toml")
+    run_volary("store recover admin.toml")
     assert store.view.roster.parameters.max_staleness == 50
     with pytest.raises(RefusalError, match=Reason.NOT_A_MEMBER):
         run_volary("consortium show second/admin-1.toml")
@@ -62,7 +64,6 @@ def test_member_that_was_revoked_and_added_again_remains(store, run_volary):
     expected = store.view.roster.members
     run_volary("consortium revoke admin.toml bank9")
     recover_with_conflicting_roster(store, run_volary)
-    run_volary("consortium revoke admin.toml bank9")
     run_volary(ADD_TRAINER_COMMAND)
     with pytest.raises(RefusalError, match="not halted"):
         run_volary("store recover admin.toml")
@@ -104,6 +105,19 @@ def test_revocation_of_a_member_is_repeated_after_another_admin_renews_it(store,
     store.restore_backup()
     admin, signer = store.connect(store.cluster.admin_id), Signer(store.admin_credentials)
     store.call(change_roster(admin, signer, lambda roster: renew_member(roster, trainer, "0" * 64)))
-    for _ in range(2):
-        run_volary("store recover admin.toml")
+    run_volary("store recover admin.toml")
+    assert trainer not in store.view.roster.members
+
+
+def test_repeated_renewal_lists_no_key_that_was_revoked_later(store, run_volary):
+    trainer = store.cluster.trainer_ids[0]
+    add_second_admin(run_volary)
+    store.create_backup()
+    store.renew_certificate(trainer, has_new_key=True)
+    run_volary(f"consortium revoke admin.toml {trainer} --old-certificates")
+    recover_with_conflicting_roster(store, run_volary)
+    run_volary(f"consortium revoke admin.toml {trainer}")
+    store.restore_backup()
+    run_volary("consortium set second/admin-1.toml -S 50")
+    run_volary("store recover admin.toml")
     assert trainer not in store.view.roster.members

@@ -444,7 +444,8 @@ def test_revocation_that_conflicts_with_a_newer_roster_is_reported(store, run_vo
     admin = store.connect(store.cluster.admin_id)
     store.call(change_roster(admin, Signer(store.admin_credentials), lambda roster: roster))
     assert "Repeat the lost roster change: revoke bank3/trainer." in run_volary("store recover admin.toml")
-    run_volary("consortium revoke admin.toml bank3")
+    assert "bank3/trainer" not in store.view.roster.members
+    run_volary("consortium revoke admin.toml bank2")
 
 
 def test_reported_revocation_is_listed_again_after_another_restore(store, run_volary):

@@ -84,10 +84,9 @@ class Recovery:
             self._report_lost_versions(loss)
         pin_error = await self._restore_pins(change_log)
         await self._report_lost_rollbacks(change_log)
-        earlier_revocations = read_lost_revocations(change_log)
         await self._report_lost_rosters(change_log, loss)
-        if earlier_revocations:
-            await self._repeat_revocations(change_log, earlier_revocations)
+        if revocations := read_lost_revocations(change_log):
+            await self._repeat_revocations(change_log, revocations)
         if message := await restore_lost_parameters(self.client):
             self._report_loss(message)
         if pin_error is not None:
@@ -220,7 +219,7 @@ class Recovery:
         members = edit_roster(current).members
         if member_ids := sorted(key for key, member in current.members.items() if member != members.get(key)):
             await change_roster(self.client, signer, edit_roster, change_log)
-            self._report_loss(f"Repeated the lost revocation for {', '.join(member_ids)}.")
+            self._report_loss(f"Repeated the lost revocation for {', '.join(member_ids)}. Do not repeat it.")
 
     def _report_lost_versions(self, loss: Loss | None) -> None:
         self.print_line("The store accepts writes.")
