@@ -7,4 +7,7 @@ failed with `no reachable replica has a snapshot for version 71 yet`. `volary ro
 
 **Cause.** The store answers the download of the head with `unavailable`, and the command rolls back only after `not_found`.
 
-No fix was attempted, and there is no test.
+**Test.** `test_recovery_rolls_back_to_a_pin_after_a_lost_delta_has_expired` in `tests/store/test_lost_blobs.py` is a strict xfail that accepts only this error.
+It passes if `_can_download_head` is mocked to return false.
+
+No fix was attempted, since none could be checked independently before the release.

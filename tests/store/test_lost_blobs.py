@@ -73,9 +73,9 @@ async def list_unrecoverable_versions(client):
     return (await client.get_status()).unrecoverable_versions
 
 
-async def recover_store(cluster):
+async def recover_store(cluster, **client_options):
     lines = []
-    admin = await cluster.connect(cluster.admin_id)
+    admin = await cluster.connect(cluster.admin_id, **client_options)
     await Recovery(admin, cluster.consortium.credentials[cluster.admin_id], lines.append).recover_store()
     return "\n".join(lines)
 
@@ -238,6 +238,26 @@ async def test_recovery_rolls_back_if_a_delta_is_on_no_disk(tmp_path):
         assert cluster.replicas[0].ledger.view.pins == ()
         with pytest.raises(RefusalError, match="not halted"):
             await recover_store(cluster)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(UnavailableError, match="no reachable replica has a snapshot for version 10"),
+    reason="journal/bugs/recovery-fails-after-a-lost-delta-expired.md",
+)
+async def test_recovery_rolls_back_to_a_pin_after_a_lost_delta_has_expired(tmp_path):
+    async with ModelCluster(tmp_path, create_retention(4, 4)) as cluster:
+        await cluster.advance_head(3)
+        await cluster.admin.pin_version(1)
+        await lose_files(cluster, [list_blob_paths(cluster, 2)["delta"]])
+        await cluster.commit_versions(7)
+
+        async def is_head_unrecoverable():
+            return any(last == 10 for _, last in await list_unrecoverable_versions(cluster.admin))
+
+        await wait_until(is_head_unrecoverable)
+        assert "Version 11 has the parameters of version 1." in await recover_store(cluster, timeout=3)
+        await assert_head_has_parameters(cluster, 1)
 
 
 async def test_recovery_discards_a_sealed_buffer_whose_step_needs_a_destroyed_delta(tmp_path, monkeypatch):
