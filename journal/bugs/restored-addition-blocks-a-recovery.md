@@ -7,4 +7,12 @@
 
 **Cause.** A roster that is refused as unavailable is given up only if it changes the replicas itself.
 
-No fix was attempted, and there is no test. Starting the second replica with an empty disk was not tried.
+**Workaround.** Start the second replica at its listed URLs with its credentials and an empty disk, without `store init`, and repeat `store recover`. It can then be revoked.
+On real processes, that restored the remaining rosters, kept the pin and resumed training in 3 of 3 runs, one of which included the revocation. One run with the old disk
+after `etcd distrust` did the same. A revocation by another admin was refused with `halted`. No workaround is known without that replica's key and URLs.
+
+**Test.** `test_stopped_second_replica_can_be_revoked_after_a_recovery_restores_its_addition` in `tests/store/test_later_replicas.py` is a strict xfail that accepts only
+the error about the lacking rosters. It writes the two lost rosters to the change log instead of restoring a backup, so its store is not halted. It passes without the
+roster that sets the parameter.
+
+No fix was attempted, since none could be checked independently before the release.

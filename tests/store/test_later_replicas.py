@@ -1,6 +1,7 @@
 """Replicas whose roster is older than the replicas that run, and the first writes after a lost majority."""
 
 import asyncio
+import contextlib
 import shutil
 from unittest.mock import AsyncMock, Mock
 
@@ -8,18 +9,21 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from tests.store.test_lost_blobs import recover_store
 from tests.store.test_replica_membership import edit_roster
 from tests.support.cluster import Cluster, wait_until
 from tests.support.etcd import EtcdCluster
 from tests.support.trainers import change_roster
 from volary.identity.pem import load_authority
 from volary.identity.provisioning import MemberSpec, provision_member
-from volary.identity.roster import add_members, revoke_members
+from volary.identity.roster import add_members, compute_roster_hash, revoke_members
 from volary.identity.signatures import Signer
 from volary.identity.tls import create_client_context
+from volary.operations import administration
+from volary.operations.change_log import ChangeLog
 from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
-from volary.protocol.errors import UnavailableError
+from volary.protocol.errors import InputError, UnavailableError
 from volary.protocol.messages import ReplicaHealth
 from volary.protocol.roster import Role, Signed
 from volary.store.founding import get_founding_record_path
@@ -221,3 +225,37 @@ async def test_sole_replica_adopts_a_newer_roster_only_from_a_serving_replica(tm
             await send_heartbeats_until(lambda: founder.membership.roster.number == 2)
         finally:
             await peers.close()
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(InputError, match="the store lacks roster"),
+    reason="journal/bugs/restored-addition-blocks-a-recovery.md",
+)
+async def test_stopped_second_replica_can_be_revoked_after_a_recovery_restores_its_addition(tmp_path):
+    """The store has roster 1 with one replica. Only the change log has the addition (2) and a parameter change (3)."""
+    async with Cluster(tmp_path, replica_count=2) as cluster:
+        membership, second_id = cluster.replicas[0].membership, cluster.replica_ids[1]
+        credentials, initial_roster = cluster.consortium.credentials[cluster.admin_id], membership.roster
+        signer, change_log = Signer(credentials), ChangeLog.open_chain(credentials, "")
+        admin = await cluster.connect(cluster.admin_id, 0)
+
+        async def revoke_second_replica():
+            await administration.change_roster(
+                admin, signer, lambda roster: revoke_members(roster, [second_id]), change_log
+            )
+
+        await revoke_second_replica()
+        await cluster.stop_replica(1)
+        await cluster.commit_versions()
+        addition = signer.sign(replace(initial_roster, number=2, parent=membership.hash))
+        parameters = replace(initial_roster.parameters, max_staleness=100)
+        successor = replace(initial_roster, number=3, parent=compute_roster_hash(addition), parameters=parameters)
+        for signed in (addition, signer.sign(successor)):
+            change_log.save_roster(signed)
+        with contextlib.suppress(UnavailableError):
+            await recover_store(cluster, replica_index=0, timeout=3)
+        if second_id in membership.roster.members:
+            await revoke_second_replica()
+        await change_log.check_no_roster_is_lost(admin)
+        assert (await cluster.commit_versions()).head.version == 2
