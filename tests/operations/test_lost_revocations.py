@@ -121,3 +121,37 @@ def test_repeated_renewal_lists_no_key_that_was_revoked_later(store, run_volary)
     run_volary("consortium set second/admin-1.toml -S 50")
     run_volary("store recover admin.toml")
     assert trainer not in store.view.roster.members
+
+
+SUPERSEDED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/recovery-repeats-a-superseded-revocation.md"
+)
+
+
+@SUPERSEDED
+def test_repeated_renewal_lists_no_key_that_another_admin_revoked(store, run_volary):
+    trainer = store.cluster.trainer_ids[0]
+    add_second_admin(run_volary)
+    store.create_backup()
+    store.renew_certificate(trainer, has_new_key=True)
+    run_volary(f"consortium revoke admin.toml {trainer} --old-certificates")
+    (fingerprint,) = store.view.roster.members[trainer].fingerprints
+    run_volary(f"consortium revoke second/admin-1.toml {trainer}")
+    recover_with_conflicting_roster(store, run_volary)
+    assert all(fingerprint not in member.fingerprints for member in store.view.roster.members.values())
+
+
+@SUPERSEDED
+def test_lost_addition_after_a_repeated_revocation_is_listed(store, run_volary):
+    add_second_admin(run_volary)
+    run_volary("consortium request bank9/trainer")
+    run_volary(ADD_TRAINER_COMMAND)
+    store.create_backup()
+    run_volary("consortium revoke second/admin-1.toml bank9")
+    run_volary(ADD_TRAINER_COMMAND)
+    store.restore_backup()
+    admin = store.connect(store.cluster.admin_id)
+    store.call(change_roster(admin, Signer(store.admin_credentials), lambda roster: roster))
+    run_volary("store recover second/admin-1.toml")
+    output = run_volary("store recover admin.toml")
+    assert "bank9/trainer" in store.view.roster.members or "bank9/trainer" in output

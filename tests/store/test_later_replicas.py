@@ -156,7 +156,14 @@ async def test_chains_with_equal_addresses_have_different_etcd_clusters(tmp_path
         assert len(cluster_ids) == 2
 
 
-@pytest.mark.parametrize("case", ["reverted", "recovered", "diverged"])
+UNCHECKED_START = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/recovered-founder-follows-abandoned-replicas.md"
+)
+
+
+@pytest.mark.parametrize(
+    "case", ["reverted", "recovered", "diverged", pytest.param("restarted", marks=UNCHECKED_START)]
+)
 async def test_sole_replica_adopts_no_roster_of_an_abandoned_history(tmp_path, monkeypatch, case):
     async with Cluster(tmp_path, replica_count=2) as cluster:
         founder, later_id = cluster.replicas[0], cluster.replica_ids[1]
@@ -164,7 +171,7 @@ async def test_sole_replica_adopts_no_roster_of_an_abandoned_history(tmp_path, m
         await edit_roster(cluster, lambda roster: revoke_members(roster, [later_id]), replica_index=0)
         await cluster.stop_replica(1)
         await cluster.commit_versions()
-        first_number, parent = (1, parent) if case == "diverged" else (2, founder.membership.hash)
+        first_number, parent = (1, parent) if case in ("diverged", "restarted") else (2, founder.membership.hash)
         signer, responses = Signer(cluster.consortium.credentials[cluster.admin_id]), {}
         for number in range(first_number, 4):
             data = encode_object(signer.sign(replace(roster, number=number, parent=parent), founder.signer.chain_id))
@@ -177,8 +184,9 @@ async def test_sole_replica_adopts_no_roster_of_an_abandoned_history(tmp_path, m
     peers = Peers(founder.member_id, membership, create_client_context(founder.config.credentials), own_roster.chain_id)
     monkeypatch.setattr(peers, "_request", AsyncMock(side_effect=lambda _, path, *__: responses[path]))
     replica = Mock(peers=peers, membership=membership, verifier=founder.verifier)
-    replica.publisher.is_ready, replica.supervisor.has_conflicting_peer = True, False
-    replica.ledger.view.control = Control(epoch=int(case == "recovered"))
+    replica.publisher.is_ready, replica.supervisor.has_conflicting_peer = case != "restarted", False
+    replica.config.seed_urls = ()
+    replica.ledger.view.control = Control(epoch=int(case in ("recovered", "restarted")))
     try:
         await ReplicaTasks._discover_roster(Mock(_replica=replica))
     finally:
