@@ -1,5 +1,7 @@
 """`store recover` repeats the revocations that it or an earlier recovery could not restore."""
 
+from unittest.mock import patch
+
 import pytest
 
 from tests.operations.test_recovery import RestorableStore, add_second_admin
@@ -27,15 +29,28 @@ def recover_with_conflicting_roster(store, run_volary):
     return output
 
 
-def test_revocation_of_an_admin_is_repeated_after_other_rosters_are_restored(store, run_volary):
+def recover_without_repetition(store, run_volary):
+    """The result of a recovery that is interrupted after it has saved the lost revocations."""
+    with patch("volary.operations.recovery.Recovery._repeat_revocations"):
+        return recover_with_conflicting_roster(store, run_volary)
+
+
+FIRST_RECOVERIES = pytest.mark.parametrize(
+    "run_first_recovery", [recover_with_conflicting_roster, recover_without_repetition]
+)
+
+
+@FIRST_RECOVERIES
+def test_revocation_of_an_admin_is_repeated_after_other_rosters_are_restored(store, run_volary, run_first_recovery):
     add_second_admin(run_volary)
     store.create_backup()
     run_volary("consortium revoke admin.toml second")
-    output = recover_with_conflicting_roster(store, run_volary)
-    assert "Repeated the lost revocation for second/admin-1." in output
+    output = run_first_recovery(store, run_volary)
     run_volary("consortium set admin.toml -S 50")
     store.restore_backup()
-    run_volary("store recover admin.toml")
+    second_output = run_volary("store recover admin.toml")
+    repeating_output = second_output if run_first_recovery is recover_without_repetition else output
+    assert "Repeated the lost revocation for second/admin-1." in repeating_output
     assert store.view.roster.parameters.max_staleness == 50
     with pytest.raises(RefusalError, match=Reason.NOT_A_MEMBER):
         run_volary("consortium show second/admin-1.toml")
@@ -44,14 +59,15 @@ def test_revocation_of_an_admin_is_repeated_after_other_rosters_are_restored(sto
 
 
 @pytest.mark.parametrize("is_renewal_lost", [False, True])
-def test_revocation_of_an_old_certificate_is_repeated(store, run_volary, is_renewal_lost):
+@FIRST_RECOVERIES
+def test_revocation_of_an_old_certificate_is_repeated(store, run_volary, run_first_recovery, is_renewal_lost):
     trainer = store.cluster.trainer_ids[0]
     store.renew_certificate(trainer, has_new_key=True)
     if not is_renewal_lost:
         store.create_backup()
     run_volary(f"consortium revoke admin.toml {trainer} --old-certificates")
     expected = store.view.roster.members
-    recover_with_conflicting_roster(store, run_volary)
+    run_first_recovery(store, run_volary)
     store.restore_backup()
     run_volary("store recover admin.toml")
     assert store.view.roster.members == expected
@@ -72,13 +88,14 @@ def test_member_that_was_revoked_and_added_again_remains(store, run_volary):
     assert store.view.roster.members == expected
 
 
-def test_second_revocation_of_a_certificate_is_repeated(store, run_volary):
+@FIRST_RECOVERIES
+def test_second_revocation_of_a_certificate_is_repeated(store, run_volary, run_first_recovery):
     run_volary("consortium request bank9/trainer")
     for _ in range(2):
         run_volary(ADD_TRAINER_COMMAND)
         store.create_backup()
         run_volary("consortium revoke admin.toml bank9")
-    recover_with_conflicting_roster(store, run_volary)
+    run_first_recovery(store, run_volary)
     store.restore_backup()
     run_volary("store recover admin.toml")
     assert "bank9/trainer" not in store.view.roster.members
