@@ -78,6 +78,9 @@ A rejoin is limited by one core, not by the link. Extrapolated from the last row
 and 12 s per version takes 260 GB per replica. A rejoin then takes about 1.6 hours, and its transfer alone 28 minutes. At 50M parameters, the default retention adds a constant 23 GB.
 The state of rule version 7 is 19 kB larger there, which makes it 310 GB.
 
+Single rejoins give no usable slope, because etcd's promotion takes either 0.5 s or 7.3 s. With three rejoins each at 0, about 700 and
+about 1,300 versions on a busy machine, 0.7.0 took 2.9 to 3.0, 11.5 to 11.6 and 6.0 to 12.9 s. Release 0.6.0 took 2.8 to 3.1, 4.3 to 10.5 and 5.1 to 12.1 s.
+
 ## Retention of each object
 
 | Object | Holds | Deleted | A replica that lacks it |
