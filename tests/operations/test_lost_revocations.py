@@ -73,13 +73,16 @@ def test_revocation_of_an_old_certificate_is_repeated(store, run_volary, run_fir
     assert store.view.roster.members == expected
 
 
-def test_member_that_was_revoked_and_added_again_remains(store, run_volary):
+@FIRST_RECOVERIES
+def test_member_that_was_revoked_and_added_again_remains(store, run_volary, run_first_recovery):
     run_volary("consortium request bank9/trainer")
     run_volary(ADD_TRAINER_COMMAND)
     store.create_backup()
     expected = store.view.roster.members
     run_volary("consortium revoke admin.toml bank9")
-    recover_with_conflicting_roster(store, run_volary)
+    run_first_recovery(store, run_volary)
+    if run_first_recovery is recover_without_repetition:
+        run_volary("consortium revoke admin.toml bank9")
     run_volary(ADD_TRAINER_COMMAND)
     with pytest.raises(RefusalError, match="not halted"):
         run_volary("store recover admin.toml")
@@ -116,12 +119,16 @@ def test_revocation_of_a_replica_certificate_is_repeated(store, run_volary):
     assert fingerprint not in store.view.roster.members[replica_id].fingerprints
 
 
-def test_revocation_of_a_member_is_repeated_after_another_admin_renews_it(store, run_volary):
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_revocation_of_a_member_is_repeated_after_another_admin_renews_it(store, run_volary, is_interrupted):
     trainer = store.cluster.trainer_ids[0]
     run_volary(f"consortium revoke admin.toml {trainer}")
     store.restore_backup()
     admin, signer = store.connect(store.cluster.admin_id), Signer(store.admin_credentials)
     store.call(change_roster(admin, signer, lambda roster: renew_member(roster, trainer, "0" * 64)))
+    if is_interrupted:
+        with patch("volary.operations.recovery.Recovery._repeat_revocations"):
+            run_volary("store recover admin.toml")
     run_volary("store recover admin.toml")
     assert trainer not in store.view.roster.members
 
