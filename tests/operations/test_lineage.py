@@ -8,13 +8,14 @@ import pytest
 from msgspec.structs import replace
 
 from tests.operations.test_verification import alter_versions
+from tests.support.ports import reserve_port_offset
 from tests.support.trainers import create_trainer_config
 from volary.configuration import load_config
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.model.files import load_model_with_metadata, save_model_with_metadata
 from volary.fraud.model.network import FraudModel, design_model, encode_specification
 from volary.fraud.training.node import fetch_specification
-from volary.identity.roster import parse_url
+from volary.operations.node_files import list_replica_addresses
 from volary.trainer.config import TrainerConfig
 
 MODEL = FraudModel(design_model(FeatureSchema(numeric_columns=("amount",), category_format=2), 2000))
@@ -23,6 +24,11 @@ CLUSTER_OPTIONS = {"tensors": MODEL.tensors, "application": encode_specification
 
 def set_rule_version_6(manifest, delta):
     return replace(manifest, seal=replace(manifest.seal, rule_version=6)), delta
+
+
+def reserve_successor_ports(cluster, network):
+    """Reserve a successor's API, etcd peer and etcd client ports. Return their offset from those of `cluster`."""
+    return reserve_port_offset(network, {port for _, port in list_replica_addresses(cluster.consortium.roster)})
 
 
 def copy_credentials(cluster, root_directory):
@@ -41,16 +47,16 @@ def test_successors_inherit_the_weight_decay(cluster, run_volary, start_store, n
         alter_versions(monkeypatch, {1}, set_rule_version_6)
     cluster.call(cluster.commit_versions(2))
     Path("schema.toml").write_text('numeric_columns = ["amount", "distance"]\ncategory_format = 3')
-    root_directory, admin_config, port = Path("banks"), "admin.toml", parse_url(cluster.urls[0])[1]
+    root_directory, admin_config, previous_offset = Path("banks"), "admin.toml", 0
     copy_credentials(cluster, root_directory)
     for name, options in [("v2", ""), ("v3", "--schema schema.toml")]:
         run_volary(f"export {admin_config} head.safetensors")
-        port_offset = network.reserve_port() - port
+        port_offset = reserve_successor_ports(cluster, network)
         command = f"consortium create-successor {admin_config} {name} head.safetensors"
-        run_volary(f"{command} --port-offset {port_offset} {options}")
+        run_volary(f"{command} --port-offset {port_offset - previous_offset} {options}")
         shutil.copytree(name, root_directory, dirs_exist_ok=True)
         start_store(root_directory / f"{cluster.replica_ids[0]}-{name}.toml")
-        admin_config, port = next(root_directory.rglob(f"admin-{name}.toml")), port + port_offset
+        admin_config, previous_offset = next(root_directory.rglob(f"admin-{name}.toml")), port_offset
         config = load_config(root_directory / f"{cluster.trainer_ids[0]}-{name}.toml", TrainerConfig)
         _, _, has_weight_decay = asyncio.run(fetch_specification(config))
         assert has_weight_decay is not is_upgraded
@@ -75,7 +81,7 @@ def fetch_successor_decay(cluster, run_volary, start_store, network):
     def fetch_decay(options=""):
         """Start a successor of `cluster` from head.safetensors, and return its `has_weight_decay`."""
         copy_credentials(cluster, root_directory := Path("banks"))
-        port_offset = network.reserve_port() - parse_url(cluster.urls[0])[1]
+        port_offset = reserve_successor_ports(cluster, network)
         run_volary(f"consortium create-successor admin.toml v2 head.safetensors --port-offset {port_offset} {options}")
         shutil.copytree("v2", root_directory, dirs_exist_ok=True)
         start_store(root_directory / f"{cluster.replica_ids[0]}-v2.toml")

@@ -5,7 +5,6 @@ import functools
 import os
 import re
 import signal
-import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -13,19 +12,10 @@ from pathlib import Path
 import numpy as np
 
 from tests.support.etcd import find_etcd
+from tests.support.ports import reserve_port_offset
 from volary.testbed.network import Network
 
 DOCUMENT_PATH = Path(__file__).parents[2] / "docs/walkthrough.md"
-
-
-def reserve_port_pair(stack, network):
-    """Return a reserved port whose predecessor, etcd's client port, is reserved too."""
-    while True:
-        port, holder = network.reserve_port(), stack.enter_context(socket.socket())
-        with contextlib.suppress(OSError):
-            holder.bind(("127.0.0.1", port - 1))
-            holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-            return port
 
 
 def run_script(script, directory):
@@ -52,9 +42,9 @@ def run_script(script, directory):
 
 def test_walkthrough_trains_a_model_that_passes_the_audit(tmp_path):
     script = "".join(re.findall(r"^```bash\n(.*?)^```", DOCUMENT_PATH.read_text(), re.MULTILINE | re.DOTALL))
-    with contextlib.ExitStack() as stack:
-        network = stack.enter_context(Network(()))
-        replace_url = functools.cache(lambda _: f"127.0.0.1:{reserve_port_pair(stack, network)}")
+    with Network(()) as network:
+        # etcd's client port is one below its peer port.
+        replace_url = functools.cache(lambda _: f"127.0.0.1:{reserve_port_offset(network, (-1, 0))}")
         output = run_script(re.sub(r"127\.0\.0\.1:\d+", lambda match: replace_url(match[0]), script), tmp_path)
 
     def read_figures(label):
