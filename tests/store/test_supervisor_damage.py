@@ -6,6 +6,7 @@ import os
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from tests.support.cluster import wait_until
 from tests.support.etcd import EtcdCluster
@@ -185,8 +186,9 @@ async def test_two_forced_clusters_do_not_both_serve(cluster):
     await asyncio.gather(*(replica.kill() for replica in cluster))
     for replica in (first, second):
         trust_member(replica.config, force_new_cluster=True)
-        # Otherwise the slower one may find itself removed before it has elected itself.
+        # Before its election, the slower member could learn of its removal from the other's supervisor or etcd.
         replica.dropped_operations = (ListMembers,)
+        replica.roster = {key: replace(member, fingerprints=()) for key, member in cluster.roster.items()}
     distrust_member(third.config)
     first.start()
     second.start()
@@ -194,6 +196,7 @@ async def test_two_forced_clusters_do_not_both_serve(cluster):
         await wait_until(lambda replica=replica: "another ledger" in (replica.supervisor.wait_reason or ""))
         assert not replica.supervisor.is_voter
     first.dropped_operations = second.dropped_operations = ()
+    first.roster = second.roster = cluster.roster
     third.start()
     await first.put("after", b"")
     assert await read_values(second) == {"pins": VALUE, "after": b""}
