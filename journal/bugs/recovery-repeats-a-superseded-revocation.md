@@ -1,4 +1,4 @@
-# A recovery repeats a revocation that another admin's later roster superseded (open)
+# A recovery repeats a revocation that another admin's later roster superseded (partly open)
 
 **Found by** an independent tester of the store (a model), on real processes. Both cases come from the
 [repetition of lost revocations](recovery-forgot-a-reported-revocation.md).
@@ -11,6 +11,15 @@
 **Cause.** Each admin's change log ends at its own last command. The list of lost changes compares only the last common roster with
 the last lost one, and both have the member.
 
-**Why the repetition stays.** Without it, the store accepted the revoked old key after both recoveries. No further fix was attempted.
+**Fix of the second case.** A recovery lists the addition of a member that the lost rosters revoke and add again, whichever admin recovers first.
 
-**Tests.** The two that are marked `SUPERSEDED` in `tests/operations/test_lost_revocations.py` are expected to fail.
+**What remains.** The first case. Neither A's change log nor the store has B's revocation, so A's recovery cannot tell it from a plain lost renewal.
+
+| Rejected | Reason |
+|---|---|
+| List `add` for every changed member that the store lacks | It would also ask to add a member whose renewal was lost, and that another admin has revoked since |
+| Remove a member whose keys are all revoked, instead of listing its renewed key | Tried. It fixes the first case, but locks out every member whose renewal was lost, and three tests of that failed. An admin could then not run its own recovery |
+| Repeat no revocation | The store accepted the revoked old key after both recoveries |
+
+**Tests.** In `tests/operations/test_lost_revocations.py`: `test_lost_addition_after_a_repeated_revocation_is_listed` and
+`test_lost_renewal_of_a_revoked_member_is_not_listed_as_an_addition`. `test_repeated_renewal_lists_no_key_that_another_admin_revoked` is expected to fail.

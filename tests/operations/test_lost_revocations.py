@@ -1,5 +1,6 @@
 """`store recover` repeats the revocations that it or an earlier recovery could not restore."""
 
+import re
 from unittest.mock import patch
 
 import pytest
@@ -147,12 +148,9 @@ def test_repeated_renewal_lists_no_key_that_was_revoked_later(store, run_volary)
     assert trainer not in store.view.roster.members
 
 
-SUPERSEDED = pytest.mark.xfail(
+@pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bugs/recovery-repeats-a-superseded-revocation.md"
 )
-
-
-@SUPERSEDED
 def test_repeated_renewal_lists_no_key_that_another_admin_revoked(store, run_volary):
     trainer = store.cluster.trainer_ids[0]
     add_second_admin(run_volary)
@@ -165,17 +163,35 @@ def test_repeated_renewal_lists_no_key_that_another_admin_revoked(store, run_vol
     assert all(fingerprint not in member.fingerprints for member in store.view.roster.members.values())
 
 
-@SUPERSEDED
-def test_lost_addition_after_a_repeated_revocation_is_listed(store, run_volary):
+@pytest.mark.parametrize("is_revoking_admin_first", [False, True])
+def test_lost_addition_after_a_repeated_revocation_is_listed(store, run_volary, is_revoking_admin_first):
     add_second_admin(run_volary)
     run_volary("consortium request bank9/trainer")
     run_volary(ADD_TRAINER_COMMAND)
     store.create_backup()
+    expected = store.view.roster.members
     run_volary("consortium revoke second/admin-1.toml bank9")
     run_volary(ADD_TRAINER_COMMAND)
     store.restore_backup()
     admin = store.connect(store.cluster.admin_id)
     store.call(change_roster(admin, Signer(store.admin_credentials), lambda roster: roster))
-    run_volary("store recover second/admin-1.toml")
-    output = run_volary("store recover admin.toml")
-    assert "bank9/trainer" in store.view.roster.members or "bank9/trainer" in output
+    paths = sorted(["admin.toml", "second/admin-1.toml"], reverse=is_revoking_admin_first)
+    outputs = {path: run_volary(f"store recover {path}") for path in paths}
+    condition = "unless it was revoked again" if is_revoking_admin_first else "if another admin repeats"
+    assert f"Repeat the lost roster change: add bank9/trainer, {condition}" in outputs["admin.toml"]
+    run_volary(ADD_TRAINER_COMMAND)
+    with pytest.raises(RefusalError, match="not halted"):
+        run_volary("store recover second/admin-1.toml")
+    assert store.view.roster.members == expected
+
+
+def test_lost_renewal_of_a_revoked_member_is_not_listed_as_an_addition(store, run_volary):
+    trainer = store.cluster.trainer_ids[0]
+    add_second_admin(run_volary)
+    store.create_backup()
+    store.renew_certificate(trainer, has_new_key=True)
+    run_volary("consortium set admin.toml -S 50")
+    store.restore_backup()
+    run_volary(f"consortium revoke second/admin-1.toml {trainer}")
+    changes = re.findall(r"Repeat the lost roster change: (.*)\.", run_volary("store recover admin.toml"))
+    assert changes == ["set --max-staleness 50"]

@@ -299,6 +299,13 @@ def _list_lost_changes(base: Roster, lost_rosters: Sequence[Roster], current: Ro
                 yield f"revoke {member_id} --old-certificates"
         elif member_id not in base.members:
             yield f"add {member_id}"
+    for member_id in sorted(base.members.keys() & lost.members.keys()):
+        if any(member_id not in roster.members for roster in lost_rosters):
+            # Another admin's change log may end between the revocation and the addition.
+            if member_id in current.members:
+                yield f"add {member_id}, if another admin repeats its earlier revocation"
+            else:
+                yield f"add {member_id}, unless it was revoked again on purpose"
     changes = {
         name: value
         for name, value in asdict(lost.parameters).items()
