@@ -18,6 +18,7 @@ from volary.identity.signatures import Signer
 from volary.operations.administration import change_roster
 from volary.operations.audit import AuditScope, audit_store
 from volary.operations.change_log import ChangeLog
+from volary.operations.lost_parameters import restore_lost_parameters
 from volary.operations.recovery import Recovery
 from volary.operations.rollback import roll_back
 from volary.protocol.blobs import BlobKind
@@ -71,6 +72,13 @@ async def halt_store(cluster, lost_version):
 
 async def list_unrecoverable_versions(client):
     return (await client.get_status()).unrecoverable_versions
+
+
+async def wait_until_unrecoverable(client, head_version):
+    async def is_head_unrecoverable():
+        return any(last == head_version for _, last in await list_unrecoverable_versions(client))
+
+    await wait_until(is_head_unrecoverable)
 
 
 async def recover_store(cluster, **client_options):
@@ -240,24 +248,47 @@ async def test_recovery_rolls_back_if_a_delta_is_on_no_disk(tmp_path):
             await recover_store(cluster)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(UnavailableError, match="no reachable replica has a snapshot for version 10"),
-    reason="journal/bugs/recovery-fails-after-a-lost-delta-expired.md",
-)
-async def test_recovery_rolls_back_to_a_pin_after_a_lost_delta_has_expired(tmp_path):
-    async with ModelCluster(tmp_path, create_retention(4, 4)) as cluster:
-        await cluster.advance_head(3)
-        await cluster.admin.pin_version(1)
-        await lose_files(cluster, [list_blob_paths(cluster, 2)["delta"]])
-        await cluster.commit_versions(7)
+async def expire_lost_delta(cluster):
+    """Pin version 1, delete every copy of the delta of version 2, and commit up to version 10."""
+    indices = range(len(cluster.configs))
+    await cluster.advance_head(3)
+    await cluster.admin.pin_version(1)
+    await cluster.wait_for_retention()
+    path = list_blob_paths(cluster, 2)["delta"].relative_to(cluster.configs[0].data_directory)
+    await asyncio.gather(*map(cluster.stop_replica, indices))
+    for config in cluster.configs:
+        (config.data_directory / path).unlink()
+    await cluster.start_replicas(*indices)
+    await cluster.commit_versions(7)
+    for index in indices:
+        await wait_until_unrecoverable(await cluster.connect(cluster.admin_id, index), 10)
 
-        async def is_head_unrecoverable():
-            return any(last == 10 for _, last in await list_unrecoverable_versions(cluster.admin))
 
-        await wait_until(is_head_unrecoverable)
-        assert "Version 11 has the parameters of version 1." in await recover_store(cluster, timeout=3)
+@pytest.mark.parametrize("replica_count", [1, 3])
+async def test_recovery_rolls_back_to_a_pin_after_a_lost_delta_has_expired(tmp_path, replica_count):
+    async with ModelCluster(tmp_path, create_retention(4, 4), replica_count) as cluster:
+        await expire_lost_delta(cluster)
+        assert "Version 11 has the parameters of version 1." in await recover_store(cluster)
         await assert_head_has_parameters(cluster, 1)
+
+
+@pytest.mark.parametrize("cause", ["outage", "rollback"])
+async def test_recovery_does_not_roll_back_if_the_snapshot_is_temporarily_unavailable(tmp_path, monkeypatch, cause):
+    async with ModelCluster(tmp_path, create_retention(4, 4)) as cluster:
+        await expire_lost_delta(cluster)
+        replica = cluster.replicas[0]
+        if cause == "outage":
+            monkeypatch.setattr(cluster.admin, "get_snapshot", AsyncMock(side_effect=UnavailableError("no quorum")))
+        else:
+            monkeypatch.setattr(replica.snapshots, "create_snapshot", AsyncMock())
+            await roll_back(cluster.admin, 1)
+        expected = replica.ledger.view.head
+        # The download would retry until the client's timeout.
+        download = AsyncMock(side_effect=UnavailableError("download timed out"))
+        monkeypatch.setattr("volary.operations.lost_parameters.download_version", download)
+        with pytest.raises(UnavailableError, match="download timed out"):
+            await restore_lost_parameters(cluster.admin)
+        assert (replica.ledger.view.head, replica.ledger.view.pins) == (expected, (1,))
 
 
 async def test_recovery_discards_a_sealed_buffer_whose_step_needs_a_destroyed_delta(tmp_path, monkeypatch):

@@ -12,7 +12,13 @@ from unittest.mock import AsyncMock
 import numpy as np
 import pytest
 
-from tests.store.test_lost_blobs import halt_store, list_blob_paths, list_unrecoverable_versions, recover_store
+from tests.store.test_lost_blobs import (
+    halt_store,
+    list_blob_paths,
+    list_unrecoverable_versions,
+    recover_store,
+    wait_until_unrecoverable,
+)
 from tests.support.cluster import Cluster, wait_until
 from volary.client.download import download_version
 from volary.operations.change_log import ChangeLog
@@ -125,6 +131,24 @@ async def test_recovery_does_not_roll_back_a_head_whose_delta_is_unreadable(tmp_
             await recover_store(cluster)
         read_fault.close()
         assert (await download_version(admin))[0].version == 3
+
+
+async def test_recovery_does_not_roll_back_after_an_unreadable_delta_has_expired(tmp_path, read_fault):
+    retention = RetentionConfig(snapshot_interval=4, delta_versions=4, update_versions=1)
+    async with Cluster(tmp_path, retention=retention) as cluster:
+        await cluster.commit_versions(3)
+        admin, delta_path = await cluster.connect(cluster.admin_id), list_blob_paths(cluster, 2)["delta"]
+        await admin.pin_version(1)
+        await cluster.stop_replica(0)
+        read_fault.add_files(delta_path.parent, delta_path.name)
+        await cluster.start_replicas(0)
+        await cluster.commit_versions(7)
+        await wait_until_unrecoverable(admin, 10)
+        with pytest.raises(UnavailableError, match="could not read"):
+            await recover_store(cluster)
+        read_fault.close()
+        assert (await download_version(admin))[0].version == 10
+        assert cluster.replicas[0].ledger.view.pins == (1,)
 
 
 async def test_failed_recovery_keeps_the_last_intact_version_pinned(tmp_path, read_fault):

@@ -4,10 +4,14 @@ import contextlib
 
 from volary.client.download import download_version
 from volary.client.store_client import StoreClient, VerifiedHead
+from volary.operations.client_retries import disable_retries
 from volary.operations.rollback import commit_rollback
 from volary.protocol.errors import InputError, Reason, RefusalError, UnavailableError
 from volary.protocol.messages import RollbackRequest, Status
 from volary.protocol.version_ranges import format_ranges, subtract_ranges
+
+_MISSING_SNAPSHOT_MESSAGE = "no reachable replica has a snapshot"
+"""From `Archive.find_base_snapshot`. Its reason code, `unavailable`, is also that of an outage."""
 
 
 class UnreadableFilesError(UnavailableError):
@@ -49,7 +53,8 @@ async def restore_lost_parameters(client: StoreClient) -> str | None:
         version = 0
     message = None
     try:
-        if not (can_download := await _can_download_head(client)):
+        can_download = not await _is_head_snapshot_missing(client, status) and await _can_download_head(client)
+        if not can_download:
             for checked_status in (status, await client.get_status()):
                 _check_files_readable(checked_status, head.head.version)
     except UnavailableError as error:
@@ -101,6 +106,28 @@ async def _try_pin(client: StoreClient, version: int) -> bool:
             raise
         return False
     return True
+
+
+async def _is_head_snapshot_missing(client: StoreClient, status: Status) -> bool:
+    """Return whether a delta before the retained range is missing, so that no snapshot in that range was built."""
+    oldest_version = max(health.inventory.oldest_version for health in status.replicas if health.inventory)
+    if subtract_ranges([(oldest_version, oldest_version)], status.unrecoverable_versions):
+        return False
+    head = await client.poll_head()
+    if head.response.rollback_version >= oldest_version:  # The rollback's snapshot may not be built yet.
+        return False
+    try:
+        with disable_retries(client):
+            snapshot = await client.get_snapshot(head.head.version)
+    except UnavailableError as error:
+        return _MISSING_SNAPSHOT_MESSAGE in str(error)
+    # With several replicas, the answer is a peer's expired snapshot. The download reports its gap as `not_retained`.
+    try:
+        return snapshot.version < oldest_version and not await _can_download_head(client)
+    except RefusalError as error:
+        if error.reason is not Reason.NOT_RETAINED:
+            raise
+        return (await client.get_snapshot((await client.poll_head()).head.version)).version < oldest_version
 
 
 async def _can_download_head(client: StoreClient) -> bool:

@@ -18,6 +18,7 @@ from volary.identity.certificates import read_fingerprint, read_identity
 from volary.identity.signatures import Signer
 from volary.operations.administration import change_roster
 from volary.operations.change_log import ChangeLog, open_change_log
+from volary.operations.client_retries import disable_retries
 from volary.operations.lost_parameters import UnreadableFilesError, pin_recoverable_version, restore_lost_parameters
 from volary.operations.lost_revocations import (
     LostRevocation,
@@ -98,16 +99,13 @@ class Recovery:
 
     async def _present_saved_heads(self, change_log: ChangeLog) -> None:
         # A halted store answers with a transient refusal, which the client would otherwise retry until its timeout.
-        timeout, self.client.timeout = self.client.timeout, 0
-        try:
+        with disable_retries(self.client):
             for signed in change_log.read_heads(self.client.verifier):
                 try:
                     await self.client.present_witness(Witness(signed))
                 except UnavailableError:
                     if (await self.client.get_status()).waiting_for != "recovery":
                         raise
-        finally:
-            self.client.timeout = timeout
 
     def _report_loss(self, message: str) -> None:
         self._has_found_loss = True
