@@ -147,7 +147,8 @@ class ReplicaTasks:
         await replica.repair.fetch_payloads(list(replica.ledger.view.pending))
         # Blobs that no reachable replica holds must not keep this replica from forming a majority.
         with contextlib.suppress(*RETRYABLE_ERRORS):
-            await asyncio.wait_for(replica.chain_repair.repair_chain(), _STARTUP_CHAIN_CHECK_SECONDS)
+            async with asyncio.timeout(_STARTUP_CHAIN_CHECK_SECONDS):
+                await replica.chain_repair.repair_chain()
         for repair in (replica.archive.repair_deltas, replica.inventory_checker.update_inventory):
             with contextlib.suppress(*RETRYABLE_ERRORS):
                 await repair()

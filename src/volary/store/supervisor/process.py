@@ -191,7 +191,8 @@ async def _stop_process(process: asyncio.subprocess.Process) -> None:
     try:
         with contextlib.suppress(ProcessLookupError, TimeoutError):
             process.terminate()
-            await asyncio.wait_for(process.communicate(), _STOP_TIMEOUT)
+            async with asyncio.timeout(_STOP_TIMEOUT):
+                await process.communicate()
     finally:
         with contextlib.suppress(ProcessLookupError):
             process.kill()
