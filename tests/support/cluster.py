@@ -15,6 +15,7 @@ from volary.codec.sparse import encode_update
 from volary.configuration import ClientConfig
 from volary.identity.provisioning import MemberSpec, provision_consortium
 from volary.protocol.encoding import compute_hash
+from volary.protocol.errors import Reason, RefusalError
 from volary.protocol.roster import Parameters, Role
 from volary.protocol.update import UpdateHeader
 from volary.store.config import EtcdConfig, StoreConfig
@@ -155,7 +156,13 @@ class Cluster(contextlib.AsyncExitStack):
                 for _ in range(count):
                     head = await client.poll_head(-1, timeout=0)
                     version = head.head.version
-                    await client.submit_update(*self.create_update(trainer, head.response.last_sequence + 1, version))
+                    update = self.create_update(trainer, head.response.last_sequence + 1, version)
+                    try:
+                        await client.submit_update(*update)
+                    except RefusalError as error:
+                        # If another trainer's update filled the last buffer, this trainer's counts towards the next.
+                        if error.reason is not Reason.UPDATE_PENDING:
+                            raise
                     while head.head.version == version:
                         head = await client.poll_head(version, timeout=30)
                 return head
