@@ -2,12 +2,13 @@
 
 import numpy as np
 import pytest
+import safetensors.numpy
 import torch
 
 import volary
 from tests.support.cluster import run_cluster
-from tests.support.trainers import create_trainer_config
-from volary.trainer.pytorch import save_initial_model
+from tests.support.trainers import SINGLE_UPDATE, create_trainer_config
+from volary.trainer.pytorch import TorchTrainer, save_initial_model
 
 
 def test_overlapping_arrays_are_named_and_interleaved_ones_accepted(tmp_path):
@@ -36,3 +37,32 @@ def test_tensors_without_gradients_get_their_own_memory(tmp_path):
     save_initial_model(module, tmp_path / "model.safetensors")
     assert len({layer.weight.data_ptr() for layer in module}) == 3
     assert all(torch.equal(layer.weight, vectors) for layer in module)
+
+
+def create_module_with_view():
+    module = torch.nn.Linear(2, 1)
+    module.register_buffer("statistics", torch.ones(2, 2))
+    module.register_buffer("mean", module.statistics[0])
+    return module
+
+
+@pytest.mark.parametrize("is_saved_module", [False, True])
+@pytest.mark.parametrize("name", ["statistics", "mean"])
+def test_change_of_a_separated_tensor_is_refused(tmp_path, name, is_saved_module):
+    save_initial_model(module := create_module_with_view(), path := tmp_path / "model.safetensors")
+    module = module if is_saved_module else create_module_with_view()
+    with run_cluster(tmp_path, tensors=safetensors.numpy.load_file(path), parameters=SINGLE_UPDATE) as cluster:
+        trainer = TorchTrainer(create_trainer_config(cluster), module)
+        trainer.set_holdout(torch.ones(20, 2), torch.arange(20) < 5)
+        with pytest.raises(volary.InputError, match=f"'{name}.*' shared memory.*training has changed it"), trainer:
+            module.statistics.fill_(5)  # As when a checkpoint is loaded. Version 0 replaces it.
+            for version in (1, 2):
+                trainer.synchronize()
+                module.bias.data += 1
+                trainer.submit()
+                assert trainer.flush().version == version
+            module.statistics.fill_(5)
+            trainer.synchronize(discard_work=True)
+            getattr(module, name).data += 1
+            trainer.submit()
+        assert trainer.version == 2

@@ -19,6 +19,7 @@ from numpy.typing import NDArray
 from volary.codec.layout import STATE_SUFFIX, FloatArray, Layout
 from volary.evaluation.holdout import ScoreFunction
 from volary.files import write_file_atomically
+from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import InputError
 from volary.tensor_files import APPLICATION_KEY, encode_tensors
 from volary.trainer.config import TrainerConfig
@@ -40,6 +41,8 @@ from volary.trainer.trainer import Trainer
 logger = logging.getLogger(__name__)
 
 _MIN_VARIANCE = 1e-12
+_SEPARATED_ATTRIBUTE = "_volary_is_separated"
+"""Marks a tensor that shared memory. It is set on the tensor, because a later adapter cannot detect the overlap."""
 
 
 class ModuleParameters(ParameterAdapter):
@@ -49,6 +52,8 @@ class ModuleParameters(ParameterAdapter):
         self._module = module
         self._layout: Layout | None = None
         self._constant_bytes: dict[str, bytes] = {}
+        self.separated_hashes: dict[str, str] = {}
+        """Of the tensors that shared memory, after the last write outside `preserve_values`."""
         self._placeholders: dict[str, torch.Tensor] = {}
         """Receive the layout's running statistics that are local in this module. Training never changes them."""
         buffers = find_tensors(module).buffers
@@ -72,6 +77,12 @@ class ModuleParameters(ParameterAdapter):
                     f"buffer {name!r} has changed, but its integer or non-finite values cannot be merged: give it "
                     "finite floating-point values in version 0, or register it with persistent=False to keep it local"
                 )
+        for name, expected_hash in self.separated_hashes.items():
+            if self._hash_separated_tensor(name) not in (None, expected_hash):
+                raise InputError(
+                    f"tensor {name!r} shared memory with another, and training has changed it: keep one of them, and "
+                    "derive the other from it in the model's code"
+                )
 
     def read_tensor(self, name: str) -> FloatArray:
         values: FloatArray = self._tensors[name].detach().to("cpu", torch.float32).numpy()
@@ -90,6 +101,8 @@ class ModuleParameters(ParameterAdapter):
             torch.autograd.graph.increment_version(tensor)
         else:
             tensor.detach().copy_(torch.from_numpy(np.asarray(values)))
+        if self._preserved_values is None and (tensor_hash := self._hash_separated_tensor(name)):
+            self.separated_hashes[name] = tensor_hash
         self.recompute_dependents(name)
 
     def recompute_dependents(self, name: str) -> None:
@@ -111,7 +124,14 @@ class ModuleParameters(ParameterAdapter):
         if self._tensors[name].requires_grad or (tensor := self._tensors[other]).requires_grad:
             return False
         tensor.data = tensor.data.clone()
+        for separated in (self._tensors[name], tensor):
+            setattr(separated, _SEPARATED_ATTRIBUTE, True)
         return True
+
+    def _hash_separated_tensor(self, name: str) -> str | None:
+        """Return None if the tensor shared no memory, as after an assignment has replaced one that did."""
+        tensor = self._tensors[name]
+        return compute_hash(read_bytes(tensor)) if hasattr(tensor, _SEPARATED_ATTRIBUTE) else None
 
     def _get_views(self) -> Mapping[str, NDArray[Any]]:
         return {name: describe_memory(tensor) for name, tensor in self._tensors.items() if tensor.data_ptr()}
@@ -168,6 +188,10 @@ class TorchTrainer(Trainer):
             self.__exit__(type(error))
             raise
         return self
+
+    def _discard_work(self) -> None:
+        super()._discard_work()
+        self._module_parameters.separated_hashes.clear()
 
     def _record_version(self, version: int) -> None:
         super()._record_version(version)
