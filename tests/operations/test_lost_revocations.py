@@ -92,6 +92,21 @@ def test_member_that_was_revoked_and_added_again_remains(store, run_volary, run_
     assert store.view.roster.members == expected
 
 
+def test_addition_cancels_only_the_lost_revocation_of_its_certificate(store, run_volary):
+    trainer = store.cluster.trainer_ids[0]
+    run_volary("consortium request bank9/trainer")
+    run_volary(ADD_TRAINER_COMMAND)
+    run_volary(f"consortium revoke admin.toml bank9 {trainer}")
+    recover_without_repetition(store, run_volary)
+    run_volary(ADD_TRAINER_COMMAND)
+    assert f"Repeated the lost revocation for {trainer}." in run_volary("store recover admin.toml")
+    assert "bank9/trainer" in store.view.roster.members
+    store.create_backup()
+    run_volary("consortium revoke admin.toml bank9")
+    recover_with_conflicting_roster(store, run_volary)
+    assert "bank9/trainer" not in store.view.roster.members
+
+
 @FIRST_RECOVERIES
 def test_second_revocation_of_a_certificate_is_repeated(store, run_volary, run_first_recovery):
     run_volary("consortium request bank9/trainer")

@@ -14,6 +14,7 @@ from volary.identity.pem import encode_pem, load_authority, load_certificate
 from volary.identity.roster import check_roster, compute_roster_hash
 from volary.identity.signatures import Signer
 from volary.operations.change_log import ChangeLog
+from volary.operations.lost_revocations import cancel_lost_revocations
 from volary.operations.node_files import PUBLIC_FILE_MODE
 from volary.protocol.blobs import BlobKind
 from volary.protocol.errors import InputError, Reason, RefusalError, UnavailableError
@@ -57,6 +58,7 @@ async def change_roster(
                 continue
         if change_log is not None:
             change_log.save_roster(signed)
+            cancel_lost_revocations(change_log, current, roster)
             await change_log.save_revoked_evidence(client, current, roster)
         return roster
 

@@ -1,5 +1,6 @@
 """Revocations in rosters that a recovery could not restore, which later recoveries repeat in a new roster."""
 
+import contextlib
 import itertools
 from collections import Counter
 from collections.abc import Iterable, Sequence
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 
 from volary.operations.change_log import ChangeLog
 from volary.protocol.encoding import decode_object, encode_object
+from volary.protocol.errors import InputError
 from volary.protocol.roster import Role, Roster
 
 _ENTRY_KIND = "lost-revocations"
@@ -44,6 +46,17 @@ def read_lost_revocations(change_log: ChangeLog) -> list[LostRevocation]:
         for number in change_log.list_numbers(_ENTRY_KIND)
         for revocation in change_log.read_entry(_ENTRY_KIND, number, list[LostRevocation])
     ]
+
+
+def cancel_lost_revocations(change_log: ChangeLog, parent: Roster, roster: Roster) -> None:
+    """Delete those whose certificate this admin has added again in `roster`, which the store has accepted."""
+    added_ids = roster.members.keys() - parent.members.keys()
+    fingerprints = {fingerprint for key in added_ids for fingerprint in roster.members[key].fingerprints}
+    with contextlib.suppress(InputError, OSError):  # The next recovery reports a damaged or unreadable file.
+        for number in change_log.list_numbers(_ENTRY_KIND):
+            revocations = change_log.read_entry(_ENTRY_KIND, number, list[LostRevocation])
+            if (remaining := [item for item in revocations if item.fingerprint not in fingerprints]) != revocations:
+                change_log.save_entry(_ENTRY_KIND, number, encode_object(remaining))
 
 
 def select_missing_revocations(change_log: ChangeLog, revocations: Iterable[LostRevocation]) -> list[LostRevocation]:
