@@ -1,6 +1,7 @@
 """`store recover` repeats the revocations that it or an earlier recovery could not restore."""
 
 import re
+import shutil
 from unittest.mock import patch
 
 import pytest
@@ -210,3 +211,40 @@ def test_lost_renewal_of_a_revoked_member_is_not_listed_as_an_addition(store, ru
     run_volary(f"consortium revoke second/admin-1.toml {trainer}")
     changes = re.findall(r"Repeat the lost roster change: (.*)\.", run_volary("store recover admin.toml"))
     assert changes == ["set --max-staleness 50"]
+
+
+RENEWED_BEFORE_RECOVERY = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/renewal-keeps-a-revoked-key.md"
+)
+
+
+def prepare_renewal_by_second_admin(store, run_volary):
+    add_second_admin(run_volary)
+    shutil.copy(store.cluster.consortium.directory / "authority.key", "second")
+    run_volary("consortium request bank9/trainer")
+    run_volary(ADD_TRAINER_COMMAND)
+    store.create_backup()
+
+
+@RENEWED_BEFORE_RECOVERY
+def test_revocation_of_a_member_is_repeated_after_another_admin_completes_its_renewal(store, run_volary):
+    prepare_renewal_by_second_admin(store, run_volary)
+    run_volary("consortium revoke admin.toml bank9")
+    store.restore_backup()
+    run_volary("consortium renew second/admin-1.toml bank9/trainer.csr --bank bank9")
+    run_volary("consortium revoke second/admin-1.toml bank9/trainer --old-certificates")
+    run_volary("store recover admin.toml")
+    assert "bank9/trainer" not in store.view.roster.members
+
+
+@RENEWED_BEFORE_RECOVERY
+def test_revocation_of_a_key_is_repeated_after_another_admin_renews_that_key(store, run_volary):
+    prepare_renewal_by_second_admin(store, run_volary)
+    run_volary("consortium request bank9/trainer --output-directory replacement")
+    run_volary("consortium renew admin.toml replacement/trainer.csr --bank bank9")
+    run_volary("consortium revoke admin.toml bank9/trainer --old-certificates")
+    store.restore_backup()
+    run_volary("consortium renew second/admin-1.toml bank9/trainer.csr --bank bank9")
+    fingerprint = store.view.roster.members["bank9/trainer"].fingerprints[-1]
+    run_volary("store recover admin.toml")
+    assert all(fingerprint not in member.fingerprints for member in store.view.roster.members.values())
