@@ -15,4 +15,9 @@ after `etcd distrust` did the same. A revocation by another admin was refused wi
 the error about the lacking rosters. It writes the two lost rosters to the change log instead of restoring a backup, so its store is not halted. It passes without the
 roster that sets the parameter.
 
-No fix was attempted, since none could be checked independently before the release.
+**Attempts.** Both resumed training on real processes. Neither was kept, since the present failure loses nothing.
+
+| Attempt | Cost |
+|---|---|
+| Give up the next roster if one of two replicas is unreachable | The halt ends although the lost revocations cannot be repeated. After the replica's revocation, a revoked member got HTTP 200 until the next recovery. If the replica only started late, a lost parameter was listed instead of restored |
+| Let `revoke` remove the second replica from the halted store, despite the lost rosters | The later rosters can no longer be restored. By the code, the store then also ignores the heads that this replica signed, so a lost number could name a second model (`tests/operations/test_revoked_signer.py`) |
