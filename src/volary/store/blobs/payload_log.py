@@ -14,7 +14,7 @@ import struct
 import threading
 import zlib
 from collections import Counter
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
@@ -29,6 +29,8 @@ SEGMENT_SIZE = 16 * 2**20
 _FIELDS = struct.Struct("<B32sI")
 _CHECKSUM = struct.Struct("<I")
 _HEADER_SIZE = _FIELDS.size + _CHECKSUM.size
+_MAX_OVERLAP_FACTOR = 4
+"""Limits the total size of the search results that contain another header, as a multiple of the searched bytes."""
 
 logger = logging.getLogger(__name__)
 
@@ -84,6 +86,7 @@ class PayloadLog:
         # An existing segment may end in a torn record, so none is appended to.
         self._segment_numbers = itertools.count(max(segments, default=0) + 1)
         self._active_segment: int | None = None
+        self._active_size = 0
 
     def _get_path(self, segment: int) -> Path:
         return self.directory / f"{segment}.log"
@@ -102,13 +105,18 @@ class PayloadLog:
         return None
 
     def _scan_segment(self, segment: int) -> None:
-        """Stop at the first damaged header: repair fetches the records after it from the other replicas."""
+        """Follow the lengths up to the first damaged header, and search the bytes after it."""
         with self._get_path(segment).open("rb", buffering=0) as file:
             offset, file_size = self._scan_offsets[segment] + _HEADER_SIZE, os.fstat(file.fileno()).st_size
             while offset <= file_size:
                 header = os.pread(file.fileno(), _HEADER_SIZE, offset - _HEADER_SIZE)
                 _, update_id, size = _FIELDS.unpack_from(header)
-                if header != _encode_header(update_id, size) or offset + size > file_size:
+                if header != _encode_header(update_id, size):
+                    file.seek(start := offset - _HEADER_SIZE)
+                    for name, location in _search_records(file.readall(), segment, start):
+                        self._add_intact_record(name, location)
+                    return
+                if offset + size > file_size:
                     return
                 name, location = update_id.hex(), Location(segment, offset, size)
                 self._add_scanned_record(name, location)
@@ -121,6 +129,9 @@ class PayloadLog:
             if update_id not in self._locations:
                 self._add_locations(location.segment, [(update_id, location)])
                 return
+        self._add_intact_record(update_id, location)
+
+    def _add_intact_record(self, update_id: str, location: Location) -> None:
         errors: list[OSError] = []
         if read_envelope_into(self.directory, update_id, location, bytearray(location.size), errors.append):
             self._add_locations(location.segment, [(update_id, location)])
@@ -141,9 +152,12 @@ class PayloadLog:
                 self._scan_offsets.clear()
 
     def _can_append_to(self, segment: int) -> bool:
+        """After a truncation, the length in the last header would make a scan skip the next record."""
         with self._index_lock:
             is_readable = all(self._locations[name].segment != segment for name in self._unreadable_ids)
-        return is_readable and self._get_path(segment).exists()
+        with contextlib.suppress(FileNotFoundError):
+            return is_readable and self._get_path(segment).stat().st_size == self._active_size
+        return False
 
     def append_envelopes(self, envelopes: Sequence[tuple[str, Buffer]]) -> None:
         parts = [(_encode_header(bytes.fromhex(name), len(data)), data) for name, data in envelopes]
@@ -157,7 +171,7 @@ class PayloadLog:
                 for name, data in envelopes:
                     locations.append((name, Location(segment, offset + _HEADER_SIZE, len(data))))
                     offset += _HEADER_SIZE + len(data)
-                is_reusable = offset < self._segment_size
+                self._active_size, is_reusable = offset, offset < self._segment_size
             finally:
                 self._add_locations(segment, locations)
                 self._active_segment = segment if is_reusable else None
@@ -227,7 +241,20 @@ class PayloadLog:
                     logger.warning("a file is unreadable", extra=fields)
                     self.corrupt_record_count += 1
                     self._unreadable_ids.add(update_id)
+        if is_intact:
+            self._repair_header(update_id, location, data)
         return bytes(data) if is_intact else None
+
+    def _repair_header(self, update_id: str, location: Location, envelope: Buffer) -> None:
+        """Append `envelope` again if a scan would miss it. After an OSError, the next read tries again."""
+        with contextlib.suppress(OSError):
+            with self._get_path(location.segment).open("rb", buffering=0) as file:
+                header = os.pread(file.fileno(), _HEADER_SIZE, location.offset - _HEADER_SIZE)
+            if header != _encode_header(bytes.fromhex(update_id), location.size):
+                logger.warning("rewriting a payload whose header is corrupt", extra={"update_id": update_id})
+                with self._index_lock:
+                    self.corrupt_record_count += 1
+                self.append_envelopes([(update_id, envelope)])
 
     def delete_envelopes(self, update_ids: Iterable[str]) -> None:
         self.delete_records({name: location for name in update_ids if (location := self.find_location(name))})
@@ -248,6 +275,28 @@ class PayloadLog:
         for segment in empty_segments:
             with contextlib.suppress(FileNotFoundError):
                 self._get_path(segment).unlink()
+
+
+def _search_headers(data: bytes, segment: int, start: int) -> Iterator[tuple[str, Location]]:
+    """`data` is the content of `segment` from offset `start`. No length is followed, since a payload may forge one."""
+    index = -1
+    while 0 <= (index := data.find(FORMAT_VERSION, index + 1)) <= len(data) - _HEADER_SIZE:
+        _, update_id, size = _FIELDS.unpack_from(data, index)
+        if index + _HEADER_SIZE + size <= len(data) and data.startswith(_encode_header(update_id, size), index):
+            yield update_id.hex(), Location(segment, start + index + _HEADER_SIZE, size)
+
+
+def _search_records(data: bytes, segment: int, start: int) -> Iterator[tuple[str, Location]]:
+    """Yield unverified records whose total size is linear in `len(data)`. Only a record that contains another header
+    can be omitted, and that is forged or has a payload with a forged header."""
+    overlap_budget = _MAX_OVERLAP_FACTOR * len(data)
+    records = list(_search_headers(data, segment, start))
+    for index, (update_id, location) in enumerate(records, 1):
+        if index < len(records) and records[index][1].offset <= location.offset + location.size:
+            if location.size > overlap_budget:
+                continue
+            overlap_budget -= location.size
+        yield update_id, location
 
 
 def _encode_header(update_id: bytes, size: int) -> bytes:
