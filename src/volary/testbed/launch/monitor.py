@@ -5,7 +5,7 @@ import contextlib
 import os
 import threading
 import time
-from collections.abc import Iterable
+from collections.abc import AsyncIterator, Iterable
 from pathlib import Path
 
 import msgspec
@@ -53,6 +53,17 @@ async def record_outcome(client: StoreClient, history: HistoryWriter, update_id:
             return outcome.version
 
 
+@contextlib.asynccontextmanager
+async def _suppress_store_errors() -> AsyncIterator[None]:
+    """Sleep for `_RETRY_SECONDS` after an error that a later attempt may not have."""
+    try:
+        yield
+    except (UnavailableError, RefusalError, IntegrityError) as error:
+        if isinstance(error, RefusalError) and error.reason is not Reason.NOT_FOUND:
+            raise
+        await asyncio.sleep(_RETRY_SECONDS)
+
+
 class ChainMonitor:
     """`values` is always the model of the last entry of `chain`."""
 
@@ -67,6 +78,7 @@ class ChainMonitor:
         self._workload = workload
         self._layout = self._model.layout
         self._chain_changed = asyncio.Condition()
+        self._last_read: ReadEvent | None = None
 
     @property
     def version(self) -> int:
@@ -75,12 +87,19 @@ class ChainMonitor:
     async def follow_chain(self) -> None:
         """Run until cancelled, through any outage of the store. A fork is left for the checker to report."""
         while True:
-            try:
+            async with _suppress_store_errors():
                 await self._poll_chain()
-            except (UnavailableError, RefusalError, IntegrityError) as error:
-                if isinstance(error, RefusalError) and error.reason is not Reason.NOT_FOUND:
-                    raise
-                await asyncio.sleep(_RETRY_SECONDS)
+
+    async def complete_chain(self, timeout: float) -> None:
+        """After `follow_chain` was cancelled, extend `chain` to the last head that it recorded in the history.
+
+        A version that is still missing after `timeout` is left for the checker to report.
+        """
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout):
+                while self._last_read is not None and self.version < self._last_read.version:
+                    async with _suppress_store_errors():
+                        await self._extend_chain(self._last_read)
 
     async def wait_for_version(self, version: int) -> None:
         async with self._chain_changed:
@@ -129,10 +148,13 @@ class ChainMonitor:
     async def _poll_chain(self) -> None:
         head = (await self._client.poll_head(self.version, POLL_SECONDS)).head
         if head.version > self.version:
-            read = ReadEvent(MONITOR_ID, head.version, head.hash)
-            self._history.record_event(read)
-            for encoded_manifest in await self._client.get_manifests(self.version + 1, head.version):
-                await self._append_version(encoded_manifest, read.time)
+            self._last_read = ReadEvent(MONITOR_ID, head.version, head.hash)
+            self._history.record_event(self._last_read)
+            await self._extend_chain(self._last_read)
+
+    async def _extend_chain(self, read: ReadEvent) -> None:
+        for encoded_manifest in await self._client.get_manifests(self.version + 1, read.version):
+            await self._append_version(encoded_manifest, read.time)
 
     async def _append_version(self, encoded_manifest: bytes, read_time: float) -> None:
         manifest = decode_object(encoded_manifest, Manifest)

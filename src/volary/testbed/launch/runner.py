@@ -232,6 +232,7 @@ class _Run:
                     await export_versions(cluster, replica_ids, monitor.version, _STORE_TIMEOUT_SECONDS)
                     directories = [node.data_directory for node in cluster.select_nodes(Role.TRAINER)]
                     await auditor.finish_audit(monitor.version, directories, _STORE_TIMEOUT_SECONDS)
+            await monitor.complete_chain(_STORE_TIMEOUT_SECONDS)
         await asyncio.gather(cluster.kill_nodes(Role.AGGREGATOR), cluster.kill_nodes(Role.REPLICA))
         await monitor.evaluate_newest_version()
         return monitor
