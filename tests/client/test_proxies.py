@@ -169,7 +169,8 @@ async def test_upload_through_the_proxy_moves_only_to_a_faster_replica(tmp_path,
 
 async def test_slow_tunnel_beside_a_refused_direct_route_lengthens_the_timeout(tmp_path, monkeypatch):
     async def open_tunnel_slowly(reader, writer):
-        await asyncio.sleep(1)
+        for _ in range(10):  # Like the stall timeout, this 1 s counts a pause of the process as one sample.
+            await asyncio.sleep(0.1)
         writer.write(b"HTTP/1.1 200 OK\r\n\r\n")
         await path._forward_connection(reader, writer)
 
