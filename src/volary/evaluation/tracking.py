@@ -42,6 +42,8 @@ _MAX_UNCONFIRMED_FALL = 0.005
 """Without its f most favourable reports, a new best version may be this far below the previous one."""
 _MAX_LEVEL_ERROR = 0.1
 """Between an anchor's quality, which is a sum of changes, and the mean of the trainers' AUPRC."""
+_MAX_PENDING_SHIFT = 0.05
+"""New holdouts that change the mean AUPRC by at most this, as resampling does, leave the figures unchanged."""
 _PROBATION_COUNT = 8
 """A backdoor alarm withdraws a best version from this many last evaluations, since it may hold part of the backdoor."""
 _MAX_PROBATION_COUNT = 2 * _PROBATION_COUNT
@@ -50,7 +52,7 @@ _MAX_VERSION_COUNT = 128
 _MAX_ALARM_COUNT = 16
 _RECENT_TIME_COUNT = 9
 _GAIN_UNIT = 1e-4
-"""Of `excess_gains`. An integer takes at most 3 bytes, and all baselines must fit in one metadata transaction."""
+"""Of `excess_gains` and `pending_shift`. An integer takes 3 bytes, and all baselines must fit in one transaction."""
 
 
 class Baseline(msgspec.Struct, frozen=True, array_like=True):
@@ -64,6 +66,8 @@ class Baseline(msgspec.Struct, frozen=True, array_like=True):
     """The version of this trainer's first baseline, on any holdout. Its AUPRC on earlier versions is an estimate."""
     excess_gains: tuple[int, ...] = ()
     """For each of `gain_versions`: this trainer's gain over the previous best version, minus the consortium's."""
+    pending_shift: int = 0
+    """The change of `peak_auprc` that this trainer's new holdouts caused, minus the shifts of the figures."""
 
 
 class EvaluationState(msgspec.Struct, frozen=True, kw_only=True):
@@ -88,8 +92,9 @@ class EvaluationState(msgspec.Struct, frozen=True, kw_only=True):
     has_few_frauds: bool = False
 
     def get_status(self) -> EvaluationStatus:
-        best = self.candidates[-1] if self.candidates else None
-        return EvaluationStatus(self.versions, best, self.alarms, self.recent_times, self.has_few_frauds)
+        best = _clip_figure(self.candidates[-1]) if self.candidates else None
+        versions = tuple(map(_clip_figure, self.versions))
+        return EvaluationStatus(versions, best, self.alarms, self.recent_times, self.has_few_frauds)
 
     def list_recent_times(self) -> tuple[tuple[int, float], ...]:
         """A state that release 0.6.0 wrote has only `versions`."""
@@ -122,6 +127,8 @@ def apply_reports(
         level = _average([(report, 0.0) for report in reports.values()], max_byzantine_count, RobustMean).value
         state = _add_baselines(replace(state, anchor_auprc=level, peak_auprc=level), reports, level)
     state = _add_measured_baselines(state, reports)
+    if shift := _compute_level_shift(state, max_byzantine_count):
+        state = _shift_figures(state, shift)
     paired = {trainer: report for trainer, report in reports.items() if _has_baseline(state, trainer, report)}
     if not has_quorum(paired, max_byzantine_count):
         return _add_baselines(state, reports, state.versions[-1].auprc)
@@ -185,6 +192,41 @@ def _estimate_level(
     return RobustMean(values, [item.fraud_count for item in state.baselines.values()], max_byzantine_count).value
 
 
+def _compute_level_shift(state: EvaluationState, max_byzantine_count: int) -> float:
+    """Return the mean `pending_shift`, as far as it moves `peak_auprc` towards the mean of the trainers' AUPRC.
+
+    The latter mean alone would let liars move the figures, because honest banks differ widely in AUPRC.
+    """
+    baselines = {key: item for key, item in state.baselines.items() if key not in state.provisional_trainers}
+    if not has_quorum(baselines, max_byzantine_count) or _has_few_frauds(state, math.inf, max_byzantine_count):
+        return 0.0
+    fraud_counts = [item.fraud_count for item in baselines.values()]
+    shifts = [_GAIN_UNIT * item.pending_shift for item in baselines.values()]
+    offsets = [item.peak_auprc - state.peak_auprc for item in baselines.values()]
+    means = [RobustMean(values, fraud_counts, max_byzantine_count).value for values in (shifts, offsets)]
+    shift = round(statistics.median([0.0, *means]), 4)
+    return shift if abs(shift) > _MAX_PENDING_SHIFT else 0.0
+
+
+def _shift_figures(state: EvaluationState, shift: float) -> EvaluationState:
+    """Add `shift` to each of the consortium's figures. None is clipped to [0, 1], so every difference is preserved."""
+    return replace(
+        state,
+        anchor_auprc=state.anchor_auprc + shift,
+        peak_auprc=state.peak_auprc + shift,
+        baselines={
+            trainer: replace(item, pending_shift=item.pending_shift - round(shift / _GAIN_UNIT))
+            for trainer, item in state.baselines.items()
+        },
+        versions=tuple(replace(item, auprc=round(item.auprc + shift, 4)) for item in state.versions),
+        candidates=tuple(replace(item, auprc=round(item.auprc + shift, 4)) for item in state.candidates),
+    )
+
+
+def _clip_figure(quality: VersionQuality) -> VersionQuality:
+    return replace(quality, auprc=min(max(quality.auprc, 0.0), 1.0))
+
+
 def _has_few_frauds(state: EvaluationState, level_error: float, max_byzantine_count: int) -> bool:
     """The f largest holdouts count as much as the next. Larger holdouts do not correct an earlier `level_error`."""
     counts = sorted((baseline.fraud_count for baseline in state.baselines.values()), reverse=True)
@@ -221,6 +263,7 @@ def _set_baselines(
     for trainer, (figure, own_auprc) in pairs.items():
         report, offset = reports[trainer], own_auprc - figure
         previous = baselines.get(trainer)
+        shift = state.peak_auprc + offset - previous.peak_auprc + _GAIN_UNIT * previous.pending_shift if previous else 0
         baselines[trainer] = Baseline(
             report.holdout_id,
             report.fraud_count,
@@ -228,6 +271,7 @@ def _set_baselines(
             state.peak_auprc + offset,
             first_version=previous.first_version if previous else report.version,
             excess_gains=previous.excess_gains if previous else (0,) * len(state.gain_versions),
+            pending_shift=round(shift / _GAIN_UNIT),
         )
         if _is_harmed(state, figure):
             provisional.append(trainer)

@@ -1,0 +1,93 @@
+"""The level of the published AUPRC after a refresh to harder or easier holdouts."""
+
+import msgspec
+import numpy as np
+import pytest
+
+from volary.evaluation.rollbacks import apply_rollbacks
+from volary.evaluation.tracking import EvaluationState, apply_reports
+from volary.protocol.encoding import decode_object, encode_object
+from volary.protocol.evaluation import EvaluationReport
+
+BANK_COUNT = 5
+parametrize_levels = pytest.mark.parametrize(("old_auprc", "new_auprc"), [(0.9, 0.4), (0.4, 0.9)])
+
+
+def evaluate_versions(state, auprcs, holdout_ids=0, earlier_auprcs=(), version_count=1, fraud_counts=400):
+    """`auprcs`, `holdout_ids` and `fraud_counts` each have one value per bank, or one for all."""
+    columns = [np.broadcast_to(values, BANK_COUNT).tolist() for values in (holdout_ids, fraud_counts, auprcs)]
+    for _ in range(version_count):
+        reports = {
+            f"bank{index}/trainer": EvaluationReport(state.version + 1, *row, earlier_auprcs=earlier_auprcs)
+            for index, row in enumerate(zip(*columns, strict=True))
+        }
+        state = decode_object(encode_object(apply_reports(state, reports, 1, 0.0)), EvaluationState)
+    return state
+
+
+def list_auprcs(state):
+    return [quality.auprc for quality in state.get_status().versions]
+
+
+@parametrize_levels
+@pytest.mark.parametrize("has_references", [False, True])
+def test_refresh_moves_every_figure_and_changes_no_decision(old_auprc, new_auprc, has_references):
+    state = evaluate_versions(EvaluationState(), old_auprc)
+    state = evaluate_versions(state, new_auprc, 1, ((1, new_auprc),) if has_references else (), version_count=5)
+    status = state.get_status()
+    assert set(list_auprcs(state)) == {new_auprc}
+    assert (status.best.version, status.best.auprc, status.alarms) == (1, new_auprc, ())
+
+
+@parametrize_levels
+@pytest.mark.parametrize("step_count", [1, 25])
+def test_refreshes_of_one_bank_at_a_time_accumulate(old_auprc, new_auprc, step_count):
+    auprcs, holdout_ids = [old_auprc] * BANK_COUNT, [0] * BANK_COUNT
+    state = evaluate_versions(EvaluationState(), auprcs)
+    for holdout_id, auprc in enumerate(np.linspace(old_auprc, new_auprc, step_count + 1)):
+        for index in range(BANK_COUNT):
+            auprcs[index], holdout_ids[index] = auprc, holdout_id
+            state = evaluate_versions(state, auprcs, holdout_ids)
+        assert list_auprcs(state)[-1] == pytest.approx(auprc, abs=0.05)
+    assert not state.alarms
+
+
+@parametrize_levels
+def test_gain_at_a_refresh_and_its_rollback_have_the_new_level(old_auprc, new_auprc):
+    state = evaluate_versions(EvaluationState(), old_auprc)
+    state = evaluate_versions(state, new_auprc + 0.04, 1, ((1, new_auprc),))
+    assert list_auprcs(state) == pytest.approx([new_auprc, new_auprc + 0.04])
+    assert state.get_status().best.version == 2
+    best = apply_rollbacks(state, {3: 1}).get_status().best
+    assert (best.version, best.auprc) == (1, new_auprc)
+
+
+@parametrize_levels
+@pytest.mark.parametrize("harmed_version_count", [0, 3])
+def test_regression_alarm_follows_the_harm_across_a_refresh(old_auprc, new_auprc, harmed_version_count):
+    state = evaluate_versions(EvaluationState(), old_auprc)
+    state = evaluate_versions(state, 0.1, version_count=harmed_version_count)
+    state = evaluate_versions(state, 0.1, 1, ((1, new_auprc),), version_count=5)
+    assert [(alarm.version, alarm.end_version) for alarm in state.alarms] == [(4, None)]
+    assert (state.get_status().best.auprc, list_auprcs(state)[-1]) == (new_auprc, 0.1)
+    assert min(list_auprcs(state)) >= 0
+    assert not evaluate_versions(state, new_auprc, 1, version_count=3).get_status().active_alarms
+
+
+@pytest.mark.parametrize("is_refreshed", [False, True])
+def test_liar_cannot_move_the_level_with_new_holdouts(is_refreshed):
+    honest_auprcs = [0.2, 0.3, 0.8, 0.9]
+    state = evaluate_versions(EvaluationState(), [0.5, *honest_auprcs])
+    expected = set(list_auprcs(state))
+    for holdout_id, auprc in enumerate([0.0, 1.0, 0.0], 1):
+        holdout_ids, fraud_counts = [holdout_id] + [holdout_id * is_refreshed] * 4, [10**9] + [400] * 4
+        state = evaluate_versions(state, [auprc, *honest_auprcs], holdout_ids, (), 2, fraud_counts)
+        assert set(list_auprcs(state)) == expected
+
+
+@pytest.mark.parametrize("baseline_auprc", [0.9, 1.0])
+def test_baselines_in_the_format_of_0_6_0_shift_no_further_than_the_level(baseline_auprc):
+    fields = msgspec.to_builtins(evaluate_versions(EvaluationState(), 0.9))
+    fields["baselines"] = dict.fromkeys(fields["baselines"], (0, 400, baseline_auprc, baseline_auprc))
+    state = evaluate_versions(decode_object(encode_object(fields), EvaluationState), 0.4, 1, ((1, 0.4),))
+    assert list_auprcs(state) == [0.4, 0.4]
