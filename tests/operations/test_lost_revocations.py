@@ -10,6 +10,7 @@ from tests.operations.test_recovery import RestorableStore, add_second_admin
 from volary.identity.roster import renew_member
 from volary.identity.signatures import Signer
 from volary.operations.administration import change_roster
+from volary.operations.change_log import ChangeLog
 from volary.protocol.errors import Reason, RefusalError
 
 ADD_TRAINER_COMMAND = "consortium add admin.toml bank9/trainer.csr --bank bank9"
@@ -211,6 +212,75 @@ def test_lost_renewal_of_a_revoked_member_is_not_listed_as_an_addition(store, ru
     run_volary(f"consortium revoke second/admin-1.toml {trainer}")
     changes = re.findall(r"Repeat the lost roster change: (.*)\.", run_volary("store recover admin.toml"))
     assert changes == ["set --max-staleness 50"]
+
+
+def lose_revocation_and_addition(store, run_volary):
+    """Lose 3 rosters that revoke two trainers and add one again. Return the members of the last one."""
+    add_second_admin(run_volary)
+    run_volary("consortium request bank9/trainer")
+    run_volary(ADD_TRAINER_COMMAND)
+    store.create_backup()
+    run_volary("consortium revoke admin.toml bank9")
+    run_volary("consortium revoke admin.toml bank3")
+    run_volary(ADD_TRAINER_COMMAND)
+    members = store.view.roster.members
+    store.restore_backup()
+    run_volary("consortium set second/admin-1.toml -S 50")
+    return members
+
+
+def test_revocation_that_a_lost_roster_undid_is_not_repeated(store, run_volary):
+    expected = lose_revocation_and_addition(store, run_volary)
+    assert "Repeated the lost revocation for bank3/trainer." in run_volary("store recover admin.toml")
+    assert store.view.roster.members == expected
+
+
+@pytest.mark.parametrize("deletion_count", [1, 2])
+def test_recovery_can_be_repeated_after_it_deleted_some_lost_rosters(store, run_volary, deletion_count):
+    expected = lose_revocation_and_addition(store, run_volary)
+    delete_entry, deleted_kinds = ChangeLog.delete_entry, []
+
+    def delete_and_interrupt(change_log, kind, number):
+        delete_entry(change_log, kind, number)
+        deleted_kinds.append(kind)
+        if deleted_kinds.count("roster") == deletion_count:
+            raise RuntimeError("injected interruption")
+
+    with patch.object(ChangeLog, "delete_entry", delete_and_interrupt), pytest.raises(RuntimeError, match="injected"):
+        run_volary("store recover admin.toml")
+    run_volary("store recover admin.toml")
+    assert store.view.roster.members == expected
+    with pytest.raises(RefusalError, match="not halted"):
+        run_volary("store recover admin.toml")
+
+
+def test_member_that_another_admin_added_with_a_new_key_remains(store, run_volary):
+    add_second_admin(run_volary)
+    shutil.copy(store.cluster.consortium.directory / "authority.key", "second")
+    store.create_backup()
+    run_volary("consortium request bank9/trainer")
+    run_volary(ADD_TRAINER_COMMAND)
+    run_volary("consortium revoke admin.toml bank9 bank3")
+    store.restore_backup()
+    run_volary("consortium request bank9/trainer --output-directory replacement")
+    run_volary("consortium add second/admin-1.toml replacement/trainer.csr --bank bank9")
+    expected = store.view.roster.members["bank9/trainer"]
+    assert "Repeated the lost revocation for bank3/trainer." in run_volary("store recover admin.toml")
+    assert store.view.roster.members["bank9/trainer"] == expected
+
+
+def test_revocation_of_the_certificate_in_use_does_not_block_other_revocations(store, run_volary):
+    admin_id, certificate_path = store.cluster.admin_id, store.admin_credentials.certificate
+    expected, old_certificate = store.view.roster.members[admin_id], certificate_path.read_bytes()
+    store.renew_certificate(admin_id)
+    run_volary(f"consortium revoke admin.toml {admin_id} --old-certificates")
+    run_volary("consortium revoke admin.toml bank3")
+    certificate_path.write_bytes(old_certificate)  # The backup's roster lists only this certificate.
+    output = recover_with_conflicting_roster(store, run_volary)
+    assert f"Repeat the lost roster change: revoke {admin_id} --old-certificates." in output
+    assert "Repeated the lost revocation for bank3/trainer." in output
+    assert "bank3/trainer" not in store.view.roster.members
+    assert store.view.roster.members[admin_id] == expected
 
 
 RENEWED_BEFORE_RECOVERY = pytest.mark.xfail(

@@ -295,6 +295,7 @@ def test_revocation_and_pin_are_restored_and_other_losses_are_reported(store, ru
     store.restore_backup()
     store.halt_store(witness)
     output = run_volary("store recover admin.toml")
+    assert "Restored the lost roster 1." in output
     assert "bank3/trainer" not in store.view.roster.members
     assert store.view.pins == (1,)
     assert "The pin of version 2 is lost" in output
@@ -545,7 +546,7 @@ def test_unreadable_change_log_hides_no_lost_revocation(store, run_volary, monke
             patch.setattr(os, name, inject_error(getattr(os, name)))
         with pytest.raises(InputError, match=r"\.changes.*Permission denied"):
             run_volary(command)
-    run_volary("store recover admin.toml")
+    assert "Restored the lost roster 1." in run_volary("store recover admin.toml")
     assert "bank3/trainer" not in store.view.roster.members
 
 
@@ -736,6 +737,7 @@ def test_revoked_admin_lists_its_pins_and_rollbacks(store, run_volary, monkeypat
     monkeypatch.setattr("typer.echo", lines.append)
     if is_revocation_restored:
         run_volary("store recover admin.toml")
+        assert "Restored the lost roster 2." in lines
         with pytest.raises(RefusalError, match=Reason.NOT_A_MEMBER):
             run_volary("store recover second/admin-1.toml")
     else:

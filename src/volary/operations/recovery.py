@@ -195,7 +195,8 @@ class Recovery:
             number = lost_rosters[0].number
             change_log.save_entry("reported-roster", number, encode_object(reported_changes.get(number, []) + commands))
             save_lost_revocations(change_log, number)
-            for roster in reversed(lost_rosters):
+            # Oldest first: a repetition after an interruption needs the last roster, which may undo a revocation.
+            for roster in lost_rosters:
                 change_log.delete_entry("roster", roster.number)
         if loss is not None and loss.roster_number > max(roster.number for roster in (current, *lost_rosters)):
             self.print_line(
