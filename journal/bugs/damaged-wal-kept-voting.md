@@ -22,7 +22,7 @@ The damaged log is not presented to the peers, since an older copy can end with 
 
 The check never failed in 3,546 calls during 83,000 writes with 5 cuts per member, purges, pauses and 3 snapshots from the leader, nor in 4 minutes of random faults under load.
 
-**What remains.** Damage to an older segment, or to earlier records of the current one, is found only at the next start.
+**What remains.** Damage to earlier records needs [a periodic check](latent-wal-damage.md).
 If a majority's WALs are damaged together, the store now stops at once, as it does when their directories are deleted.
 
 **Tests.** `test_running_member_with_a_damaged_wal_rejoins` in `tests/store/test_reverted_disk.py`, and `test_index_check_*` in `tests/store/test_supervisor_directory.py`.

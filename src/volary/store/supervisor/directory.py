@@ -25,7 +25,7 @@ from volary.protocol.errors import IntegrityError
 from volary.store.config import StoreConfig
 from volary.store.supervisor.database import LedgerDigest, LogAnchor, check_database, check_recent_writes
 from volary.store.supervisor.messages import DirectoryState
-from volary.store.supervisor.wal import LogPosition, WalSummary, WriteAheadLog, list_segments
+from volary.store.supervisor.wal import LogPosition, WalSummary, WriteAheadLog, has_checksum, list_segments
 
 _MARKER_NAME = "volary-marker"
 _TOKEN_PREFIX = "volary-token-"
@@ -135,6 +135,16 @@ class MemberDirectory:
                 # Without its marker, the log is not presented as proof: an older copy can end with replaced entries.
                 self.distrust()
                 raise
+
+    def find_damaged_segment(self) -> Path | None:
+        """Reread what has been read of the WAL since the last inspection. etcd reads it only at a start."""
+        with self._lock:
+            checksums = dict(self._log.checksums)
+        for segment, checksum in checksums.items():
+            with contextlib.suppress(FileNotFoundError):  # etcd purges old segments.
+                if not has_checksum(segment, checksum):
+                    return segment
+        return None
 
     def write_checkpoint(self, **changes: object) -> None:
         """Replace the token and record the WAL's progress and `changes`.

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import math
+import random
 import time
 from collections.abc import Awaitable, Callable, Collection, Mapping
 
@@ -34,6 +35,8 @@ logger = logging.getLogger(__name__)
 _STALL_CHECK_COUNT = 4
 _SNAPSHOT_DELAY_FACTOR = 3
 """Times `stall_timeout`. A stalled member is stopped before that, even if every check waits for a silent replica."""
+_SCRUB_INTERVAL_FACTORS = (3, 6)
+"""Times `checkpoint_seconds`. The interval is random, so that two damaged members do not leave at once."""
 
 Duty = Callable[[], Awaitable[ExitCause | None]]
 """Returns a cause if etcd must be stopped."""
@@ -88,6 +91,7 @@ class RunningMember:
     async def supervise(self, process: ChildProcess, proxy: ChildProcess, stall_count: int) -> ExitCause:
         """Return when etcd has exited or must be stopped. `stall_count` preceding processes were stopped as stalled."""
         stall_check_seconds = self._settings.stall_timeout / _STALL_CHECK_COUNT
+        scrub_seconds = self._settings.checkpoint_seconds * random.uniform(*_SCRUB_INTERVAL_FACTORS)
         duties = (
             process.wait_for_exit(),
             follow_replicas(proxy, self._select_peers, self._may_install_snapshot, self._settings.poll_seconds),
@@ -98,6 +102,7 @@ class RunningMember:
             _repeat_duty(self._compare_ledgers, self._settings.poll_seconds / 4),
             _repeat_duty(self._expire_confirmation, self._settings.poll_seconds),
             _repeat_duty(self._write_checkpoint, self._settings.checkpoint_seconds),
+            _repeat_duty(self._scrub_log, scrub_seconds),
             _repeat_duty(self._check_majority_history, self._settings.poll_seconds),
             _repeat_duty(self._readmit_peers, self._settings.maintenance_seconds),
             _repeat_duty(self._check_own_membership, self._settings.maintenance_seconds),
@@ -229,6 +234,19 @@ class RunningMember:
         if self._written_index:
             await asyncio.to_thread(self._directory.check_running_log, self._written_index)
         await asyncio.to_thread(self._directory.write_checkpoint)
+
+    async def _scrub_log(self) -> ExitCause | None:
+        """Rejoin if earlier WAL records are damaged. etcd runs without them, so it stays while the quorum needs it."""
+        if (segment := await asyncio.to_thread(self._directory.find_damaged_segment)) is None:
+            return None
+        message = "a WAL segment is damaged; this member will rejoin once a majority serves without it"
+        logger.error(message, extra={"path": str(segment)})
+        serving_count = sum(report.is_serving for report in (await self._peers.collect_reports()).values())
+        if serving_count < get_majority(len(self._peers.get_peer_urls())):
+            return None
+        # Before the exit, so that the damaged log is not presented as proof of a loss.
+        await asyncio.to_thread(self._directory.distrust)
+        return ExitCause.LOG_LOST
 
     async def _check_own_membership(self) -> ExitCause | None:
         """A member that was removed while it was down, or that joined with a broken log, may never exit."""

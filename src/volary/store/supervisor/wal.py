@@ -22,6 +22,7 @@ _ADD_NODE = 0
 _LENGTH_SIZE = 8
 _SECTOR_SIZE = 512
 _MAX_RECORD_SIZE = 64 * 2**20
+_CHUNK_SIZE = 2**20
 
 
 class LogPosition(NamedTuple):
@@ -36,6 +37,13 @@ class WalSummary(NamedTuple):
     """The etcd member ID that owns the log."""
     position: LogPosition
     commit_index: int
+
+
+class SegmentChecksum(NamedTuple):
+    """Of the first `size` bytes of a segment, which passed their records' checks. etcd never rewrites them."""
+
+    size: int = 0
+    crc: int = 0
 
 
 class LogEntry(NamedTuple):
@@ -65,6 +73,14 @@ def list_segments(directory: Path) -> list[Path]:
     return sorted(list_files(directory, "*.wal"))
 
 
+def has_checksum(segment: Path, checksum: SegmentChecksum) -> bool:
+    crc = 0
+    with segment.open("rb") as file:
+        for offset in range(0, checksum.size, _CHUNK_SIZE):
+            crc = google_crc32c.extend(crc, file.read(min(_CHUNK_SIZE, checksum.size - offset)))
+    return crc == checksum.crc
+
+
 class WriteAheadLog:
     """Each call continues where the previous one ended, so it can follow a running member. Not thread-safe."""
 
@@ -72,6 +88,8 @@ class WriteAheadLog:
         self._directory = directory
         self._entries: list[LogEntry] | None = None
         self._stop_index: int | None = None
+        self.checksums: dict[Path, SegmentChecksum] = {}
+        """Of what `read_summary` has read."""
         self._rewind(None)
 
     def read_summary(self) -> WalSummary:
@@ -82,6 +100,7 @@ class WriteAheadLog:
         """
         segments = list_segments(self._directory)
         if self._segment in segments:
+            self.checksums = {segment: checksum for segment, checksum in self.checksums.items() if segment in segments}
             self._read_segments(segments[segments.index(self._segment) :])
             return self._summarize()
         for first_index in reversed(range(len(segments))):
@@ -159,25 +178,28 @@ class WriteAheadLog:
         self._last_frame = b""
         """The bytes that end at `_offset`. After a truncation, etcd continues at its own offset and leaves a hole."""
         self._last_records: dict[int, bytes] = {}
+        self._segment_crc = 0
+        self.checksums = {}
 
     def _read_segments(self, segments: list[Path]) -> None:
         for segment in segments:
             if self._is_stop_index_committed():
                 return
             if segment != self._segment:
-                self._segment, self._offset, self._last_frame = segment, 0, b""
+                self._segment, self._offset, self._last_frame, self._segment_crc = segment, 0, b"", 0
             with segment.open("rb") as file:
                 file.seek(self._offset - len(self._last_frame))
                 if file.read(len(self._last_frame)) != self._last_frame:
                     raise IntegrityError(f"{segment}: the record before offset {self._offset} has changed")
                 is_torn = self._read_frames(file)
                 os.fdatasync(file.fileno())
+            self.checksums[segment] = SegmentChecksum(self._offset, self._segment_crc)
             if is_torn and segment != segments[-1]:
                 raise IntegrityError(f"{segment}: incomplete record at offset {self._offset}")
 
     def _read_frames(self, file: BinaryIO) -> bool:
         """Return whether the segment ends with a torn record."""
-        while length_field := int.from_bytes(file.read(_LENGTH_SIZE), "little"):
+        while length_field := int.from_bytes(length_bytes := file.read(_LENGTH_SIZE), "little"):
             record_size = length_field & (2**56 - 1)
             frame_size = record_size + ((length_field >> 56) & 7 if length_field >> 63 else 0)
             if record_size > _MAX_RECORD_SIZE:
@@ -193,6 +215,7 @@ class WriteAheadLog:
                 raise IntegrityError(f"{self._segment}: {error} at offset {self._offset}") from error
             self._offset += _LENGTH_SIZE + frame_size
             self._last_frame = frame
+            self._segment_crc = google_crc32c.extend(self._segment_crc, length_bytes + frame)
             if self._is_stop_index_committed():
                 break
         return False

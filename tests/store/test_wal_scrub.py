@@ -1,0 +1,40 @@
+"""Damage to earlier records of a running member's WAL is repaired before a restart needs them."""
+
+import os
+
+import pytest
+
+from tests.support.cluster import wait_until
+from tests.support.etcd import EtcdCluster
+from volary.store.supervisor.wal import list_segments
+
+
+async def damage_earlier_record(replica):
+    for key in ("earlier", "later"):
+        await replica.put(key)
+    await replica.read_keys()
+    replica.supervisor._directory.refresh_summary()
+    with list_segments(replica.directory / "member/wal")[-1].open("r+b") as file:
+        os.pwrite(file.fileno(), b"E", file.read(2**22).index(b"earlier"))
+
+
+async def test_member_rejoins_after_damage_to_an_earlier_record(tmp_path):
+    async with EtcdCluster(tmp_path) as cluster:
+        damaged, *others = await cluster.start()
+        await damage_earlier_record(damaged)
+        await wait_until(lambda: damaged.supervisor.rejoin_count)
+        assert await damaged.read_keys() == {"earlier", "later"}
+        assert [replica.supervisor.rejoin_count for replica in others] == [0, 0]
+
+
+@pytest.mark.parametrize("replica_count", [1, 2, 3])
+async def test_damaged_member_keeps_running_while_the_quorum_needs_it(tmp_path, caplog, replica_count):
+    async with EtcdCluster(tmp_path, replica_count, stall_timeout=600) as cluster:
+        damaged, *others = await cluster.start()
+        for replica in others[1:]:
+            await replica.kill()
+        await damage_earlier_record(damaged)
+        process_id = damaged.supervisor.pid
+        await wait_until(lambda: caplog.text.count("WAL segment is damaged") >= 2)
+        assert await damaged.read_keys() == {"earlier", "later"}
+        assert damaged.supervisor.pid == process_id
