@@ -170,3 +170,17 @@ def test_saved_work_is_merged_once_after_an_older_and_a_newer_backup_are_restore
     with RecordedTrainer(cluster) as trainer:
         outcome = trainer.flush(30)
     assert 5 not in first_indices or not outcome or not read_merged_values(cluster, outcome.update_id)[1][5]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the store cannot tell which updates hold a residual")
+def test_saved_work_is_merged_once_from_two_running_copies(cluster):
+    copy = shutil.copytree(save_work(cluster, 5), cluster.directory / "copy")
+    merge_count = 0
+    with RecordedTrainer(cluster) as first, RecordedTrainer(cluster, state_directory=copy) as second:
+        for trainer in (first, second):
+            trainer.synchronize()
+        for trainer in (first, second):
+            trainer.submit()
+            if outcome := trainer.flush():
+                merge_count += bool(read_merged_values(cluster, outcome.update_id)[1][5])
+    assert merge_count == 1
