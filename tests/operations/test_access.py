@@ -58,6 +58,7 @@ ALLOWED_ROLES = {
     ("GET", f"/v1/peer/blobs/update/{NAME}"): {Role.REPLICA},
     ("GET", f"/v1/peer/snapshots/{NAME}/0"): {Role.REPLICA},
     ("GET", f"/v1/peer/copies/{NAME}/0"): {Role.REPLICA},
+    ("GET", f"/v1/peer/retention/{NAME}/0"): {Role.REPLICA},
     ("POST", "/v1/peer/reads/update"): {Role.REPLICA},
     ("GET", f"/v1/peer/history/{NAME}/8"): {Role.REPLICA},
     ("GET", "/v1/peer/health"): {Role.REPLICA},

@@ -118,7 +118,7 @@ class Replica:
         self.publisher = Publisher(self.signer, ledger, chain, self.pacing)
         self.snapshots = Snapshots(config.data_directory / "snapshots", layout, chain, blobs, self.peers)
         expiry = ExpiryBoundary(config.data_directory / "expiry", self.peers)
-        self.archive = Archive(config.retention, ledger, chain, blobs, self.snapshots, expiry)
+        self.archive = Archive(config.retention, ledger, chain, blobs, self.snapshots, expiry, self.peers)
         self.evaluations = Evaluations(ledger, self.archive, self.peers, self.list_replica_health)
         self.repair = PayloadRepair(ledger, self.outcomes, blobs)
         self.chain_repair = ChainRepair(ledger, chain, blobs)

@@ -42,6 +42,10 @@ FIRST_MANIFEST = encode_object(Manifest(0, None, compute_hash(GENESIS), compute_
 _RETENTION = RetentionConfig(delta_versions=RETAINED_DELTA_VERSIONS, snapshot_interval=1)
 
 
+async def _skip_copy_count(version):
+    """The simulated replicas have equal retention settings and store no snapshots."""
+
+
 class SimulatedReplica:
     def __init__(self, member_id, schedule):
         """It opens one of two chain indexes, so a restart may find an old or empty one."""
@@ -61,9 +65,10 @@ class SimulatedReplica:
         pacing = Pacing(ledger, schedule.loop.time)
         self.publisher = Publisher(SIGNATURES, ledger, chain, pacing)
         self.archive = Archive(
-            _RETENTION, ledger, chain, blobs, SimpleNamespace(by_version={}), SimpleNamespace(min_version=0)
+            _RETENTION, ledger, chain, blobs, SimpleNamespace(by_version={}), SimpleNamespace(min_version=0), peers
         )
         self.archive.list_local_versions = lambda: asyncio.sleep(0, SimpleNamespace(can_rebuild=lambda _: True))
+        self.archive.check_replicated = _skip_copy_count
         self.archive.build_model = lambda _: asyncio.sleep(
             schedule.loop.draw_delay(), np.zeros(LAYOUT.size, np.float32)
         )

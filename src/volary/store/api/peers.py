@@ -1,4 +1,4 @@
-"""The endpoints that only replicas call. They work before the replica has caught up."""
+"""The endpoints that only replicas call. All but `retention` work before the replica has caught up."""
 
 import asyncio
 import functools
@@ -75,6 +75,7 @@ class PeerApi:
             ("GET", "history/{manifest_hash}/{version_count}", self._get_history),
             ("GET", "snapshots/{manifest_hash}/{version}", self._get_snapshot),
             ("GET", "copies/{manifest_hash}/{version}", self._confirm_copy),
+            ("GET", "retention/{manifest_hash}/{version}", self._get_copy_status),
             ("GET", "committed-versions", self._get_committed_versions),
             ("GET", "health", self._get_health),
             ("GET", "contacts", self._get_contacts),
@@ -87,7 +88,7 @@ class PeerApi:
                 f"/v1/peer/{path}",
                 functools.partial(self._serve_own_chain, handler),
                 [Role.REPLICA],
-                requires_ready=False,
+                requires_ready=handler == self._get_copy_status,
             )
             for method, path, handler in routes
         ]
@@ -169,6 +170,14 @@ class PeerApi:
         if not has_copy or self.chain.get_hash(path.version) != path.manifest_hash:
             raise RefusalError(Reason.NOT_FOUND, f"no local copy of version {path.version} that a peer can rely on")
         return create_empty_response()
+
+    async def _get_copy_status(self, request: web.Request, caller: Identity) -> web.Response:
+        """It never answers NOT_FOUND, which identifies a release without this endpoint."""
+        path = parse_fields(request.match_info, _SnapshotPath)
+        status = await self.archive.read_copy_status(path.version)
+        if self.chain.get_hash(path.version) != path.manifest_hash:
+            raise RefusalError(Reason.BAD_REQUEST, f"no local version {path.version} with hash {path.manifest_hash}")
+        return create_json_response(status)
 
     async def _get_committed_versions(self, request: web.Request, caller: Identity) -> web.Response:
         if (versions := await self.rewinder.list_committed_versions()) is None:

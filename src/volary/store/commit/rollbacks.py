@@ -30,13 +30,18 @@ class Rollbacks:
     async def seal_rollback(self, request: RollbackRequest, admin_id: str) -> int:
         """Return the new version, which any replica then commits. A repeated request returns the same version."""
         await self.ledger.refresh()
-        rollback = None
+        rollback, is_replicated = None, False
         while (version := self._find_result(request)) is None:
             self._check_request(request)
             if rollback is None:
                 rollback = await self._describe_rollback(request.version, admin_id)
+            elif not is_replicated:
+                await self.archive.check_replicated(request.version)
+                is_replicated = True
             elif await self.ledger.seal_rollback(rollback, secrets.token_bytes(32), RULE_VERSION, time.time()):
                 logger.warning("sealed a rollback", extra={"restored_version": request.version, "admin": admin_id})
+            else:
+                is_replicated = False  # The check holds only for the view that the transaction compared.
         return version
 
     def _find_result(self, request: RollbackRequest) -> int | None:

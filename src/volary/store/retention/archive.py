@@ -13,6 +13,8 @@ from volary.store.blobs.replication import ReplicatedBlobs
 from volary.store.chain.index import ChainIndex
 from volary.store.config import RetentionConfig
 from volary.store.ledger.transactions import Ledger
+from volary.store.peers import Peers
+from volary.store.retention.copies import CopyStatus, check_copy_count, create_copy_status, fetch_copy_statuses
 from volary.store.retention.deletion import ArchiveCollector, SpaceShortage
 from volary.store.retention.expiry import ExpiryBoundary
 from volary.store.retention.local_versions import LocalVersions
@@ -31,6 +33,7 @@ class Archive:
         blobs: ReplicatedBlobs,
         snapshots: Snapshots,
         expiry: ExpiryBoundary,
+        peers: Peers,
     ) -> None:
         self._config = config
         self._ledger = ledger
@@ -38,6 +41,7 @@ class Archive:
         self._blobs = blobs
         self._snapshots = snapshots
         self._expiry = expiry
+        self._peers = peers
         self._collector = ArchiveCollector(chain, blobs, snapshots)
         self._applied_plan: RetentionPlan | None = None
         """The plan of the latest retention pass, which may still be deleting."""
@@ -97,20 +101,43 @@ class Archive:
             raise UnavailableError(f"no reachable replica has a snapshot for version {version} yet")
         return snapshot
 
+    async def read_copy_status(self, version: int) -> CopyStatus:
+        await self._ledger.refresh(barrier=False)
+        local = await self.list_local_versions()
+        has_later_snapshot = any(other > version for other in self._snapshots.by_version)
+        return create_copy_status(self.get_plan(), version, local.can_rebuild(version), has_later_snapshot)
+
+    async def check_replicated(self, version: int) -> int | None:
+        """Raise unless enough replicas keep `version` at the ledger's view on return. Return the highest head at which
+        they all do, or None if pins retain it."""
+        statuses = [await self.read_copy_status(version)]
+        plan = self.get_plan()
+        statuses += await fetch_copy_statuses(self._peers, plan, version, self._chain.get_hash(version) or "")
+        await self._ledger.refresh(barrier=False)
+        check_copy_count(version, statuses, 1 + len(self._peers.list_peers()))
+        heads = [status.last_pinning_head for status in statuses if status.is_intact or status.is_behind]
+        last_head = min((head for head in heads if head is not None), default=None)
+        current_plan = self.get_plan()
+        if set(plan.pins) - set(current_plan.pins) or (last_head is not None and current_plan.head_version > last_head):
+            raise UnavailableError(f"the retained versions changed while the copies of version {version} were counted")
+        return last_head
+
     async def pin_version(self, version: int) -> None:
         if version in (await self._ledger.refresh()).pins:
             return
         self.check_retained(version)
         if not (await self.list_local_versions()).can_rebuild(version):
             raise UnavailableError(f"version {version} cannot be pinned while this replica cannot rebuild it")
-        while version not in (pins := self._ledger.view.pins) and version > 0:
+        while version not in self._ledger.view.pins and version > 0:
+            last_head = await self.check_replicated(version)
+            if version in (pins := self._ledger.view.pins):
+                return
             self._ledger.view.check_not_lost(version)
             self.check_retained(version)
             if len(pins) >= MAX_PIN_COUNT:
                 raise RefusalError(Reason.BAD_REQUEST, f"at most {MAX_PIN_COUNT} versions can be pinned")
-            await self._ledger.replace_pins(
-                [*self._ledger.view.saved_pins, version], self.get_plan().get_last_pinning_head(version)
-            )
+            heads = [head for head in (last_head, self.get_plan().get_last_pinning_head(version)) if head is not None]
+            await self._ledger.replace_pins([*self._ledger.view.saved_pins, version], min(heads, default=None))
 
     async def unpin_version(self, version: int) -> None:
         await self._ledger.refresh()

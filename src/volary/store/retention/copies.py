@@ -1,0 +1,66 @@
+"""Decides whether enough replicas keep a version for a pin or a rollback, whatever their retention settings."""
+
+import contextlib
+import dataclasses
+from collections.abc import Sequence
+
+import msgspec
+
+from volary.concurrency import map_concurrently
+from volary.protocol.durability import Inventory
+from volary.protocol.errors import Reason, RefusalError, UnavailableError
+from volary.protocol.version_ranges import subtract_ranges
+from volary.store.peers import Peers
+from volary.store.retention.plan import RetentionPlan
+
+
+class CopyStatus(msgspec.Struct, frozen=True):
+    """The state of one version at one replica."""
+
+    is_intact: bool
+    """The replica can rebuild the version from its own disk, and its settings keep the files."""
+    is_retained: bool
+    is_behind: bool
+    """The replica retains the version and has no later snapshot, so retention cannot have deleted its copy."""
+    last_pinning_head: int | None
+    """As in `RetentionPlan.get_last_pinning_head`."""
+
+
+def create_copy_status(plan: RetentionPlan, version: int, can_rebuild: bool, has_later_snapshot: bool) -> CopyStatus:
+    # `min_version` never causes a deletion.
+    is_intact = can_rebuild and dataclasses.replace(plan, min_version=0).is_retained(version)
+    is_behind = plan.is_retained(version) and not has_later_snapshot
+    return CopyStatus(is_intact, plan.is_retained(version), is_behind, plan.get_last_pinning_head(version))
+
+
+async def fetch_copy_statuses(peers: Peers, plan: RetentionPlan, version: int, manifest_hash: str) -> list[CopyStatus]:
+    """Return the status at each peer that answers."""
+
+    async def fetch_status(peer: str) -> CopyStatus | None:
+        with contextlib.suppress(UnavailableError):
+            if body := await peers.fetch_resource(peer, f"/v1/peer/retention/{manifest_hash}/{version}"):
+                return msgspec.json.decode(body, type=CopyStatus)
+            # Release 0.6.0 lacks the endpoint, and release 0.5.0 also lacks the inventory.
+            if (health := peers.get_health(peer)).inventory or health.state == "ready":
+                inventory = health.inventory or Inventory(plan.oldest_version, (), 0)
+                peer_plan = dataclasses.replace(plan, min_version=inventory.oldest_version)
+                is_missing = not subtract_ranges([(version, version)], inventory.missing_versions)
+                can_rebuild = peer_plan.is_retained(version) and not is_missing
+                return create_copy_status(peer_plan, version, can_rebuild, has_later_snapshot=True)
+        return None
+
+    return list(filter(None, await map_concurrently(fetch_status, peers.list_reachable_peers())))
+
+
+def check_copy_count(version: int, statuses: Sequence[CopyStatus], replica_count: int) -> None:
+    """Require a majority of intact copies, unless every replica without one is behind. That means a lost majority,
+    whose recovery must not wait for a repair that can take minutes."""
+    majority_size = replica_count // 2 + 1
+    copy_count = sum(status.is_intact for status in statuses)
+    if copy_count >= majority_size or sum(status.is_intact or status.is_behind for status in statuses) == replica_count:
+        return
+    expired_count = sum(not (status.is_intact or status.is_retained) for status in statuses)
+    requirement = f"of {replica_count} replicas, and a pin or a rollback needs {majority_size} copies"
+    if replica_count - expired_count < majority_size:
+        raise RefusalError(Reason.NOT_RETAINED, f"version {version} has expired at {expired_count} {requirement}")
+    raise UnavailableError(f"version {version} is confirmed by {copy_count} {requirement}")
