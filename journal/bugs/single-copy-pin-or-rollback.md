@@ -23,4 +23,7 @@ deleted it while another was down retains it again under a raised setting, befor
 With the count in the simulated interleavings, its ledger reads let the concurrent unpin finish first,
 and no schedule showed that a rollback must compare the pins. The simulation stores no snapshots, so it skips the count.
 
+The first version of the fix took version 0, which never expires, for expired, so a rollback to it timed out from head 528.
+An independent tester of the fix (a model) found that.
+
 **Test.** `tests/store/test_copy_count.py`.

@@ -124,3 +124,11 @@ def test_count_waits_for_the_deciding_replica(statuses, last_status, replica_cou
 def test_count_waits_for_the_repair_of_a_version_that_has_expired_at_a_replica(peer_statuses):
     with pytest.raises(UnavailableError, match="confirmed by 1 of 3 replicas"):
         check_copy_count(3, [INTACT, *peer_statuses], 3)
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+async def test_version_0_is_restored_after_it_has_left_the_recent_range(tmp_path, replica_count):
+    async with ModelCluster(tmp_path, LOW_RETENTION, replica_count=replica_count) as cluster:
+        await cluster.advance_head(6)
+        await cluster.restore_version(cluster.admin, 0)
+        await cluster.check_versions([7])

@@ -67,8 +67,8 @@ class RetentionPlan:
         return head_version
 
     def get_last_pinning_head(self, version: int) -> int | None:
-        """Return the highest head at which the retained `version` can be pinned. None: another pin retains it."""
-        if any(self._is_retained_with(pin, version) for pin in self.pins):
+        """Return the highest head at which the retained `version` can be pinned. None: it does not expire."""
+        if version == 0 or any(self._is_retained_with(pin, version) for pin in self.pins):
             return None
         rollbacks = [other for other, restored in self.rollbacks.items() if self._is_retained_with(restored, version)]
         return self.get_last_retaining_head(max([version, *rollbacks]))
