@@ -91,3 +91,61 @@ def test_baselines_in_the_format_of_0_6_0_shift_no_further_than_the_level(baseli
     fields["baselines"] = dict.fromkeys(fields["baselines"], (0, 400, baseline_auprc, baseline_auprc))
     state = evaluate_versions(decode_object(encode_object(fields), EvaluationState), 0.4, 1, ((1, 0.4),))
     assert list_auprcs(state) == [0.4, 0.4]
+
+
+def create_state_with_level_error(level_error):
+    """Every holdout gives 0.5 on version 1. A refresh under 0.6.0 leaves `level_error` without a `pending_shift`."""
+    fields = msgspec.to_builtins(evaluate_versions(EvaluationState(), 0.5 + level_error))
+    fields["baselines"] = dict.fromkeys(fields["baselines"], (0, 400, 0.5, 0.5))
+    return decode_object(encode_object(fields), EvaluationState)
+
+
+def test_second_refresh_after_a_gain_raises_no_alarm():
+    state = evaluate_versions(EvaluationState(), 0.48)
+    state = evaluate_versions(state, 0.86, 1, ((1, 0.74),))
+    state = evaluate_versions(state, 0.87, 2, ((1, 0.74),), version_count=5)
+    assert (state.get_status().best.version, state.alarms) == (3, ())
+    assert list_auprcs(state)[:3] == [0.74, 0.86, 0.87]
+
+
+def test_clamp_of_underestimated_gains_shifts_no_figure_and_hides_no_fall():
+    """The robust mean clips each bank's large gain. The clamp corrects that, and the earlier figures are accurate."""
+    auprcs = np.full(BANK_COUNT, 0.2)
+    state = evaluate_versions(EvaluationState(), auprcs)
+    for gains in 0.03 + 0.4 * np.eye(BANK_COUNT):
+        auprcs += gains
+        state = evaluate_versions(state, auprcs)
+    assert evaluate_versions(state, auprcs - 0.2, 1, ((1, 0.2),), version_count=3).get_status().active_alarms
+    assert list_auprcs(state)[0] == 0.2
+
+
+@pytest.mark.parametrize("level_error", [-0.3, 0.3])
+@pytest.mark.parametrize(("change", "alarm_count", "best_version"), [(0.01, 0, 3), (0, 0, 2), (-0.05, 1, 2)])
+def test_reference_from_before_a_clamped_anchor_measures_the_change(level_error, change, alarm_count, best_version):
+    state = evaluate_versions(create_state_with_level_error(level_error), 0.6)
+    status = evaluate_versions(state, 0.6 + change, 1, ((1, 0.5),), version_count=5).get_status()
+    assert (len(status.active_alarms), status.best.version) == (alarm_count, best_version)
+    assert status.versions[-1].auprc - status.versions[1].auprc == pytest.approx(change)
+
+
+@pytest.mark.parametrize("level_error", [-0.3, 0.3])
+@pytest.mark.parametrize(("auprc", "alarm_count"), [(0.6, 0), (0.4, 1)])
+def test_clamped_anchor_does_not_shift_the_baselines_of_absent_trainers(level_error, auprc, alarm_count):
+    reports = {f"bank{index}/trainer": EvaluationReport(2, 0, 400, 0.6) for index in range(3)}
+    state = apply_reports(create_state_with_level_error(level_error), reports, 1, 0.0)
+    state = evaluate_versions(state, [0.6] * 3 + [auprc] * 2, version_count=5)
+    assert len(state.get_status().active_alarms) == alarm_count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/second-refresh-raised-a-false-alarm.md")
+def test_liar_that_causes_a_clamp_raises_no_alarm_at_the_next_refresh():
+    first_auprcs = [0.0, 0.2, 0.3, 0.8, 0.9]
+    auprcs = [1.0, *(auprc + 0.03 for auprc in first_auprcs[1:])]
+    state = evaluate_versions(evaluate_versions(EvaluationState(), first_auprcs), auprcs)
+    for version in range(3, 6):
+        reports = {
+            f"bank{index}/trainer": EvaluationReport(version, 1, 400, auprc, earlier_auprcs=((1, first_auprcs[index]),))
+            for index, auprc in enumerate(auprcs)
+        }
+        state = apply_reports(state, reports, 1, 0.0)
+    assert not state.alarms

@@ -128,7 +128,7 @@ def apply_reports(
         state = _add_baselines(replace(state, anchor_auprc=level, peak_auprc=level), reports, level)
     state = _add_measured_baselines(state, reports)
     if shift := _compute_level_shift(state, max_byzantine_count):
-        state = _shift_figures(state, shift)
+        state = _shift_figures(_reduce_pending_shifts(state, shift), shift)
     paired = {trainer: report for trainer, report in reports.items() if _has_baseline(state, trainer, report)}
     if not has_quorum(paired, max_byzantine_count):
         return _add_baselines(state, reports, state.versions[-1].auprc)
@@ -154,7 +154,11 @@ def apply_reports(
     level = _estimate_level(state, reports, change.value, max_byzantine_count)
     state = replace(state, has_few_frauds=_has_few_frauds(state, auprc - level, max_byzantine_count))
     if is_anchor:
-        auprc = min(max(auprc, level - _MAX_LEVEL_ERROR), level + _MAX_LEVEL_ERROR)
+        # The part of `correction` that the previous anchor needs too is no change of quality, so all figures get it.
+        correction = _compute_level_correction(auprc, level)
+        anchor_level = _estimate_level(state, {}, 0.0, max_byzantine_count)
+        shift = statistics.median([0.0, correction, _compute_level_correction(state.anchor_auprc, anchor_level)])
+        state, auprc = _shift_figures(state, shift), auprc + correction
     quality = VersionQuality(state.version, time, round(min(max(auprc, 0.0), 1.0), 4), len(paired))
     if is_best:
         state = _record_best(state, reports, quality, is_anchor)
@@ -192,6 +196,11 @@ def _estimate_level(
     return RobustMean(values, [item.fraud_count for item in state.baselines.values()], max_byzantine_count).value
 
 
+def _compute_level_correction(figure: float, level: float) -> float:
+    """Return the smallest change that brings `figure` within _MAX_LEVEL_ERROR of `level`."""
+    return min(max(figure, level - _MAX_LEVEL_ERROR), level + _MAX_LEVEL_ERROR) - figure
+
+
 def _compute_level_shift(state: EvaluationState, max_byzantine_count: int) -> float:
     """Return the mean `pending_shift`, as far as it moves `peak_auprc` towards the mean of the trainers' AUPRC.
 
@@ -208,16 +217,20 @@ def _compute_level_shift(state: EvaluationState, max_byzantine_count: int) -> fl
     return shift if abs(shift) > _MAX_PENDING_SHIFT else 0.0
 
 
+def _reduce_pending_shifts(state: EvaluationState, shift: float) -> EvaluationState:
+    baselines = {
+        trainer: replace(item, pending_shift=item.pending_shift - round(shift / _GAIN_UNIT))
+        for trainer, item in state.baselines.items()
+    }
+    return replace(state, baselines=baselines)
+
+
 def _shift_figures(state: EvaluationState, shift: float) -> EvaluationState:
     """Add `shift` to each of the consortium's figures. None is clipped to [0, 1], so every difference is preserved."""
     return replace(
         state,
         anchor_auprc=state.anchor_auprc + shift,
         peak_auprc=state.peak_auprc + shift,
-        baselines={
-            trainer: replace(item, pending_shift=item.pending_shift - round(shift / _GAIN_UNIT))
-            for trainer, item in state.baselines.items()
-        },
         versions=tuple(replace(item, auprc=round(item.auprc + shift, 4)) for item in state.versions),
         candidates=tuple(replace(item, auprc=round(item.auprc + shift, 4)) for item in state.candidates),
     )
