@@ -66,3 +66,17 @@ def test_change_of_a_separated_tensor_is_refused(tmp_path, name, is_saved_module
             getattr(module, name).data += 1
             trainer.submit()
         assert trainer.version == 2
+
+
+@pytest.mark.parametrize("dtype", [torch.float64, torch.bfloat16])
+def test_separated_tensors_can_be_cast(tmp_path, dtype):
+    vectors = torch.arange(8.0).reshape(4, 2) / 3
+    module = torch.nn.ModuleList(torch.nn.Embedding.from_pretrained(vectors) for _ in range(2))
+    save_initial_model(module, path := tmp_path / "model.safetensors")
+    with (
+        run_cluster(tmp_path, tensors=safetensors.numpy.load_file(path)) as cluster,
+        TorchTrainer(create_trainer_config(cluster), module) as trainer,
+    ):
+        trainer.synchronize()
+        module.to(dtype)
+        assert trainer.submit() is not None

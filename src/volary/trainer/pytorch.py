@@ -52,7 +52,7 @@ class ModuleParameters(ParameterAdapter):
         self._module = module
         self._layout: Layout | None = None
         self._constant_bytes: dict[str, bytes] = {}
-        self.separated_hashes: dict[str, str] = {}
+        self.separated_hashes: dict[str, tuple[torch.dtype, str]] = {}
         """Of the tensors that shared memory, after the last write outside `preserve_values`."""
         self._placeholders: dict[str, torch.Tensor] = {}
         """Receive the layout's running statistics that are local in this module. Training never changes them."""
@@ -77,8 +77,8 @@ class ModuleParameters(ParameterAdapter):
                     f"buffer {name!r} has changed, but its integer or non-finite values cannot be merged: give it "
                     "finite floating-point values in version 0, or register it with persistent=False to keep it local"
                 )
-        for name, expected_hash in self.separated_hashes.items():
-            if self._hash_separated_tensor(name) not in (None, expected_hash):
+        for name, (dtype, expected_hash) in self.separated_hashes.items():
+            if self._tensors[name].dtype == dtype and self._hash_separated_tensor(name) not in (None, expected_hash):
                 raise InputError(
                     f"tensor {name!r} shared memory with another, and training has changed it: keep one of them, and "
                     "derive the other from it in the model's code"
@@ -102,7 +102,7 @@ class ModuleParameters(ParameterAdapter):
         else:
             tensor.detach().copy_(torch.from_numpy(np.asarray(values)))
         if self._preserved_values is None and (tensor_hash := self._hash_separated_tensor(name)):
-            self.separated_hashes[name] = tensor_hash
+            self.separated_hashes[name] = tensor.dtype, tensor_hash
         self.recompute_dependents(name)
 
     def recompute_dependents(self, name: str) -> None:
