@@ -4,7 +4,8 @@
   running replicas in turn. All stayed `ready`. After a crash none could start, and `--force-new-cluster` found no readable log.
 - **Cause.** etcd reads its WAL only at a start, and the supervisor only followed its end.
 - **Fix.** The reader keeps a checksum of the bytes that it has verified in each segment. Every 15 to 30 s the supervisor rereads them. On a
-  mismatch the member rejoins, once a majority serves without it.
+  mismatch the member rejoins, once a majority serves without it. Two consecutive read errors count as a mismatch; the first version
+  ignored them, as an independent tester of the fix (a model) found.
 - **Not chosen.** Leaving at once: etcd runs correctly without those records, so that would stop a store that needs this member. Parsing all
   records again takes seconds per segment.
 - **Cost.** One more CRC per record, and a read of up to 64 MB per segment in each interval.

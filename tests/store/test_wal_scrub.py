@@ -1,12 +1,13 @@
 """Damage to earlier records of a running member's WAL is repaired before a restart needs them."""
 
+import errno
 import os
 
 import pytest
 
 from tests.support.cluster import wait_until
 from tests.support.etcd import EtcdCluster
-from volary.store.supervisor.wal import list_segments
+from volary.store.supervisor.wal import has_checksum, list_segments
 
 
 async def damage_earlier_record(replica):
@@ -38,3 +39,24 @@ async def test_damaged_member_keeps_running_while_the_quorum_needs_it(tmp_path, 
         await wait_until(lambda: caplog.text.count("WAL segment is damaged") >= 2)
         assert await damaged.read_keys() == {"earlier", "later"}
         assert damaged.supervisor.pid == process_id
+
+
+@pytest.mark.parametrize("is_permanent", [False, True])
+async def test_member_rejoins_only_after_consecutive_read_errors(tmp_path, monkeypatch, is_permanent):
+    read_count = 0
+
+    def read_with_errors(segment, checksum):
+        nonlocal read_count
+        if segment.is_relative_to(damaged.directory) and not damaged.supervisor.rejoin_count:
+            read_count += 1
+            if is_permanent or read_count % 2:
+                raise OSError(errno.EIO, os.strerror(errno.EIO))
+        return has_checksum(segment, checksum)
+
+    async with EtcdCluster(tmp_path) as cluster:
+        damaged, *_ = await cluster.start()
+        await damaged.put("key")
+        monkeypatch.setattr("volary.store.supervisor.directory.has_checksum", read_with_errors)
+        await wait_until(lambda: damaged.supervisor.rejoin_count or read_count >= 4)
+        assert await damaged.read_keys() == {"key"}
+        assert bool(damaged.supervisor.rejoin_count) is is_permanent
