@@ -12,6 +12,7 @@
 the last lost one, and both have the member.
 
 **Fix of the second case.** A recovery lists the addition of a member that the lost rosters revoke and add again, whichever admin recovers first.
+An independent tester of this fix (a model) showed that the other admin may have revoked the member again, which this admin's log lacks. The listed change now always says so.
 
 **What remains.** The first case. Neither A's change log nor the store has B's revocation, so A's recovery cannot tell it from a plain lost renewal.
 

@@ -194,7 +194,8 @@ def test_lost_addition_after_a_repeated_revocation_is_listed(store, run_volary, 
     store.call(change_roster(admin, Signer(store.admin_credentials), lambda roster: roster))
     paths = sorted(["admin.toml", "second/admin-1.toml"], reverse=is_revoking_admin_first)
     outputs = {path: run_volary(f"store recover {path}") for path in paths}
-    condition = "unless it was revoked again" if is_revoking_admin_first else "if another admin repeats"
+    condition = "" if is_revoking_admin_first else "if another admin repeats its earlier revocation, "
+    condition += "unless it was revoked again"
     assert f"Repeat the lost roster change: add bank9/trainer, {condition}" in outputs["admin.toml"]
     run_volary(ADD_TRAINER_COMMAND)
     with pytest.raises(RefusalError, match="not halted"):

@@ -301,10 +301,8 @@ def _list_lost_changes(base: Roster, lost_rosters: Sequence[Roster], current: Ro
     for member_id in sorted(base.members.keys() & lost.members.keys()):
         if any(member_id not in roster.members for roster in lost_rosters):
             # Another admin's change log may end between the revocation and the addition.
-            if member_id in current.members:
-                yield f"add {member_id}, if another admin repeats its earlier revocation"
-            else:
-                yield f"add {member_id}, unless it was revoked again on purpose"
+            condition = ", if another admin repeats its earlier revocation" if member_id in current.members else ""
+            yield f"add {member_id}{condition}, unless it was revoked again on purpose"
     changes = {
         name: value
         for name, value in asdict(lost.parameters).items()
