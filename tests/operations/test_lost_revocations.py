@@ -11,7 +11,7 @@ from volary.identity.roster import renew_member
 from volary.identity.signatures import Signer
 from volary.operations.administration import change_roster
 from volary.operations.change_log import ChangeLog
-from volary.protocol.errors import Reason, RefusalError
+from volary.protocol.errors import Reason, RefusalError, UnavailableError
 
 ADD_TRAINER_COMMAND = "consortium add admin.toml bank9/trainer.csr --bank bank9"
 
@@ -319,3 +319,18 @@ def test_revocation_of_a_key_is_repeated_after_another_admin_renews_that_key(sto
     fingerprint = store.view.roster.members["bank9/trainer"].fingerprints[-1]
     run_volary("store recover admin.toml")
     assert all(fingerprint not in member.fingerprints for member in store.view.roster.members.values())
+
+
+def test_pin_that_waits_for_copies_does_not_prevent_a_revocation(store, run_volary):
+    store.commit_versions()
+    store.create_backup()
+    run_volary("pin admin.toml 1")
+    run_volary("consortium revoke admin.toml bank3")
+    error = UnavailableError("version 1 is confirmed by 1 of 3 replicas")
+    with (
+        patch("volary.client.store_client.StoreClient.pin_version", side_effect=error),
+        pytest.raises(UnavailableError, match="confirmed by 1 of 3"),
+    ):
+        recover_with_conflicting_roster(store, run_volary)
+    assert "bank3/trainer" not in store.view.roster.members
+    assert "Restored the lost pin of version 1." in run_volary("store recover admin.toml")

@@ -19,7 +19,7 @@ from volary.identity.signatures import Signer
 from volary.operations.administration import change_roster
 from volary.operations.change_log import ChangeLog, open_change_log
 from volary.operations.client_retries import disable_retries
-from volary.operations.lost_parameters import UnreadableFilesError, pin_recoverable_version, restore_lost_parameters
+from volary.operations.lost_parameters import pin_recoverable_version, restore_lost_parameters
 from volary.operations.lost_revocations import (
     LostRevocation,
     apply_revocations,
@@ -230,8 +230,8 @@ class Recovery:
             "and `volary audit` with each trainer's file."
         )
 
-    async def _restore_pins(self, change_log: ChangeLog) -> UnreadableFilesError | None:
-        """Return the error of a pin that needs unreadable files, which must not delay the other steps."""
+    async def _restore_pins(self, change_log: ChangeLog) -> UnavailableError | None:
+        """Return the error of a pin that needs unreadable files or more copies, so that the other steps run."""
         status, pin_error = await self.client.get_status(), None
         for version in change_log.list_numbers("pin"):
             if version in status.pinned_versions:
@@ -241,7 +241,7 @@ class Recovery:
             else:
                 try:
                     await pin_recoverable_version(self.client, version)
-                except UnreadableFilesError as error:
+                except UnavailableError as error:
                     self.print_line(f"The pin of version {version} is not restored yet.")
                     pin_error = error
                 except RefusalError as error:
