@@ -129,7 +129,13 @@ async def test_space_alarm_is_disarmed_and_the_file_shrinks(tmp_path):
                 await put_value(bytes(2**19))
         assert await replica.read_keys() == {"key"}
         await retry_operation(lambda: put_value(b""), TIMEOUT, max_delay=0.1)
-        await wait_until(lambda: (replica.directory / "member/snap/db").stat().st_size < quota_bytes / 2)
+
+        async def has_small_database():
+            """The quota applies to `db_size`. The file's length also includes what each write may preallocate."""
+            status = await retry_operation(lambda: cluster_api.get_status(replica.supervisor._gateway), TIMEOUT)
+            return 0 < status.db_size < quota_bytes / 2
+
+        await wait_until(has_small_database)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stall check also counts during a defragmentation")
