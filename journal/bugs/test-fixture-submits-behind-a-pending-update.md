@@ -8,4 +8,5 @@
 before the last of them arrives. That update stays pending, and the store correctly refuses the trainer's next one.
 
 **Fix.** The fixture accepts that refusal, since the pending update counts towards the next buffer. It still waits for
-the next version, so an update that is never merged still fails the test.
+the next version, so an update that is never merged still fails the test. A reviewer (a model) found that too lenient for other
+tests, so the refusal is accepted only once another trainer has submitted or the roster has changed.

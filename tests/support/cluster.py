@@ -161,7 +161,12 @@ class Cluster(contextlib.AsyncExitStack):
                         await client.submit_update(*update)
                     except RefusalError as error:
                         # If another trainer's update filled the last buffer, this trainer's counts towards the next.
-                        if error.reason is not Reason.UPDATE_PENDING:
+                        views = [replica.ledger.view for replica in self.replicas.values()]
+                        is_expected = any(
+                            view.is_initialized and (view.inbox.keys() - trainer_ids or view.roster.number > 0)
+                            for view in views
+                        )
+                        if error.reason is not Reason.UPDATE_PENDING or not is_expected:
                             raise
                     while head.head.version == version:
                         head = await client.poll_head(version, timeout=30)
