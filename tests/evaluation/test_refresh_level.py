@@ -149,3 +149,30 @@ def test_liar_that_causes_a_clamp_raises_no_alarm_at_the_next_refresh():
         }
         state = apply_reports(state, reports, 1, 0.0)
     assert not state.alarms
+
+
+LEVEL_LIMIT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/refresh-level-limits.md")
+
+
+@LEVEL_LIMIT
+def test_shift_is_reversed_after_a_refresh_without_references_during_an_alarm():
+    state = evaluate_versions(evaluate_versions(EvaluationState(), 0.9), 0.4, 1, ((1, 0.4),))
+    state = evaluate_versions(state, 0.1, 1, version_count=3)
+    state = evaluate_versions(state, 0.1, 2, version_count=2)
+    state = evaluate_versions(apply_rollbacks(state, {state.version + 1: 1}), 0.9, 2, version_count=3)
+    assert list_auprcs(state)[-1] == pytest.approx(0.9, abs=0.05)
+
+
+@LEVEL_LIMIT
+def test_rollback_of_a_gain_after_a_refresh_raises_no_alarm():
+    state = evaluate_versions(evaluate_versions(EvaluationState(), 0.19), 0.53)
+    state = evaluate_versions(state, 0.74, 1, ((2, 0.74),))
+    state = evaluate_versions(apply_rollbacks(state, {4: 1}), 0.25, 1, version_count=4)
+    assert not state.alarms
+
+
+@LEVEL_LIMIT
+def test_level_follows_a_refresh_at_two_of_five_banks():
+    state = evaluate_versions(EvaluationState(), 0.9)
+    state = evaluate_versions(state, [0.4, 0.4, 0.9, 0.9, 0.9], [1, 1, 0, 0, 0], version_count=3)
+    assert list_auprcs(state)[-1] == pytest.approx(0.7, abs=0.1)
