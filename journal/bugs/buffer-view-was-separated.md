@@ -9,5 +9,6 @@
 - **Not chosen.** Keeping the shared memory: a version can give the two tensors different values, and a write to one counts as work in the
   other.
 - **Cost.** That program needs the changelog's upgrade step. Separated tensors are hashed at each new version and submit.
+  `half().float()` after the first `synchronize()` rounds them, so it is refused too, and the unsent work is not saved.
 - **Failed attempt.** The first version took `module.double()` for a change, as an independent tester of the fix (a model) found.
 - **Tests.** `test_change_of_a_separated_tensor_is_refused` and `test_separated_tensors_can_be_cast`.

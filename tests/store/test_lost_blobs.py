@@ -272,6 +272,19 @@ async def test_recovery_rolls_back_to_a_pin_after_a_lost_delta_has_expired(tmp_p
         await assert_head_has_parameters(cluster, 1)
 
 
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="journal/bugs/mixed-retention-blocks-a-recovery.md")
+async def test_recovery_skips_a_lost_version_that_only_some_replicas_retain(tmp_path, monkeypatch):
+    async with ModelCluster(tmp_path, create_retention(4, 4)) as cluster:
+        await expire_lost_delta(cluster)
+
+        async def pin_with_longer_retention(version):
+            if version != 1:
+                raise UnavailableError(f"version {version} cannot be pinned while this replica cannot rebuild it")
+
+        monkeypatch.setattr(cluster.admin, "pin_version", pin_with_longer_retention)
+        assert "has the parameters of version 1." in await restore_lost_parameters(cluster.admin)
+
+
 @pytest.mark.parametrize("cause", ["outage", "rollback"])
 async def test_recovery_does_not_roll_back_if_the_snapshot_is_temporarily_unavailable(tmp_path, monkeypatch, cause):
     async with ModelCluster(tmp_path, create_retention(4, 4)) as cluster:
