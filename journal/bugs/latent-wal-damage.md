@@ -4,11 +4,13 @@
   running replicas in turn. All stayed `ready`. After a crash none could start, and `--force-new-cluster` found no readable log.
 - **Cause.** etcd reads its WAL only at a start, and the supervisor only followed its end.
 - **Fix.** The reader keeps a checksum of the bytes that it has verified in each segment. Every 15 to 30 s the supervisor rereads them. On a
-  mismatch the member rejoins, once a majority serves without it. Two consecutive read errors count as a mismatch; the first version
-  ignored them, as an independent tester of the fix (a model) found.
+  mismatch the member rejoins, once a majority serves without it.
 - **Not chosen.** Leaving at once: etcd runs correctly without those records, so that would stop a store that needs this member. Parsing all
   records again takes seconds per segment.
+- **Failed attempt.** An independent tester of the fix (a model) showed that an unreadable sector only logs a warning. Counting two consecutive
+  read errors as a mismatch fixed that, and was undone: another tester blocked the reads at all three replicas, which synchronized their checks.
+  All three distrusted their intact logs at once, and the store stayed down. So read errors still cause no rejoin.
 - **Cost.** One more CRC per record, and a read of up to 64 MB per segment in each interval.
 - **What remains.** The read can be served from the page cache, which hides damage of the medium until the page is evicted. Segments that
   were complete before etcd's last start are not reread. A member that the quorum needs only logs the error.
-- **Tests.** `tests/store/test_wal_scrub.py`.
+- **Tests.** `tests/store/test_wal_scrub.py`. The case of a permanent read error is expected to fail.

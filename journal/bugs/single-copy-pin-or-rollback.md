@@ -29,7 +29,7 @@ An independent tester of the fix (a model) found that.
 The same tester showed that a wiped replica answers only after it has fetched its deltas. On slow links, `store recover` then ended at a lost pin,
 before it had repeated the revocations. It now runs the other steps first.
 
-**What remains.** That pin needs a second `store recover`, and its version can expire meanwhile. The evaluation's best version is counted only at a
+**What remains.** That pin needs a second `store recover`, and its version can expire meanwhile. Two such pins delayed a repeated revocation from 2 s to 74 s. The evaluation's best version is counted only at a
 rollback to it.
 
 **Tests.** `tests/store/test_copy_count.py`, and `test_pin_that_waits_for_copies_does_not_prevent_a_revocation`.

@@ -9,4 +9,5 @@ before the last of them arrives. That update stays pending, and the store correc
 
 **Fix.** The fixture accepts that refusal, since the pending update counts towards the next buffer. It still waits for
 the next version, so an update that is never merged still fails the test. A reviewer (a model) found that too lenient for other
-tests, so the refusal is accepted only once another trainer has submitted or the roster has changed.
+tests, so the refusal is accepted only once another trainer has submitted or the roster has changed. From then on, the fixture
+still misses a spurious `update_pending` that it caught before.

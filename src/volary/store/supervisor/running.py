@@ -9,7 +9,6 @@ import time
 from collections.abc import Awaitable, Callable, Collection, Mapping
 
 from volary.concurrency import cancel_tasks
-from volary.files import is_data_lost
 from volary.protocol.errors import IntegrityError, UnavailableError
 from volary.protocol.roster import Member
 from volary.store.metadata.gateway import EtcdGateway
@@ -78,7 +77,6 @@ class RunningMember:
         self._leader_id = 0
         self._written_index = 0
         """etcd has written its log up to this index."""
-        self._scrub_error_count = 0
         self._unanswered_count = self._stalled_check_count = 0
         self._unlisted_since: dict[EtcdMember, float] = {}
 
@@ -239,17 +237,10 @@ class RunningMember:
 
     async def _scrub_log(self) -> ExitCause | None:
         """Rejoin if earlier WAL records are damaged. etcd runs without them, so it stays while the quorum needs it."""
-        try:
-            damaged_path = await asyncio.to_thread(self._directory.find_damaged_segment)
-            self._scrub_error_count = 0
-        except OSError as error:
-            logger.warning("cannot reread the WAL", extra={"error": str(error)})
-            self._scrub_error_count += is_data_lost(error)
-            damaged_path = self._directory.wal_path if self._scrub_error_count > 1 else None  # One may be transient.
-        if damaged_path is None:
+        if (segment := await asyncio.to_thread(self._directory.find_damaged_segment)) is None:
             return None
         message = "a WAL segment is damaged; this member will rejoin once a majority serves without it"
-        logger.error(message, extra={"path": str(damaged_path)})
+        logger.error(message, extra={"path": str(segment)})
         serving_count = sum(report.is_serving for report in (await self._peers.collect_reports()).values())
         if serving_count < get_majority(len(self._peers.get_peer_urls())):
             return None
