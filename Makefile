@@ -21,6 +21,7 @@ demo: .venv/installed
 lint: .venv/installed-for-tests
 	ruff check .
 	ruff format --check .
+	lint-imports --no-cache
 	mypy
 
 test-tools:

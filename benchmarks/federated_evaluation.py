@@ -35,7 +35,7 @@ from volary.identity.provisioning import MemberSpec, provision_consortium
 from volary.identity.signatures import Signer
 from volary.protocol.evaluation import AlarmKind, EvaluationReport
 from volary.protocol.roster import Parameters, Role
-from volary.store.evaluation import LATE_REPORT_TIMEOUT
+from volary.store.monitoring.evaluation import LATE_REPORT_TIMEOUT
 from volary.testbed.attacks import Placement, load_attack
 from volary.testbed.attacks.reports import FALSE_REPORTS, falsify_report
 from volary.testbed.attacks.triggers import START_PROGRESS, TRIGGER_FACTORIES, create_trigger

@@ -17,9 +17,9 @@ import pyarrow.compute
 import pyarrow.csv
 import pyarrow.parquet
 
-from volary.fraud.input.local_data import DataConfig, LocalData
 from volary.fraud.model.files import save_model
 from volary.fraud.model.network import FraudModel, design_model
+from volary.fraud.training.local_data import DataConfig, LocalData
 from volary.testbed.synthetic import create_generator
 
 PART_ROW_COUNT = 1_000_000

@@ -35,7 +35,7 @@ from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest, VersionRecord
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
 from volary.store.config import StoreConfig
-from volary.testbed.checker import MAX_COMMIT_GAP_SECONDS
+from volary.testbed.checking.checker import MAX_COMMIT_GAP_SECONDS
 from volary.testbed.faults.exports import LocalBlobClient
 from volary.testbed.network import enter_private_network, run_batch
 from volary.testbed.synthetic import create_generator

@@ -11,11 +11,11 @@ import numpy as np
 from benchmarks.peers.selection import compute_work_seconds
 from benchmarks.peers.trial import AppflTrial, FlowerTrial
 from volary.configuration import Section, load_config
+from volary.testbed.cluster.attacker_process import AttackingTrainer
+from volary.testbed.cluster.plan import TrainerPlan
 from volary.testbed.data.workload import load_model_settings, map_dataset
-from volary.testbed.launch.attacker_process import AttackingTrainer
-from volary.testbed.launch.plan import TrainerPlan
 from volary.testbed.models.reference import ReferenceModel
-from volary.testbed.reporting.output import RunPaths
+from volary.testbed.output import RunPaths
 
 
 class NodePlan(Section, frozen=True, kw_only=True):

@@ -19,16 +19,16 @@ from benchmarks.peers.trial import Result, RunRequest
 from volary.configuration import save_config
 from volary.fraud.evaluation.metrics import evaluate_model
 from volary.protocol.roster import get_bank
+from volary.testbed.cluster.baseline_process import write_baselines
+from volary.testbed.cluster.cluster import TRAINER_NICENESS, describe_exit, plan_trainer
+from volary.testbed.cluster.monitor import EVALUATION_CPU_SHARE
 from volary.testbed.data.workload import create_workload, save_workload
-from volary.testbed.launch.baseline_process import write_baselines
-from volary.testbed.launch.cluster import TRAINER_NICENESS, describe_exit, plan_trainer
-from volary.testbed.launch.monitor import EVALUATION_CPU_SHARE
 from volary.testbed.launch.process_server import ProcessSpec
 from volary.testbed.launch.processes import LaunchError, open_process_pool
 from volary.testbed.models.baselines import Baselines
 from volary.testbed.models.reference import ReferenceModel
 from volary.testbed.network import Network, ShapedNetwork, enter_private_network
-from volary.testbed.reporting.output import RunPaths, claim_output_directory
+from volary.testbed.output import RunPaths, claim_output_directory
 from volary.testbed.reporting.report import TARGET_SHARE, CurvePoint
 
 _SERVER_ID = "coordinator/server"

@@ -5,7 +5,7 @@ import contextlib
 
 from volary.client.store_client import StoreClient
 from volary.testbed.checking.history import HistoryWriter
-from volary.testbed.faults.auditor import AUDITOR_ID, open_auditor
+from volary.testbed.cluster.auditor import AUDITOR_ID, open_auditor
 
 FINAL_TIMEOUT = 120
 

@@ -18,8 +18,8 @@ from volary.protocol.chain import Manifest, VersionRecord
 from volary.protocol.encoding import compute_hash, decode_object
 from volary.protocol.errors import UnavailableError
 from volary.protocol.roster import Role
-from volary.testbed.checker import find_violations
 from volary.testbed.checking import history as events
+from volary.testbed.checking.checker import find_violations
 from volary.testbed.checking.record import RunRecord
 from volary.testbed.faults.summary import summarize_faults
 

@@ -12,7 +12,7 @@ from volary.fraud.model.network import FraudModel, design_model
 from volary.identity.provisioning import MemberSpec, provision_consortium
 from volary.protocol.roster import Role
 from volary.store.config import EtcdConfig, RetentionConfig, StoreConfig
-from volary.testbed.faults.auditor import AUDITOR_ID
+from volary.testbed.cluster.auditor import AUDITOR_ID
 from volary.testbed.synthetic import create_generator
 
 TRAINERS_PER_BANK = 4

@@ -35,7 +35,7 @@ async def test_download_of_the_head_outlasts_retention_or_fails(tmp_path, monkey
     def get_oldest_version():
         return replica.archive.get_plan().oldest_version
 
-    monkeypatch.setattr("volary.store.tasks.RETENTION_INTERVAL", 0.1)
+    monkeypatch.setattr("volary.store.server.tasks.RETENTION_INTERVAL", 0.1)
     tensors = {"weight": np.random.default_rng(0).standard_normal(CHUNK_COUNT * CHUNK_VALUE_COUNT, np.float32)}
     retention = RetentionConfig(delta_versions=RETAINED_COUNT, snapshot_interval=INTERVAL)
     options = {"tensors": tensors, "retention": retention, "bank_submits_per_second": 1000}

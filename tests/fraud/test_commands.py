@@ -19,9 +19,9 @@ from tests.support.cluster import run_cluster, wait_until
 from volary.cli.main import create_app
 from volary.configuration import save_config
 from volary.evaluation.ranking import compute_auprc
-from volary.fraud.input.local_data import DataConfig
 from volary.fraud.model.files import save_model
 from volary.fraud.model.network import FraudModel, design_model, encode_specification
+from volary.fraud.training.local_data import DataConfig
 from volary.fraud.training.loop import WorkSchedule, run_training
 from volary.fraud.training.node import TrainConfig
 from volary.fraud.training.optimizer import LocalOptimizer

@@ -12,15 +12,16 @@ import pyarrow.csv
 import pyarrow.parquet
 import pytest
 
-from volary.fraud.input import local_data, timestamps
+from volary.fraud.input import timestamps
 from volary.fraud.input.dataset import encode_columns
 from volary.fraud.input.holdout import HoldoutSplit, compute_fingerprints, save_split
 from volary.fraud.input.legacy_options import list_legacy_options, select_legacy_options
-from volary.fraud.input.local_data import DataConfig, LocalData, ResamplingOptimizer
 from volary.fraud.input.options import ReadOptions
 from volary.fraud.input.sampling import draw_sample
 from volary.fraud.input.schema import FeatureSchema, hash_categories
 from volary.fraud.model.network import FraudModel, design_model
+from volary.fraud.training import local_data
+from volary.fraud.training.local_data import DataConfig, LocalData, ResamplingOptimizer
 from volary.fraud.training.optimizer import LocalOptimizer
 from volary.protocol.errors import InputError
 

@@ -10,8 +10,8 @@ from msgspec.structs import replace
 from tests.fraud.test_commands import SPECIFICATION, cluster, create_config  # noqa: F401
 from volary import InputError, Trainer
 from volary.fraud.input.holdout import load_split
-from volary.fraud.input.local_data import LocalData
 from volary.fraud.model.network import FraudModel
+from volary.fraud.training.local_data import LocalData
 from volary.fraud.training.node import run_node
 from volary.trainer.state import StateDirectory, TrainerRecord
 

@@ -17,7 +17,6 @@ from tests.fraud.test_commands import run_command
 from volary import InputError, IntegrityError, Scorer
 from volary.configuration import Credentials, load_config, save_config
 from volary.fraud.input.holdout import HoldoutSplit, load_split, save_split
-from volary.fraud.input.local_data import DataConfig
 from volary.fraud.input.options import ReadOptions
 from volary.fraud.input.schema import ColumnStatistics, FeatureSchema, Scaling
 from volary.fraud.input.tabular import read_dataset
@@ -25,6 +24,7 @@ from volary.fraud.model.files import load_model, save_model
 from volary.fraud.model.network import FraudModel, ModelSpecification, design_model
 from volary.fraud.scoring import onnx_graph
 from volary.fraud.scoring.calibration import fit_calibration
+from volary.fraud.training.local_data import DataConfig
 from volary.fraud.training.node import TrainConfig
 
 FORMAT_VERSIONS = typing.get_args(typing.get_type_hints(ModelSpecification)["format_version"])

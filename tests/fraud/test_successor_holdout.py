@@ -12,12 +12,12 @@ from tests.fraud.test_scoring import SCHEMAS, write_model, write_trainer_files
 from tests.fraud.test_warm_start import create_model, create_schema
 from volary.cli.successor import _load_warm_start
 from volary.fraud.input.holdout import SPLIT_FILE_NAME, HoldoutSplit, save_split
-from volary.fraud.input.local_data import DataConfig, LocalData
 from volary.fraud.input.schema import Scaling
 from volary.fraud.input.tabular import read_dataset
 from volary.fraud.model.files import load_model, save_model
 from volary.fraud.model.network import encode_specification
 from volary.fraud.model.warm_start import change_schema
+from volary.fraud.training.local_data import DataConfig, LocalData
 
 CHANGED_HOLDOUT = pytest.mark.xfail(strict=True, reason="the successor cannot compute its predecessor's fingerprints")
 

@@ -10,8 +10,8 @@ import pytest
 from tests.fraud.test_column_types import TIMESTAMP, read_column
 from tests.fraud.test_scoring import write_model
 from volary import Scorer
-from volary.fraud.input.local_data import DataConfig, LocalData
 from volary.fraud.input.tabular import read_dataset
+from volary.fraud.training.local_data import DataConfig, LocalData
 from volary.protocol.errors import InputError
 
 DATE_LIKE_SECOND = 1803151200

@@ -12,7 +12,7 @@ from volary.identity.pem import load_authority
 from volary.identity.provisioning import MemberSpec, provision_consortium, provision_member
 from volary.identity.tls import create_client_context
 from volary.protocol.roster import Role
-from volary.store import endpoints
+from volary.store.server import endpoints
 
 NAME = "0" * 64
 ALL_ROLES = set(Role)

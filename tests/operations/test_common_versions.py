@@ -7,8 +7,8 @@ import pytest
 from tests.operations.test_recovery import RestorableStore
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.messages import Witness
-from volary.store.blobs.replication import BlobDestroyedError
 from volary.store.chain import version_hashes
+from volary.store.peers.replication import BlobDestroyedError
 from volary.store.supervisor.log_check import CommittedEntries, LogCheck
 from volary.store.supervisor.messages import CompareLog, EntryDigest
 

@@ -69,7 +69,7 @@ async def test_stall_names_the_silent_trainers_and_rates_fall(tmp_path, open_das
             assert float(await page.read_text("#commit-rate")) > 0
 
             clock = SimpleNamespace(monotonic=lambda: time.monotonic() + 70)
-            monkeypatch.setattr("volary.store.contacts.time", clock)
+            monkeypatch.setattr("volary.store.monitoring.contacts.time", clock)
             monkeypatch.setattr(cluster.replicas[0].pacing, "_get_time", clock.monotonic)
             for trainer, client in zip(trainer_ids[:8], clients, strict=False):
                 await client.submit_update(*cluster.create_update(trainer, 4, 3))

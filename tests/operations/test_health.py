@@ -21,8 +21,8 @@ from volary.protocol.health import assess_health
 from volary.protocol.messages import ReplicaHealth, Status
 from volary.protocol.monitoring import ExpiringCertificates, Rates, TrainerActivity
 from volary.protocol.roster import Parameters
-from volary.store.activity import compute_rates
-from volary.store.contacts import Contacts
+from volary.store.monitoring.activity import compute_rates
+from volary.store.monitoring.contacts import Contacts
 
 REPLICAS = tuple(ReplicaHealth(f"{bank}/store", "", "ready") for bank in "abc")
 HEALTHY_STATUS = Status("a/store", None, 1.0, 0, Parameters(12, 2), 30, REPLICAS, (), {}, "updates", "")
@@ -70,7 +70,7 @@ def test_rates_cover_the_last_minute(interval, merged_count, seconds_since_commi
 
 async def test_slow_exchanges_never_make_a_contact_more_recent(monkeypatch):
     clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
-    monkeypatch.setattr("volary.store.contacts.time", clock)
+    monkeypatch.setattr("volary.store.monitoring.contacts.time", clock)
 
     async def fetch_resource(peer, path):
         body, clock.now = replicas[peer].encode_contacts(), clock.now + 2
@@ -115,7 +115,7 @@ def test_status_dashboard_and_metrics_agree_during_a_stall(cluster, run_volary, 
 def test_last_outcome_outlasts_the_recent_versions(cluster, run_volary, monkeypatch):
     cluster.call(cluster.commit_versions())
     run_volary("status admin.toml")
-    monkeypatch.setattr("volary.store.activity.RECENT_VERSION_COUNT", 1)
+    monkeypatch.setattr("volary.store.monitoring.activity.RECENT_VERSION_COUNT", 1)
     cluster.trainer_ids.reverse()
     cluster.call(cluster.commit_versions())
     trainers = json.loads(run_volary("status admin.toml --trainers --json"))["trainers"]
@@ -134,7 +134,7 @@ def test_expiring_certificate_is_named_until_its_member_presents_an_extended_one
 
 async def test_later_exchanges_carry_only_new_contacts(monkeypatch):
     clock, body_sizes = SimpleNamespace(now=0.0, monotonic=lambda: clock.now), []
-    monkeypatch.setattr("volary.store.contacts.time", clock)
+    monkeypatch.setattr("volary.store.monitoring.contacts.time", clock)
 
     async def fetch_resource(peer, path):
         max_age = path.partition("max_age=")[2]
@@ -153,14 +153,14 @@ async def test_later_exchanges_carry_only_new_contacts(monkeypatch):
 
 
 def test_trainers_are_not_silent_before_they_could_reconnect(cluster, monkeypatch):
-    monkeypatch.setattr("volary.store.activity.RECONNECTION_SECONDS", 3600)
+    monkeypatch.setattr("volary.store.monitoring.activity.RECONNECTION_SECONDS", 3600)
     cluster.call(cluster.commit_versions())
     cluster.call(cluster.stop_replica(0))
     cluster.call(cluster.start_replicas(0))
     admin = cluster.call(cluster.connect(cluster.admin_id))
     status = cluster.call(admin.get_status())
     assert status.activity is None and "trainers active" not in status.health.summary
-    monkeypatch.setattr("volary.store.activity.RECONNECTION_SECONDS", 0)
+    monkeypatch.setattr("volary.store.monitoring.activity.RECONNECTION_SECONDS", 0)
     assert "0 of 4 trainers active" in cluster.call(admin.get_status()).health.summary
 
 
@@ -178,7 +178,7 @@ def test_wrong_clocks_in_seals_change_no_rate_or_age(cluster, monkeypatch):
         clock = SimpleNamespace(time=lambda offset=offset: time.time() + offset, monotonic=time.monotonic)
         monkeypatch.setattr("volary.store.commit.committer.time", clock)
         cluster.call(cluster.commit_versions())
-    monkeypatch.setattr("volary.store.activity.RATE_WINDOW_SECONDS", 3600)
+    monkeypatch.setattr("volary.store.monitoring.activity.RATE_WINDOW_SECONDS", 3600)
     document = json.loads(cluster.call(cluster.call(cluster.connect(cluster.admin_id)).get_dashboard()))
     times = [version["time"] for version in document["chain"]["versions"]]
     assert times == pytest.approx([start_time] * 5, abs=3600)

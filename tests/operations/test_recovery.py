@@ -551,7 +551,7 @@ def test_unreadable_change_log_hides_no_lost_revocation(store, run_volary, monke
 
 
 def test_unrecoverable_best_version_does_not_block_a_reset_of_the_evaluation(store, run_volary, monkeypatch):
-    monkeypatch.setattr("volary.store.tasks.INVENTORY_INTERVAL", 0.05)
+    monkeypatch.setattr("volary.store.server.tasks.INVENTORY_INTERVAL", 0.05)
     store.commit_versions()
     replica = store.cluster.replicas[0]
     figures = (VersionQuality(2, time.time(), 0.5, 3),)

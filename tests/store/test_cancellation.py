@@ -4,8 +4,8 @@ import asyncio
 from unittest.mock import Mock
 
 from tests.support.cluster import Cluster
+from volary.store.server.tasks import ReplicaTasks
 from volary.store.supervisor.process import _stop_process
-from volary.store.tasks import ReplicaTasks
 
 
 async def test_cancellation_at_the_exit_of_a_child_process_is_propagated():

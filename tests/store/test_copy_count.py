@@ -23,7 +23,7 @@ EXPIRED = CopyStatus(is_intact=False, is_retained=False, is_behind=False, last_p
 @pytest.fixture(autouse=True)
 def shorten_intervals(monkeypatch):
     for name in ("RETENTION_INTERVAL", "INVENTORY_INTERVAL"):
-        monkeypatch.setattr(f"volary.store.tasks.{name}", 0.05)
+        monkeypatch.setattr(f"volary.store.server.tasks.{name}", 0.05)
 
 
 async def assert_expired_at_majority(call):

@@ -20,7 +20,7 @@ SHORT_RETENTION = RetentionConfig(update_versions=1, delta_versions=2, snapshot_
 
 @pytest.fixture(autouse=True)
 def shorten_intervals(monkeypatch):
-    monkeypatch.setattr("volary.store.tasks.RETENTION_INTERVAL", 0.1)
+    monkeypatch.setattr("volary.store.server.tasks.RETENTION_INTERVAL", 0.1)
 
 
 async def submit_update(cluster, index, sequence=1, base_version=0):

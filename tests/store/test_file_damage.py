@@ -38,7 +38,7 @@ FILE_PATTERNS = [
 @pytest.fixture(autouse=True)
 def shorten_intervals(monkeypatch):
     for name in ("RETENTION_INTERVAL", "INVENTORY_INTERVAL", "SCRUB_INTERVAL"):
-        monkeypatch.setattr(f"volary.store.tasks.{name}", 0.1)
+        monkeypatch.setattr(f"volary.store.server.tasks.{name}", 0.1)
 
 
 def damage_file(path, kind):

@@ -8,7 +8,7 @@ import pytest
 from tests.support.cluster import OBSERVER_ID, Cluster, wait_until
 from volary.store.commit.publisher import Publisher
 from volary.store.dashboard.routes import DashboardDocument
-from volary.store.tasks import ReplicaTasks
+from volary.store.server.tasks import ReplicaTasks
 
 
 async def read_polled_head(client):

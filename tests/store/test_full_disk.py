@@ -18,10 +18,10 @@ from volary.protocol.blobs import BlobKind
 from volary.protocol.durability import Inventory
 from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import RefusalError
-from volary.store.ballast import BALLAST_BYTES, Ballast
 from volary.store.blobs.directory import Blob, BlobDirectory
-from volary.store.replica import Replica
 from volary.store.retention.archive import Archive
+from volary.store.server.ballast import BALLAST_BYTES, Ballast
+from volary.store.server.replica import Replica
 
 MIN_FREE_BYTES = 100_000
 
@@ -29,7 +29,7 @@ MIN_FREE_BYTES = 100_000
 @pytest.fixture(autouse=True)
 def shorten_intervals(monkeypatch):
     for name in ("RETENTION_INTERVAL", "INVENTORY_INTERVAL"):
-        monkeypatch.setattr(f"volary.store.tasks.{name}", 0.05)
+        monkeypatch.setattr(f"volary.store.server.tasks.{name}", 0.05)
 
 
 @pytest.fixture

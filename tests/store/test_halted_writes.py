@@ -7,8 +7,8 @@ from volary.client.transport import Request
 from volary.evaluation.tracking import EvaluationState
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
 from volary.protocol.messages import Acknowledgement, Head, Witness
-from volary.store.endpoints import _create_route_groups
-from volary.store.metrics import Metrics
+from volary.store.monitoring.metrics import Metrics
+from volary.store.server.endpoints import _create_route_groups
 
 ALLOWED_PATHS = ("/v1/witness", "/v1/warm-up", "/v1/recover", "/v1/peer/")
 

@@ -114,7 +114,7 @@ def test_checksums_follow_a_migration_and_a_deletion(tmp_path):
 
 @pytest.mark.parametrize("prefix", ["", DOWNGRADE_TO_0_6_0], ids=["current", "migrated"])
 async def test_missing_version_row_is_not_skipped_in_a_snapshot(tmp_path, monkeypatch, prefix):
-    monkeypatch.setattr("volary.store.tasks.RETENTION_INTERVAL", 0.05)
+    monkeypatch.setattr("volary.store.server.tasks.RETENTION_INTERVAL", 0.05)
     monkeypatch.setattr("volary.store.chain.index.RECENT_VERSION_COUNT", 1)
     async with Cluster(tmp_path, retention=RetentionConfig(snapshot_interval=4)) as cluster:
         admin = await cluster.connect(cluster.admin_id)
@@ -132,7 +132,7 @@ async def test_missing_version_row_is_not_skipped_in_a_snapshot(tmp_path, monkey
 
 
 async def test_wrong_snapshots_of_one_replica_are_replaced_by_the_majority(tmp_path, monkeypatch):
-    monkeypatch.setattr("volary.store.tasks.RETENTION_INTERVAL", 0.05)
+    monkeypatch.setattr("volary.store.server.tasks.RETENTION_INTERVAL", 0.05)
     async with ModelCluster(tmp_path, create_retention(100, 2), replica_count=3) as cluster:
         await cluster.advance_head(4)
         await cluster.wait_for_retention()

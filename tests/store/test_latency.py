@@ -5,7 +5,7 @@ import pytest
 from tests.support.cluster import Cluster, wait_until
 from volary.protocol.messages import ReplicaHealth
 from volary.store.api.peers import PeerApi
-from volary.store.latency import select_slow_replicas
+from volary.store.peers.latency import select_slow_replicas
 
 
 @pytest.mark.parametrize(
@@ -39,7 +39,7 @@ async def test_slow_leader_transfers_its_leadership(tmp_path, monkeypatch):
     def list_leader_ids():
         return {replica.member_id for replica in cluster.replicas.values() if replica.supervisor.is_leader}
 
-    monkeypatch.setattr("volary.store.latency.MIN_TENURE_SECONDS", 0)
+    monkeypatch.setattr("volary.store.peers.latency.MIN_TENURE_SECONDS", 0)
     monkeypatch.setattr(PeerApi, "_get_health", get_health_slowly)
     async with Cluster(tmp_path, replica_count=3) as cluster:
         slow_ids.update(await wait_until(list_leader_ids))

@@ -26,15 +26,15 @@ from volary.protocol.encoding import compute_hash, decode_object, encode_object
 from volary.protocol.errors import InputError, UnavailableError
 from volary.protocol.messages import ReplicaHealth
 from volary.protocol.roster import Role, Signed
-from volary.store.founding import get_founding_record_path
 from volary.store.ledger.membership import Membership
 from volary.store.ledger.view import Control
-from volary.store.peers import Peers
-from volary.store.server import initialize_store
+from volary.store.peers.calls import Peers
+from volary.store.server.bootstrap import get_founding_record_path
+from volary.store.server.process import initialize_store
+from volary.store.server.tasks import ReplicaTasks
 from volary.store.supervisor import initialize_member
 from volary.store.supervisor.administration import trust_member
 from volary.store.supervisor.messages import AddLearner
-from volary.store.tasks import ReplicaTasks
 
 
 async def start_later_replica(cluster):

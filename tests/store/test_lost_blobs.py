@@ -34,8 +34,8 @@ RETENTION = create_retention(100, 100)
 
 @pytest.fixture(autouse=True)
 def shorten_intervals(monkeypatch):
-    monkeypatch.setattr("volary.store.tasks.INVENTORY_INTERVAL", 0.05)
-    monkeypatch.setattr("volary.store.chain.rewind.ATTEMPT_INTERVAL", 0.1)
+    monkeypatch.setattr("volary.store.server.tasks.INVENTORY_INTERVAL", 0.05)
+    monkeypatch.setattr("volary.store.recovery.rewind.ATTEMPT_INTERVAL", 0.1)
 
 
 def list_blob_paths(cluster, version):
@@ -177,9 +177,9 @@ async def test_lost_numbers_do_not_expire_the_surviving_versions(tmp_path):
 
 
 async def test_head_moves_back_across_more_lost_numbers_than_are_checked(tmp_path, monkeypatch):
-    monkeypatch.setattr("volary.store.chain.rewind._CHECKED_VERSION_COUNT", 4)
+    monkeypatch.setattr("volary.store.recovery.rewind._CHECKED_VERSION_COUNT", 4)
     # The manifests of a long chain are in packs.
-    monkeypatch.setattr("volary.store.chain.rewind.HeadRewinder._list_parents", lambda _: [])
+    monkeypatch.setattr("volary.store.recovery.rewind.HeadRewinder._list_parents", lambda _: [])
     async with ModelCluster(tmp_path, RETENTION) as cluster:
         await cluster.advance_head(2)
         await halt_store(cluster, 10)

@@ -17,11 +17,11 @@ from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import compute_hash, encode_object
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
 from volary.protocol.roster import Member, Role
-from volary.store import peers as peers_module
 from volary.store.blobs.directory import Blob, BlobDirectory
-from volary.store.blobs.replication import BlobMissingError, ReplicatedBlobs
 from volary.store.ledger.membership import Membership
-from volary.store.peers import Peers
+from volary.store.peers import calls as peers_module
+from volary.store.peers.calls import Peers
+from volary.store.peers.replication import BlobMissingError, ReplicatedBlobs
 
 CALLER_ID, PEER_ID = "store0/replica", "store1/replica"
 

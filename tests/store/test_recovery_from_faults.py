@@ -23,7 +23,7 @@ from volary.store.config import RetentionConfig
 
 @pytest.fixture(autouse=True)
 def shorten_intervals(monkeypatch):
-    monkeypatch.setattr("volary.store.tasks.RETENTION_INTERVAL", 0.05)
+    monkeypatch.setattr("volary.store.server.tasks.RETENTION_INTERVAL", 0.05)
     monkeypatch.setattr("volary.store.commit.publisher.MAX_PUBLICATION_LAG_SECONDS", 1.0)
 
 

@@ -15,7 +15,7 @@ from volary.protocol.durability import VersionCopies
 from volary.protocol.errors import UnavailableError
 from volary.protocol.messages import UpdateState
 from volary.store.config import RetentionConfig
-from volary.store.peers import Peers
+from volary.store.peers.calls import Peers
 from volary.store.retention.snapshots import Snapshots
 
 RETENTION = RetentionConfig(update_versions=2, delta_versions=2, snapshot_interval=2)
@@ -24,7 +24,7 @@ RETENTION = RetentionConfig(update_versions=2, delta_versions=2, snapshot_interv
 @pytest.fixture(autouse=True)
 def shorten_intervals(monkeypatch):
     for name in ("RETENTION_INTERVAL", "INVENTORY_INTERVAL", "REPAIR_INTERVAL", "PACK_INTERVAL"):
-        monkeypatch.setattr(f"volary.store.tasks.{name}", 0.1)
+        monkeypatch.setattr(f"volary.store.server.tasks.{name}", 0.1)
     for name in ("REUPLOAD_GRACE_SECONDS", "DEFERRAL_GRACE_SECONDS"):
         monkeypatch.setattr(f"volary.store.submit.payload_repair.{name}", 0.3)
 

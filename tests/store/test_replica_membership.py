@@ -208,7 +208,7 @@ async def test_command_refuses_an_addition_that_an_earlier_release_would_accept(
         add_replica = functools.partial(add_members, members={"new/replica": new_replica})
         await stop_and_fail_over(cluster, 2)
         # Release 0.6.0 reports an earlier `rule_version`, and does not check the quorum of an addition.
-        monkeypatch.setattr("volary.store.replica.RULE_VERSION", RULE_VERSION - 1)
+        monkeypatch.setattr("volary.store.server.replica.RULE_VERSION", RULE_VERSION - 1)
         expected = {("ready", RULE_VERSION - 1), ("unreachable", None)}
         await wait_until(
             lambda: all(

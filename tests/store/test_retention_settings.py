@@ -16,7 +16,7 @@ from volary.protocol.errors import Reason, RefusalError, UnavailableError
 @pytest.fixture(autouse=True)
 def shorten_intervals(monkeypatch):
     for name in ("RETENTION_INTERVAL", "INVENTORY_INTERVAL"):
-        monkeypatch.setattr(f"volary.store.tasks.{name}", 0.05)
+        monkeypatch.setattr(f"volary.store.server.tasks.{name}", 0.05)
 
 
 async def assert_not_retained(call):

@@ -27,7 +27,7 @@ MODEL_SIZE = TENSORS["weight"].nbytes
 @pytest.fixture(autouse=True)
 def shorten_intervals(monkeypatch):
     for name in ("RETENTION_INTERVAL", "INVENTORY_INTERVAL"):
-        monkeypatch.setattr(f"volary.store.tasks.{name}", 0.05)
+        monkeypatch.setattr(f"volary.store.server.tasks.{name}", 0.05)
 
 
 @pytest.fixture

@@ -7,7 +7,7 @@ from volary.aggregation.step import RULE_VERSION
 from volary.protocol.errors import UnavailableError
 from volary.protocol.messages import ReplicaHealth, RollbackRequest
 from volary.store.commit.scheduler import CommitScheduler
-from volary.store.replica import Replica
+from volary.store.server.replica import Replica
 
 
 @pytest.fixture

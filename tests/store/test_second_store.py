@@ -9,8 +9,8 @@ import pytest
 
 from tests.store.test_later_replicas import start_later_replica
 from tests.support.cluster import Cluster, wait_until
-from volary.store.founding import get_founding_record_path
-from volary.store.server import initialize_store
+from volary.store.server.bootstrap import get_founding_record_path
+from volary.store.server.process import initialize_store
 from volary.store.supervisor.administration import trust_member
 
 

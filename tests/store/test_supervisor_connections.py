@@ -13,7 +13,7 @@ from tests.support.etcd import DelayProxies, EtcdCluster
 from volary.identity.roster import parse_url
 from volary.identity.tls import create_client_context
 from volary.protocol.errors import InputError
-from volary.store.peer_proxy import MAX_HANDSHAKE_COUNT
+from volary.store.etcd_proxy.peer_proxy import MAX_HANDSHAKE_COUNT
 from volary.store.supervisor.administration import trust_member
 
 

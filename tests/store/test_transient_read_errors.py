@@ -29,10 +29,10 @@ from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import UnavailableError
 from volary.protocol.messages import UpdateState
 from volary.store.blobs.directory import Blob, BlobDirectory
-from volary.store.blobs.replication import BlobDestroyedError
 from volary.store.commit.committer import Committer
 from volary.store.commit.step_process import StepProcess, StepResponse
 from volary.store.config import RetentionConfig
+from volary.store.peers.replication import BlobDestroyedError
 from volary.store.retention.snapshots import Snapshots, list_snapshot_manifests
 from volary.store.retention.thinning import delete_redundant_snapshots
 
@@ -43,8 +43,8 @@ BLOB_PATTERNS = [*(f"blobs/{kind}/*" for kind in BlobKind), "blobs/packs/*.pack"
 @pytest.fixture(autouse=True)
 def shorten_intervals(monkeypatch):
     for name in ("RETENTION_INTERVAL", "INVENTORY_INTERVAL", "REPAIR_INTERVAL"):
-        monkeypatch.setattr(f"volary.store.tasks.{name}", 0.1)
-    monkeypatch.setattr("volary.store.tasks.PACK_INTERVAL", 3600)
+        monkeypatch.setattr(f"volary.store.server.tasks.{name}", 0.1)
+    monkeypatch.setattr("volary.store.server.tasks.PACK_INTERVAL", 3600)
 
 
 class ReadFault(contextlib.ExitStack):

@@ -19,7 +19,7 @@ from volary.protocol.errors import Reason, RefusalError
 from volary.protocol.roster import Parameters, Role
 from volary.protocol.update import UpdateHeader
 from volary.store.config import EtcdConfig, StoreConfig
-from volary.store.server import initialize_store, serve_store
+from volary.store.server.process import initialize_store, serve_store
 from volary.testbed.network import Network
 
 AGGREGATOR_ID = "operator/aggregator"

@@ -3,7 +3,7 @@ from msgspec.structs import replace
 
 from volary.protocol.messages import UpdateState
 from volary.protocol.roster import Role
-from volary.testbed.checker import find_violations
+from volary.testbed.checking.checker import find_violations
 from volary.testbed.checking.history import (
     AckEvent,
     AppliedEvent,

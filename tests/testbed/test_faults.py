@@ -8,7 +8,7 @@ from tests.support.etcd import find_etcd
 from tests.support.testbed import read_lines, read_report, run_testbed
 from volary.configuration import load_config
 from volary.testbed.faults.schedule import draw_faults, get_last_start_seconds
-from volary.testbed.faults.spec import MAJORITY_KINDS, Kind
+from volary.testbed.scenario.faults import MAJORITY_KINDS, Kind
 from volary.testbed.scenario.spec import Scenario
 
 ROOT = Path(__file__).parents[2]

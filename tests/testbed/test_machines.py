@@ -12,7 +12,7 @@ from tests.support.testbed import create_environment, read_lines
 from volary.configuration import load_config
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Role
-from volary.testbed.checker import find_commit_gaps, find_violations
+from volary.testbed.checking.checker import find_commit_gaps, find_violations
 from volary.testbed.checking.history import (
     AckEvent,
     ChainEntry,
@@ -26,7 +26,7 @@ from volary.testbed.checking.history import (
     read_history,
 )
 from volary.testbed.checking.record import RunRecord
-from volary.testbed.launch.cluster import list_replica_ids
+from volary.testbed.cluster.cluster import list_replica_ids
 from volary.testbed.machines.outages import record_outage
 from volary.testbed.machines.plan import place_sites
 from volary.testbed.machines.report import correct_clock_offset, merge_histories

@@ -11,7 +11,7 @@ from volary.concurrency import cancel_tasks
 from volary.fraud.input.schema import FeatureSchema
 from volary.protocol.errors import UnavailableError
 from volary.testbed.checking.history import HistoryWriter, read_history
-from volary.testbed.launch.monitor import ChainMonitor
+from volary.testbed.cluster.monitor import ChainMonitor
 from volary.testbed.models import ModelSettings, create_model
 
 

@@ -4,7 +4,7 @@ import pytest
 
 from volary.configuration import load_config
 from volary.protocol.errors import InputError
-from volary.testbed.reporting.output import RunPaths, claim_output_directory
+from volary.testbed.output import RunPaths, claim_output_directory
 from volary.testbed.reporting.report import CurvePoint, find_time_to_target
 from volary.testbed.scenario.spec import Scenario
 from volary.testbed.scenario.topology import create_topology

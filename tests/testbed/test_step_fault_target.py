@@ -8,9 +8,9 @@ import pytest
 
 from volary.protocol.chain import rank_candidates
 from volary.protocol.messages import ReplicaHealth
+from volary.testbed.cluster.probe import ReplicaProbe
 from volary.testbed.faults.injection import _Injector
-from volary.testbed.faults.probe import ReplicaProbe
-from volary.testbed.faults.spec import FaultSpec
+from volary.testbed.scenario.faults import FaultSpec
 
 MEMBER_IDS = [f"store{index}/replica" for index in range(5)]
 

@@ -1,9 +1,9 @@
 from volary.identity.certificates import parse_member_id
 from volary.identity.provisioning import DEFAULT_ADMIN_ID
+from volary.testbed.cluster.auditor import AUDITOR_ID
+from volary.testbed.cluster.cluster import list_aggregator_ids, list_replica_ids
+from volary.testbed.cluster.monitor import MONITOR_ID
 from volary.testbed.data.trainer_files import find_trainer_files
-from volary.testbed.faults.auditor import AUDITOR_ID
-from volary.testbed.launch.cluster import list_aggregator_ids, list_replica_ids
-from volary.testbed.launch.monitor import MONITOR_ID
 from volary.testbed.scenario.spec import Scenario
 
 

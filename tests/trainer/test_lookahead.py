@@ -16,7 +16,7 @@ from volary.trainer import accumulator
 @pytest.fixture(params=[0, 10**6])
 def cluster(tmp_path, monkeypatch, request):
     monkeypatch.setattr(accumulator, "MAX_BASE_COPY_SIZE", request.param)
-    monkeypatch.setattr("volary.store.tasks.RETENTION_INTERVAL", 0.05)
+    monkeypatch.setattr("volary.store.server.tasks.RETENTION_INTERVAL", 0.05)
     options = {"tensors": {"weight": np.ones(200_000, np.float32)}, "retention": RetentionConfig(snapshot_interval=4)}
     with run_cluster(tmp_path, parameters=replace(SINGLE_UPDATE, rule="default"), **options) as cluster:
         cluster.admin = cluster.call(cluster.connect(cluster.admin_id))

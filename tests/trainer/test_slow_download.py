@@ -60,7 +60,7 @@ def test_download_outlasts_retention(tmp_path, monkeypatch, has_rollback, has_cr
             return data
 
     monkeypatch.setattr(ModelFollower, "_download_blob", download_slowly)
-    monkeypatch.setattr("volary.store.tasks.RETENTION_INTERVAL", 0.1)
+    monkeypatch.setattr("volary.store.server.tasks.RETENTION_INTERVAL", 0.1)
     monkeypatch.setattr("volary.trainer.follower._MAX_POLL_INTERVAL_SECONDS", 0.01)
     options = {"tensors": tensors, "retention": retention, "bank_submits_per_second": 1000}
     with run_cluster(tmp_path, parameters=SINGLE_UPDATE, **options) as cluster:

@@ -19,7 +19,7 @@ def ignore_refusal(reason):
 
 
 def acknowledge_before_replication():
-    from volary.store.blobs.replication import ReplicatedBlobs
+    from volary.store.peers.replication import ReplicatedBlobs
 
     store_on_majority = ReplicatedBlobs.store_on_majority
 

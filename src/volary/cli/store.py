@@ -13,8 +13,8 @@ from volary.identity.node_config import load_node_config
 from volary.operations.recovery import Recovery
 from volary.protocol.roster import Role
 from volary.store.config import StoreConfig
-from volary.store.founding import get_founding_record_path
-from volary.store.server import initialize_store, serve_store
+from volary.store.server.bootstrap import get_founding_record_path
+from volary.store.server.process import initialize_store, serve_store
 
 _RECOVERY_TIMEOUT = 30.0
 

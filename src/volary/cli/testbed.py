@@ -19,7 +19,6 @@ from volary.protocol.errors import InputError
 from volary.protocol.roster import Role
 from volary.store.config import EtcdConfig
 from volary.store.supervisor.binary import find_binary
-from volary.testbed.launch.runner import RunOptions, run_scenario
 from volary.testbed.machines.machine import Machine, MachineOptions
 from volary.testbed.machines.overlay import DEFAULT_PORT, enter_machine_network
 from volary.testbed.machines.plan import PlanOptions, load_plan, prepare_plan
@@ -27,6 +26,7 @@ from volary.testbed.machines.report import load_baselines, report_run
 from volary.testbed.network import enter_private_network
 from volary.testbed.reporting.display import create_console, print_summary
 from volary.testbed.reporting.report import Report
+from volary.testbed.runner import RunOptions, run_scenario
 from volary.testbed.scenario.spec import DEMO_SCENARIO_PATH, Scenario
 
 OutputDirectory = Annotated[

@@ -1,4 +1,4 @@
-"""One life of a replica: the store's own classes, wired as `volary.store.replica.Replica` wires them."""
+"""One life of a replica: the store's own classes, wired as `volary.store.server.replica.Replica` wires them."""
 
 import asyncio
 from pathlib import Path
@@ -18,7 +18,6 @@ from volary.protocol.encoding import compute_hash, encode_object
 from volary.protocol.errors import UnavailableError
 from volary.protocol.messages import ReplicaHealth
 from volary.protocol.roster import decode_roster
-from volary.store.blobs.replication import ReplicatedBlobs
 from volary.store.chain.index import ChainIndex
 from volary.store.chain.outcomes import Outcomes, WitnessChecker
 from volary.store.commit.committer import Committer
@@ -28,6 +27,7 @@ from volary.store.commit.rollbacks import Rollbacks
 from volary.store.commit.roster_changes import RosterChanges
 from volary.store.config import RetentionConfig
 from volary.store.ledger.transactions import Ledger
+from volary.store.peers.replication import ReplicatedBlobs
 from volary.store.retention.archive import Archive
 from volary.store.retention.collection import PayloadCollector
 from volary.store.submit.payload_repair import PayloadRepair

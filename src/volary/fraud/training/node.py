@@ -13,11 +13,11 @@ from volary.client.download import fetch_genesis
 from volary.client.lineage import fetch_first_rule_version
 from volary.client.store_client import StoreClient
 from volary.fraud.evaluation.holdout import describe_holdout
-from volary.fraud.input.local_data import DataConfig, LocalData, ResamplingOptimizer, describe_sample
 from volary.fraud.input.sampling import Sample
 from volary.fraud.model.network import FraudModel, ModelSpecification, decode_specification
 from volary.fraud.model.warm_start import is_untrained_reference_model
 from volary.fraud.training.controller import UpdateController
+from volary.fraud.training.local_data import DataConfig, LocalData, ResamplingOptimizer, describe_sample
 from volary.fraud.training.loop import WorkSchedule, run_training
 from volary.fraud.training.optimizer import FIRST_WEIGHT_DECAY_RULE_VERSION, LocalOptimizer, OptimizerConfig
 from volary.fraud.training.state_lock import lock_existing_state, lock_split

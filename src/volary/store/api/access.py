@@ -22,10 +22,10 @@ from volary.store.api.connections import MAX_UNADMITTED_BYTES, Connection
 from volary.store.api.messages import create_json_response
 from volary.store.api.routes import Route, check_role
 from volary.store.commit.publisher import Publisher
-from volary.store.contacts import Contacts
 from volary.store.ledger.membership import Membership
 from volary.store.ledger.transactions import Ledger
-from volary.store.metrics import Metrics
+from volary.store.monitoring.contacts import Contacts
+from volary.store.monitoring.metrics import Metrics
 
 _STATUS_BY_REASON = {
     Reason.CERTIFICATE_REQUIRED: 401,

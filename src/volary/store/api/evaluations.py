@@ -11,7 +11,7 @@ from volary.protocol.evaluation import EvaluationReport
 from volary.protocol.roster import Role, Signed
 from volary.store.api.messages import create_empty_response, create_json_response, read_message
 from volary.store.api.routes import Route
-from volary.store.evaluation import PEER_PATH, Evaluations
+from volary.store.monitoring.evaluation import PEER_PATH, Evaluations
 from volary.store.submit.uploads import RateLimiter
 
 REPORTS_PER_SECOND = 20.0

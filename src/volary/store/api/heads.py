@@ -24,8 +24,8 @@ from volary.store.api.routes import ANY_ROLE, Route
 from volary.store.chain.outcomes import Outcomes, WitnessChecker
 from volary.store.commit.pacing import Pacing
 from volary.store.commit.publisher import Publisher
-from volary.store.contacts import Contacts
 from volary.store.ledger.transactions import Ledger
+from volary.store.monitoring.contacts import Contacts
 from volary.store.retention.archive import Archive
 from volary.store.retention.snapshots import Snapshots
 

@@ -28,10 +28,10 @@ from volary.store.api.messages import (
     parse_fields,
 )
 from volary.store.api.routes import ANY_ROLE, Route, check_role
-from volary.store.blobs.replication import BlobMissingError, BlobUnreadableError, ReplicatedBlobs
 from volary.store.chain.index import ChainIndex
 from volary.store.ledger.transactions import Ledger
-from volary.store.metrics import Metrics
+from volary.store.monitoring.metrics import Metrics
+from volary.store.peers.replication import BlobMissingError, BlobUnreadableError, ReplicatedBlobs
 from volary.store.retention.archive import Archive
 from volary.store.submit.uploads import RateLimiter
 

@@ -17,12 +17,12 @@ from volary.protocol.roster import Role
 from volary.store.api.messages import BlobPath, create_empty_response, create_json_response, parse_fields
 from volary.store.api.routes import Route
 from volary.store.blobs.directory import Blob
-from volary.store.blobs.replication import ReplicatedBlobs
 from volary.store.chain.history import read_local_page
 from volary.store.chain.index import ChainIndex
-from volary.store.chain.rewind import HeadRewinder
-from volary.store.contacts import Contacts
 from volary.store.ledger.membership import Membership
+from volary.store.monitoring.contacts import Contacts
+from volary.store.peers.replication import ReplicatedBlobs
+from volary.store.recovery.rewind import HeadRewinder
 from volary.store.retention.archive import Archive
 from volary.store.retention.snapshots import Snapshots
 from volary.store.supervisor import EtcdSupervisor

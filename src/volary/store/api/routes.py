@@ -1,4 +1,4 @@
-"""The declaration of an endpoint. `volary.store.endpoints` gives each group of handlers its services."""
+"""The declaration of an endpoint. `volary.store.server.endpoints` gives each group of handlers its services."""
 
 from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass

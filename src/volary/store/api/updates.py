@@ -26,9 +26,9 @@ from volary.store.api.messages import (
 )
 from volary.store.api.routes import ANY_ROLE, Route
 from volary.store.chain.outcomes import Outcomes
-from volary.store.contacts import Contacts
 from volary.store.ledger.membership import Membership
-from volary.store.metrics import Metrics
+from volary.store.monitoring.contacts import Contacts
+from volary.store.monitoring.metrics import Metrics
 from volary.store.submit.submission import Submissions
 from volary.store.submit.uploads import RateLimiter, Uploads
 

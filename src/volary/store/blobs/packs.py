@@ -18,7 +18,7 @@ import msgspec
 from volary.files import is_data_lost, write_file_atomically
 from volary.protocol.encoding import FORMAT_VERSION, Buffer, compute_hash
 from volary.protocol.errors import UnavailableError
-from volary.store.sqlite_errors import SQLITE_ERRORS, is_database_damaged
+from volary.store.metadata.sqlite_errors import SQLITE_ERRORS, is_database_damaged
 
 MAX_PACK_BYTES = 8 * 2**20
 """A pack ends with the first blob that exceeds it."""

@@ -11,8 +11,8 @@ from volary.protocol.encoding import compute_hash, decode_object
 from volary.protocol.errors import IntegrityError
 from volary.store.blobs.directory import BlobDirectory
 from volary.store.blobs.packs import MAX_PACK_BYTES
-from volary.store.blobs.replication import ReplicatedBlobs
-from volary.store.peers import Peers
+from volary.store.peers.calls import Peers
+from volary.store.peers.replication import ReplicatedBlobs
 
 MAX_VERSIONS_PER_PAGE = 2048
 _MIN_PACKED_VERSION_COUNT = 8

@@ -18,11 +18,11 @@ from volary.protocol.durability import VersionRange
 from volary.protocol.encoding import decode_object
 from volary.protocol.errors import InputError, UnavailableError
 from volary.protocol.messages import Outcome, UpdateState
-from volary.store.blobs.replication import BlobDestroyedError, BlobUnreadableError, ReplicatedBlobs
 from volary.store.chain.history import Page, load_page
 from volary.store.chain.index_database import IndexDatabase
 from volary.store.ledger.transactions import Ledger
-from volary.store.peers import Peers
+from volary.store.peers.calls import Peers
+from volary.store.peers.replication import BlobDestroyedError, BlobUnreadableError, ReplicatedBlobs
 
 RECENT_VERSION_COUNT = 64
 _OUTCOME_TABLE_COUNT = 4

@@ -16,7 +16,7 @@ import msgspec
 from volary.protocol.chain import Manifest, VersionRecord
 from volary.protocol.encoding import compute_hash, decode_object
 from volary.protocol.errors import UnavailableError
-from volary.store.sqlite_errors import SQLITE_ERRORS, is_database_damaged
+from volary.store.metadata.sqlite_errors import SQLITE_ERRORS, is_database_damaged
 
 _PRAGMAS = "PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL; PRAGMA journal_size_limit = 16777216;"
 _SCHEMA = """

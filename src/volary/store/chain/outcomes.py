@@ -22,12 +22,12 @@ from volary.protocol.messages import (
 )
 from volary.protocol.roster import Role, Roster, Signed, decode_roster
 from volary.protocol.version_ranges import format_ranges, merge_ranges
-from volary.store.blobs.replication import BlobDestroyedError, ReplicatedBlobs
 from volary.store.chain.index import ChainIndex
 from volary.store.chain.version_hashes import DivergenceBounds, compute_divergence_bounds, sample_replica_hashes
 from volary.store.ledger.branch_points import find_divergent_version
 from volary.store.ledger.transactions import Ledger
 from volary.store.ledger.view import InboxEntry, LedgerView
+from volary.store.peers.replication import BlobDestroyedError, ReplicatedBlobs
 
 MAX_REVOKED_SIGNER_VERSION_COUNT = 1024
 """A head whose signer was revoked after a recovery withdraws at most this many numbers after that recovery."""

@@ -21,12 +21,12 @@ from volary.protocol.errors import Reason, RefusalError, UnavailableError
 from volary.protocol.messages import Proposal, ReplicaHealth, SealedBuffer
 from volary.protocol.roster import decode_roster
 from volary.store.blobs.directory import Blob
-from volary.store.blobs.replication import BlobDestroyedError, BlobMissingError, ReplicatedBlobs
 from volary.store.chain.index import ChainIndex
 from volary.store.commit.pacing import Pacing
 from volary.store.commit.rule_adoption import check_rule_adopted, runs_earlier_release
 from volary.store.commit.step_process import StepProcess
 from volary.store.ledger.transactions import Ledger
+from volary.store.peers.replication import BlobDestroyedError, BlobMissingError, ReplicatedBlobs
 from volary.store.submit.payload_repair import PayloadRepair
 
 _MAX_STEP_ATTEMPTS = 5

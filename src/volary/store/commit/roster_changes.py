@@ -14,8 +14,8 @@ from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalEr
 from volary.protocol.messages import ReplicaHealth
 from volary.protocol.roster import Member, Role, Roster, Signed, check_roster_fields
 from volary.store.blobs.directory import Blob
-from volary.store.blobs.replication import ReplicatedBlobs
 from volary.store.ledger.transactions import Ledger
+from volary.store.peers.replication import ReplicatedBlobs
 from volary.store.supervisor import EtcdSupervisor
 
 logger = logging.getLogger(__name__)

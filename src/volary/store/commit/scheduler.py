@@ -8,8 +8,8 @@ from volary.protocol.chain import rank_candidates
 from volary.protocol.messages import ReplicaHealth
 from volary.store.commit.committer import Committer
 from volary.store.commit.rule_adoption import is_rule_adopted
-from volary.store.latency import select_slow_replicas
 from volary.store.ledger.transactions import Ledger
+from volary.store.peers.latency import select_slow_replicas
 
 SEAL_STAGGER_SECONDS = 0.3
 STEP_STAGGER_SECONDS = 3.0

@@ -13,7 +13,7 @@ from volary.protocol.messages import Head, Status
 from volary.protocol.monitoring import TrainerList
 from volary.protocol.rejections import describe_rejection
 from volary.store.dashboard.summary import ChainSummary, summarize_versions
-from volary.store.status import StatusReporter
+from volary.store.monitoring.status import StatusReporter
 
 SUMMARY_VERSION_COUNT = 64
 DOCUMENT_PATH = "/v1/dashboard"

@@ -12,7 +12,7 @@ from volary.files import create_directory, sync_directory
 from volary.protocol.errors import InputError, UnavailableError
 from volary.store.metadata.batches import check_batch, compute_key_ranges
 from volary.store.metadata.interface import Entry, ReadResult, RevisionEquals, Transaction, ValueCompare
-from volary.store.sqlite_errors import SQLITE_ERRORS
+from volary.store.metadata.sqlite_errors import SQLITE_ERRORS
 
 SCHEMA_VERSION = 1
 

@@ -9,11 +9,11 @@ from volary.concurrency import RETRYABLE_ERRORS
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Snapshot
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
-from volary.store.blobs.replication import ReplicatedBlobs
 from volary.store.chain.index import ChainIndex
 from volary.store.config import RetentionConfig
 from volary.store.ledger.transactions import Ledger
-from volary.store.peers import Peers
+from volary.store.peers.calls import Peers
+from volary.store.peers.replication import ReplicatedBlobs
 from volary.store.retention.copies import CopyStatus, check_copy_count, create_copy_status, fetch_copy_statuses
 from volary.store.retention.deletion import ArchiveCollector, SpaceShortage
 from volary.store.retention.expiry import ExpiryBoundary

@@ -8,9 +8,9 @@ from volary.protocol.chain import Manifest
 from volary.protocol.encoding import compute_hash, decode_object
 from volary.protocol.errors import UnavailableError
 from volary.protocol.roster import decode_roster
-from volary.store.blobs.replication import ReplicatedBlobs
 from volary.store.chain.index import ChainIndex
 from volary.store.ledger.transactions import Ledger
+from volary.store.peers.replication import ReplicatedBlobs
 
 _VERSIONS_PER_BATCH = 512
 

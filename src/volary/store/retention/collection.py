@@ -10,10 +10,10 @@ import asyncio
 from volary.protocol.blobs import BlobKind
 from volary.protocol.errors import Reason
 from volary.protocol.update import decode_envelope
-from volary.store.blobs.replication import ReplicatedBlobs
 from volary.store.chain.index import ChainIndex
 from volary.store.chain.outcomes import Outcomes
 from volary.store.ledger.transactions import Ledger
+from volary.store.peers.replication import ReplicatedBlobs
 
 _FINAL_REFUSALS = (Reason.TOO_STALE, Reason.SEQUENCE_MISMATCH, Reason.NOT_A_MEMBER)
 """They hold for as long as the roster does."""

@@ -10,7 +10,7 @@ from volary.concurrency import map_concurrently
 from volary.protocol.durability import Inventory
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
 from volary.protocol.version_ranges import subtract_ranges
-from volary.store.peers import Peers
+from volary.store.peers.calls import Peers
 from volary.store.retention.plan import RetentionPlan
 
 

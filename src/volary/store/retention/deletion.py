@@ -14,8 +14,8 @@ import itertools
 from volary.protocol.blobs import BlobKind
 from volary.protocol.durability import VersionRange
 from volary.protocol.encoding import compute_hash
-from volary.store.blobs.replication import ReplicatedBlobs
 from volary.store.chain.index import ChainIndex
+from volary.store.peers.replication import ReplicatedBlobs
 from volary.store.retention.local_versions import LocalVersions
 from volary.store.retention.plan import RetentionPlan
 from volary.store.retention.snapshots import Snapshots

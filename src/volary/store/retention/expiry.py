@@ -11,7 +11,7 @@ from pathlib import Path
 from volary.files import read_file_if_readable, write_file_atomically
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
 from volary.protocol.errors import IntegrityError
-from volary.store.peers import Peers
+from volary.store.peers.calls import Peers
 from volary.store.retention.local_versions import LocalVersions
 from volary.store.retention.plan import RetentionPlan
 

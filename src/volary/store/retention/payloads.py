@@ -4,8 +4,8 @@ from volary.protocol.admission import UNREAD_PAYLOAD_REASONS
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest, VersionRecord
 from volary.protocol.encoding import decode_object
-from volary.store.blobs.replication import BlobDestroyedError, ReplicatedBlobs
 from volary.store.chain.index import ChainIndex
+from volary.store.peers.replication import BlobDestroyedError, ReplicatedBlobs
 
 
 class RetainedPayloads:

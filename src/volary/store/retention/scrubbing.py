@@ -6,8 +6,8 @@ import time
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest
 from volary.protocol.encoding import compute_hash, decode_object
-from volary.store.blobs.replication import ReplicatedBlobs
 from volary.store.chain.index import ChainIndex
+from volary.store.peers.replication import ReplicatedBlobs
 from volary.store.retention.chain_repair import ChainRepair
 
 SCRUB_BYTES_PER_SECOND = 20e6

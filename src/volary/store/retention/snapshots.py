@@ -21,9 +21,9 @@ from volary.protocol.chain import CHUNK_VALUE_COUNT, Manifest, Snapshot
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from volary.store.blobs.directory import Blob
-from volary.store.blobs.replication import BlobMissingError, ReplicatedBlobs
 from volary.store.chain.index import ChainIndex
-from volary.store.peers import Peers
+from volary.store.peers.calls import Peers
+from volary.store.peers.replication import BlobMissingError, ReplicatedBlobs
 from volary.store.retention.plan import RetentionPlan
 
 _DELTAS_PER_BATCH = 64

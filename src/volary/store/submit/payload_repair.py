@@ -6,9 +6,9 @@ from collections.abc import Sequence
 from volary.concurrency import map_concurrently
 from volary.protocol.blobs import BlobKind
 from volary.protocol.errors import UnavailableError
-from volary.store.blobs.replication import BlobDestroyedError, BlobMissingError, ReplicatedBlobs
 from volary.store.chain.outcomes import Outcomes
 from volary.store.ledger.transactions import Ledger
+from volary.store.peers.replication import BlobDestroyedError, BlobMissingError, ReplicatedBlobs
 
 REUPLOAD_GRACE_SECONDS = 20.0
 """How long a step waits for a trainer to upload a destroyed payload again."""

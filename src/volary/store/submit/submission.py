@@ -17,9 +17,9 @@ from volary.protocol.errors import Reason, RefusalError
 from volary.protocol.messages import Acknowledgement, SubmitQuery
 from volary.protocol.update import UpdateHeader, compute_update_id, encode_envelope
 from volary.store.blobs.directory import Blob
-from volary.store.blobs.replication import ReplicatedBlobs
 from volary.store.chain.outcomes import Outcomes
 from volary.store.ledger.transactions import Ledger
+from volary.store.peers.replication import ReplicatedBlobs
 from volary.store.submit.save_limiter import SaveLimiter
 
 INLINE_VALIDATION_BYTES = 128 * 1024

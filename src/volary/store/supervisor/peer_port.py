@@ -1,4 +1,4 @@
-"""Runs `volary.store.peer_proxy` on the peer port, and keeps its admitted certificates equal to the roster's."""
+"""Runs the peer proxy on the peer port, and keeps its admitted certificates equal to the roster's."""
 
 import asyncio
 import contextlib
@@ -15,8 +15,8 @@ from volary.identity.certificates import create_authority
 from volary.identity.pem import AUTHORITY_CERTIFICATE_NAME, AUTHORITY_KEY_NAME, encode_pem
 from volary.identity.roster import parse_url
 from volary.protocol.roster import Member
-from volary.store import peer_proxy
 from volary.store.config import EtcdConfig
+from volary.store.etcd_proxy import peer_proxy
 from volary.store.supervisor.decisions import ExitCause
 from volary.store.supervisor.process import PEER_SOCKET_NAME, ChildProcess, run_process
 

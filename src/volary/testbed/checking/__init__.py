@@ -1,1 +1,1 @@
-"""The history of a run, which `volary.testbed.checker` checks against the promises."""
+"""The history of a run, which `volary.testbed.checking.checker` checks against the promises."""

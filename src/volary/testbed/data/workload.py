@@ -17,7 +17,7 @@ from volary.protocol.roster import get_bank
 from volary.testbed.data.patterns import generate_late_rows, generate_pattern_frauds
 from volary.testbed.data.trainer_files import find_trainer_files
 from volary.testbed.models import ModelSettings, create_model
-from volary.testbed.reporting.output import RunPaths
+from volary.testbed.output import RunPaths
 from volary.testbed.scenario.spec import Scenario
 from volary.testbed.scenario.topology import Topology, create_topology
 from volary.testbed.synthetic import SkewedGenerator, create_generator

@@ -21,8 +21,8 @@ from volary.logs import configure_logging
 from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import Reason, RefusalError
 from volary.protocol.messages import Proposal
-from volary.testbed.faults.spec import Kind
 from volary.testbed.launch.processes import COMMAND_ENTRY_POINT
+from volary.testbed.scenario.faults import Kind
 
 EFFECT_MESSAGE = "fault effect"
 LATE_PROPOSAL_SECONDS = 1.0

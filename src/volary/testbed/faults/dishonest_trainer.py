@@ -27,7 +27,7 @@ from volary.protocol.messages import Head, SubmitQuery, Witness
 from volary.protocol.update import UpdateHeader, compute_update_id
 from volary.testbed.checking.history import AckEvent, HistoryWriter, RefusalEvent, SubmitEvent
 from volary.testbed.faults.behaviors import log_effect
-from volary.testbed.faults.spec import Kind
+from volary.testbed.scenario.faults import Kind
 from volary.trainer.config import TrainerConfig
 
 _PAUSE_SECONDS = 0.2

@@ -14,11 +14,11 @@ from pathlib import Path
 from volary.protocol.blobs import BlobKind, verify_blob
 from volary.protocol.errors import IntegrityError, RefusalError, UnavailableError
 from volary.protocol.roster import Role
+from volary.testbed.cluster.nodes import Node
 from volary.testbed.faults.fault import Fault, FaultError, wait_for_effect
 from volary.testbed.faults.process_faults import hold_paused
-from volary.testbed.faults.spec import Kind
-from volary.testbed.launch.nodes import Node
 from volary.testbed.launch.processes import LaunchError
+from volary.testbed.scenario.faults import Kind
 
 _VOLUME_SIZE = 16 * 2**30
 """A limit only: tmpfs takes memory as it is used."""

@@ -14,7 +14,7 @@ from volary.codec.snapshot import describe_snapshot
 from volary.protocol.blobs import BlobKind, verify_blob
 from volary.protocol.errors import VolaryError
 from volary.testbed.checking.history import ExportEvent, PinEvent
-from volary.testbed.launch.cluster import Cluster
+from volary.testbed.cluster.cluster import Cluster
 
 _PIN_COUNT = 3
 _RETRY_SECONDS = 0.5

@@ -11,10 +11,10 @@ import msgspec
 
 from volary.protocol.errors import VolaryError
 from volary.testbed.checking.history import FaultEvent, LineFollower
-from volary.testbed.faults.probe import ReplicaProbe
-from volary.testbed.faults.spec import FaultSpec
-from volary.testbed.launch.cluster import Cluster
-from volary.testbed.launch.nodes import Node
+from volary.testbed.cluster.cluster import Cluster
+from volary.testbed.cluster.nodes import Node
+from volary.testbed.cluster.probe import ReplicaProbe
+from volary.testbed.scenario.faults import FaultSpec
 
 EFFECT_TIMEOUT_SECONDS = 45.0
 RECOVERY_TIMEOUT_SECONDS = 60.0

@@ -11,9 +11,9 @@ from volary.protocol.blobs import BlobKind
 from volary.protocol.messages import Outcome
 from volary.protocol.roster import Role
 from volary.testbed.checking.history import AckEvent, LineFollower
+from volary.testbed.cluster.nodes import Node
 from volary.testbed.faults.disk_faults import clear_directory
 from volary.testbed.faults.fault import RECOVERY_TIMEOUT_SECONDS, Fault, FaultError, wait_for_effect
-from volary.testbed.launch.nodes import Node
 
 _ACKNOWLEDGEMENT_POLL_SECONDS = 0.002
 _MAX_ATTEMPT_COUNT = 4

@@ -13,12 +13,15 @@ from collections.abc import Awaitable, Callable, Mapping, Sequence
 from volary.concurrency import Notifier
 from volary.protocol.roster import Role
 from volary.testbed.checking.history import FaultEndEvent
+from volary.testbed.cluster.cluster import Cluster
+from volary.testbed.cluster.monitor import MONITOR_ID
+from volary.testbed.cluster.nodes import Node
+from volary.testbed.cluster.probe import ReplicaProbe, open_probes
 from volary.testbed.faults import disk_faults, fault_sequences, network_faults, process_faults, resource_faults
 from volary.testbed.faults.fault import EFFECT_TIMEOUT_SECONDS, RECOVERY_TIMEOUT_SECONDS, Fault, FaultError, InjectFault
-from volary.testbed.faults.probe import ReplicaProbe, open_probes
 from volary.testbed.faults.rollback import roll_back_model
 from volary.testbed.faults.schedule import draw_faults, get_last_start_seconds
-from volary.testbed.faults.spec import (
+from volary.testbed.scenario.faults import (
     DISHONEST_TRAINER_KINDS,
     MISUSE_KINDS,
     RELAY_KINDS,
@@ -28,9 +31,6 @@ from volary.testbed.faults.spec import (
     Kind,
     Target,
 )
-from volary.testbed.launch.cluster import Cluster
-from volary.testbed.launch.monitor import MONITOR_ID
-from volary.testbed.launch.nodes import Node
 
 _MAX_EXTENSION_SECONDS = EFFECT_TIMEOUT_SECONDS + RECOVERY_TIMEOUT_SECONDS
 _MID_STEP_KINDS = (Kind.KILL_MID_STEP, Kind.PAUSE_MID_STEP)

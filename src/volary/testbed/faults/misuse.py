@@ -18,7 +18,7 @@ from volary.identity.tls import create_client_context
 from volary.limits import raise_descriptor_limit
 from volary.logs import configure_logging
 from volary.testbed.faults.behaviors import log_effect
-from volary.testbed.faults.spec import Kind
+from volary.testbed.scenario.faults import Kind
 from volary.trainer.config import TrainerConfig
 
 CONNECTION_COUNT = 32

@@ -13,12 +13,12 @@ from typing import TypeAlias
 
 from volary.identity.roster import parse_url
 from volary.protocol.roster import Role, get_bank
+from volary.testbed.cluster.nodes import Node
 from volary.testbed.faults.fault import Fault, FaultError, wait_for_effect
 from volary.testbed.faults.process_faults import send_signal
-from volary.testbed.faults.spec import Kind
-from volary.testbed.launch.nodes import Node
 from volary.testbed.launch.processes import LaunchError
 from volary.testbed.network import TUNNEL_INTERFACE, ShapedNetwork, run_batch
+from volary.testbed.scenario.faults import Kind
 
 _PROBE_SECONDS = 0.3
 _PROBE_COUNT = 5

@@ -12,7 +12,7 @@ from pathlib import Path
 from volary.protocol.roster import Role
 from volary.testbed.faults import behaviors, dishonest_trainer
 from volary.testbed.faults.fault import Fault, FaultError, wait_for_effect
-from volary.testbed.faults.spec import Kind, Target
+from volary.testbed.scenario.faults import Kind, Target
 
 _STEP_POLL_SECONDS = 0.002
 _STEP_SLICE_SECONDS = 0.001

@@ -9,8 +9,8 @@ from volary.protocol.roster import get_bank
 from volary.testbed.faults import behaviors, misuse
 from volary.testbed.faults.fault import Fault, wait_for_effect
 from volary.testbed.faults.process_faults import count_effects, hold_paused
-from volary.testbed.faults.spec import Kind
 from volary.testbed.network import SITE_INTERFACE, ShapedNetwork, format_rate_limit, run_batch
+from volary.testbed.scenario.faults import Kind
 
 _SLOW_LINK_MBPS = 0.5
 _SLOW_CONNECTION_RATE = "64kbit"

@@ -3,7 +3,7 @@
 import random
 from collections.abc import Iterator
 
-from volary.testbed.faults.spec import MAJORITY_KINDS, TARGETS_BY_KIND, FaultSpec, Kind, Target
+from volary.testbed.scenario.faults import MAJORITY_KINDS, TARGETS_BY_KIND, FaultSpec, Kind, Target
 from volary.testbed.scenario.spec import Scenario
 
 WARM_UP_SECONDS = 10.0

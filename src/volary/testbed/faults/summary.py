@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 
 from volary.protocol.roster import Role, get_bank
-from volary.testbed.checker import find_commit_gaps
+from volary.testbed.checking.checker import find_commit_gaps
 from volary.testbed.checking.history import FaultEndEvent, FaultEvent, NodeEvent
 from volary.testbed.checking.record import RunRecord
 

@@ -1,1 +1,1 @@
-"""Provisions a run's nodes, starts them and follows the chain."""
+"""Starts and signals processes, inside network namespaces where the scenario shapes links."""

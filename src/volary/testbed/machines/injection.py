@@ -8,14 +8,14 @@ from collections import defaultdict
 from collections.abc import Sequence
 
 from volary.testbed.checking.history import FaultEndEvent
+from volary.testbed.cluster.cluster import Cluster
+from volary.testbed.cluster.monitor import MONITOR_ID
+from volary.testbed.cluster.nodes import Node
+from volary.testbed.cluster.probe import ReplicaProbe, open_probes
 from volary.testbed.faults.disk_faults import mount_volumes
 from volary.testbed.faults.injection import create_fault, run_fault
-from volary.testbed.faults.probe import ReplicaProbe, open_probes
-from volary.testbed.faults.spec import Kind
-from volary.testbed.launch.cluster import Cluster
-from volary.testbed.launch.monitor import MONITOR_ID
-from volary.testbed.launch.nodes import Node
 from volary.testbed.machines.schedule import RECOVERY_SECONDS, PlannedFault, needs_ready_majority
+from volary.testbed.scenario.faults import Kind
 
 _LEADER_CHECK_SECONDS = 2.0
 """Machines look for the leader this long before its fault, so that none finds its successor."""

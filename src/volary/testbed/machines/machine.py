@@ -20,13 +20,12 @@ from volary.protocol.errors import InputError
 from volary.protocol.messages import UpdateState
 from volary.protocol.roster import Role
 from volary.testbed.checking.history import AckEvent, FaultEvent, HistoryWriter, OutcomeEvent, read_history
+from volary.testbed.cluster.cluster import TRAINER_MODULE, Cluster, describe_exit, get_link_rates
+from volary.testbed.cluster.monitor import record_outcome
+from volary.testbed.cluster.nodes import Node, NodeUsage
 from volary.testbed.data.workload import Workload
-from volary.testbed.launch.cluster import TRAINER_MODULE, Cluster, describe_exit, get_link_rates
-from volary.testbed.launch.monitor import record_outcome
-from volary.testbed.launch.nodes import Node, NodeUsage
 from volary.testbed.launch.process_server import ExitEvent
 from volary.testbed.launch.processes import open_process_pool
-from volary.testbed.launch.runner import check_memory, get_first_error, run_in_background
 from volary.testbed.machines.injection import inject_planned_faults, mount_planned_volumes, sleep_until
 from volary.testbed.machines.observer import observe_run
 from volary.testbed.machines.outages import record_heartbeats, record_outage
@@ -35,7 +34,8 @@ from volary.testbed.machines.plan import derive_inputs, get_local_consortium, lo
 from volary.testbed.machines.results import MachineResult, write_results
 from volary.testbed.models.registry import get_module_name
 from volary.testbed.network import Network
-from volary.testbed.reporting.output import RunPaths, lock_directory
+from volary.testbed.output import RunPaths, lock_directory
+from volary.testbed.runner import check_memory, get_first_error, run_in_background
 
 _SHUTDOWN_SECONDS = 0.5
 

@@ -13,18 +13,18 @@ from volary.codec.sparse import apply_delta
 from volary.fraud.evaluation.metrics import Metrics
 from volary.protocol.errors import UnavailableError
 from volary.testbed.checking.history import ChainEntry
+from volary.testbed.cluster.auditor import Auditor
+from volary.testbed.cluster.cluster import Cluster
+from volary.testbed.cluster.monitor import MONITOR_ID, ChainMonitor, Evaluation
 from volary.testbed.data.workload import Workload
-from volary.testbed.faults.auditor import Auditor
 from volary.testbed.faults.exports import export_versions, pin_versions
-from volary.testbed.launch.cluster import Cluster
-from volary.testbed.launch.monitor import MONITOR_ID, ChainMonitor, Evaluation
 from volary.testbed.launch.processes import LaunchError
-from volary.testbed.launch.runner import open_optional_auditor, run_in_background
 from volary.testbed.machines.injection import sleep_until
 from volary.testbed.machines.plan import Plan
 from volary.testbed.machines.results import MachineResult, shorten_update_ids
 from volary.testbed.models import create_model
 from volary.testbed.models.metrics import measure_model
+from volary.testbed.runner import open_optional_auditor, run_in_background
 
 _EVALUATOR_COUNT = 4
 _LAST_COMMIT_SHARE = 0.15

@@ -14,19 +14,19 @@ from volary.fraud.input.dataset import concatenate_datasets
 from volary.identity.provisioning import Consortium
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Role, get_bank
-from volary.testbed.data.workload import Workload, create_workload, save_dataset, save_trainer_data
-from volary.testbed.launch.cluster import (
+from volary.testbed.cluster.cluster import (
     get_link_rates,
     list_aggregator_ids,
     list_replica_ids,
     provision_members,
     specify_replicas,
 )
-from volary.testbed.launch.runner import create_checked_workload
+from volary.testbed.data.workload import Workload, create_workload, save_dataset, save_trainer_data
 from volary.testbed.machines.overlay import OverlayNetwork, Placement
 from volary.testbed.machines.schedule import PlannedFault, plan_faults
 from volary.testbed.models import ModelSettings, create_model
-from volary.testbed.reporting.output import RunPaths
+from volary.testbed.output import RunPaths
+from volary.testbed.runner import create_checked_workload
 from volary.testbed.scenario.spec import Scenario
 from volary.testbed.scenario.topology import Topology
 

@@ -24,13 +24,13 @@ from volary.testbed.checking.history import (
     SubmitEvent,
 )
 from volary.testbed.checking.record import RunRecord
-from volary.testbed.launch.cluster import get_link_rates
-from volary.testbed.launch.runner import create_start_event, write_report
+from volary.testbed.cluster.cluster import get_link_rates
 from volary.testbed.machines.plan import Plan, load_plan
 from volary.testbed.machines.results import MachineResult, extract_logs, read_results, restore_update_ids
 from volary.testbed.models.baselines import Baselines, compute_baselines
-from volary.testbed.reporting.output import RunPaths, claim_output_directory
+from volary.testbed.output import RunPaths, claim_output_directory
 from volary.testbed.reporting.report import Measurements, Report
+from volary.testbed.runner import create_start_event, write_report
 
 
 def load_baselines(prepared_directory: Path) -> Baselines:

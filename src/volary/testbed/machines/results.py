@@ -14,11 +14,11 @@ from volary.files import write_file_atomically
 from volary.protocol.errors import InputError
 from volary.protocol.evaluation import EvaluationStatus
 from volary.testbed.checking.history import ChainEntry, HistoryEvent
-from volary.testbed.launch.monitor import Evaluation
-from volary.testbed.launch.nodes import NodeUsage
+from volary.testbed.cluster.monitor import Evaluation
+from volary.testbed.cluster.nodes import NodeUsage
 from volary.testbed.machines.plan import Plan
 from volary.testbed.network import Traffic
-from volary.testbed.reporting.output import RunPaths
+from volary.testbed.output import RunPaths
 
 MAX_TOTAL_BYTES = 60 * 2**20
 """Each machine has an equal share. The model is omitted and logs are shortened to fit; the history never is."""

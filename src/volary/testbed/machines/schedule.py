@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Role
 from volary.testbed.faults.schedule import draw_faults, get_last_start_seconds
-from volary.testbed.faults.spec import SEQUENCE_KINDS, STATE_LOSS_KINDS, FaultSpec, Target
+from volary.testbed.scenario.faults import SEQUENCE_KINDS, STATE_LOSS_KINDS, FaultSpec, Target
 from volary.testbed.scenario.spec import Scenario
 
 RECOVERY_SECONDS = 15.0

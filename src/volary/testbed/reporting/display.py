@@ -11,7 +11,7 @@ from rich.table import Table
 
 from volary.testbed.checking.history import FaultEvent
 from volary.testbed.checking.record import RunRecord
-from volary.testbed.launch.monitor import ChainMonitor
+from volary.testbed.cluster.monitor import ChainMonitor
 from volary.testbed.reporting.evaluation import EvaluationSummary
 from volary.testbed.reporting.report import TARGET_SHARE, CurvePoint, Report
 

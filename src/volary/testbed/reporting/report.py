@@ -12,13 +12,13 @@ import numpy as np
 from volary.fraud.evaluation.metrics import Metrics
 from volary.protocol.evaluation import EvaluationStatus
 from volary.protocol.roster import get_bank
-from volary.testbed.checker import Violation, find_commit_gaps, find_violations
+from volary.testbed.checking.checker import Violation, find_commit_gaps, find_violations
 from volary.testbed.checking.history import OUTPUT_FORMAT_VERSION, AppliedEvent, FaultEvent, RefusalEvent
 from volary.testbed.checking.record import RunRecord
+from volary.testbed.cluster.monitor import Evaluation
+from volary.testbed.cluster.nodes import Node, NodeUsage
 from volary.testbed.data.workload import Workload
 from volary.testbed.faults.summary import FaultSummary, compute_acknowledgement_p99, list_fault_errors, summarize_faults
-from volary.testbed.launch.monitor import Evaluation
-from volary.testbed.launch.nodes import Node, NodeUsage
 from volary.testbed.models.baselines import Baselines
 from volary.testbed.network import Traffic
 from volary.testbed.reporting.evaluation import EvaluationSummary, summarize_evaluation

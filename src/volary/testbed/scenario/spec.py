@@ -13,8 +13,8 @@ from volary.fraud.training.optimizer import DEFAULT_STEP_COUNT, OptimizerConfig
 from volary.protocol.encoding import Count, PositiveCount
 from volary.store.config import RetentionConfig
 from volary.testbed.attacks import Placement
-from volary.testbed.faults.spec import NAMESPACE_KINDS, FaultSpec, RandomFaults
 from volary.testbed.models import REFERENCE_MODEL
+from volary.testbed.scenario.faults import NAMESPACE_KINDS, FaultSpec, RandomFaults
 from volary.testbed.synthetic import DEFAULT_MEAN_RECORD_COUNT, GENERATORS
 
 DEMO_SCENARIO_PATH = Path(__file__).with_name("demo.toml")

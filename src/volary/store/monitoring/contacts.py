@@ -14,7 +14,7 @@ from cryptography import x509
 
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import IntegrityError, UnavailableError
-from volary.store.peers import Peers
+from volary.store.peers.calls import Peers
 
 EXCHANGE_INTERVAL = 3.0
 _MAX_EXCHANGE_AGE_SECONDS = 15.0

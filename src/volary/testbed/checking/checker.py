@@ -29,7 +29,7 @@ from volary.testbed.checking.history import (
     SubmitEvent,
 )
 from volary.testbed.checking.record import RunRecord
-from volary.testbed.faults.spec import SEQUENCE_KINDS, STATE_LOSS_KINDS, Kind
+from volary.testbed.scenario.faults import SEQUENCE_KINDS, STATE_LOSS_KINDS, Kind
 
 MAX_COMMIT_GAP_SECONDS = 60.0
 _PAYLOAD_LOSS_KINDS = (*STATE_LOSS_KINDS, *SEQUENCE_KINDS, Kind.CORRUPTED_BLOB)

@@ -18,9 +18,9 @@ from volary.store.api.verifications import VerificationApi
 from volary.store.commit.readmissions import Readmissions
 from volary.store.commit.rollbacks import Rollbacks
 from volary.store.dashboard import add_dashboard_routes
-from volary.store.latency import select_slow_replicas
-from volary.store.metrics import Metrics
-from volary.store.replica import Replica
+from volary.store.monitoring.metrics import Metrics
+from volary.store.peers.latency import select_slow_replicas
+from volary.store.server.replica import Replica
 
 
 def create_application(replica: Replica) -> web.Application:

@@ -21,11 +21,11 @@ from volary.protocol.errors import UnavailableError
 from volary.protocol.roster import Roster
 from volary.protocol.version_ranges import subtract_ranges
 from volary.store.blobs.directory import Blob
-from volary.store.blobs.replication import BlobDestroyedError, ReplicatedBlobs
 from volary.store.chain.index import ChainIndex
 from volary.store.ledger.membership import Membership
 from volary.store.ledger.transactions import Ledger
-from volary.store.peers import Peers
+from volary.store.peers.calls import Peers
+from volary.store.peers.replication import BlobDestroyedError, ReplicatedBlobs
 from volary.store.retention.snapshots import list_snapshot_manifests
 
 PEER_PATH = "/v1/peer/committed-versions"

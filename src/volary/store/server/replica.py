@@ -1,4 +1,4 @@
-"""Assembles a replica from its parts. `volary.store.tasks` runs them."""
+"""Assembles a replica from its parts. `volary.store.server.tasks` runs them."""
 
 import contextlib
 
@@ -13,13 +13,9 @@ from volary.protocol.encoding import compute_hash, encode_object
 from volary.protocol.errors import InputError, UnavailableError
 from volary.protocol.messages import ReplicaHealth
 from volary.protocol.roster import Roster, decode_roster
-from volary.store.activity import ActivityTracker
-from volary.store.ballast import Ballast
 from volary.store.blobs.directory import BlobDirectory
-from volary.store.blobs.replication import BlobDestroyedError, ReplicatedBlobs
 from volary.store.chain.index import ChainIndex
 from volary.store.chain.outcomes import Outcomes, WitnessChecker
-from volary.store.chain.rewind import HeadRewinder
 from volary.store.chain.verifications import Verifications
 from volary.store.commit.committer import Committer
 from volary.store.commit.pacing import Pacing
@@ -28,12 +24,16 @@ from volary.store.commit.roster_changes import RosterChanges
 from volary.store.commit.scheduler import CommitScheduler
 from volary.store.commit.step_process import StepProcess
 from volary.store.config import StoreConfig
-from volary.store.contacts import Contacts
-from volary.store.evaluation import Evaluations
 from volary.store.ledger.membership import Membership
 from volary.store.ledger.transactions import Ledger
 from volary.store.metadata.sqlite import SqliteMetadataStore
-from volary.store.peers import Peers
+from volary.store.monitoring.activity import ActivityTracker
+from volary.store.monitoring.contacts import Contacts
+from volary.store.monitoring.evaluation import Evaluations
+from volary.store.monitoring.status import StatusReporter
+from volary.store.peers.calls import Peers
+from volary.store.peers.replication import BlobDestroyedError, ReplicatedBlobs
+from volary.store.recovery.rewind import HeadRewinder
 from volary.store.retention.archive import Archive
 from volary.store.retention.chain_repair import ChainRepair
 from volary.store.retention.collection import PayloadCollector
@@ -43,7 +43,7 @@ from volary.store.retention.payloads import RetainedPayloads
 from volary.store.retention.scrubbing import Scrubber
 from volary.store.retention.snapshots import Snapshots
 from volary.store.retention.thinning import delete_redundant_snapshots
-from volary.store.status import StatusReporter
+from volary.store.server.ballast import Ballast
 from volary.store.submit.payload_repair import PayloadRepair
 from volary.store.submit.submission import Submissions
 from volary.store.submit.uploads import Uploads

@@ -12,10 +12,10 @@ from volary.protocol.evaluation import EvaluationReceipt, EvaluationReport
 from volary.testbed.attacks import Attacker, Coalition, load_attack
 from volary.testbed.attacks.reports import falsify_report
 from volary.testbed.attacks.training import AttackingOptimizer
+from volary.testbed.cluster.plan import AttackPlan, TrainerPlan
 from volary.testbed.data.workload import map_dataset
-from volary.testbed.launch.plan import AttackPlan, TrainerPlan
 from volary.testbed.models import Model, Optimizer
-from volary.testbed.reporting.output import RunPaths
+from volary.testbed.output import RunPaths
 from volary.trainer.accumulator import UpdateDraft
 from volary.trainer.config import TrainerConfig
 from volary.trainer.evaluation import HoldoutReporter

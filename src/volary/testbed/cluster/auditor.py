@@ -24,7 +24,7 @@ from volary.testbed.checking.history import (
     RecomputationEvent,
     read_history,
 )
-from volary.testbed.faults.probe import ReplicaProbe, open_probes
+from volary.testbed.cluster.probe import ReplicaProbe, open_probes
 
 AUDITOR_ID = "testbed/auditor"
 """Has the role aggregator, which may read payloads."""

@@ -31,21 +31,21 @@ from volary.testbed.checking.history import (
     write_chain,
 )
 from volary.testbed.checking.record import RunRecord
+from volary.testbed.cluster.auditor import AUDITOR_ID, Auditor, open_auditor
+from volary.testbed.cluster.cluster import TRAINER_MODULE, Cluster, describe_exit, get_link_rates
+from volary.testbed.cluster.monitor import MONITOR_ID, ChainMonitor
+from volary.testbed.cluster.nodes import Node
 from volary.testbed.data.workload import Workload, create_workload, save_workload
-from volary.testbed.faults.auditor import AUDITOR_ID, Auditor, open_auditor
 from volary.testbed.faults.exports import export_versions, pin_versions
 from volary.testbed.faults.injection import inject_faults, prepare_faults
-from volary.testbed.launch.cluster import TRAINER_MODULE, Cluster, describe_exit, get_link_rates
-from volary.testbed.launch.monitor import MONITOR_ID, ChainMonitor
-from volary.testbed.launch.nodes import Node
 from volary.testbed.launch.process_server import ExitEvent, ProcessSpec
 from volary.testbed.launch.processes import LaunchError, open_process_pool
 from volary.testbed.models import REFERENCE_MODEL
 from volary.testbed.models.baselines import Baselines
 from volary.testbed.models.registry import get_module_name
 from volary.testbed.network import Network, ShapedNetwork
+from volary.testbed.output import RunPaths, claim_output_directory
 from volary.testbed.reporting.display import show_progress, write_plot
-from volary.testbed.reporting.output import RunPaths, claim_output_directory
 from volary.testbed.reporting.report import Measurements, Report, create_report
 from volary.testbed.scenario.spec import Scenario
 from volary.testbed.scenario.topology import Topology
@@ -206,7 +206,7 @@ class _Run:
     async def _train_baselines(self, cluster: Cluster) -> Baselines:
         spec = ProcessSpec(
             name="baselines",
-            entry_point="volary.testbed.launch.baseline_process:write_baselines",
+            entry_point="volary.testbed.cluster.baseline_process:write_baselines",
             arguments=(str(self._paths.directory),),
             log_path=str(self._paths.get_log_path("baselines")),
             niceness=_LOWEST_PRIORITY,

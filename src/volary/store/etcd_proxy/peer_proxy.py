@@ -1,7 +1,7 @@
 """The process that listens on a replica's etcd peer port, and forwards to etcd's Unix socket.
 
 Invariant: etcd receives bytes only from a certificate that the roster lists for a replica. etcd itself can check the
-issuer but not the roster. `volary.store.peer_tunnels` does the same for etcd's outgoing connections.
+issuer but not the roster. `volary.store.etcd_proxy.peer_tunnels` does the same for etcd's outgoing connections.
 This is a process of its own, so that Raft messages never wait for the replica's requests.
 """
 
@@ -17,7 +17,7 @@ from pathlib import Path
 import msgspec
 
 from volary.event_loop import create_event_loop
-from volary.store.peer_tunnels import PeerTunnels, configure_socket, join_streams, read_peer_fingerprint
+from volary.store.etcd_proxy.peer_tunnels import PeerTunnels, configure_socket, join_streams, read_peer_fingerprint
 
 MAX_HANDSHAKE_COUNT = 64
 _HANDSHAKE_TIMEOUT = 5.0

@@ -16,13 +16,13 @@ from volary.logs import configure_logging
 from volary.protocol.errors import UnavailableError
 from volary.testbed.attacks.training import join_next_buffer
 from volary.testbed.checking import history
+from volary.testbed.cluster.attacker_process import AttackingTrainer, LyingReporter
+from volary.testbed.cluster.plan import TrainerPlan
 from volary.testbed.data.holdout import split_holdout
 from volary.testbed.data.workload import load_model_settings, map_dataset
-from volary.testbed.launch.attacker_process import AttackingTrainer, LyingReporter
-from volary.testbed.launch.plan import TrainerPlan
 from volary.testbed.models import Model, Optimizer, Pace, create_model
 from volary.testbed.models.reference import ReferenceModel
-from volary.testbed.reporting.output import RunPaths
+from volary.testbed.output import RunPaths
 from volary.trainer import events
 from volary.trainer.trainer import Trainer
 

@@ -11,9 +11,9 @@ from volary.protocol.monitoring import LastOutcome, Rates, TrainerActivity, Trai
 from volary.protocol.roster import Role, get_bank
 from volary.store.chain.index import RECENT_VERSION_COUNT
 from volary.store.commit.commit_times import CommitTimes
-from volary.store.contacts import Contacts
 from volary.store.ledger.membership import Membership
 from volary.store.ledger.transactions import Ledger
+from volary.store.monitoring.contacts import Contacts
 
 SILENCE_SECONDS = 30.0
 """A running trainer polls every few seconds, however long its local work takes."""

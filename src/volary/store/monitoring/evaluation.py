@@ -19,7 +19,7 @@ from volary.protocol.errors import UnavailableError
 from volary.protocol.evaluation import EvaluationReceipt, EvaluationReport
 from volary.protocol.messages import ReplicaHealth
 from volary.store.ledger.transactions import Ledger
-from volary.store.peers import Peers
+from volary.store.peers.calls import Peers
 from volary.store.retention.archive import Archive
 
 PEER_PATH = "/v1/peer/evaluation-reports"

@@ -14,15 +14,15 @@ from volary.protocol.health import assess_health
 from volary.protocol.messages import ReplicaHealth, Status
 from volary.protocol.monitoring import ExpiringCertificates, TrainerList
 from volary.protocol.roster import Role
-from volary.store.activity import ActivityTracker, compute_rates
 from volary.store.chain.outcomes import Outcomes
 from volary.store.chain.verifications import Verifications
 from volary.store.commit.committer import Committer
 from volary.store.commit.pacing import Pacing
 from volary.store.commit.publisher import Publisher
-from volary.store.contacts import Contacts
 from volary.store.ledger.membership import Membership
 from volary.store.ledger.transactions import Ledger
+from volary.store.monitoring.activity import ActivityTracker, compute_rates
+from volary.store.monitoring.contacts import Contacts
 from volary.store.retention.archive import Archive
 from volary.store.supervisor import EtcdSupervisor
 

@@ -14,7 +14,7 @@ from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from volary.store.blobs.directory import Blob, BlobDirectory
 from volary.store.ledger.membership import Membership
-from volary.store.peers import Peers
+from volary.store.peers.calls import Peers
 
 _MAX_NAMES_PER_REQUEST = 1024
 _TARGET_REQUEST_SECONDS = 1.0

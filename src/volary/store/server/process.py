@@ -22,11 +22,11 @@ from volary.store.api.connections import MAX_UNADMITTED_BYTES, Connections
 from volary.store.api.http_protocol import RefusingRequestHandler
 from volary.store.api.metered_socket import MAX_READ_SIZE
 from volary.store.config import StoreConfig
-from volary.store.endpoints import create_application
-from volary.store.founding import get_founding_record_path, save_founding_record
-from volary.store.replica import SQLITE_FILE_NAME, Replica
+from volary.store.server.bootstrap import get_founding_record_path, save_founding_record
+from volary.store.server.endpoints import create_application
+from volary.store.server.replica import SQLITE_FILE_NAME, Replica
+from volary.store.server.tasks import ReplicaTasks
 from volary.store.supervisor import initialize_member
-from volary.store.tasks import ReplicaTasks
 
 KEEPALIVE_SECONDS = 300.0
 

@@ -7,7 +7,7 @@ import msgspec
 from volary.fraud.input.dataset import concatenate_datasets
 from volary.testbed.data.workload import load_model_settings, map_dataset
 from volary.testbed.models.baselines import compute_baselines
-from volary.testbed.reporting.output import RunPaths
+from volary.testbed.output import RunPaths
 
 
 def write_baselines(output_directory: str) -> None:

@@ -15,21 +15,21 @@ from volary.identity.roster import parse_url
 from volary.protocol.roster import Role, get_bank
 from volary.store.config import EtcdConfig, StoreConfig
 from volary.testbed.checking.history import FaultEvent, HistoryWriter
+from volary.testbed.cluster.auditor import AUDITOR_ID
+from volary.testbed.cluster.monitor import MONITOR_ID
+from volary.testbed.cluster.nodes import Node
+from volary.testbed.cluster.plan import AttackPlan, TrainerPlan
 from volary.testbed.data.workload import Workload
-from volary.testbed.faults.auditor import AUDITOR_ID
-from volary.testbed.launch.monitor import MONITOR_ID
-from volary.testbed.launch.nodes import Node
-from volary.testbed.launch.plan import AttackPlan, TrainerPlan
 from volary.testbed.launch.process_server import ExitEvent, ProcessSpec
 from volary.testbed.launch.processes import COMMAND_ENTRY_POINT, LaunchError, ProcessPool
 from volary.testbed.models import create_model
 from volary.testbed.network import LOOPBACK, Network, Site
-from volary.testbed.reporting.output import RunPaths
+from volary.testbed.output import RunPaths
 from volary.testbed.scenario.spec import Scenario
 from volary.testbed.scenario.topology import Topology
 from volary.trainer.config import RelayConfig, TrainerConfig
 
-TRAINER_MODULE = "volary.testbed.launch.trainer_process"
+TRAINER_MODULE = "volary.testbed.cluster.trainer_process"
 
 TRAINER_NICENESS = 5
 """In production each trainer has its own machine, so trainers must not take the store's CPU time."""

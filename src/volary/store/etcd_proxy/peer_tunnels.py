@@ -1,4 +1,4 @@
-"""The HTTP proxy for etcd's outgoing connections. It runs in the process of `volary.store.peer_proxy`.
+"""The HTTP proxy for etcd's outgoing connections. It runs in the process of `volary.store.etcd_proxy.peer_proxy`.
 
 Invariant: etcd exchanges bytes only with a certificate that the roster lists for the replica at the requested address.
 TLS 1.3 hides that certificate from a plain tunnel. So this proxy makes the connection to the peer, and answers etcd's

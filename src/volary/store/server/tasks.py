@@ -18,12 +18,12 @@ from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest, VersionRecord
 from volary.protocol.encoding import compute_hash, encode_object
 from volary.store.blobs.directory import Blob
-from volary.store.contacts import EXCHANGE_INTERVAL
-from volary.store.founding import save_founding_record
-from volary.store.heap import TRIM_INTERVAL, trim_heap
-from volary.store.latency import LeaderPlacement
-from volary.store.peers import HEARTBEAT_INTERVAL
-from volary.store.replica import Replica
+from volary.store.monitoring.contacts import EXCHANGE_INTERVAL
+from volary.store.peers.calls import HEARTBEAT_INTERVAL
+from volary.store.peers.latency import LeaderPlacement
+from volary.store.server.bootstrap import save_founding_record
+from volary.store.server.heap import TRIM_INTERVAL, trim_heap
+from volary.store.server.replica import Replica
 
 POLL_INTERVAL = 0.1
 REPAIR_INTERVAL = 2.0

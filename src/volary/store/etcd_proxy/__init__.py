@@ -1,0 +1,1 @@
+"""The process that authenticates and forwards etcd's peer connections."""

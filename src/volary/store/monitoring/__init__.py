@@ -1,0 +1,1 @@
+"""What a replica reports: status, metrics, trainer activity and the combined evaluation."""

@@ -1,0 +1,1 @@
+"""Calls and blob replication between replicas."""

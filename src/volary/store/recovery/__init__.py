@@ -1,0 +1,1 @@
+"""Recovery from the loss of a majority of replicas."""

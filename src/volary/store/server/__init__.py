@@ -1,0 +1,1 @@
+"""Assembly, background tasks and life cycle of a replica process."""

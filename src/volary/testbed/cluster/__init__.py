@@ -1,0 +1,1 @@
+"""The processes of a run: store nodes, trainers, auditors and their monitor."""
