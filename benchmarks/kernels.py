@@ -15,7 +15,8 @@ from itertools import cycle, islice
 import numpy as np
 
 from volary.aggregation.kernels import UpdateBatch
-from volary.aggregation.step import RULE_VERSION, StepInput, run_step
+from volary.aggregation.registry import RULE_VERSION
+from volary.aggregation.step import StepInput, run_step
 from volary.codec.layout import Layout
 from volary.codec.sparse import (
     apply_delta,

@@ -14,7 +14,8 @@ import numpy as np
 
 from benchmarks.kernels import generate_updates, measure_calls
 from tests.support.steps import StepChain, name_trainers
-from volary.aggregation.step import RULE_NAMES, run_step
+from volary.aggregation.registry import RULE_NAMES
+from volary.aggregation.step import run_step
 from volary.codec.layout import Layout
 from volary.codec.sparse import encode_update
 

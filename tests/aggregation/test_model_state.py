@@ -4,7 +4,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from tests.support.steps import StepChain, name_trainers
-from volary.aggregation.step import RULE_NAMES
+from volary.aggregation.registry import RULE_NAMES
 from volary.codec.layout import Layout
 from volary.codec.sparse import apply_delta, encode_update, validate_payload
 

@@ -136,21 +136,21 @@ def test_matrix_with_sparse_updates_keeps_its_rate(byzantine_count, shape):
 
 @pytest.mark.parametrize("thread_count", [1, 3])
 def test_delta_has_the_same_bytes_everywhere(thread_count):
-    """If a change to the rule alters this hash, raise RULE_VERSION."""
-    chain = StepChain(LAYOUT, name_trainers(8), 2)
+    """The hash of a released rule version never changes."""
+    chain = StepChain(LAYOUT, name_trainers(8), 2, rule_version=7)
     payloads = chain.encode_updates({index: generate_values(LAYOUT.size, index, 24) for index in range(8)})
     assert compute_hash(run_step(chain.create_input(payloads), thread_count).delta)[:16] == "e608d89b978e84e0"
 
 
 @pytest.mark.parametrize("thread_count", [1, 3])
 def test_delta_of_a_densely_updated_matrix_has_the_same_bytes_everywhere(thread_count):
-    """If a change to the rule alters this hash, raise RULE_VERSION."""
+    """The hash of a released rule version never changes."""
     layout = Layout([("matrix", (16, 32)), ("table", (BLOCK_SIZE, 2))])
     updates = np.zeros((8, layout.size), np.float32)
     for index, update in enumerate(updates):
         values = generate_values(512, index, 24)
         update[:512] = np.where(np.abs(values) > np.median(np.abs(values)), values, 0)
-    chain = StepChain(layout, name_trainers(8), 2)
+    chain = StepChain(layout, name_trainers(8), 2, rule_version=7)
     payloads = chain.encode_updates(dict(enumerate(updates)))
     assert compute_hash(run_step(chain.create_input(payloads), thread_count).delta)[:16] == "7c33d03ec0f6d10e"
 

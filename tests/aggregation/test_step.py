@@ -12,8 +12,9 @@ from tests.support.codec_reference import LAYOUT, generate_payload, generate_val
 from tests.support.network_training import NetworkTraining
 from tests.support.steps import StepChain, name_trainers
 from volary.aggregation.interface import MAX_VOTER_COUNT
+from volary.aggregation.registry import RULE_NAMES, RULE_VERSION, RULES
 from volary.aggregation.state import HISTORY_TYPE
-from volary.aggregation.step import RULE_NAMES, RULE_VERSION, RULES, run_step
+from volary.aggregation.step import run_step
 from volary.codec.layout import Layout
 from volary.codec.sparse import encode_update
 from volary.protocol.chain import Manifest, VersionRecord
@@ -31,6 +32,14 @@ GOLDEN_HASHES = {
         "trimmed_mean": "4db2c9628200c01c",
         "centered_clipping": "e0af9fafea022016",
     },
+    8: {
+        "default": "cd55c290e2b294e9",
+        "unfiltered": "25c43c8a073dd8b4",
+        "mean": "a0b7d2cb18b1769f",
+        "multi_krum": "06115a0d3cf7a9fa",
+        "trimmed_mean": "7815f76e8d3548ea",
+        "centered_clipping": "9ae44a74ee75869f",
+    },
 }
 
 
@@ -45,9 +54,9 @@ def create_payloads(indices, version=0, layout=LAYOUT):
     }
 
 
-def run_chain(rule, version_count):
+def run_chain(rule, version_count, rule_version=RULE_VERSION):
     """Trainers 0 and 1 are in every buffer, and the other ten take turns."""
-    chain = StepChain(LAYOUT, name_trainers(12, 2), 2, rule, delta_byte_budget=20_000)
+    chain = StepChain(LAYOUT, name_trainers(12, 2), 2, rule, delta_byte_budget=20_000, rule_version=rule_version)
     for version in range(version_count):
         indices = [0, 1, *(2 + (6 * version + offset) % 10 for offset in range(6))]
         chain.commit_input(chain.create_input(create_payloads(indices, version), {indices[-1]: min(version, 3)}))
@@ -66,9 +75,11 @@ def check_outcomes(chain, indices):
 
 
 @pytest.mark.parametrize("rule", RULE_NAMES)
-def test_chain_hash_matches_the_rule_version(rule):
-    """Replicas on different releases must agree: if a change to a rule alters this hash, raise RULE_VERSION."""
-    assert compute_hash(encode_object(run_chain(rule, 12).manifest))[:16] == GOLDEN_HASHES[RULE_VERSION][rule]
+@pytest.mark.parametrize("rule_version", RULES)
+def test_chain_hash_matches_the_rule_version(rule, rule_version):
+    """Replicas on different releases must agree: the hashes of a released rule version never change."""
+    manifest = run_chain(rule, 12, rule_version).manifest
+    assert compute_hash(encode_object(manifest))[:16] == GOLDEN_HASHES[rule_version][rule]
 
 
 @pytest.mark.parametrize("name", ["rule_state_1.bin", "rule_state_5.bin", "rule_state_6.bin"])
@@ -154,7 +165,7 @@ def test_inadmissible_updates_get_a_reason_and_change_nothing(rule):
 
 def test_staleness_counts_from_the_rebased_version_between_base_and_parent():
     inputs = run_chain("mean", 5).create_input(create_payloads(range(4)), dict.fromkeys(range(4), 3))
-    rule = mock.Mock(wraps=RULES["mean"])
+    rule = mock.Mock(wraps=RULES[RULE_VERSION]["mean"])
     run_step(dataclasses.replace(inputs, rebased_versions={"1": 1, "2": 4, "3": 2**53}), rule=rule)
     (rule_input,) = rule.aggregate_updates.call_args.args
     assert rule_input.staleness.tolist() == [3, 3, 1, 0]

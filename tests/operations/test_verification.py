@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from tests.support.cluster import AGGREGATOR_ID, wait_until
 from tests.support.trainers import revoke_member
-from volary.aggregation.step import RULE_VERSION
+from volary.aggregation.registry import RULES
 from volary.aggregator.remote import RemoteAggregator
 from volary.aggregator.reports import VersionResult, publish_results
 from volary.concurrency import cancel_tasks
@@ -29,8 +29,8 @@ def drop_delta(manifest, delta):
     return replace(manifest, delta_hash=compute_hash(b""), delta_size=0), b""
 
 
-def name_previous_rule_version(manifest, delta):
-    return replace(manifest, seal=replace(manifest.seal, rule_version=RULE_VERSION - 1)), delta
+def name_removed_rule_version(manifest, delta):
+    return replace(manifest, seal=replace(manifest.seal, rule_version=min(RULES) - 1)), delta
 
 
 def alter_versions(monkeypatch, versions, alter):
@@ -74,7 +74,7 @@ def test_aggregator_finds_every_wrong_version_and_its_alarm_lasts(cluster, run_v
 @SHORT_RETENTION
 def test_audit_names_the_versions_that_nobody_verified(cluster, run_volary, monkeypatch):
     alter_versions(monkeypatch, {2}, drop_delta)
-    alter_versions(monkeypatch, {5}, name_previous_rule_version)
+    alter_versions(monkeypatch, {5}, name_removed_rule_version)
     cluster.call(cluster.commit_versions(1))
     assert "nobody has verified version 1." in run_volary("audit observer.toml")
     assert run_volary("audit aggregator.toml").endswith("Audit passed.\n")
@@ -82,7 +82,7 @@ def test_audit_names_the_versions_that_nobody_verified(cluster, run_volary, monk
     report = json.loads(run_volary("audit aggregator.toml --json"))
     assert (report["verdict"], report["recomputed_versions"]) == ("incomplete", [7, 6, 4])
     deleted, other_rule = report["unverified_ranges"]
-    assert "retention" in deleted["reason"] and f"rule version {RULE_VERSION - 1}" in other_rule["reason"]
+    assert "retention" in deleted["reason"] and f"rule version {min(RULES) - 1}" in other_rule["reason"]
     assert run_volary("audit observer.toml").endswith("nobody has verified versions 2 to 3, 5.\n")
     assert "not_verified: version 5" in run_volary("audit observer.toml --require-verified-from 5", exit_code=1)
     run_volary("audit observer.toml --require-verified-from 6")

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from tests.support.cluster import OBSERVER_ID, Cluster, wait_until
-from volary.aggregation.step import RULE_VERSION
+from volary.aggregation.registry import RULE_VERSION
 from volary.client.download import download_version
 from volary.protocol.blobs import BlobKind
 from volary.protocol.errors import Reason, RefusalError, UnavailableError

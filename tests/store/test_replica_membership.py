@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from tests.store.test_reverted_disk import revert_directory
 from tests.support.cluster import Cluster, wait_until
 from tests.support.etcd import EtcdCluster, SupervisedReplica
-from volary.aggregation.step import RULE_VERSION
+from volary.aggregation.registry import RULE_VERSION
 from volary.identity.roster import add_members, renew_member, revoke_members, revoke_old_certificates
 from volary.identity.signatures import Signer
 from volary.operations.administration import change_roster

@@ -3,7 +3,7 @@
 import pytest
 
 from tests.support.cluster import AGGREGATOR_ID, Cluster, wait_until
-from volary.aggregation.step import RULE_VERSION
+from volary.aggregation.registry import RULE_VERSION
 from volary.protocol.errors import UnavailableError
 from volary.protocol.messages import ReplicaHealth, RollbackRequest
 from volary.store.commit.scheduler import CommitScheduler

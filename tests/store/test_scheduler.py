@@ -5,7 +5,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from volary.aggregation.step import RULE_VERSION
+from volary.aggregation.registry import RULE_VERSION
 from volary.protocol.messages import ReplicaHealth
 from volary.store.commit import scheduler
 from volary.store.ledger.view import Control

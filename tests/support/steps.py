@@ -2,8 +2,9 @@
 
 import numpy as np
 
+from volary.aggregation.registry import RULE_VERSION
 from volary.aggregation.state import decode_state, read_histories
-from volary.aggregation.step import RULE_VERSION, StepInput, run_step
+from volary.aggregation.step import StepInput, run_step
 from volary.aggregation.trust import compute_trusts
 from volary.codec.sparse import apply_delta, encode_update
 from volary.protocol.chain import Manifest, Seal, VersionRecord
@@ -17,7 +18,10 @@ def name_trainers(trainer_count, trainers_per_bank=1):
 
 
 class StepChain:
-    def __init__(self, layout, trainers, byzantine_count, rule="default", delta_byte_budget=1_500_000):
+    def __init__(
+        self, layout, trainers, byzantine_count, rule="default", delta_byte_budget=1_500_000, rule_version=RULE_VERSION
+    ):
+        self.rule_version = rule_version
         self.layout, self.trainers, self.delta_byte_budget = layout, trainers, delta_byte_budget
         parameters = Parameters(2 * byzantine_count + 1, byzantine_count, max_staleness=8, rule=rule)
         self.roster = Roster(0, None, parameters, dict.fromkeys(trainers, Member(Role.TRAINER, ())))
@@ -38,7 +42,7 @@ class StepChain:
             max_byzantine_count=parameters.max_byzantine_count,
             max_staleness=parameters.max_staleness,
             rule=parameters.rule,
-            rule_version=RULE_VERSION,
+            rule_version=self.rule_version,
             time=0.0,
         )
         entries = [

@@ -7,30 +7,17 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from volary.aggregation.baselines import CenteredClippingRule, MeanRule, MultiKrumRule, TrimmedMeanRule
-from volary.aggregation.default_rule import DefaultRule
 from volary.aggregation.interface import Rule, RuleInput, RuleOutput
 from volary.aggregation.kernels import UpdateBatch
+from volary.aggregation.registry import get_rule
 from volary.codec.layout import Layout
 from volary.codec.sparse import count_entries
 from volary.protocol.admission import get_sealed_rejection_reason
 from volary.protocol.chain import Manifest, MergedUpdate, RejectedUpdate, Seal, VersionRecord, encode_rollback_delta
 from volary.protocol.encoding import Buffer, compute_hash, encode_object
-from volary.protocol.errors import InputError, Reason, RefusalError
+from volary.protocol.errors import Reason, RefusalError
 from volary.protocol.roster import Role, Roster
 from volary.protocol.update import BufferEntry
-
-RULE_VERSION = 7
-"""Rises with every release that changes the bytes of any step."""
-RULES: Mapping[str, Rule] = {
-    "default": DefaultRule(),
-    "unfiltered": DefaultRule(is_filtering=False),
-    "mean": MeanRule(),
-    "multi_krum": MultiKrumRule(),
-    "trimmed_mean": TrimmedMeanRule(),
-    "centered_clipping": CenteredClippingRule(),
-}
-RULE_NAMES = tuple(RULES)
 
 
 @dataclass(frozen=True)
@@ -70,7 +57,7 @@ def run_step(inputs: StepInput, thread_count: int = 1, rule: Rule | None = None)
         entry: reason for entry in entries if (reason := get_sealed_rejection_reason(entry, inputs.seal, inputs.roster))
     }
     candidates, batch = _read_payloads(inputs, entries, reasons, thread_count)
-    output = _apply_rule(inputs, rule or _get_rule(inputs.seal), candidates, batch)
+    output = _apply_rule(inputs, rule or get_rule(inputs.seal.rule, inputs.seal.rule_version), candidates, batch)
     reasons |= {candidates[index]: reason for index, reason in output.rejection_reasons.items()}
     outcomes = _create_record(entries, candidates, reasons, output)
     record = encode_object(msgspec.structs.replace(outcomes, salt=inputs.record_salt))
@@ -85,15 +72,6 @@ def run_step(inputs: StepInput, thread_count: int = 1, rule: Rule | None = None)
         lookahead=float(output.lookahead) or msgspec.UNSET,
     )
     return StepResult(encode_object(manifest), record, output.delta)
-
-
-def _get_rule(seal: Seal) -> Rule:
-    if seal.rule not in RULES or seal.rule_version != RULE_VERSION:
-        raise InputError(
-            f"the seal names rule {seal.rule!r} at rule_version {seal.rule_version};"
-            f" this release has {', '.join(RULES)} at rule_version {RULE_VERSION}"
-        )
-    return RULES[seal.rule]
 
 
 def _read_payloads(

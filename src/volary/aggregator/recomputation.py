@@ -3,7 +3,7 @@
 import functools
 from collections.abc import Sequence
 
-from volary.aggregation.step import RULE_VERSION
+from volary.aggregation.registry import RULES
 from volary.aggregator.worker import FalseEntryError, compute_version
 from volary.client.download import download_version
 from volary.client.store_client import StoreClient
@@ -72,8 +72,8 @@ async def recompute_manifest(client: StoreClient, manifest: Manifest, thread_cou
     seal = manifest.seal
     if seal is None or manifest.parent is None:
         raise IntegrityError(f"version {manifest.version} has no seal or no parent")
-    if seal.rule_version != RULE_VERSION:
-        message = f"the seal names rule version {seal.rule_version}, and this release has {RULE_VERSION}"
+    if seal.rule_version not in RULES:
+        message = f"the seal names rule version {seal.rule_version}, and this release has {list(RULES)}"
         raise RefusalError(Reason.NOT_RETAINED, message)
 
     async def read_blobs(kind: BlobKind, names: Sequence[str]) -> list[bytes]:

@@ -4,11 +4,12 @@ import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeAlias
 
-from volary.aggregation.step import RULE_VERSION, StepInput, StepResult, run_step
+from volary.aggregation.registry import RULES
+from volary.aggregation.step import StepInput, StepResult, run_step
 from volary.codec.layout import Layout
 from volary.protocol.admission import list_required_updates
 from volary.protocol.blobs import BlobKind
-from volary.protocol.chain import Genesis, Manifest, VersionRecord
+from volary.protocol.chain import Genesis, Manifest, Seal, VersionRecord
 from volary.protocol.encoding import Buffer, compute_hash, decode_object, encode_object
 from volary.protocol.errors import IntegrityError, UnavailableError
 from volary.protocol.messages import SealedBuffer
@@ -17,6 +18,7 @@ from volary.protocol.update import UpdateHeader, decode_envelope
 
 BlobReader: TypeAlias = Callable[[BlobKind, Sequence[str]], Awaitable[Sequence[Buffer]]]
 """Returns the verified bytes of each named blob, in order."""
+_FIRST_CONTINUED_RULE_VERSION = 7
 
 
 class FalseEntryError(IntegrityError):
@@ -25,8 +27,8 @@ class FalseEntryError(IntegrityError):
 
 async def compute_version(buffer: SealedBuffer, read_blobs: BlobReader, thread_count: int = 1) -> StepResult:
     seal = buffer.seal
-    if seal.rule_version != RULE_VERSION:
-        raise UnavailableError(f"the seal needs rule version {seal.rule_version}, this release has {RULE_VERSION}")
+    if seal.rule_version not in RULES:
+        raise UnavailableError(f"the seal needs rule version {seal.rule_version}, this release has {list(RULES)}")
     parent_data, roster_data = await read_blobs(BlobKind.CHAIN, [buffer.parent_hash, seal.roster_hash])
     parent, roster = decode_object(parent_data, Manifest), decode_roster(roster_data)
     record_hash = (seal.rollback or parent).record_hash
@@ -47,15 +49,17 @@ async def compute_version(buffer: SealedBuffer, read_blobs: BlobReader, thread_c
         entries=buffer.entries,
         payloads={name: payload for name, (_, payload) in updates.items()},
         record_salt=compute_hash(encode_object([parent_record.salt or "", headers])),
-        parent_delta=await _read_parent_delta(parent, read_blobs) if update_ids else b"",
+        parent_delta=await _read_parent_delta(parent, seal, read_blobs) if update_ids else b"",
         rebased_versions={name: header.rebased_version for name, header in headers.items()},
     )
     return await asyncio.to_thread(run_step, inputs, thread_count)
 
 
-async def _read_parent_delta(parent: Manifest, read_blobs: BlobReader) -> bytes:
-    """Return b"" for version 0, a rollback and a version of another rule version."""
-    if parent.seal is None or parent.seal.rule_version != RULE_VERSION or parent.rollback or not parent.delta_size:
+async def _read_parent_delta(parent: Manifest, seal: Seal, read_blobs: BlobReader) -> bytes:
+    """Return b"" for version 0, a rollback and a parent whose rule version the rule of `seal` does not continue."""
+    if parent.seal is None or parent.rollback or not parent.delta_size:
+        return b""
+    if not _FIRST_CONTINUED_RULE_VERSION <= parent.seal.rule_version <= seal.rule_version:
         return b""
     (delta,) = await read_blobs(BlobKind.DELTA, [parent.delta_hash or ""])
     return bytes(delta)

@@ -9,7 +9,7 @@ import msgspec
 import typer
 from msgspec.structs import replace
 
-from volary.aggregation.step import RULE_NAMES
+from volary.aggregation.registry import RULE_NAMES
 from volary.cli.common import (
     DEFAULT_TIMEOUT_SECONDS,
     AdminConfigArgument,

@@ -5,7 +5,7 @@ from typing import Annotated
 
 import typer
 
-from volary.aggregation.step import RULE_VERSION
+from volary.aggregation.registry import RULE_VERSION
 from volary.cli.common import (
     DEFAULT_TIMEOUT_SECONDS,
     AdminConfigArgument,

@@ -9,7 +9,7 @@ import numpy as np
 from tests.support.interleaving.infrastructure import InlineStepProcess, Membership, NullSignatures, ScheduledPeers
 from tests.support.interleaving.invariants import RETAINED_DELTA_VERSIONS, RETAINED_PAYLOAD_VERSIONS
 from tests.support.interleaving.loop import Process
-from volary.aggregation.step import RULE_VERSION
+from volary.aggregation.registry import RULE_VERSION
 from volary.codec.layout import Layout
 from volary.codec.snapshot import describe_snapshot
 from volary.protocol.blobs import BlobKind

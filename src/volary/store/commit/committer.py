@@ -10,7 +10,8 @@ import time
 from collections import Counter
 from collections.abc import Callable, Sequence
 
-from volary.aggregation.step import RULE_VERSION, StepResult
+from volary.aggregation.registry import RULE_VERSION
+from volary.aggregation.step import StepResult
 from volary.aggregator.recomputation import list_entries
 from volary.concurrency import Batcher, map_concurrently
 from volary.protocol.admission import list_required_updates

@@ -7,7 +7,7 @@ import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
-from volary.aggregation.step import RULE_VERSION
+from volary.aggregation.registry import RULE_VERSION
 from volary.codec.snapshot import describe_snapshot
 from volary.protocol.chain import Rollback
 from volary.protocol.errors import Reason, RefusalError, UnavailableError

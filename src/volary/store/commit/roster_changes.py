@@ -5,7 +5,7 @@ import functools
 import logging
 from collections.abc import Callable, Mapping, Sequence
 
-from volary.aggregation.step import RULE_NAMES
+from volary.aggregation.registry import RULE_NAMES
 from volary.identity.roster import check_new_urls, validate_roster_change
 from volary.identity.signatures import Verifier
 from volary.protocol.blobs import BlobKind

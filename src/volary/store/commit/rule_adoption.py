@@ -6,7 +6,7 @@ with the earlier one until a majority runs the later one: every majority then ha
 
 from collections.abc import Sequence
 
-from volary.aggregation.step import RULE_VERSION
+from volary.aggregation.registry import RULE_VERSION
 from volary.protocol.errors import UnavailableError
 from volary.protocol.messages import ReplicaHealth
 from volary.store.ledger.view import LedgerView

@@ -3,7 +3,7 @@
 import time
 from collections.abc import Callable, Sequence
 
-from volary.aggregation.step import RULE_VERSION
+from volary.aggregation.registry import RULE_VERSION
 from volary.protocol.chain import rank_candidates
 from volary.protocol.messages import ReplicaHealth
 from volary.store.commit.committer import Committer

@@ -2,7 +2,7 @@
 
 import contextlib
 
-from volary.aggregation.step import RULE_VERSION
+from volary.aggregation.registry import RULE_VERSION
 from volary.codec.layout import Layout
 from volary.identity.genesis import read_genesis_directory, read_initial_roster
 from volary.identity.pem import load_certificate

@@ -6,7 +6,7 @@ from typing import Annotated, Literal, TypeAlias
 
 import msgspec
 
-from volary.aggregation.step import RULE_NAMES
+from volary.aggregation.registry import RULE_NAMES
 from volary.configuration import Section
 from volary.fraud.model.network import DEFAULT_PARAMETER_COUNT, MAX_PARAMETER_COUNT
 from volary.fraud.training.optimizer import DEFAULT_STEP_COUNT, OptimizerConfig

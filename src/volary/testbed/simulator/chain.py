@@ -7,7 +7,8 @@ from typing import NamedTuple, TypeAlias
 
 import numpy as np
 
-from volary.aggregation.step import RULE_VERSION, StepInput, StepResult
+from volary.aggregation.registry import RULE_VERSION
+from volary.aggregation.step import StepInput, StepResult
 from volary.client.download import NO_LOOKAHEAD, ScaledDelta, create_lookahead
 from volary.codec.layout import FloatArray, Layout
 from volary.codec.sparse import apply_delta

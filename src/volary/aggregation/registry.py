@@ -1,0 +1,35 @@
+"""The aggregation rules by name and version.
+
+Invariant: once a release has a (name, version) pair, its bytes never change. The previous release's version stays
+registered, so that its retained model versions can be audited and their lost deltas recomputed.
+"""
+
+from collections.abc import Mapping
+
+from volary.aggregation.baselines import CenteredClippingRule, MeanRule, MultiKrumRule, TrimmedMeanRule
+from volary.aggregation.default_rule import DefaultRule
+from volary.aggregation.interface import Rule
+from volary.protocol.errors import InputError
+
+_BASELINES: Mapping[str, Rule] = {
+    "mean": MeanRule(),
+    "multi_krum": MultiKrumRule(),
+    "trimmed_mean": TrimmedMeanRule(),
+    "centered_clipping": CenteredClippingRule(),
+}
+RULES: Mapping[int, Mapping[str, Rule]] = {
+    7: {"default": DefaultRule(), "unfiltered": DefaultRule(is_filtering=False), **_BASELINES},
+    8: {"default": DefaultRule(), "unfiltered": DefaultRule(is_filtering=False), **_BASELINES},
+}
+RULE_VERSION = max(RULES)
+"""The version that new seals name. It rises with every release that changes the bytes of any step."""
+RULE_NAMES = tuple(RULES[RULE_VERSION])
+
+
+def get_rule(name: str, version: int) -> Rule:
+    if name not in RULES.get(version, ()):
+        raise InputError(
+            f"the seal names rule {name!r} at rule_version {version};"
+            f" this release has {', '.join(RULE_NAMES)} at rule_version {' and '.join(map(str, RULES))}"
+        )
+    return RULES[version][name]
