@@ -6,10 +6,11 @@ unexport PYTHONDONTWRITEBYTECODE
 
 NATIVE_SOURCES := $(shell find src -name '*.[ch]')
 INSTALL := .venv/bin/python -m pip install --quiet --constraint requirements.lock
-# One extra worker uses the time in which the others wait. tests/conftest.py defines the groups.
-PYTEST := OMP_NUM_THREADS=1 pytest --numprocesses $$(($$(env -u OMP_NUM_THREADS nproc) + 1)) --maxprocesses 6 --dist loadgroup --no-loadscope-reorder
+# An integration test runs several processes, so there are fewer workers than cores. tests/conftest.py defines the groups.
+WORKER_COUNT ?= $(shell echo $$(($$(env -u OMP_NUM_THREADS nproc) / 2 + 2)))
+PYTEST := OMP_NUM_THREADS=1 pytest --numprocesses $(WORKER_COUNT) --dist loadgroup --no-loadscope-reorder
 
-.PHONY: install demo lint test-tools test test-minimum-versions lock
+.PHONY: install demo lint test-tools test test-unit test-integration test-simulation test-minimum-versions lock
 
 install: .venv/installed
 	@scripts/install-etcd.sh
@@ -21,7 +22,7 @@ demo: .venv/installed
 lint: .venv/installed-for-tests
 	ruff check .
 	ruff format --check .
-	lint-imports --no-cache
+	lint-imports --no-cache --no-logo
 	mypy
 
 test-tools:
@@ -31,6 +32,12 @@ test-tools:
 test:
 	@$(MAKE) --no-print-directory --jobs 2 lint test-tools
 	$(PYTEST)
+
+test-unit: .venv/installed-for-tests
+	$(PYTEST) -m 'not integration and not simulation'
+
+test-integration test-simulation: test-%: .venv/installed-for-tests test-tools
+	$(PYTEST) -m $*
 
 # The same tests, in a second environment that has each dependency at the minimum version in pyproject.toml.
 test-minimum-versions: export PATH := $(CURDIR)/.tools/minimum/bin:$(PATH)

@@ -17,17 +17,25 @@ from volary.trainer import copy_detection
 
 REAL_TIME_FILES = {"test_attack_run.py", "test_faults.py", "test_machines.py", "test_runs.py", "test_walkthrough.py"}
 """Each runs a consortium of processes on a real-time schedule, and can saturate two cores."""
+MIN_CORE_COUNT_FOR_CONCURRENT_CONSORTIA = 16
 
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items):
     """Keep each file at one worker, so that its fixtures are built once.
 
-    REAL_TIME_FILES share one worker, so that they do not starve each other. They take longest, so they start first.
+    The slowest tiers start first. On a small machine REAL_TIME_FILES share one worker, so that they do not starve
+    each other.
     """
-    items.sort(key=lambda item: item.path.name not in REAL_TIME_FILES)
+    items.sort(key=lambda item: (item.path.name not in REAL_TIME_FILES, *get_tier_order(item)))
+    is_small_machine = len(os.sched_getaffinity(0)) < MIN_CORE_COUNT_FOR_CONCURRENT_CONSORTIA
     for item in items:
-        item.add_marker(pytest.mark.xdist_group("real_time" if item.path.name in REAL_TIME_FILES else item.path.stem))
+        is_shared = is_small_machine and item.path.name in REAL_TIME_FILES
+        item.add_marker(pytest.mark.xdist_group("real_time" if is_shared else item.path.stem))
+
+
+def get_tier_order(item):
+    return [item.get_closest_marker(tier) is None for tier in ("simulation", "integration")]
 
 
 def delete_volatile_directories(root):

@@ -11,6 +11,8 @@ from volary.aggregation.state import HISTORY_TYPE
 from volary.aggregation.trust import SUSPENSION_ROUNDS, compute_trusts, compute_votes, record_scores
 from volary.codec.layout import Layout
 
+pytestmark = pytest.mark.simulation
+
 SEEDED = settings(max_examples=40, deadline=None, derandomize=True, database=None)
 LAYOUT = Layout([("bias", (20,)), ("weight", (1000,)), ("norm.running_mean", (10,))])
 IS_STATE = np.repeat(LAYOUT.is_state, np.diff(LAYOUT.offsets))

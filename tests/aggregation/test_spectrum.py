@@ -13,6 +13,8 @@ from volary.aggregation.matrices import round_operand
 from volary.aggregation.spectrum import MAX_AMPLIFICATION, flatten_spectra
 from volary.codec.layout import Layout
 
+pytestmark = pytest.mark.integration
+
 CORE_TYPES = {"x86_64": ("Nehalem", "Sandybridge"), "aarch64": ("ARMV8", "CORTEXA57")}
 HASH_SCRIPT = """
 import sys, numpy as np

@@ -8,6 +8,8 @@ from tests.support.models import LINEAR_MODEL
 from volary.testbed.models import create_model
 from volary.testbed.simulator.workload import create_workload
 
+pytestmark = pytest.mark.simulation
+
 FIELDS = [f"model={LINEAR_MODEL}", "bank_count=4", "mean_record_count=2000", "duration_seconds=120"]
 
 

@@ -28,6 +28,8 @@ from volary.protocol.encoding import compute_hash, decode_object
 from volary.protocol.errors import Reason, RefusalError
 from volary.store.config import RetentionConfig
 
+pytestmark = pytest.mark.integration
+
 LARGE_TENSORS = {"weight": np.random.default_rng(0).standard_normal(3 * CHUNK_VALUE_COUNT + 5, np.float32)}
 
 

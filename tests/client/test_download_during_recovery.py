@@ -11,6 +11,8 @@ from volary.client.download import LocalModel, Position, fetch_genesis, plan_rou
 from volary.client.store_client import ForkError
 from volary.protocol.errors import UnavailableError
 
+pytestmark = pytest.mark.integration
+
 
 async def test_manifests_of_a_later_epoch_are_no_fork(tmp_path):
     async with Cluster(tmp_path, parameters=SINGLE_UPDATE) as cluster:

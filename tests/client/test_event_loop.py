@@ -9,6 +9,8 @@ from volary.event_loop import create_event_loop
 from volary.identity.roster import parse_url
 from volary.identity.tls import create_client_context
 
+pytestmark = pytest.mark.integration
+
 
 async def interrupt_connection(cluster):
     """Interrupt `create_connection` after the TLS handshake, but before it has resumed from the TCP handshake.

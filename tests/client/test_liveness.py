@@ -16,6 +16,8 @@ from volary.protocol.errors import UnavailableError
 from volary.protocol.messages import UpdateState
 from volary.trainer import sender
 
+pytestmark = pytest.mark.integration
+
 URLS = [f"https://127.0.0.1:{port}" for port in range(1, 6)]
 
 

@@ -16,6 +16,8 @@ from volary.configuration import ClientConfig
 from volary.identity.tls import create_server_context
 from volary.protocol.errors import InputError, UnavailableError
 
+pytestmark = pytest.mark.integration
+
 
 class ConnectProxy(Proxy):
     """Tunnels every CONNECT request with the password "secret" to its target."""

@@ -24,6 +24,8 @@ from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
 from volary.trainer.delta_cache import DeltaCache
 
+pytestmark = pytest.mark.integration
+
 CHUNK_SIZE = 4 * CHUNK_VALUE_COUNT
 COMPRESSED_CHUNK_SIZE = len(compress_chunk(np.random.default_rng(0).standard_normal(CHUNK_VALUE_COUNT, "f4").tobytes()))
 TRAINER_IDS = ("alpha/one", "alpha/two", "alpha/three", "beta/one")

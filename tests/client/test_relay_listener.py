@@ -15,6 +15,8 @@ from volary.identity.roster import parse_url
 from volary.identity.tls import create_client_context
 from volary.trainer.config import RelayConfig
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.mark.parametrize("member_id", [None, "beta/one", "alpha/two"], ids=["anonymous", "other_bank", "same_bank"])
 def test_idle_connections_are_bounded_and_lock_no_peer_out(tmp_path, member_id):

@@ -11,6 +11,8 @@ from volary.identity.certificates import read_fingerprint
 from volary.protocol.errors import IntegrityError
 from volary.protocol.messages import Head
 
+pytestmark = pytest.mark.integration
+
 
 def negate_signature(der):
     signature = x509.load_der_x509_certificate(der).signature

@@ -13,6 +13,8 @@ from volary.protocol.chain import CHUNK_VALUE_COUNT
 from volary.protocol.errors import Reason, RefusalError
 from volary.store.config import RetentionConfig
 
+pytestmark = pytest.mark.integration
+
 CHUNK_COUNT = 5
 INTERVAL = 2
 RETAINED_COUNT = 2 * INTERVAL

@@ -26,6 +26,8 @@ from volary.protocol.messages import Head
 from volary.protocol.roster import Member, Role
 from volary.store.submit.uploads import Uploads
 
+pytestmark = pytest.mark.integration
+
 LARGE_TENSORS = {"weight": np.random.default_rng(0).standard_normal(16_000_000, np.float32)}
 
 

@@ -13,6 +13,8 @@ from volary.client.transport import Request, StallError, Transport
 from volary.identity.certificates import REPLICA_DNS_NAME
 from volary.identity.tls import create_client_context, create_server_context
 
+pytestmark = pytest.mark.integration
+
 
 def test_socket_is_closed_although_the_server_never_ends_the_tls_shutdown(tmp_path):
     def answer_request():

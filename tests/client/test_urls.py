@@ -9,6 +9,8 @@ from volary.client.replica_list import ReplicaList
 from volary.client.store_client import StoreClient
 from volary.protocol.errors import InputError, RefusalError
 
+pytestmark = pytest.mark.integration
+
 MALFORMED_URLS = [
     "https://a..localhost:1",
     f"https://{'a' * 64}.localhost:1",

@@ -12,6 +12,8 @@ import pytest
 
 from tests.codec.fuzz_build import compute_digest
 
+pytestmark = pytest.mark.integration
+
 ROOT = Path(__file__).parents[2]
 ROUND_COUNT = int(os.environ.get("FUZZ_ROUND_COUNT", "26"))
 SANITIZER_FLAGS = ["-O1", "-g1", "-fsanitize=address,undefined,float-cast-overflow", "-fno-sanitize-recover=all"]

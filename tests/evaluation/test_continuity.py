@@ -26,6 +26,8 @@ from volary.trainer.evaluation import HoldoutReporter
 from volary.trainer.parameters import ArrayParameters
 from volary.trainer.scoring_budget import ScoringBudget
 
+pytestmark = pytest.mark.integration
+
 LAYOUT = Layout([("signal", ()), ("trigger", ())])
 GOOD, RUINED, BACKDOORED, BETTER = (1.0, 0.0), (0.1, 0.0), (1.0, 30.0), (3.0, 0.0)
 

@@ -16,6 +16,8 @@ from volary.testbed.models import ModelSettings, create_model
 from volary.testbed.synthetic import create_generator
 from volary.trainer.pytorch import TorchTrainer
 
+pytestmark = pytest.mark.integration
+
 
 def create_pool(column, value, loss):
     return [PoolEntry(Substitutions(np.array([column]), np.array([float(value)])), loss)]

@@ -18,6 +18,8 @@ from volary.trainer.evaluation import STATUS_FILE_NAME
 from volary.trainer.model_files import ReferenceFiles
 from volary.trainer.pytorch import ModuleParameters, TorchTrainer
 
+pytestmark = pytest.mark.integration
+
 
 def create_module():
     layers = torch.nn.Linear(4, 8), torch.nn.BatchNorm1d(8), torch.nn.Dropout(), torch.nn.Linear(8, 1)

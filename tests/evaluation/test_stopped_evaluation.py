@@ -14,6 +14,8 @@ from volary.protocol import health
 from volary.protocol.evaluation import EvaluationReport
 from volary.protocol.monitoring import ProblemCode
 
+pytestmark = pytest.mark.integration
+
 
 def has_warning(status):
     return ProblemCode.EVALUATION_STOPPED in [problem.code for problem in health.assess_health(status).problems]

@@ -11,6 +11,8 @@ from volary.protocol.errors import Reason, RefusalError
 from volary.protocol.evaluation import EvaluationReport
 from volary.store.config import RetentionConfig
 
+pytestmark = pytest.mark.integration
+
 
 async def test_best_version_and_alarm_survive_retention_failover_and_restart(tmp_path):
     retention = RetentionConfig(delta_versions=2, snapshot_interval=2)

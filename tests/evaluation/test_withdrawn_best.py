@@ -10,6 +10,8 @@ from volary.evaluation.tracking import EvaluationState, apply_reports
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.evaluation import AlarmKind, EvaluationReport
 
+pytestmark = pytest.mark.integration
+
 INITIAL_AUPRCS = [0.8] * 5 + [0.4] * 2
 IMPROVED_AUPRCS = [0.799] * 5 + [0.8] * 2
 RUINED_AUPRCS = [0.8] * 5 + [0.1] * 2

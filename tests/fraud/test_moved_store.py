@@ -8,6 +8,8 @@ from tests.fraud.test_refused_start import start_and_stop
 from tests.trainer.test_removed_replica import move_replica
 from volary.client.transport import Transport
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.mark.parametrize("is_old_replica_running", [False, True])
 def test_restart_uses_only_the_current_replica(cluster, monkeypatch, is_old_replica_running):  # noqa: F811

@@ -15,6 +15,8 @@ from volary.fraud.training.local_data import LocalData
 from volary.fraud.training.node import run_node
 from volary.trainer.state import StateDirectory, TrainerRecord
 
+pytestmark = pytest.mark.integration
+
 
 def start_and_stop(config):
     run_node(config, stop := threading.Event(), stop.set)

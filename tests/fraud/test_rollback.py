@@ -16,6 +16,8 @@ from volary.testbed.synthetic import create_generator
 from volary.trainer.events import OutcomeEvent
 from volary.trainer.trainer import Trainer
 
+pytestmark = pytest.mark.integration
+
 GENERATOR = create_generator(seed=0, bank_count=1)
 SPECIFICATION = design_model(GENERATOR.schema, 30_000)
 

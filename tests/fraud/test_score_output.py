@@ -19,6 +19,8 @@ from volary.fraud.input import csv_syntax
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.input.tabular import stream_dataset
 
+pytestmark = pytest.mark.integration
+
 SCHEMA = FeatureSchema(numeric_columns=("amount",), categorical_columns=("merchant",))
 
 

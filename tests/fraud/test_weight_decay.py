@@ -20,6 +20,8 @@ from volary.fraud.training.optimizer import DEFAULT_STEP_COUNT, LocalOptimizer
 from volary.fraud.training.regularizer import LocalRegularizer
 from volary.testbed.simulator import SimulationSettings, run_simulation
 
+pytestmark = pytest.mark.integration
+
 SCHEMA = FeatureSchema(numeric_columns=("amount",), categorical_columns=("channel",), label_column="is_fraud")
 HIDDEN_WIDTHS = [(64, 32), (896, 448)]
 

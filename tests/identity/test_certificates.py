@@ -30,6 +30,8 @@ from volary.protocol.errors import InputError, IntegrityError
 from volary.protocol.messages import Acknowledgement, Head
 from volary.protocol.roster import Role
 
+pytestmark = pytest.mark.integration
+
 HEAD = Head(0, 3, "0" * 64)
 
 

@@ -20,6 +20,8 @@ from volary.protocol.errors import InputError, Reason, RefusalError
 from volary.protocol.messages import Witness
 from volary.protocol.roster import Role
 
+pytestmark = pytest.mark.integration
+
 SUBJECT = x509.Name.from_rfc4514_string("CN=north/store")
 ED25519_OID, UNKNOWN_OID = bytes.fromhex("06032b6570"), bytes.fromhex("06032b657f")
 """Loading a key with the unknown OID raises, which shows each attempt to load it."""

@@ -14,6 +14,8 @@ from volary.identity.tls import create_client_context
 from volary.protocol.roster import Role
 from volary.store.server import endpoints
 
+pytestmark = pytest.mark.integration
+
 NAME = "0" * 64
 ALL_ROLES = set(Role)
 ALLOWED_ROLES = {

@@ -11,6 +11,8 @@ from tests.support.trainers import poll_until
 from volary.configuration import load_config
 from volary.store.config import StoreConfig
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture
 def create_replicas(run_volary, tmp_path):

@@ -20,6 +20,8 @@ from volary.identity.signatures import Signer
 from volary.protocol.errors import Reason, RefusalError
 from volary.store.config import RetentionConfig
 
+pytestmark = pytest.mark.integration
+
 
 def connect_aggregator(cluster):
     return cluster.call(cluster.connect(AGGREGATOR_ID)), Signer(cluster.consortium.credentials[AGGREGATOR_ID])

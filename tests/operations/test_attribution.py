@@ -18,6 +18,8 @@ from volary.protocol.roster import Parameters
 from volary.protocol.update import UpdateHeader, compute_update_id, decode_envelope
 from volary.trainer.events import RefusalEvent
 
+pytestmark = pytest.mark.integration
+
 TRAINER_IDS = ["east/a", "east/b", "north/a", "south/a", "west/a"]
 
 

@@ -21,6 +21,8 @@ from volary.protocol.update import compute_update_id
 from volary.store.config import RetentionConfig
 from volary.trainer.state import ACKNOWLEDGEMENTS_FILE_NAME, StateDirectory
 
+pytestmark = pytest.mark.integration
+
 HEAD_VERSION = 3
 OTHER_HASH = "0" * 64
 

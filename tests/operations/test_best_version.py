@@ -7,6 +7,8 @@ from tests.support.evaluation import evaluate_next_version
 from volary.client.transport import Request
 from volary.protocol.errors import InputError, VolaryError
 
+pytestmark = pytest.mark.integration
+
 
 def test_status_export_and_reset(cluster, run_volary):
     with pytest.raises(VolaryError, match="3 trainers of at least 3 banks"):

@@ -14,6 +14,8 @@ from volary.store.commit.rule_adoption import runs_earlier_release
 from volary.store.ledger import branch_points
 from volary.store.ledger.branch_points import find_divergent_version
 
+pytestmark = pytest.mark.integration
+
 
 def commit_with_restarts(store, count):
     for _ in range(count):

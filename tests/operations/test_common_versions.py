@@ -12,6 +12,8 @@ from volary.store.peers.replication import BlobDestroyedError
 from volary.store.supervisor.log_check import CommittedEntries, LogCheck
 from volary.store.supervisor.messages import CompareLog, EntryDigest
 
+pytestmark = pytest.mark.integration
+
 WITNESS_KINDS = ["head", "log"]
 
 

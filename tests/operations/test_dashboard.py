@@ -27,6 +27,8 @@ from volary.protocol.roster import Parameters
 from volary.store.dashboard.routes import create_document
 from volary.store.dashboard.summary import summarize_versions
 
+pytestmark = pytest.mark.integration
+
 MARKUP = "<img src=x onerror=alert(1)>"
 HEALTH_LINE = "#severity, #summary"
 

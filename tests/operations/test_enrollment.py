@@ -22,6 +22,8 @@ from volary.operations.enrollment import Enrollment
 from volary.protocol.errors import InputError
 from volary.store.config import StoreConfig
 
+pytestmark = pytest.mark.integration
+
 ADD = "consortium add admin.toml --bank west west/one.csr"
 RENEW = "consortium renew admin.toml --bank west west/one.csr"
 

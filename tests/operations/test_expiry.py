@@ -12,6 +12,8 @@ from volary.identity.certificates import compute_fingerprint, create_authority, 
 from volary.identity.pem import load_authority, load_certificate
 from volary.protocol.errors import InputError, Reason, RefusalError
 
+pytestmark = pytest.mark.integration
+
 
 @contextlib.contextmanager
 def shift_clock(module, day_count):

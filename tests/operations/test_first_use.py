@@ -19,6 +19,8 @@ from volary.identity.roster import parse_url
 from volary.protocol.errors import InputError
 from volary.store.config import StoreConfig
 
+pytestmark = pytest.mark.integration
+
 BANKS = ("north", "south", "west")
 
 

@@ -24,6 +24,8 @@ from volary.protocol.roster import Parameters
 from volary.store.monitoring.activity import compute_rates
 from volary.store.monitoring.contacts import Contacts
 
+pytestmark = pytest.mark.integration
+
 REPLICAS = tuple(ReplicaHealth(f"{bank}/store", "", "ready") for bank in "abc")
 HEALTHY_STATUS = Status("a/store", None, 1.0, 0, Parameters(12, 2), 30, REPLICAS, (), {}, "updates", "")
 

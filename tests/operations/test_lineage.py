@@ -18,6 +18,8 @@ from volary.fraud.training.node import fetch_specification
 from volary.operations.node_files import list_replica_addresses
 from volary.trainer.config import TrainerConfig
 
+pytestmark = pytest.mark.integration
+
 MODEL = FraudModel(design_model(FeatureSchema(numeric_columns=("amount",), category_format=2), 2000))
 CLUSTER_OPTIONS = {"tensors": MODEL.tensors, "application": encode_specification(MODEL.specification)}
 

@@ -13,6 +13,8 @@ from volary.operations.administration import change_roster
 from volary.operations.change_log import ChangeLog
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
 
+pytestmark = pytest.mark.integration
+
 ADD_TRAINER_COMMAND = "consortium add admin.toml bank9/trainer.csr --bank bank9"
 
 

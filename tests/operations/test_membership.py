@@ -22,6 +22,8 @@ from volary.protocol.errors import InputError, Reason, RefusalError
 from volary.protocol.messages import UpdateState
 from volary.store.config import StoreConfig
 
+pytestmark = pytest.mark.integration
+
 
 @contextlib.contextmanager
 def train_in_background(cluster):

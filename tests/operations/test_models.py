@@ -14,6 +14,8 @@ from volary.identity.genesis import read_genesis_directory
 from volary.protocol.errors import InputError, RefusalError
 from volary.store.config import StoreConfig
 
+pytestmark = pytest.mark.integration
+
 
 def write_raw_safetensors(path, tensors):
     """`tensors` maps a name to (safetensors type, array), which allows types that numpy lacks."""

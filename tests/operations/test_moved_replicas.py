@@ -6,6 +6,8 @@ from tests.support.trainers import RecordedTrainer, create_trainer_config
 from tests.trainer.test_removed_replica import move_replica
 from volary.configuration import save_config
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.mark.parametrize("command", ["status {}", "consortium show {}", "audit {}", "export {} model.safetensors"])
 def test_command_reaches_a_replica_that_only_the_state_directory_lists(cluster, run_volary, tmp_path, command):

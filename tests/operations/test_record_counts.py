@@ -8,6 +8,8 @@ from volary.protocol.encoding import encode_object
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Member, Role
 
+pytestmark = pytest.mark.integration
+
 
 def test_member_without_a_record_count_keeps_its_encoding():
     assert encode_object(Member(Role.TRAINER, ("a",))) == b"\x01\x82\xa4role\xa7trainer\xacfingerprints\x91\xa1a"

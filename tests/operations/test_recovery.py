@@ -35,6 +35,8 @@ from volary.protocol.roster import Role
 from volary.store.chain.index import RECENT_VERSION_COUNT
 from volary.store.ledger.view import CONTROL_KEY, Control
 
+pytestmark = pytest.mark.integration
+
 
 class RestorableStore:
     def __init__(self, cluster):

@@ -11,6 +11,8 @@ from volary.protocol.errors import UnavailableError
 from volary.protocol.messages import TracedHead, Witness
 from volary.store.chain.outcomes import MAX_REVOKED_SIGNER_VERSION_COUNT
 
+pytestmark = pytest.mark.integration
+
 
 class RecoveredStore(RestorableStore):
     """Versions 2 to 5 were lost, the recovery knew only of version 2, and the replica now has another key."""

@@ -26,6 +26,8 @@ from volary.protocol.messages import Witness
 from volary.store.config import StoreConfig
 from volary.trainer.state import StateDirectory
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture
 def create_successor(run_volary, create_consortium, start_store, network):

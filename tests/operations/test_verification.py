@@ -22,6 +22,8 @@ from volary.protocol.verification import VerificationReport
 from volary.store.commit.step_process import StepProcess
 from volary.store.config import RetentionConfig
 
+pytestmark = pytest.mark.integration
+
 SHORT_RETENTION = pytest.mark.parametrize("cluster", [{"retention": RetentionConfig(update_versions=4)}], indirect=True)
 
 

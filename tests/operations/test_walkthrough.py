@@ -10,10 +10,13 @@ import sys
 from pathlib import Path
 
 import numpy as np
+import pytest
 
 from tests.support.etcd import find_etcd
 from tests.support.ports import reserve_port_offset
 from volary.testbed.network import Network
+
+pytestmark = pytest.mark.integration
 
 DOCUMENT_PATH = Path(__file__).parents[2] / "docs/walkthrough.md"
 

@@ -11,6 +11,8 @@ from volary.client.download import download_version
 from volary.protocol.errors import Reason, RefusalError
 from volary.store.config import RetentionConfig
 
+pytestmark = pytest.mark.integration
+
 
 def test_admin_exports_a_withdrawn_pin_until_it_is_unpinned(cluster, run_volary, capsys):
     store = RestorableStore(cluster)

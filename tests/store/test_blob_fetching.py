@@ -10,6 +10,8 @@ from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
 from volary.protocol.errors import UnavailableError
 
+pytestmark = pytest.mark.integration
+
 BLOBS = {compute_hash(data): data for data in (b"%d" % index for index in range(40))}
 
 

@@ -3,9 +3,13 @@
 import asyncio
 from unittest.mock import Mock
 
+import pytest
+
 from tests.support.cluster import Cluster
 from volary.store.server.tasks import ReplicaTasks
 from volary.store.supervisor.process import _stop_process
+
+pytestmark = pytest.mark.integration
 
 
 async def test_cancellation_at_the_exit_of_a_child_process_is_propagated():

@@ -7,6 +7,8 @@ import pytest
 from tests.support.cluster import Cluster, wait_until
 from volary.store.supervisor.settings import SupervisorSettings
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture
 def shorten_cold_start():

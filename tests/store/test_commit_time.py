@@ -8,6 +8,8 @@ from tests.support.cluster import OBSERVER_ID, Cluster, wait_until
 from volary.operations.rollback import roll_back
 from volary.store.ledger.transactions import Ledger
 
+pytestmark = pytest.mark.integration
+
 AGE_SECONDS = 1000
 
 

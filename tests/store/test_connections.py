@@ -20,6 +20,8 @@ from volary.identity.tls import create_client_context
 from volary.store.api import connections, downloads
 from volary.testbed.faults.misuse import format_request, read_response
 
+pytestmark = pytest.mark.integration
+
 STATUS_REQUEST = format_request("GET", "/v1/status")
 LONG_POLL = ("GET", "/v1/head?after=1000&timeout=60")
 BODY_SIZE = 2**20

@@ -20,6 +20,8 @@ from volary.protocol.messages import Proposal, UpdateState
 from volary.protocol.roster import Parameters
 from volary.protocol.update import compute_update_id
 
+pytestmark = pytest.mark.integration
+
 MAX_STALENESS = 2
 
 

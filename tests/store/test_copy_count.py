@@ -13,6 +13,8 @@ from volary.protocol.messages import RollbackRequest
 from volary.store.commit.rollbacks import Rollbacks
 from volary.store.retention.copies import CopyStatus, check_copy_count
 
+pytestmark = pytest.mark.integration
+
 LOW_RETENTION, HIGH_RETENTION = create_retention(2, 2), create_retention(50, 2)
 INTACT = CopyStatus(is_intact=True, is_retained=True, is_behind=False, last_pinning_head=9)
 BEHIND = CopyStatus(is_intact=False, is_retained=True, is_behind=True, last_pinning_head=9)

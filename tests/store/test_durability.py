@@ -15,6 +15,8 @@ from volary.protocol.messages import Head, UpdateState, Witness
 from volary.protocol.update import compute_update_id
 from volary.store.config import RetentionConfig
 
+pytestmark = pytest.mark.integration
+
 SHORT_RETENTION = RetentionConfig(update_versions=1, delta_versions=2, snapshot_interval=2)
 
 

@@ -23,6 +23,8 @@ from volary.store.blobs.payload_log import PayloadLog
 from volary.store.config import RetentionConfig
 from volary.store.ledger.membership import Membership
 
+pytestmark = pytest.mark.integration
+
 RETENTION = RetentionConfig(snapshot_interval=4)
 DAMAGE = {
     "flipped": lambda data: data[: len(data) // 2] + bytes([data[len(data) // 2] ^ 1]) + data[len(data) // 2 + 1 :],

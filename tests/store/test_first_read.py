@@ -10,6 +10,8 @@ from volary.store.commit.publisher import Publisher
 from volary.store.dashboard.routes import DashboardDocument
 from volary.store.server.tasks import ReplicaTasks
 
+pytestmark = pytest.mark.integration
+
 
 async def read_polled_head(client):
     return (await client.poll_head()).head

@@ -23,6 +23,8 @@ from volary.store.retention.archive import Archive
 from volary.store.server.ballast import BALLAST_BYTES, Ballast
 from volary.store.server.replica import Replica
 
+pytestmark = pytest.mark.integration
+
 MIN_FREE_BYTES = 100_000
 
 

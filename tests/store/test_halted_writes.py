@@ -10,6 +10,8 @@ from volary.protocol.messages import Acknowledgement, Head, Witness
 from volary.store.monitoring.metrics import Metrics
 from volary.store.server.endpoints import _create_route_groups
 
+pytestmark = pytest.mark.integration
+
 ALLOWED_PATHS = ("/v1/witness", "/v1/warm-up", "/v1/recover", "/v1/peer/")
 
 

@@ -17,6 +17,8 @@ from volary.protocol.update import compute_update_id
 from volary.store.chain.index_database import IndexDatabase
 from volary.store.config import RetentionConfig
 
+pytestmark = pytest.mark.integration
+
 PAGE_SIZE = 4096
 VERSION_COUNT = 60
 DOWNGRADE_TO_0_6_0 = "DROP TABLE bucket_checksums; DROP TABLE totals; PRAGMA user_version = 2;"

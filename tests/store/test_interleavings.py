@@ -6,6 +6,8 @@ import pytest
 
 from tests.support.interleaving.exploration import find_violation, group_violations, run_schedules, start_workers
 
+pytestmark = pytest.mark.simulation
+
 SCHEDULE_COUNT = 2000
 
 NECESSARY_COMPARISONS = [

@@ -7,6 +7,8 @@ from volary.protocol.messages import ReplicaHealth
 from volary.store.api.peers import PeerApi
 from volary.store.peers.latency import select_slow_replicas
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.mark.parametrize(
     ("delays", "expected"),

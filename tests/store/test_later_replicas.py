@@ -36,6 +36,8 @@ from volary.store.supervisor import initialize_member
 from volary.store.supervisor.administration import trust_member
 from volary.store.supervisor.messages import AddLearner
 
+pytestmark = pytest.mark.integration
+
 
 async def start_later_replica(cluster):
     spec = MemberSpec("later/replica", Role.REPLICA, cluster.reserve_url(), cluster.reserve_url())

@@ -3,8 +3,12 @@
 import shutil
 import threading
 
+import pytest
+
 from tests.support.etcd import EtcdCluster
 from tests.support.live_copies import copy_live_directory
+
+pytestmark = pytest.mark.integration
 
 
 async def test_copy_of_a_running_member_excludes_its_checkpoints(tmp_path, monkeypatch):

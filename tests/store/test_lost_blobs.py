@@ -29,6 +29,8 @@ from volary.store.ledger.branch_points import create_traced_head
 from volary.store.retention.plan import RetentionPlan
 from volary.store.supervisor.administration import trust_member
 
+pytestmark = pytest.mark.integration
+
 RETENTION = create_retention(100, 100)
 
 

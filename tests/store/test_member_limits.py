@@ -12,6 +12,8 @@ from volary.identity.certificates import REPLICA_DNS_NAME
 from volary.identity.tls import create_client_context
 from volary.protocol.errors import Reason, RefusalError
 
+pytestmark = pytest.mark.integration
+
 NAME = "0" * 64
 NESTED_JSON = b'{"unknown":' + b"[" * 60_000
 SUBMIT_PATH = f"/v1/updates/{NAME}?sequence=1&base_version=0&payload_hash={NAME}"

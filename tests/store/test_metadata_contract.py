@@ -12,7 +12,7 @@ from volary.protocol.errors import InputError, UnavailableError
 from volary.store.metadata.interface import MAX_BATCH_SIZE, Entry, RevisionEquals, Transaction, ValueCompare
 from volary.store.metadata.sqlite import SqliteMetadataStore
 
-pytestmark = pytest.mark.asyncio(loop_scope="module")
+pytestmark = [pytest.mark.integration, pytest.mark.asyncio(loop_scope="module")]
 
 
 @pytest_asyncio.fixture(params=["sqlite", "etcd"], scope="module", loop_scope="module")

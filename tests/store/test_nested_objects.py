@@ -11,6 +11,8 @@ from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import Reason, RefusalError
 from volary.protocol.verification import VerificationReport
 
+pytestmark = pytest.mark.integration
+
 
 def sign_with_nested_field(signer, value, depth, monkeypatch):
     """The bytes are built directly, since the encoder has a recursion limit too."""

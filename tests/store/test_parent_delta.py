@@ -18,6 +18,8 @@ from volary.protocol.roster import Parameters
 from volary.protocol.update import UpdateHeader
 from volary.store.config import RetentionConfig
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.mark.parametrize("event", ["none", "corruption", "rollback"])
 async def test_step_continues_the_parent_delta_except_after_a_rollback(tmp_path, event):

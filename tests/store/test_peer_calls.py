@@ -23,6 +23,8 @@ from volary.store.peers import calls as peers_module
 from volary.store.peers.calls import Peers
 from volary.store.peers.replication import BlobMissingError, ReplicatedBlobs
 
+pytestmark = pytest.mark.integration
+
 CALLER_ID, PEER_ID = "store0/replica", "store1/replica"
 
 

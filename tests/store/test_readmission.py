@@ -17,6 +17,8 @@ from volary.protocol.evaluation import EvaluationReport
 from volary.protocol.messages import SubmitQuery, UpdateState
 from volary.protocol.update import compute_update_id
 
+pytestmark = pytest.mark.integration
+
 
 async def revoke_member(cluster, member_id):
     admin, signer = await cluster.connect(cluster.admin_id), Signer(cluster.consortium.credentials[cluster.admin_id])

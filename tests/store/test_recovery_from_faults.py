@@ -20,6 +20,8 @@ from volary.protocol.update import UpdateHeader, compute_update_id, encode_envel
 from volary.store.blobs.directory import Blob, BlobDirectory
 from volary.store.config import RetentionConfig
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture(autouse=True)
 def shorten_intervals(monkeypatch):

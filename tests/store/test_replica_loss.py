@@ -18,6 +18,8 @@ from volary.store.config import RetentionConfig
 from volary.store.peers.calls import Peers
 from volary.store.retention.snapshots import Snapshots
 
+pytestmark = pytest.mark.integration
+
 RETENTION = RetentionConfig(update_versions=2, delta_versions=2, snapshot_interval=2)
 
 

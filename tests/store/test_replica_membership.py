@@ -25,6 +25,8 @@ from volary.store.supervisor.ledger_check import LedgerCheck
 from volary.store.supervisor.messages import AddLearner, DirectoryState, LedgerState, Report
 from volary.store.supervisor.voters import Voters
 
+pytestmark = pytest.mark.integration
+
 UNUSED_FINGERPRINT = "0" * 64
 
 

@@ -12,6 +12,8 @@ from volary.operations.rollback import roll_back
 from volary.protocol.blobs import BlobKind
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture(autouse=True)
 def shorten_intervals(monkeypatch):

@@ -18,6 +18,8 @@ from volary.store.supervisor.directory import Marker, MemberDirectory
 from volary.store.supervisor.messages import CompareLog, DirectoryState, GetReport, Report
 from volary.store.supervisor.settings import SupervisorSettings
 
+pytestmark = pytest.mark.integration
+
 
 def revert_directory(path, backup):
     shutil.rmtree(path)

@@ -16,6 +16,8 @@ from volary.protocol.errors import IntegrityError, UnavailableError
 from volary.store.supervisor.decisions import PeerRestriction, is_unvouched_start
 from volary.store.supervisor.messages import CompareLog, DirectoryState, EntryDigest, Report
 
+pytestmark = pytest.mark.integration
+
 
 def block_peer_connections(replica, peer):
     """In a `TunnelledCluster`, the two etcd members then cannot connect in either direction."""

@@ -11,6 +11,8 @@ from tests.support.cluster import wait_until
 from volary.protocol.errors import UnavailableError
 from volary.store.supervisor.downgrades import DowngradeDelays
 
+pytestmark = pytest.mark.integration
+
 
 async def start_downgraded_replica(cluster, is_upgrade_observed):
     """Return the reverted replica, the stopped holder of the key "saved", and the running outdated replica."""

@@ -20,6 +20,8 @@ from volary.protocol.messages import RollbackRequest
 from volary.store.config import RetentionConfig
 from volary.trainer import model_history
 
+pytestmark = pytest.mark.integration
+
 TENSORS = {"weight": np.random.default_rng(0).standard_normal(300_000, np.float32)}
 MODEL_SIZE = TENSORS["weight"].nbytes
 

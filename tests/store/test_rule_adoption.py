@@ -9,6 +9,8 @@ from volary.protocol.messages import ReplicaHealth, RollbackRequest
 from volary.store.commit.scheduler import CommitScheduler
 from volary.store.server.replica import Replica
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture
 def peer_rule_versions(monkeypatch):

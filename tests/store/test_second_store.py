@@ -13,6 +13,8 @@ from volary.store.server.bootstrap import get_founding_record_path
 from volary.store.server.process import initialize_store
 from volary.store.supervisor.administration import trust_member
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.mark.parametrize("is_founded_by_release_0_6_0", [False, True])
 async def test_wiped_founders_create_no_second_store_while_the_later_replica_is_down(

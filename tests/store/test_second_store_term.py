@@ -16,6 +16,8 @@ from volary.store.supervisor import cluster_api
 from volary.store.supervisor.messages import CompareLog, DirectoryState, EntryDigest, Reply, Report
 from volary.store.supervisor.peers import SupervisorPeers
 
+pytestmark = pytest.mark.integration
+
 CATCH_UP_ENTRY_COUNT = 5000
 """etcd keeps this many entries before its last snapshot, and sends the snapshot to a follower that needs older ones."""
 SNAPSHOT_ENTRY_COUNT = 500

@@ -1,6 +1,10 @@
 import socket
 
+import pytest
+
 from tests.support.cluster import OBSERVER_ID, Cluster
+
+pytestmark = pytest.mark.integration
 
 
 async def test_replica_serves_with_a_python_that_lacks_tcp_notsent_lowat(tmp_path, monkeypatch, caplog):

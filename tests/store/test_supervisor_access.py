@@ -22,6 +22,8 @@ from volary.protocol.roster import Role
 from volary.store.supervisor import initialize_member
 from volary.store.supervisor.administration import distrust_member, inspect_member, trust_member
 
+pytestmark = pytest.mark.integration
+
 
 class TunnelledCluster(EtcdCluster):
     peer_host = "0.0.0.0"

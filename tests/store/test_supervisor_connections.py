@@ -16,6 +16,8 @@ from volary.protocol.errors import InputError
 from volary.store.etcd_proxy.peer_proxy import MAX_HANDSHAKE_COUNT
 from volary.store.supervisor.administration import trust_member
 
+pytestmark = pytest.mark.integration
+
 
 def change_etcd_config(replica, **changes):
     replica.config = replace(replica.config, etcd=replace(replica.config.etcd, **changes))

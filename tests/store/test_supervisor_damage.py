@@ -18,6 +18,8 @@ from volary.store.supervisor.database import check_database
 from volary.store.supervisor.directory import Marker, MemberDirectory
 from volary.store.supervisor.messages import DirectoryState, ListMembers
 
+pytestmark = pytest.mark.integration
+
 VALUE, DAMAGED_VALUE = b"pinned version 6" + b"." * 2000, b"pinned version 4" + b"." * 2000
 """Long enough for a database page of their own, which etcd does not rewrite when it applies a barrier."""
 

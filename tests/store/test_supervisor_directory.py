@@ -21,6 +21,8 @@ from volary.store.supervisor.directory import MemberDirectory
 from volary.store.supervisor.messages import DirectoryState
 from volary.store.supervisor.wal import LogPosition, WalSummary, WriteAheadLog
 
+pytestmark = pytest.mark.integration
+
 ETCD_ID = 2**64 - 5
 
 

@@ -4,8 +4,12 @@ import asyncio
 import errno
 import os
 
+import pytest
+
 from tests.support.cluster import wait_until
 from tests.support.etcd import EtcdCluster
+
+pytestmark = pytest.mark.integration
 
 
 async def test_majority_starts_when_fdatasync_works_again(tmp_path, monkeypatch):

@@ -24,6 +24,8 @@ from volary.store.supervisor import cluster_api, initialize_member, running
 from volary.store.supervisor.binary import find_binary
 from volary.store.supervisor.settings import SupervisorSettings
 
+pytestmark = pytest.mark.integration
+
 
 async def test_power_loss_needs_only_a_majority_and_no_operator(tmp_path):
     async with EtcdCluster(tmp_path) as cluster:

@@ -15,6 +15,8 @@ from volary.store.supervisor.directory import Marker, MemberDirectory
 from volary.store.supervisor.messages import AddLearner, DirectoryState, PromoteLearner, RemoveMember, Request
 from volary.store.supervisor.wal import WriteAheadLog
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture
 async def cluster(tmp_path):

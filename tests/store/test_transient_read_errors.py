@@ -36,6 +36,8 @@ from volary.store.peers.replication import BlobDestroyedError
 from volary.store.retention.snapshots import Snapshots, list_snapshot_manifests
 from volary.store.retention.thinning import delete_redundant_snapshots
 
+pytestmark = pytest.mark.integration
+
 RETENTION = RetentionConfig(snapshot_interval=2, delta_versions=2, update_versions=2)
 BLOB_PATTERNS = [*(f"blobs/{kind}/*" for kind in BlobKind), "blobs/packs/*.pack"]
 

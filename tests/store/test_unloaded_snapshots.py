@@ -6,6 +6,8 @@ from tests.support.cluster import Cluster
 from volary.protocol.errors import UnavailableError
 from volary.store.retention.snapshots import Snapshots
 
+pytestmark = pytest.mark.integration
+
 
 async def test_snapshot_is_unavailable_before_the_directory_exists(tmp_path):
     async with Cluster(tmp_path) as cluster:

@@ -9,6 +9,8 @@ from tests.support.cluster import wait_until
 from tests.support.etcd import EtcdCluster
 from volary.store.supervisor.wal import has_checksum, list_segments
 
+pytestmark = pytest.mark.integration
+
 
 async def damage_earlier_record(replica):
     for key in ("earlier", "later"):

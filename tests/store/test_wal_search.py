@@ -16,6 +16,8 @@ from volary.store.supervisor.log_check import LogCheck
 from volary.store.supervisor.messages import CompareLog, EntryDigest
 from volary.store.supervisor.wal_search import WalSearch
 
+pytestmark = pytest.mark.integration
+
 BARRIER = b"\x32\x07\x1a\x05\x1a\x03\n\x01\x00"
 WRITE = b"\x32\x07\x12\x05\x12\x03\n\x01k"
 

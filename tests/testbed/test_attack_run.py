@@ -1,6 +1,10 @@
 import statistics
 
+import pytest
+
 from tests.support.testbed import read_report, run_testbed
+
+pytestmark = pytest.mark.integration
 
 SCENARIO = """
 duration_seconds = 20

@@ -11,6 +11,8 @@ from volary.testbed.faults.schedule import draw_faults, get_last_start_seconds
 from volary.testbed.scenario.faults import MAJORITY_KINDS, Kind
 from volary.testbed.scenario.spec import Scenario
 
+pytestmark = pytest.mark.integration
+
 ROOT = Path(__file__).parents[2]
 SCENARIO = {
     "duration_seconds": 58,

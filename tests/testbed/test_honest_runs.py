@@ -11,6 +11,8 @@ from volary.fraud.input.standardization import add_statistics
 from volary.testbed.simulator import SimulationSettings, run_simulation
 from volary.testbed.simulator.workload import Workload
 
+pytestmark = pytest.mark.simulation
+
 SCHEMA = FeatureSchema(numeric_columns=("amount", "noise"), categorical_columns=("channel",), label_column="is_fraud")
 
 

@@ -36,6 +36,8 @@ from volary.testbed.reporting.report import CurvePoint, Report, find_max_drawdow
 from volary.testbed.scenario.spec import Scenario
 from volary.testbed.scenario.topology import create_topology
 
+pytestmark = pytest.mark.integration
+
 ROOT = Path(__file__).parents[2]
 SCENARIO = """
 duration_seconds = 10

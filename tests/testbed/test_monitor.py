@@ -14,6 +14,8 @@ from volary.testbed.checking.history import HistoryWriter, read_history
 from volary.testbed.cluster.monitor import ChainMonitor
 from volary.testbed.models import ModelSettings, create_model
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.mark.parametrize("is_served", [True, False])
 async def test_cancelled_monitor_completes_the_chain_to_its_last_read(tmp_path, monkeypatch, is_served):

@@ -8,6 +8,8 @@ import pytest
 from volary.testbed.launch.processes import LaunchError
 from volary.testbed.network import Network, ShapedNetwork
 
+pytestmark = pytest.mark.integration
+
 TRANSFER_PROGRAM = """
 import json, socket, threading, time
 from volary.testbed.network import ShapedNetwork, enter_private_network

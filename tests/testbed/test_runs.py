@@ -18,6 +18,8 @@ from volary.fraud.input.tabular import read_dataset
 from volary.fraud.model.files import load_model
 from volary.testbed.synthetic import create_generator
 
+pytestmark = pytest.mark.integration
+
 SMALL_CONSORTIUM = """
 banks = { count = 4, trainer_count = 10 }
 model = { parameter_count = 30_000 }

@@ -14,6 +14,8 @@ from volary.testbed.simulator import Checkpoint, SimulationResult, SimulationSet
 from volary.testbed.simulator.central import evaluate_central_model
 from volary.testbed.simulator.workload import ULB_SCHEMA, create_workload, find_target_holders, limit_target_holders
 
+pytestmark = pytest.mark.simulation
+
 SMALL_RUN = SimulationSettings(
     bank_count=20,
     trainers_per_bank=2,

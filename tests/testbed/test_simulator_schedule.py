@@ -12,6 +12,8 @@ from volary.testbed.simulator import SimulationSettings, run_simulation, workloa
 from volary.testbed.simulator.schedule import build_schedule
 from volary.trainer.parameters import ArrayParameters
 
+pytestmark = pytest.mark.simulation
+
 STEP_COUNT = 4
 
 

@@ -12,6 +12,8 @@ from volary.testbed.cluster.probe import ReplicaProbe
 from volary.testbed.faults.injection import _Injector
 from volary.testbed.scenario.faults import FaultSpec
 
+pytestmark = pytest.mark.integration
+
 MEMBER_IDS = [f"store{index}/replica" for index in range(5)]
 
 

@@ -1,3 +1,5 @@
+import pytest
+
 from volary.identity.certificates import parse_member_id
 from volary.identity.provisioning import DEFAULT_ADMIN_ID
 from volary.testbed.cluster.auditor import AUDITOR_ID
@@ -5,6 +7,8 @@ from volary.testbed.cluster.cluster import list_aggregator_ids, list_replica_ids
 from volary.testbed.cluster.monitor import MONITOR_ID
 from volary.testbed.data.trainer_files import find_trainer_files
 from volary.testbed.scenario.spec import Scenario
+
+pytestmark = pytest.mark.integration
 
 
 def test_every_file_gets_a_distinct_valid_member_id_in_its_own_bank(tmp_path):

@@ -11,6 +11,8 @@ from volary.client.store_client import StoreClient
 from volary.protocol.errors import Reason, RefusalError
 from volary.trainer.events import AppliedEvent
 
+pytestmark = pytest.mark.integration
+
 
 def save_checkpoint(cluster, version_count):
     cluster.call(cluster.commit_versions(version_count))

@@ -15,6 +15,8 @@ from volary.protocol.messages import UpdateState
 from volary.trainer.follower import ModelFollower
 from volary.trainer.state import StateDirectory, TrainerRecord, VectorFile, create_update
 
+pytestmark = pytest.mark.integration
+
 
 def flip_each_byte(path):
     data = path.read_bytes()

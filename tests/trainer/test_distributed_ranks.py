@@ -14,6 +14,8 @@ from tests.support.trainers import SINGLE_UPDATE, create_trainer_config, downloa
 from volary import InputError
 from volary.trainer.pytorch import TorchTrainer, save_initial_model
 
+pytestmark = pytest.mark.integration
+
 RANK_COUNT = 2
 STEP_COUNT = 40
 STEPS_PER_UPDATE = 10

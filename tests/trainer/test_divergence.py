@@ -8,6 +8,8 @@ from tests.support.trainers import SINGLE_UPDATE, RecordedTrainer, poll_until, r
 from volary.trainer import accumulator
 from volary.trainer.state import VectorFile
 
+pytestmark = pytest.mark.integration
+
 
 def submit_and_read(cluster, trainer):
     trainer.submit()

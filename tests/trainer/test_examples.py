@@ -11,6 +11,8 @@ from tests.support.trainers import create_trainer_config
 from volary.configuration import save_config
 from volary.protocol.roster import Parameters
 
+pytestmark = pytest.mark.integration
+
 EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
 
 

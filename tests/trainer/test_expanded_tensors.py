@@ -8,6 +8,8 @@ from tests.support.cluster import run_cluster
 from tests.support.trainers import create_trainer_config
 from volary.trainer.pytorch import TorchTrainer, load_exported_model, save_initial_model
 
+pytestmark = pytest.mark.integration
+
 
 def create_module(row):
     module = torch.nn.Linear(2, 1)

@@ -3,10 +3,14 @@ import signal
 import subprocess
 import sys
 
+import pytest
+
 from tests.support.cluster import run_cluster
 from tests.support.trainers import RecordedTrainer
 from volary.configuration import save_config
 from volary.trainer.config import RelayConfig
+
+pytestmark = pytest.mark.integration
 
 PROGRAM = """
 import os, signal, sys

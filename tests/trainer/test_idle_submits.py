@@ -6,6 +6,8 @@ import pytest
 from tests.support.cluster import run_cluster
 from tests.support.trainers import SINGLE_UPDATE, RecordedTrainer, read_merged_values
 
+pytestmark = pytest.mark.integration
+
 TENSORS = {"weight": np.zeros(200_000, np.float32), "norm.running_mean": np.zeros(4, np.float32)}
 
 

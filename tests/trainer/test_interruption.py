@@ -22,6 +22,8 @@ from volary.trainer.parameters import ArrayParameters
 from volary.trainer.session import Session
 from volary.trainer.state import StateDirectory
 
+pytestmark = pytest.mark.integration
+
 TENSORS = {name: np.full(20, value, np.float32) for name, value in (("first", 50), ("second", -70))}
 WORK = np.linspace(1, 2, 40, dtype=np.float32)
 

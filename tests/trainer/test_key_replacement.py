@@ -1,10 +1,13 @@
 """A running trainer does not read its credentials again."""
 
 import numpy as np
+import pytest
 
 from tests.support.cluster import run_cluster
 from tests.support.trainers import SINGLE_UPDATE, RecordedTrainer, poll_until
 from volary.trainer.evaluation import STATUS_FILE_NAME
+
+pytestmark = pytest.mark.integration
 
 
 def test_report_is_sent_after_the_key_file_was_replaced(tmp_path):

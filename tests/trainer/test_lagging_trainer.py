@@ -16,6 +16,8 @@ from volary.trainer.base import WaitCancelledError
 from volary.trainer.events import OutcomeEvent
 from volary.trainer.follower import ModelFollower
 
+pytestmark = pytest.mark.integration
+
 MAX_STALENESS = 6
 
 

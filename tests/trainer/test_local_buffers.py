@@ -9,6 +9,8 @@ from tests.support.cluster import run_cluster
 from tests.support.trainers import SINGLE_UPDATE, create_trainer_config, download_model
 from volary.trainer.pytorch import TorchTrainer, load_exported_model, save_initial_model
 
+pytestmark = pytest.mark.integration
+
 STATISTIC_NAMES = {"1.running_mean", "1.running_log_var"}
 
 

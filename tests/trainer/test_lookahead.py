@@ -12,6 +12,8 @@ from volary.protocol.blobs import BlobKind
 from volary.store.config import RetentionConfig
 from volary.trainer import accumulator
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture(params=[0, 10**6])
 def cluster(tmp_path, monkeypatch, request):

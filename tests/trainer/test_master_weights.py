@@ -10,6 +10,8 @@ from tests.support.cluster import run_cluster
 from tests.support.trainers import SINGLE_UPDATE, create_trainer_config, download_model, poll_until, roll_back
 from volary.trainer.pytorch import TorchTrainer, save_initial_model
 
+pytestmark = pytest.mark.integration
+
 UNDETECTED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="an overwritten parameter counts as work")
 
 

@@ -10,6 +10,8 @@ from tests.support.cluster import run_cluster
 from tests.support.trainers import SINGLE_UPDATE, create_trainer_config
 from volary.trainer.pytorch import TorchTrainer, save_initial_model
 
+pytestmark = pytest.mark.integration
+
 
 def test_overlapping_arrays_are_named_and_interleaved_ones_accepted(tmp_path):
     matrix = np.zeros((4, 8), np.float32)

@@ -10,6 +10,8 @@ from volary.codec.layout import Layout
 from volary.trainer.accumulator import WorkAccumulator
 from volary.trainer.pytorch import ModuleParameters, TorchTrainer, load_exported_model, save_initial_model
 
+pytestmark = pytest.mark.integration
+
 
 class Network(torch.nn.Module):
     def __init__(self, width=8):

@@ -16,6 +16,8 @@ from volary.codec.layout import Layout
 from volary.operations.model_files import load_initial_model, write_version
 from volary.trainer.pytorch import ModuleParameters, TorchTrainer, load_exported_model, save_initial_model
 
+pytestmark = pytest.mark.integration
+
 WIDTH = 8
 
 

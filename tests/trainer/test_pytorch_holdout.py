@@ -7,6 +7,8 @@ from tests.support.cluster import run_cluster
 from tests.support.trainers import create_trainer_config
 from volary.trainer.pytorch import TorchTrainer
 
+pytestmark = pytest.mark.integration
+
 
 class MergingLayer(torch.nn.Linear):
     is_merged = False

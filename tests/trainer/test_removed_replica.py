@@ -18,6 +18,8 @@ from volary.protocol.errors import Reason, RefusalError, UnavailableError
 from volary.protocol.messages import UpdateState
 from volary.trainer import follower
 
+pytestmark = pytest.mark.integration
+
 
 def move_replica(cluster):
     """Give the replica a new URL and certificate. Replica 0 then runs with the old ones, on a copy of its data."""

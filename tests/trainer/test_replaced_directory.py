@@ -15,6 +15,8 @@ from volary.trainer import sender
 from volary.trainer.parameters import ArrayParameters
 from volary.trainer.state import create_update
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture
 def cluster(tmp_path):

@@ -17,6 +17,8 @@ from volary.trainer.config import RelayConfig
 from volary.trainer.events import ReadEvent
 from volary.trainer.follower import ModelFollower
 
+pytestmark = pytest.mark.integration
+
 TENSORS = {"weight": np.random.default_rng(0).standard_normal(1_000_000, np.float32)}
 MODEL_SIZE = TENSORS["weight"].nbytes
 

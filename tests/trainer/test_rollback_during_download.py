@@ -3,11 +3,14 @@
 import asyncio
 
 import numpy as np
+import pytest
 
 from tests.support.cluster import run_cluster
 from tests.support.trainers import SINGLE_UPDATE, RecordedTrainer, download_model, poll_until, roll_back
 from volary.trainer import follower
 from volary.trainer.follower import ModelFollower
+
+pytestmark = pytest.mark.integration
 
 TENSORS = {"weight": np.random.default_rng(0).standard_normal(1_000_000, np.float32)}
 

@@ -14,6 +14,8 @@ from volary.protocol.errors import Reason, RefusalError, VolaryError
 from volary.store.config import RetentionConfig
 from volary.trainer.follower import ModelFollower
 
+pytestmark = pytest.mark.integration
+
 CHUNK_COUNT = 5
 CRASH_CHUNK_COUNT = 6
 """The first attempt loses its snapshot after three chunks or fewer."""

@@ -11,6 +11,8 @@ from volary.client.store_client import StoreClient
 from volary.protocol.messages import UpdateState
 from volary.store.commit import pacing
 
+pytestmark = pytest.mark.integration
+
 MAX_STALENESS = 8
 SLOW_VERSION_COUNT = 5
 

@@ -10,6 +10,8 @@ from volary.concurrency import cancel_tasks
 from volary.store.commit import pacing
 from volary.trainer import starvation
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.mark.parametrize(("upload_seconds", "is_delayed"), [(0.0, True), (2.0, True), (4.2, False)])
 async def test_only_a_slow_uplink_skips_the_delay(monkeypatch, upload_seconds, is_delayed):

@@ -28,6 +28,8 @@ from volary.trainer import accumulator, starvation
 from volary.trainer.events import AcknowledgementEvent, OutcomeEvent, RefusalEvent, SubmitEvent
 from volary.trainer.state import StateDirectory, Update
 
+pytestmark = pytest.mark.integration
+
 TWO_UPDATES = Parameters(buffer_size=2, max_byzantine_count=0, rule="mean")
 
 

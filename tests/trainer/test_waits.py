@@ -17,6 +17,8 @@ from volary.fraud.training.node import run_node
 from volary.trainer.events import OutcomeEvent
 from volary.trainer.follower import ModelFollower
 
+pytestmark = pytest.mark.integration
+
 
 async def stall_download(*_):
     await asyncio.Event().wait()

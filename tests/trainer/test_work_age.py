@@ -15,6 +15,8 @@ from volary.trainer import accumulator
 from volary.trainer.events import OutcomeEvent, RefusalEvent
 from volary.trainer.parameters import ArrayParameters
 
+pytestmark = pytest.mark.integration
+
 MAX_STALENESS = 4
 PARAMETERS = Parameters(buffer_size=1, max_byzantine_count=0, max_staleness=MAX_STALENESS, rule="mean")
 TENSORS = {name: np.zeros(200_000, np.float32) for name in ("first", "second")}
