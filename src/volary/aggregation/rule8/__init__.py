@@ -1,1 +1,1 @@
-"""Version 8 of the default rule."""
+"""The default rule at rule version 8 (docs/aggregation.md)."""
