@@ -3,6 +3,7 @@
 Invariant: a signature holds for one chain only, although a model and its successors share their certificates.
 """
 
+import contextlib
 import functools
 from pathlib import Path
 from typing import TypeVar
@@ -19,21 +20,28 @@ from volary.identity.certificates import (
     PublicKey,
     encode_certificate,
     is_issued_by,
+    read_fingerprint,
     read_identity,
 )
 from volary.identity.pem import load_certificate, load_private_key
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import InputError, IntegrityError
-from volary.protocol.roster import Role, Signed
+from volary.protocol.quorum import Quorum
+from volary.protocol.roster import Role, Signature, Signed
 
 T = TypeVar("T")
 
 _ALGORITHM = ec.ECDSA(hashes.SHA256())
-_CERTIFICATE_CACHE_SIZE = 256
+_CERTIFICATE_CACHE_SIZE = 16_384
+"""A replica verifies the updates of every trainer."""
 
 
 class SignatureError(IntegrityError):
     """The issuer, role, signature or chain is wrong. A body that does not decode is a plain IntegrityError."""
+
+
+class MissingQuorumError(SignatureError):
+    """The first signature is valid, but too few members of the quorum have signed."""
 
 
 def sign_object(value: object, certificate: bytes, private_key: PrivateKey, chain_id: str = "") -> Signed:
@@ -60,6 +68,10 @@ class Signer:
     def sign(self, value: object, chain_id: str | None = None) -> Signed:
         return sign_object(value, self.certificate, self._private_key, self.chain_id if chain_id is None else chain_id)
 
+    def sign_body(self, body: bytes) -> bytes:
+        """Return this member's signature for a `Signed` with `body`."""
+        return self._private_key.sign(_bind_to_chain(body, self.chain_id), _ALGORITHM)
+
 
 class Verifier:
     """Checks issuer, role and signature. Expiry and revocation are ignored, so that old signatures stay verifiable."""
@@ -74,19 +86,46 @@ class Verifier:
 
     def verify(self, signed: Signed, body_type: type[T], role: Role) -> tuple[T, Identity]:
         """Return the decoded body and its signer, or raise IntegrityError."""
-        identity, public_key = self._check_certificate(signed.certificate)
-        if identity.role is not role:
-            raise SignatureError(f"signer {identity.member_id} has role {identity.role}, expected {role}")
-        try:
-            public_key.verify(signed.signature, _bind_to_chain(signed.body, signed.chain_id), _ALGORITHM)
-        except InvalidSignature as error:
-            raise SignatureError(f"invalid signature of {identity.member_id} on a {body_type.__name__}") from error
+        identity = self.verify_signature(signed, Signature(signed.certificate, signed.signature), role)
         if self.chain_id is None:
             self.chain_id = signed.chain_id
         if signed.chain_id != self.chain_id:
             actual, expected = _describe_chain(signed.chain_id), _describe_chain(self.chain_id)
             raise SignatureError(f"the {body_type.__name__} belongs to {actual}, expected {expected}")
         return decode_object(signed.body, body_type), identity
+
+    def verify_quorum(self, signed: Signed, body_type: type[T], quorum: Quorum) -> T:
+        """Return the decoded body if `quorum.threshold` distinct members of `quorum` have signed it."""
+        body, _ = self.verify(signed, body_type, quorum.role)
+        signer_ids = {quorum.find_signer(read_fingerprint(signed.certificate))} - {None}
+        for signature in signed.cosignatures:
+            if len(signer_ids) < quorum.threshold:
+                signer_ids |= {self.find_quorum_signer(signed, signature, quorum)} - {None}
+        if len(signer_ids) < quorum.threshold:
+            raise MissingQuorumError(
+                f"the {body_type.__name__} has valid signatures of {len(signer_ids)} of the roster's "
+                f"{len(quorum.fingerprints)} replicas, expected {quorum.threshold}"
+            )
+        return body
+
+    def find_quorum_signer(self, signed: Signed, signature: Signature, quorum: Quorum) -> str | None:
+        """Return the member of `quorum` whose valid signature on the body of `signed` is `signature`."""
+        with contextlib.suppress(IntegrityError):
+            if member_id := quorum.find_signer(read_fingerprint(signature.certificate)):
+                self.verify_signature(signed, signature, quorum.role)
+                return member_id
+        return None
+
+    def verify_signature(self, signed: Signed, signature: Signature, role: Role) -> Identity:
+        """Return the signer if `signature` covers the body and `chain_id` of `signed`, or raise IntegrityError."""
+        identity, public_key = self._check_certificate(signature.certificate)
+        if identity.role is not role:
+            raise SignatureError(f"signer {identity.member_id} has role {identity.role}, expected {role}")
+        try:
+            public_key.verify(signature.signature, _bind_to_chain(signed.body, signed.chain_id), _ALGORITHM)
+        except InvalidSignature as error:
+            raise SignatureError(f"invalid signature of {identity.member_id}") from error
+        return identity
 
 
 def _describe_chain(chain_id: str) -> str:

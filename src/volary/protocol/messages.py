@@ -69,7 +69,16 @@ VersionHashes = tuple[tuple[int, int], ...]
 """Pairs of a version and the first 32 bits of its manifest's hash (`volary.store.chain.version_hashes`)."""
 
 
-class TracedHead(Head, frozen=True, tag="Head"):
+class HeadStatement(Head, frozen=True, tag="Head"):
+    """The form in which replicas sign a `Head`."""
+
+    rollback_version: int = 0
+    """The newest rollback up to this version, or 0."""
+    nonce: Nonce = ""
+    """A client's. If it is set, no later version was committed before the client chose it."""
+
+
+class TracedHead(HeadStatement, frozen=True, tag="Head"):
     """The form in which a replica signs a `Head`. Clients decode it as `Head`, and present its bytes unchanged."""
 
     branch_ids: bytes | None = None

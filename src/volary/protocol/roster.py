@@ -7,6 +7,8 @@ import msgspec
 
 from volary.protocol.encoding import Buffer, Count, Hash, PositiveCount, decode_object
 
+MAX_COSIGNATURE_COUNT = 16
+
 
 class Role(StrEnum):
     ADMIN = "admin"
@@ -14,6 +16,12 @@ class Role(StrEnum):
     AGGREGATOR = "aggregator"
     TRAINER = "trainer"
     OBSERVER = "observer"
+
+
+class Signature(msgspec.Struct, frozen=True, array_like=True):
+    certificate: bytes
+    """The signer's, in DER."""
+    signature: bytes
 
 
 class Signed(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -24,6 +32,8 @@ class Signed(msgspec.Struct, frozen=True, omit_defaults=True):
     signature: bytes
     chain_id: Annotated[str, msgspec.Meta(max_length=128)] = ""
     """Empty for a consortium's first model, and unique for each successor model. The signature covers it."""
+    cosignatures: Annotated[tuple[Signature, ...], msgspec.Meta(max_length=MAX_COSIGNATURE_COUNT)] = ()
+    """Of other signers over the same bytes. With those of a `Quorum`, this object is a quorum certificate."""
 
 
 class Member(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -58,6 +68,9 @@ class Roster(msgspec.Struct, frozen=True):
     parameters: Parameters
     members: dict[str, Member]
     """By member ID, `<bank>/<name>`. A revoked member is absent."""
+    requires_certificates: bool | msgspec.UnsetType = msgspec.UNSET
+    """Each update needs its trainer's signature, and each commit a quorum certificate. No later roster can unset it.
+    It is unset only in an upgraded consortium, until an admin states that every node can sign."""
 
     def select_members(self, role: Role) -> dict[str, Member]:
         return {member_id: member for member_id, member in self.members.items() if member.role is role}

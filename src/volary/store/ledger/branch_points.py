@@ -47,7 +47,9 @@ def create_traced_head(
 ) -> TracedHead:
     branch_ids = b"".join(point.id for point in points)
     branch_time = points[0].unix_time if len(points) >= MAX_BRANCH_POINT_COUNT else None
-    return TracedHead(head.epoch, head.version, head.hash, branch_ids, roster_number, branch_time, version_hashes)
+    return TracedHead(
+        head.epoch, head.version, head.hash, 0, "", branch_ids, roster_number, branch_time, version_hashes
+    )
 
 
 def find_divergent_version(points: Sequence[BranchPoint], head: TracedHead) -> int | None:

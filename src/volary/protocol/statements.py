@@ -1,0 +1,57 @@
+"""What a quorum of replicas signs, besides `HeadStatement` and `Acknowledgement`.
+
+A statement is the body of a `Signed`. It has a tag, so that no signature holds for another type, and an epoch.
+A statement that can become false has a client's nonce, which proves that it was true after the request began.
+"""
+
+import msgspec
+
+from volary.protocol.encoding import Count, Hash
+from volary.protocol.messages import Outcome
+from volary.protocol.roster import Signed
+from volary.protocol.update import Nonce
+
+
+class OutcomeStatement(msgspec.Struct, frozen=True, tag=True):
+    """`outcome` may be redacted. Its `is_payload_missing` is one replica's finding, which no other confirms."""
+
+    epoch: int
+    outcome: Outcome
+    nonce: Nonce = ""
+
+
+class StepStatement(msgspec.Struct, frozen=True, tag=True):
+    """The signer has computed the manifest `hash` from a verified parent, a valid seal and signed updates."""
+
+    epoch: int
+    version: Count
+    hash: Hash
+
+
+class ModelStatement(msgspec.Struct, frozen=True, tag=True):
+    """The committed version with the manifest `hash` has the parameters whose `Snapshot.model_hash` is `model_hash`."""
+
+    epoch: int
+    genesis_hash: Hash
+    version: Count
+    hash: Hash
+    model_hash: Hash
+
+
+class StateStatement(msgspec.Struct, frozen=True, tag=True):
+    """The part of the ledger that admins change or deploy from."""
+
+    epoch: int
+    nonce: Nonce
+    roster_hash: Hash
+    pins: tuple[int, ...]
+    best_version: int | None
+    evaluation_reset_version: int
+
+
+class ModelCertificate(msgspec.Struct, frozen=True):
+    """Verifiable with only the authority's certificate."""
+
+    statement: Signed
+    """A `ModelStatement`, signed by a quorum of `roster`."""
+    roster: Signed
