@@ -131,8 +131,8 @@ async def test_earlier_fast_downloads_excuse_a_stall_only_during_a_catch_up(bank
 
 @pytest.mark.parametrize("claims_cached", [False, True])
 @pytest.mark.parametrize("fault", ["dead", "alters", "oversizes", "withholds", "trickles", "hangs"])
-async def test_faulty_relay_is_replaced_by_the_next(bank, monkeypatch, fault, claims_cached):
-    monkeypatch.setattr(relay_module, "GRACE_SECONDS", 1.0)
+async def test_faulty_relay_is_replaced_by_the_next(bank, fault, claims_cached):
+    """With the production GRACE_SECONDS: a shorter one also expires for the healthy relay when the process pauses."""
     faulty_url, *other_urls = rank_candidates(bank.urls, bank.names[0])
     progress, released = itertools.count(), asyncio.Event()
 
