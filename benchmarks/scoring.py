@@ -77,7 +77,7 @@ def main():
     generator = create_generator(options.generator, seed=options.seed, bank_count=BANK_COUNT, mean_record_count=200_000)
     scorer = train_scorer(generator, options)
     report_calibration(scorer, concatenate_datasets([generator.generate_trainer_data(0, index) for index in (1, 2)]))
-    content, difference = export_onnx(scorer)
+    content, difference = export_onnx(scorer, {})
     print(f"largest difference of an ONNX score: {difference:.1e}")
     session_options = onnxruntime.SessionOptions()
     session_options.intra_op_num_threads = 1

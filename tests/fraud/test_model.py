@@ -239,7 +239,7 @@ def test_foreign_model_files_are_refused(tmp_path):
     for application, expected in [
         (b"", "application"),
         (encode_specification(future_specification), "format_version"),
-        (encode_specification(design_model(MIXED, 20_000)), "tensor embedding"),
+        (encode_specification(design_model(MIXED, 20_000)), "tensor 'embedding"),
     ]:
         safetensors.numpy.save_file(model.tensors, path, {"application": application.decode()})
         with pytest.raises(InputError, match=expected):

@@ -20,7 +20,7 @@ from volary.fraud.input.holdout import HoldoutSplit, load_split, save_split
 from volary.fraud.input.options import ReadOptions
 from volary.fraud.input.schema import ColumnStatistics, FeatureSchema, Scaling
 from volary.fraud.input.tabular import read_dataset
-from volary.fraud.model.files import load_model, save_model
+from volary.fraud.model.files import save_model
 from volary.fraud.model.network import FraudModel, ModelSpecification, design_model
 from volary.fraud.scoring import onnx_graph
 from volary.fraud.scoring.calibration import fit_calibration
@@ -95,7 +95,7 @@ def test_command_scorer_and_onnx_agree(tmp_path, format_version, schema_name):
     session = onnxruntime.InferenceSession(onnx_path, options)
     outputs = session.run(["score", "probability"], scorer.encode_records(records))
     np.testing.assert_allclose(np.transpose(outputs), expected, atol=1e-4, rtol=1e-5)
-    assert session.get_modelmeta().custom_metadata_map["version"] == "7"
+    assert session.get_modelmeta().custom_metadata_map["unverified_version"] == "7"
 
 
 def test_graph_that_differs_from_the_model_is_not_written(tmp_path, monkeypatch):
@@ -142,7 +142,7 @@ def test_calibration_uses_exactly_the_holdout_of_the_trainer(tmp_path):
     run_command(*arguments)
     probabilities = np.array(Scorer(tmp_path / "calibrated").score_records(records))[:, 1]
     assert probabilities.mean() == pytest.approx(0.1, abs=0.03)
-    assert load_model(tmp_path / "calibrated")[1] == 7
+    assert Scorer(tmp_path / "calibrated").metadata["unverified_version"] == "7"
     save_split(tmp_path / "state", HoldoutSplit(0.01))
     with pytest.raises(InputError, match="needs 10 of each"):
         run_command(*arguments)

@@ -101,6 +101,7 @@ def test_successor_from_an_export_of_another_chain_has_no_weight_decay(
     cluster.call(cluster.commit_versions())
     run_volary("export admin.toml head.safetensors")
     model, metadata = load_model_with_metadata(path := Path("head.safetensors"))
+    del metadata["origin"]  # With it, the file is refused.
     save_model_with_metadata(path, model, metadata | foreign_metadata)
     assert not fetch_successor_decay()
 

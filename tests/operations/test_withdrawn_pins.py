@@ -39,6 +39,7 @@ def test_admin_exports_a_withdrawn_pin_until_it_is_unpinned(cluster, run_volary,
     np.testing.assert_equal(load_file("actual"), load_file("expected"))
     with safe_open("actual", "numpy") as actual, safe_open("expected", "numpy") as expected:
         expected_metadata = expected.metadata()
+        del expected_metadata["origin"]
         expected_metadata["withdrawn_version"] = expected_metadata.pop("version")
         assert actual.metadata() == expected_metadata
     with pytest.raises(RefusalError, match=Reason.ROLE_FORBIDDEN):

@@ -38,6 +38,7 @@ from volary.fraud.model.files import save_model_with_metadata
 from volary.fraud.model.network import Floats
 from volary.fraud.scoring.calibration import CALIBRATION_KEY, Calibration, fit_calibration
 from volary.fraud.scoring.scorer import Scorer
+from volary.model_origin import derive_metadata
 from volary.protocol.errors import InputError
 
 ModelArgument = Annotated[Path, typer.Argument(metavar="MODEL", help="Safetensors file written by `volary export`.")]
@@ -209,7 +210,8 @@ def calibrate_model(
         )
     batches = stream_dataset(config.data.path, scorer.schema, config.data)
     scores, labels = score_batches(scorer, (batch.select_rows(split.is_held_out(batch)) for batch in batches))
-    metadata = scorer.metadata | {CALIBRATION_KEY: msgspec.json.encode(fit_calibration(scores, labels)).decode()}
+    metadata = derive_metadata(model_path, scorer.metadata)
+    metadata[CALIBRATION_KEY] = msgspec.json.encode(fit_calibration(scores, labels)).decode()
     with guard_output(output_path, model_path, config.data.path), guard_output(output_path, config_path):
         save_model_with_metadata(output_path, scorer.model, metadata)
     print(f"Wrote {output_path}, calibrated on {len(labels)} held-out records with {labels.sum()} frauds.")
@@ -219,7 +221,8 @@ def export_onnx_file(model_path: ModelArgument, output_path: OutputArgument) -> 
     """Convert a model to ONNX, after checking with onnxruntime that it gives the same scores."""
     from volary.fraud.scoring.onnx_export import CHECKED_RECORD_COUNT, export_onnx  # Slow to import.
 
-    content, difference = export_onnx(Scorer(model_path))
+    scorer = Scorer(model_path)
+    content, difference = export_onnx(scorer, derive_metadata(model_path, scorer.metadata))
     with guard_output(output_path, model_path):
         write_file_atomically(output_path, content)
     print(

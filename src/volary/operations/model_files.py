@@ -10,14 +10,13 @@ from numpy.typing import NDArray
 
 from volary.codec.layout import FloatArray, Layout
 from volary.files import write_file_atomically
+from volary.model_origin import HASH_KEY, ORIGIN_KEY, create_origin, describe_origin, read_checked_metadata
 from volary.protocol.chain import Genesis, Manifest
-from volary.protocol.encoding import compute_hash, encode_object
 from volary.protocol.errors import InputError
 from volary.tensor_files import APPLICATION_KEY, VERSION_KEY, encode_tensors
 
 EXPORT_FORMAT_VERSION = 1
 
-_HASH_KEY = "hash"
 _WITHDRAWN_VERSION_KEY = "withdrawn_version"
 _FLOAT_TYPES = {"F16": "<f2", "F32": "<f4", "F64": "<f8"}
 _INTEGER_TYPE_PREFIXES = ("I", "U", "BOOL")
@@ -53,26 +52,18 @@ def write_version(
     path: Path, manifest: Manifest, genesis: Genesis, model: FloatArray, is_withdrawn: bool = False
 ) -> None:
     """With `is_withdrawn`, the metadata has no `version`, since that number names no model."""
-    try:
-        application = genesis.application.decode()
-    except UnicodeDecodeError as error:
-        raise InputError(f"the consortium's `application` is not UTF-8 text: {error}") from error
-    metadata = {
-        "format_version": str(EXPORT_FORMAT_VERSION),
-        "consortium": genesis.name,
-        _WITHDRAWN_VERSION_KEY if is_withdrawn else VERSION_KEY: str(manifest.version),
-        _HASH_KEY: compute_hash(encode_object(manifest)),
-        APPLICATION_KEY: application,
-    }
+    metadata = describe_origin(create_origin(manifest, genesis, model)) | {"format_version": str(EXPORT_FORMAT_VERSION)}
+    if is_withdrawn:
+        metadata[_WITHDRAWN_VERSION_KEY] = metadata.pop(VERSION_KEY)
+        del metadata[ORIGIN_KEY]
     write_file_atomically(path, encode_tensors(Layout(genesis.tensor_shapes).split(model), metadata))
 
 
 def read_exported_version(path: Path) -> tuple[int, str] | None:
     """Return the version and manifest hash that `write_version` recorded, or None if the file has no version."""
-    with safetensors.safe_open(path, "numpy") as file:
-        metadata = file.metadata() or {}
+    metadata = read_checked_metadata(path)
     version = metadata.get(VERSION_KEY) or metadata.get(_WITHDRAWN_VERSION_KEY, "")
-    return (int(version), metadata.get(_HASH_KEY, "")) if version.isdecimal() else None
+    return (int(version), metadata.get(HASH_KEY, "")) if version.isdecimal() else None
 
 
 def _decode_tensor(name: str, entry: dict[str, Any]) -> FloatArray:

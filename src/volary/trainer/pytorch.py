@@ -12,13 +12,13 @@ from pathlib import Path
 from typing import Any, Self
 
 import numpy as np
-import safetensors
 import torch
 from numpy.typing import NDArray
 
 from volary.codec.layout import STATE_SUFFIX, FloatArray, Layout
 from volary.evaluation.holdout import ScoreFunction
 from volary.files import write_file_atomically
+from volary.model_origin import read_model_file
 from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import InputError
 from volary.tensor_files import APPLICATION_KEY, encode_tensors
@@ -260,14 +260,9 @@ def save_initial_model(module: torch.nn.Module, path: str | os.PathLike[str]) ->
 
 def load_exported_model(module: torch.nn.Module, path: str | os.PathLike[str]) -> None:
     """Load a file from `volary export` into `module`."""
-    try:
-        with safetensors.safe_open(path, "numpy") as file:
-            tensors = {name: file.get_tensor(name) for name in file.keys()}  # noqa: SIM118 (not a mapping)
-            application = (file.metadata() or {}).get(APPLICATION_KEY, "")
-    except (OSError, TypeError, safetensors.SafetensorError) as error:
-        raise InputError(f"{path}: {error}") from error
+    file = read_model_file(Path(path))
     parameters = ModuleParameters(module)
-    parameters.check_layout(Layout.from_tensors(tensors))
-    parameters.load_application(application.encode())
-    for name, values in tensors.items():
+    parameters.check_layout(Layout.from_tensors(file.tensors))
+    parameters.load_application(file.metadata.get(APPLICATION_KEY, "").encode())
+    for name, values in file.tensors.items():
         parameters.write_tensor(name, values)

@@ -6,9 +6,9 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-import safetensors
 from msgspec.structs import replace
 
+from volary.codec.layout import Layout
 from volary.configuration import load_config
 from volary.files import write_file_atomically
 from volary.fraud.input.schema import FeatureSchema
@@ -22,6 +22,7 @@ from volary.fraud.model.network import (
     design_model,
     encode_specification,
 )
+from volary.model_origin import read_model_file
 from volary.protocol.errors import InputError
 from volary.tensor_files import APPLICATION_KEY, VERSION_KEY, encode_tensors
 
@@ -95,22 +96,15 @@ def load_model(path: Path) -> tuple[FraudModel, int | None]:
 
 
 def load_model_with_metadata(path: Path) -> tuple[FraudModel, dict[str, str]]:
-    if path.is_dir():
-        raise InputError(f"{path} is a directory, expected a safetensors file written by `volary export`")
+    file = read_model_file(path)
     try:
-        with safetensors.safe_open(path, "numpy") as file:
-            metadata = file.metadata() or {}
-            if not metadata.get(APPLICATION_KEY):
-                raise InputError(f"the metadata has no key `{APPLICATION_KEY}`: this is not the reference fraud model")
-            specification = decode_specification(metadata[APPLICATION_KEY].encode())
-            for name, shape in specification.tensor_shapes:
-                if (stored_shape := tuple(file.get_slice(name).get_shape())) != shape:
-                    raise InputError(f"tensor {name} has shape {stored_shape}, expected {shape}")
-            model = FraudModel(specification)
-            for name, tensor in model.tensors.items():
-                tensor[:] = file.get_tensor(name)
-    except safetensors.SafetensorError as error:
-        raise InputError(f"{path}: expected a safetensors file written by `volary export`: {error}") from error
-    except (OSError, TypeError, InputError) as error:
+        if not file.metadata.get(APPLICATION_KEY):
+            raise InputError(f"the metadata has no key `{APPLICATION_KEY}`: this is not the reference fraud model")
+        specification = decode_specification(file.metadata[APPLICATION_KEY].encode())
+        Layout(specification.tensor_shapes).check_tensors(file.tensors)
+    except InputError as error:
         raise InputError(f"{path}: {error}") from error
-    return model, metadata
+    model = FraudModel(specification)
+    for name, tensor in model.tensors.items():
+        tensor[:] = file.tensors[name]
+    return model, file.metadata

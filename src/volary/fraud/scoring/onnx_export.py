@@ -1,5 +1,7 @@
 """An ONNX file that onnxruntime has shown to give the scores of the model."""
 
+from collections.abc import Mapping
+
 import numpy as np
 import onnxruntime
 
@@ -15,7 +17,7 @@ _TOLERANCE = 1e-4
 """Relative to the largest score."""
 
 
-def export_onnx(scorer: Scorer) -> tuple[bytes, float]:
+def export_onnx(scorer: Scorer, metadata: Mapping[str, str]) -> tuple[bytes, float]:
     """Return the file's content, and its largest difference from the scores of `scorer` on generated records."""
     if (parameter_count := scorer.model.flat.size) > _MAX_PARAMETER_COUNT:
         raise InputError(f"the model has {parameter_count} parameters; an ONNX file holds {_MAX_PARAMETER_COUNT}")
@@ -25,7 +27,7 @@ def export_onnx(scorer: Scorer) -> tuple[bytes, float]:
     numbers[rng.random(numbers.shape) < 0.1] = np.nan
     keys = rng.integers(2**64, size=(CHECKED_RECORD_COUNT, len(scorer.schema.categorical_columns)), dtype=np.uint64)
     expected = scorer.score_arrays(numbers, keys)
-    content: bytes = build_onnx_model(scorer).SerializeToString()
+    content: bytes = build_onnx_model(scorer, metadata).SerializeToString()
     options = onnxruntime.SessionOptions()
     options.intra_op_num_threads = 1
     session = onnxruntime.InferenceSession(content, options, providers=["CPUExecutionProvider"])

@@ -1,6 +1,7 @@
 """The reference model as an ONNX graph, from unscaled numbers and category keys to scores and probabilities."""
 
 import math
+from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
@@ -133,7 +134,7 @@ def _add_probabilities(graph: _Graph, scores: str, calibration: Calibration) -> 
     return node("Gemm", node("Clip", ramps, constant(0), constant(1)), constant(heights), constant([lowest]))
 
 
-def build_onnx_model(scorer: Scorer) -> ModelProto:
+def build_onnx_model(scorer: Scorer, metadata: Mapping[str, str]) -> ModelProto:
     graph = _Graph()
     scores = _add_scores(graph, scorer.model)
     graph.add_output("score", scores)
@@ -141,5 +142,5 @@ def build_onnx_model(scorer: Scorer) -> ModelProto:
         graph.add_output("probability", _add_probabilities(graph, scores, scorer.calibration))
     operator_sets = [helper.make_opsetid("", _OPERATOR_SET)]
     model = helper.make_model_gen_version(graph.proto, opset_imports=operator_sets, producer_name="volary")
-    helper.set_model_props(model, dict(sorted(scorer.metadata.items())))
+    helper.set_model_props(model, dict(sorted(metadata.items())))
     return model

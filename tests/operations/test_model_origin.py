@@ -1,0 +1,69 @@
+"""No command takes a changed file for the version that its metadata names."""
+
+from pathlib import Path
+
+import numpy as np
+import onnx
+import pytest
+import safetensors.numpy
+from blake3 import blake3
+
+from volary import InputError, Scorer
+from volary.fraud.input.schema import FeatureSchema
+from volary.fraud.model.network import FraudModel, design_model, encode_specification
+from volary.model_origin import read_model_file
+
+MODEL = FraudModel(design_model(FeatureSchema(numeric_columns=("amount",)), 2000))
+CLUSTER_OPTIONS = {"tensors": MODEL.tensors, "application": encode_specification(MODEL.specification)}
+
+pytestmark = [pytest.mark.integration, pytest.mark.parametrize("cluster", [CLUSTER_OPTIONS], indirect=True)]
+
+
+@pytest.fixture
+def exported(cluster, run_volary):
+    cluster.call(cluster.commit_versions(2))
+    run_volary("export observer.toml model.safetensors")
+    return read_model_file(Path("model.safetensors"))
+
+
+def list_changed_files(exported):
+    """Yield (tensors, metadata, expected error)."""
+    tensors, metadata = exported.tensors, exported.metadata
+    name = max(tensors, key=lambda name: tensors[name].size)
+    changed = tensors[name].copy()
+    changed.flat[-1] = np.nextafter(changed.flat[-1], np.float32(1e9))
+    yield tensors | {name: changed}, metadata, "parameters are not those of version 2"
+    yield tensors | {name: tensors[name].astype(np.float16)}, metadata, "parameters are not those of version 2"
+    yield tensors | {"added": changed}, metadata, "'added' is not in the layout"
+    yield tensors, metadata | {"version": "1"}, "`version` is not that of version 2"
+    yield tensors, metadata | {"hash": "0" * 64}, "`hash` is not that of version 2"
+    yield tensors, metadata | {"application": metadata["application"].replace("amount", "cents")}, "`application`"
+    yield tensors, metadata | {"origin": metadata["origin"][:-40]}, "`origin` is invalid"
+
+
+def test_changed_export_is_refused(exported, run_volary):
+    Path("data.csv").write_text("amount,is_fraud\n1,0\n2,1\n")
+    commands = ["score changed data.csv", "evaluate changed data.csv", "export-onnx changed model.onnx"]
+    for tensors, metadata, expected in list_changed_files(exported):
+        safetensors.numpy.save_file(tensors, "changed", metadata)
+        for command in [*commands, "consortium create-successor admin.toml second changed"]:
+            with pytest.raises(InputError, match=expected):
+                run_volary(command)
+    assert not Path("model.onnx").exists()
+
+
+def test_changed_model_without_a_version_is_accepted(exported):
+    tensors = {name: 1.5 * values for name, values in exported.tensors.items()}
+    safetensors.numpy.save_file(tensors, "tuned", {"application": exported.metadata["application"]})
+    assert Scorer("tuned").score_record({"amount": 3}) != Scorer("model.safetensors").score_record({"amount": 3})
+
+
+@pytest.mark.parametrize("has_origin", [True, False])
+def test_derived_file_names_its_parent_and_only_a_verified_version(exported, run_volary, has_origin):
+    metadata = {key: value for key, value in exported.metadata.items() if has_origin or key != "origin"}
+    safetensors.numpy.save_file(exported.tensors, "parent", metadata)
+    run_volary("export-onnx parent model.onnx")
+    properties = {entry.key: entry.value for entry in onnx.load("model.onnx").metadata_props}
+    assert properties["parent_file_hash"] == blake3(Path("parent").read_bytes()).hexdigest()
+    expected = ("2", metadata["hash"]) if has_origin else (None, None)
+    assert (properties.get("version"), properties.get("hash")) == expected
