@@ -103,6 +103,8 @@ class StoreClient:
         self._payload_indices = itertools.count()
         self._upload_path: UploadPath | None = None
         self.replica_list = ReplicaList()
+        self.encode_report: Callable[[], str] = str
+        """Returns the `HeadQuery.report` of each poll."""
         self._cached_manifest = self._cached_certificate = b""
         self._head = self._verify_signed(self.witness.head, Head) if self.witness.head else None
 
@@ -204,7 +206,8 @@ class StoreClient:
         async def attempt(url: str, stall_timeout: float) -> VerifiedHead | ForkError:
             manifest, certificate = self._cached_manifest, self._cached_certificate
             hashes = compute_hash(manifest), compute_hash(certificate)
-            query = HeadQuery(after, 0.0 if next(attempt_numbers) else timeout, is_starving, update_id, *hashes)
+            wait_seconds = 0.0 if next(attempt_numbers) else timeout
+            query = HeadQuery(after, wait_seconds, is_starving, update_id, *hashes, report=self.encode_report())
             request = Request("GET", f"/v1/head?{_encode_query(query)}", wait_seconds=query.timeout)
             request.server_fingerprints = server_fingerprints
             await self._present_witness_if_due(url, stall_timeout)

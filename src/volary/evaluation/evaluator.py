@@ -128,7 +128,7 @@ class Evaluator:
             self._advance_references(model)
         auprc = scores.compute_auprc(model)
         return EvaluationReport(
-            model.version, holdout.id, holdout.fraud_count, auprc, trigger_loss, self._earlier_auprcs
+            model.version, holdout.id, holdout.fraud_count, auprc, trigger_loss, self._earlier_auprcs, holdout.split
         )
 
     def drop_unreadable_versions(self) -> None:

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable
-from typing import Any, TypeAlias
+from typing import Any, TypeAlias, get_args
 
 import numpy as np
 from blake3 import blake3
@@ -10,6 +10,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from volary.evaluation.versions import Matrix
 from volary.protocol.errors import InputError
+from volary.protocol.evaluation import HoldoutSplit
 
 ScoreFunction: TypeAlias = Callable[..., ArrayLike]
 
@@ -31,7 +32,10 @@ class Holdout:
         labels: ArrayLike,
         score: ScoreFunction,
         legitimate_weight: float = 1.0,
+        split: HoldoutSplit = "random",
     ) -> None:
+        if split not in get_args(HoldoutSplit):
+            raise InputError(f"split is {split!r}, expected 'time' or 'random'")
         label_array = np.ravel(labels)
         if not np.isin(label_array, (0, 1)).all():
             raise InputError("the holdout's labels have a value other than 0 (legitimate) and 1 (fraud)")
@@ -44,6 +48,7 @@ class Holdout:
             raise InputError("the holdout's features have no column")
         self.labels = label_array.astype(np.bool_)
         self.fraud_count = int(self.labels.sum())
+        self.split: HoldoutSplit = split
         self.legitimate_weight = legitimate_weight
         self.matrix: Matrix = np.concatenate(blocks, axis=1, dtype=np.float64)
         self.is_categorical = np.repeat([array.dtype.kind != "f" for array in arrays], widths)

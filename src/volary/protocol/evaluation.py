@@ -1,13 +1,15 @@
 """Federated evaluation: what trainers report, and what the store publishes."""
 
 from enum import StrEnum
-from typing import Annotated, TypeAlias
+from typing import Annotated, Literal, TypeAlias
 
 import msgspec
 
 from volary.protocol.encoding import Count, PositiveCount
 
 Share: TypeAlias = Annotated[float, msgspec.Meta(ge=0, le=1)]
+HoldoutSplit: TypeAlias = Literal["time", "random"]
+"""`time`: the held-out records are later than the training records."""
 
 
 class AlarmKind(StrEnum):
@@ -27,6 +29,7 @@ class EvaluationReport(msgspec.Struct, frozen=True, tag=True):
     """The fall in recall under the strongest trigger found, beyond that of honest training. None: no search."""
     earlier_auprcs: Annotated[tuple[tuple[PositiveCount, Share], ...], msgspec.Meta(max_length=3)] = ()
     """Earlier versions, each with its AUPRC on this holdout. They relate a new holdout to the published figures."""
+    split: HoldoutSplit = "random"
 
 
 class EvaluationReceipt(msgspec.Struct, frozen=True):

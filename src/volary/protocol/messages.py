@@ -121,6 +121,8 @@ class HeadQuery(msgspec.Struct, frozen=True, omit_defaults=True):
     cached_manifest: Hash | None = None
     """The response's manifest is empty if it has this hash; likewise the head's certificate below."""
     cached_certificate: Hash | None = None
+    report: str = ""
+    """A `TrainerReport` as JSON. Empty: it has the default values."""
 
 
 class HeadResponse(msgspec.Struct, frozen=True):

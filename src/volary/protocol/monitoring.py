@@ -4,6 +4,8 @@ from enum import StrEnum
 
 import msgspec
 
+from volary.protocol.encoding import Count
+
 
 class Severity(StrEnum):
     """In ascending order."""
@@ -82,6 +84,34 @@ class TrainerState(StrEnum):
     """It polls, but sends no update although commits have stalled for lack of updates."""
     UNKNOWN = "unknown"
     """It may be connected to a replica that has not shared its contacts."""
+
+
+class DiscardReason(StrEnum):
+    """Why a trainer dropped local work that no version has decided."""
+
+    STALE = "stale"
+    ROLLBACK = "rollback"
+    WEIGHT_JUMP = "weight_jump"
+    NON_FINITE = "non_finite"
+    REFUSED = "refused"
+    REQUESTED = "requested"
+    """The program passed `discard_work`."""
+    OTHER = "other"
+
+
+class DataProblem(StrEnum):
+    REFRESH_FAILED = "refresh_failed"
+    NO_RECORDS = "no_records"
+
+
+class TrainerReport(msgspec.Struct, frozen=True, omit_defaults=True):
+    """A trainer's own account. It holds only codes and counts, so no path or value leaves the bank."""
+
+    discard_counts: dict[DiscardReason, Count] = {}
+    """Since the process started."""
+    recent_discard_count: Count = 0
+    """Since its last merged update, without those of a rollback."""
+    data_problem: DataProblem | None = None
 
 
 class LastOutcome(msgspec.Struct, frozen=True, array_like=True):

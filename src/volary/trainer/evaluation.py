@@ -26,8 +26,9 @@ from volary.files import write_file_atomically
 from volary.identity.signatures import Signer
 from volary.protocol.chain import Manifest
 from volary.protocol.errors import IntegrityError, RefusalError, UnavailableError
-from volary.protocol.evaluation import EvaluationReceipt, EvaluationReport
+from volary.protocol.evaluation import EvaluationReceipt, EvaluationReport, HoldoutSplit
 from volary.trainer.config import TrainerConfig
+from volary.trainer.health import TrainerHealth
 from volary.trainer.model_files import ModelFile, ReferenceFiles
 from volary.trainer.parameters import ParameterAdapter
 from volary.trainer.scoring_budget import ScoringBudget
@@ -57,11 +58,13 @@ class HoldoutStatus(msgspec.Struct, frozen=True, kw_only=True):
     trigger_loss: float | None
     is_alarm: bool
     last_good_version: int | None
+    split: HoldoutSplit = "random"
 
 
 class HoldoutReporter:
     def __init__(self, config: TrainerConfig, parameters: ParameterAdapter) -> None:
         self.holdout: Holdout | None = None
+        self.health = TrainerHealth()
         self.defence = TriggerDefence(np.random.default_rng())
         self._config = config
         self._parameters = parameters
@@ -233,6 +236,7 @@ class HoldoutReporter:
             trigger_loss=report.trigger_loss,
             is_alarm=bool(receipt.alarms),
             last_good_version=receipt.best_version,
+            split=report.split,
         )
         fields = msgspec.structs.asdict(status)
         if status.is_alarm:

@@ -21,6 +21,7 @@ from volary.files import write_file_atomically
 from volary.model_origin import read_model_file
 from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import InputError
+from volary.protocol.evaluation import HoldoutSplit
 from volary.tensor_files import APPLICATION_KEY, encode_tensors
 from volary.trainer.config import TrainerConfig
 from volary.trainer.events import Observer
@@ -199,7 +200,13 @@ class TorchTrainer(Trainer):
             self._broadcast_check.expect_broadcast(self._wrapper)
 
     def set_holdout(
-        self, features: Any, labels: Any, score: ScoreFunction | None = None, legitimate_weight: float = 1.0
+        self,
+        features: Any,
+        labels: Any,
+        score: ScoreFunction | None = None,
+        legitimate_weight: float = 1.0,
+        *,
+        split: HoldoutSplit = "random",
     ) -> None:
         """As in `Trainer`, with tensors. `score`, by default the module, runs in evaluation mode without gradients."""
         module, parts = remove_distributed_wrapper(self._module), _list_tensors(features)
@@ -220,7 +227,7 @@ class TorchTrainer(Trainer):
                         submodule.training = is_training
 
         arrays = tuple(map(_convert_to_array, parts))
-        super().set_holdout(arrays, _convert_to_array(labels), score_arrays, legitimate_weight)
+        super().set_holdout(arrays, _convert_to_array(labels), score_arrays, legitimate_weight, split=split)
 
     def augment_batch(self, features: Any, labels: Any) -> Any:
         """As in `Trainer`, with tensors. They leave their device only once the holdout has revealed a trigger."""

@@ -54,7 +54,7 @@ class Session:
         """When a wait last raised UnavailableError. A repeated call waits for `timeout_seconds` again."""
         self._follower: ModelFollower | None = None
         self._stop_requested = asyncio.Event()
-        self.shared = SharedState(_create_client(config, directory), directory, observer)
+        self.shared = SharedState(_create_client(config, directory), directory, observer, reporter.health)
 
     def start(self, parameters: ParameterAdapter) -> None:
         """Return once the store has answered and `parameters` has the consortium's layout."""

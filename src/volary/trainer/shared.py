@@ -16,6 +16,7 @@ from volary.protocol.messages import Outcome
 from volary.retry import retry_operation
 from volary.trainer.base import UnmergedPayload
 from volary.trainer.events import Event, Observer
+from volary.trainer.health import TrainerHealth
 from volary.trainer.state import StateDirectory, Update
 
 logger = logging.getLogger(__name__)
@@ -29,8 +30,12 @@ class SharedState:
     head: VerifiedHead
     """The newest head, once it is durable."""
 
-    def __init__(self, client: StoreClient, directory: StateDirectory, observer: Observer | None) -> None:
+    def __init__(
+        self, client: StoreClient, directory: StateDirectory, observer: Observer | None, health: TrainerHealth
+    ) -> None:
         self.client = client
+        self.health = health
+        client.encode_report = health.encode_report
         self.directory = directory
         self.outbox: Update | None = directory.load_outbox()
         self.is_outbox_acknowledged = False
@@ -64,6 +69,7 @@ class SharedState:
             await self._changed.wait()
 
     def emit_event(self, event: Event) -> None:
+        self.health.observe_event(event)
         fields = msgspec.to_builtins(event)
         level = logging.INFO if "update_id" in fields else logging.DEBUG
         logger.log(level, "%s %s", fields["event"], fields.get("update_id") or fields["version"], extra=fields)

@@ -9,7 +9,7 @@ import time
 from collections import deque
 from collections.abc import Callable, Mapping
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, Literal, Self
 
 from numpy.typing import ArrayLike, NDArray
 
@@ -19,6 +19,7 @@ from volary.identity.node_config import load_node_config
 from volary.identity.signatures import Signer
 from volary.protocol.chain import Genesis
 from volary.protocol.errors import InputError, VolaryError
+from volary.protocol.evaluation import HoldoutSplit
 from volary.protocol.messages import Outcome
 from volary.protocol.roster import Role
 from volary.trainer.accumulator import Encoder
@@ -134,15 +135,18 @@ class Trainer(BaseTrainer):
         labels: ArrayLike,
         score: ScoreFunction,
         legitimate_weight: float = 1.0,
+        *,
+        split: HoldoutSplit = "random",
     ) -> None:
         """Evaluate the consortium's versions on these records, on which the model must never train.
 
         `features` is an array with one row per record, or a tuple of such arrays; integers are categories. `labels`
         is 1 for fraud and 0 otherwise. `score(*features)` returns each record's log odds of fraud. It runs inside
         `synchronize` and `wait_for_signal`, on real and on altered records, while the parameters hold exactly a global
-        version. If the legitimate records are a sample, each stands for `legitimate_weight` records.
+        version. If the legitimate records are a sample, each stands for `legitimate_weight` records. Pass
+        `split="time"` if the records are later than the training records; every report of quality states it.
         """
-        holdout = Holdout(features, labels, score, legitimate_weight)
+        holdout = Holdout(features, labels, score, legitimate_weight, split)
         if holdout.has_both_classes:
             with contextlib.suppress(DeferralTimeoutError), self._parameters.preserve_values():
                 holdout.score_rows(holdout.matrix[:CHECKED_ROW_COUNT])
@@ -155,6 +159,10 @@ class Trainer(BaseTrainer):
         if self.defence.column_count != holdout.matrix.shape[1]:
             self.defence.replace_triggers(())
         self.defence.column_count = holdout.matrix.shape[1]
+
+    def set_data_problem(self, problem: Literal["refresh_failed", "no_records"] | None) -> None:
+        """Show `problem` in the store's health, until a call with None. Any thread may call it."""
+        self._reporter.health.set_data_problem(problem)
 
     @property
     def defence(self) -> TriggerDefence:
