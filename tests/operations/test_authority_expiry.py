@@ -4,8 +4,9 @@ import pytest
 
 from volary.identity import certificates
 
+pytestmark = pytest.mark.integration
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/authority-expires-without-a-warning.md")
+
 def test_status_reports_the_authority_expiry(run_volary, create_consortium, start_store, monkeypatch):
     monkeypatch.setattr(certificates, "AUTHORITY_VALIDITY_DAYS", 29)
     create_consortium()

@@ -214,6 +214,23 @@ async def test_figures_are_exact_and_text_stays_text(open_dashboard):
         ]
 
 
+async def test_trainer_that_loses_its_work_or_its_data_is_not_green(open_dashboard):
+    trainers = [
+        TrainerSummary("a/1", TrainerState.ACTIVE, 0, False, None),
+        TrainerSummary("b/1", TrainerState.FAILING, 0, False, None, {"stale": 7}, {"opposed": 2}),
+        TrainerSummary("c/1", TrainerState.ACTIVE, 0, False, None, data_problem="refresh_failed"),
+    ]
+    async with open_dashboard(create_fixed_client(trainers=trainers)) as page:
+        await page.wait_for_text("#trainers", "Discarded: 7 stale. Rejected: 2 opposed")
+        assert await page.map_elements(
+            "#trainers td:nth-child(2) span", "[element.className, element.textContent]"
+        ) == [
+            ["critical", "failing"],
+            ["warning", "active, its last data refresh failed"],
+            ["healthy", "active"],
+        ]
+
+
 async def test_viewer_serves_only_its_random_path():
     async with serve_viewer(create_fixed_client(), 0) as url, aiohttp.ClientSession() as session:
         async with session.get(url) as response:

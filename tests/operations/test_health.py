@@ -27,7 +27,20 @@ from volary.store.monitoring.contacts import Contacts
 pytestmark = pytest.mark.integration
 
 REPLICAS = tuple(ReplicaHealth(f"{bank}/store", "", "ready") for bank in "abc")
-HEALTHY_STATUS = Status("a/store", None, 1.0, 0, Parameters(12, 2), 30, REPLICAS, (), {}, "updates", "")
+HEALTHY_STATUS = Status(
+    "a/store",
+    None,
+    1.0,
+    0,
+    Parameters(12, 2),
+    30,
+    REPLICAS,
+    (),
+    {},
+    "updates",
+    "",
+    activity=TrainerActivity(30, (), ()),
+)
 
 
 @pytest.mark.parametrize(
@@ -37,6 +50,12 @@ HEALTHY_STATUS = Status("a/store", None, 1.0, 0, Parameters(12, 2), 30, REPLICAS
         ("activity", TrainerActivity(29, (), (), 1), "warning inactive_bank"),
         ("activity", TrainerActivity(12, (), ()), "warning too_few_trainers"),
         ("activity", TrainerActivity(11, (), ()), "critical too_few_trainers"),
+        ("activity", None, "warning unknown"),
+        ("seconds_since_commit", None, "warning unknown"),
+        ("activity", TrainerActivity(30, (), (), failing_count=1), "warning work_not_merged"),
+        ("activity", TrainerActivity(30, (), (), data_problem_count=1), "warning data_problem"),
+        ("authority_expiry_time", 1.0, "warning authority_expiry"),
+        ("authority_expiry_time", 2e10, "healthy"),
         ("seconds_since_commit", 61.0, "critical stalled"),
         ("replicas", (*REPLICAS[:2], ReplicaHealth("c/store", "", "unreachable")), "warning replica_not_ready"),
         ("under_replicated_versions", (VersionCopies(1, 5, 2),), "warning under_replicated"),
@@ -162,6 +181,7 @@ def test_trainers_are_not_silent_before_they_could_reconnect(cluster, monkeypatc
     admin = cluster.call(cluster.connect(cluster.admin_id))
     status = cluster.call(admin.get_status())
     assert status.activity is None and "trainers active" not in status.health.summary
+    assert (status.health.severity, status.health.problems[0].code) == ("warning", "unknown")
     monkeypatch.setattr("volary.store.monitoring.activity.RECONNECTION_SECONDS", 0)
     assert "0 of 4 trainers active" in cluster.call(admin.get_status()).health.summary
 

@@ -89,14 +89,23 @@ def print_trainers(trainer_list: TrainerList) -> None:
             return f"merged into {location}, with weight {outcome.weight:.2g}"
         return f"rejected in {location}: {describe_rejection(outcome.reason)}"
 
+    def describe_state(trainer: TrainerSummary) -> str:
+        remarks = ["update pending" if trainer.has_pending_update else None, trainer.data_problem]
+        return ", ".join(filter(None, [trainer.state, *remarks]))
+
+    def describe_counts(counts: dict[str, int]) -> str:
+        return ", ".join(f"{count} {reason}" for reason, count in counts.items()) or "0"
+
     rows: list[list[object]] = [
         [
             trainer.member_id,
-            trainer.state + (", update pending" if trainer.has_pending_update else ""),
+            describe_state(trainer),
             describe_last_contact(trainer.seconds_since_contact),
+            describe_counts(trainer.discard_counts),
+            describe_counts(trainer.rejection_counts),
             describe_last_outcome(trainer),
         ]
         for trainer in trainer_list.trainers
     ]
     typer.echo()
-    print_table(["Trainer", "State", "Last contact", "Last outcome"], rows)
+    print_table(["Trainer", "State", "Last contact", "Discarded", "Rejected", "Last outcome"], rows)

@@ -8,11 +8,14 @@ from datetime import UTC, datetime
 from volary.protocol.evaluation import AlarmKind
 from volary.protocol.messages import Status
 from volary.protocol.monitoring import Health, Problem, ProblemCode, Severity
+from volary.protocol.rejections import DATA_PROBLEM_DESCRIPTIONS
 from volary.protocol.verification import describe_alarm
 from volary.protocol.version_ranges import format_ranges, merge_ranges
 
 MAX_COMMIT_GAP_SECONDS = 60
 """The longest gap between commits that promise 5 allows."""
+AUTHORITY_WARNING_SECONDS = 180 * 86400
+"""Longer than for a member's certificate, since every bank must enrol again."""
 
 _MIN_EVALUATION_GAP_SECONDS = 600.0
 _EVALUATION_GAP_FACTOR = 4
@@ -40,10 +43,12 @@ _QUALITY_ALARM_CAUSES = {
 
 
 def assess_health(status: Status) -> Health:
+    """Invariant: a status is healthy only if it is current, and the state of every trainer and replica is known."""
     problems = [*_find_outage(status), *_find_alarms(status), *_find_replica_problems(status)]
     if status.is_current:
         problems += [
             *_find_progress_problems(status),
+            *_find_trainer_problems(status),
             *_find_missing_copies(status),
             *_find_overdue_versions(status),
             *_find_evaluation_gap(status),
@@ -52,9 +57,9 @@ def assess_health(status: Status) -> Health:
     if problems:
         problems.sort(key=lambda problem: -problem.severity.level)
         return Health(problems[0].severity, "; ".join(problem.title for problem in problems), tuple(problems))
+    assert status.activity is not None
     summary = f"{len(status.replicas)} of {len(status.replicas)} replicas ready"
-    if status.activity is not None:
-        summary += f"; {status.activity.active_count:,} of {status.trainer_count:,} trainers active"
+    summary += f"; {status.activity.active_count:,} of {status.trainer_count:,} trainers active"
     return Health(Severity.HEALTHY, summary, ())
 
 
@@ -129,7 +134,9 @@ def _find_progress_problems(status: Status) -> Iterator[Problem]:
     if (age := status.seconds_since_commit or 0.0) > MAX_COMMIT_GAP_SECONDS:
         title = f"no update merged for {format_duration(age)}"
         yield Problem(ProblemCode.STALLED, Severity.CRITICAL, title, status.explanation)
-    if status.activity is None or status.parameters is None:
+    if status.activity is None or status.parameters is None or status.seconds_since_commit is None:
+        detail = f"{status.replica} waits for the trainers to reconnect, or for the other replicas' contacts"
+        yield Problem(ProblemCode.UNKNOWN, Severity.WARNING, "trainer activity is unknown", detail)
         return
     active_count, buffer_size = status.activity.active_count, status.parameters.buffer_size
     if active_count < max(buffer_size, status.trainer_count / 2):
@@ -142,6 +149,26 @@ def _find_progress_problems(status: Status) -> Iterator[Problem]:
         title = f"{count:,} {'bank has' if count == 1 else 'banks have'} no active trainer"
         detail = f"the model does not learn from {_format_names(status.activity.inactive_banks, count)}"
         yield Problem(ProblemCode.INACTIVE_BANK, Severity.WARNING, title, detail)
+
+
+def _find_trainer_problems(status: Status) -> Iterator[Problem]:
+    if (activity := status.activity) is None:
+        return
+    if count := activity.failing_count:
+        title = f"the work of {_count_trainers(count)} is not merged"
+        names = [f"{name} ({', '.join(reasons)})" for name, reasons in activity.failing_trainers.items()]
+        detail = f"all recent work was discarded or rejected at {_format_names(names, count)}"
+        yield Problem(ProblemCode.WORK_NOT_MERGED, Severity.WARNING, title, detail)
+    if count := activity.data_problem_count:
+        names = [
+            f"{name} ({DATA_PROBLEM_DESCRIPTIONS.get(code, code)})" for name, code in activity.data_problems.items()
+        ]
+        detail = f"the cause is in the log of {_format_names(names, count)}"
+        yield Problem(ProblemCode.DATA_PROBLEM, Severity.WARNING, f"data problem at {_count_trainers(count)}", detail)
+
+
+def _count_trainers(count: int) -> str:
+    return f"{count:,} {'trainer' if count == 1 else 'trainers'}"
 
 
 def _find_missing_copies(status: Status) -> Iterator[Problem]:
@@ -169,3 +196,7 @@ def _find_expiring_certificates(status: Status) -> Iterator[Problem]:
         title = f"certificate expiry on {datetime.fromtimestamp(expiring.first_expiry_time, UTC):%Y-%m-%d}"
         detail = f"run `volary consortium extend` for {_format_names(expiring.member_ids, expiring.count)}"
         yield Problem(ProblemCode.CERTIFICATE_EXPIRY, Severity.WARNING, title, detail)
+    if (expiry_time := status.authority_expiry_time) and expiry_time - time.time() < AUTHORITY_WARNING_SECONDS:
+        title = f"authority certificate expiry on {datetime.fromtimestamp(expiry_time, UTC):%Y-%m-%d}"
+        detail = "no member can connect after that day; create a new consortium from `volary export` before it"
+        yield Problem(ProblemCode.AUTHORITY_EXPIRY, Severity.WARNING, title, detail)

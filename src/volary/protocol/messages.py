@@ -265,6 +265,7 @@ class Status(msgspec.Struct, frozen=True):
     """The versions that were unpinned last, each with its number of unpins. None from release 0.6.0."""
     withdrawn_pins: tuple[int, ...] = ()
     """Pinned versions whose numbers a loss has withdrawn. The store retains their parameters until an unpin."""
+    authority_expiry_time: float | None = None
 
     @property
     def is_current(self) -> bool:

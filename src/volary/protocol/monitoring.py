@@ -20,10 +20,13 @@ class Severity(StrEnum):
 
 
 class ProblemCode(StrEnum):
+    UNKNOWN = "unknown"
     OUTAGE = "outage"
     STALLED = "stalled"
     TOO_FEW_TRAINERS = "too_few_trainers"
     INACTIVE_BANK = "inactive_bank"
+    WORK_NOT_MERGED = "work_not_merged"
+    DATA_PROBLEM = "data_problem"
     REPLICA_NOT_READY = "replica_not_ready"
     UNRECOVERABLE = "unrecoverable"
     UNDER_REPLICATED = "under_replicated"
@@ -32,6 +35,7 @@ class ProblemCode(StrEnum):
     QUALITY = "quality"
     EVALUATION_STOPPED = "evaluation_stopped"
     CERTIFICATE_EXPIRY = "certificate_expiry"
+    AUTHORITY_EXPIRY = "authority_expiry"
 
 
 class Problem(msgspec.Struct, frozen=True):
@@ -58,13 +62,19 @@ class Rates(msgspec.Struct, frozen=True):
 
 class TrainerActivity(msgspec.Struct, frozen=True):
     active_count: int
-    """Of every bank."""
+    """Of every bank. It includes the failing trainers."""
     silent_trainers: tuple[str, ...]
     """Only those that the caller may attribute; likewise `idle_trainers` and `inactive_banks`."""
     idle_trainers: tuple[str, ...]
     inactive_bank_count: int = 0
     """Banks that have trainers, but no active one."""
     inactive_banks: tuple[str, ...] = ()
+    failing_count: int = 0
+    failing_trainers: dict[str, tuple[str, ...]] = {}
+    """The reasons of each one's discards and rejections. Only those that the caller may attribute."""
+    data_problem_count: int = 0
+    data_problems: dict[str, str] = {}
+    """The `DataProblem` of each trainer that has one. Only those that the caller may attribute."""
 
 
 class ExpiringCertificates(msgspec.Struct, frozen=True):
@@ -78,6 +88,8 @@ class ExpiringCertificates(msgspec.Struct, frozen=True):
 
 class TrainerState(StrEnum):
     ACTIVE = "active"
+    FAILING = "failing"
+    """It is connected, but all of its recent work was discarded or rejected."""
     SILENT = "silent"
     """It has not polled or submitted at any replica for 30 s."""
     IDLE = "idle"
@@ -130,6 +142,11 @@ class TrainerSummary(msgspec.Struct, frozen=True, array_like=True):
     seconds_since_contact: int | None
     has_pending_update: bool
     last_outcome: LastOutcome | None
+    discard_counts: dict[str, int] = {}
+    """By `DiscardReason`, since the trainer's process started."""
+    rejection_counts: dict[str, int] = {}
+    """By reason, since `TrainerList.first_version`."""
+    data_problem: str | None = None
 
 
 class TrainerList(msgspec.Struct, frozen=True):

@@ -1,4 +1,11 @@
-"""Rejection reasons in words, for the command line and the dashboard."""
+"""Rejections, discards and data problems in words, for the command line and the dashboard."""
+
+from volary.protocol.monitoring import DataProblem
+
+DATA_PROBLEM_DESCRIPTIONS: dict[str, str] = {
+    DataProblem.REFRESH_FAILED: "its last data refresh failed",
+    DataProblem.NO_RECORDS: "it has no training records",
+}
 
 REJECTION_DESCRIPTIONS = {
     "stale": "its base version was more than S versions old",

@@ -51,7 +51,7 @@ class HeadApi:
     async def _poll_head(self, request: web.Request, caller: Identity) -> web.Response:
         query = parse_fields(request.query, HeadQuery)
         if query.is_starving is not None:  # A command that uses a trainer's certificate never sets it.
-            self.contacts.record_trainer(caller.member_id)
+            self.contacts.record_trainer(caller.member_id, query.report)
         publication = await self.publisher.wait_for_head(query)
         view = self.ledger.view
         outcome = self.outcomes.get_cached_outcome(query.update_id) if query.update_id else None

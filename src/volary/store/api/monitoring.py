@@ -1,23 +1,23 @@
 """Status and metrics. They work before the replica has caught up."""
 
-from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, generate_latest
 
 from volary.identity.certificates import Identity
-from volary.protocol.attribution import AttributionScope, get_attribution_scope
-from volary.protocol.messages import Status
+from volary.protocol.attribution import get_attribution_scope
 from volary.store.api.messages import (
     create_json_response,
 )
 from volary.store.api.routes import ANY_ROLE, Route
+from volary.store.monitoring.metrics import TrainerCollector
+from volary.store.monitoring.status import StatusReporter
 
 
 @dataclass(kw_only=True)
 class MonitoringApi:
-    read_status: Callable[[AttributionScope], Awaitable[Status]]
+    reporter: StatusReporter
     registry: CollectorRegistry
 
     def list_routes(self) -> list[Route]:
@@ -27,8 +27,11 @@ class MonitoringApi:
         ]
 
     async def _get_status(self, request: web.Request, caller: Identity) -> web.Response:
-        return create_json_response(await self.read_status(get_attribution_scope(caller.member_id, caller.role)))
+        scope = get_attribution_scope(caller.member_id, caller.role)
+        return create_json_response(await self.reporter.read_status(scope))
 
     async def _get_metrics(self, request: web.Request, caller: Identity) -> web.Response:
-        body = generate_latest(self.registry)
+        scope = get_attribution_scope(caller.member_id, caller.role)
+        trainers = self.reporter.list_trainers(scope, self.reporter.get_status(scope)).trainers
+        body = generate_latest(self.registry) + generate_latest(TrainerCollector(trainers))
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})

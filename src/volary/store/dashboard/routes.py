@@ -11,7 +11,7 @@ from volary.identity.certificates import Identity
 from volary.protocol.attribution import AttributionScope, get_attribution_scope
 from volary.protocol.messages import Head, Status
 from volary.protocol.monitoring import TrainerList
-from volary.protocol.rejections import describe_rejection
+from volary.protocol.rejections import DATA_PROBLEM_DESCRIPTIONS, describe_rejection
 from volary.store.dashboard.summary import ChainSummary, summarize_versions
 from volary.store.monitoring.status import StatusReporter
 
@@ -44,13 +44,14 @@ class DashboardDocument(msgspec.Struct, frozen=True):
     chain: ChainSummary
     trainers: TrainerList
     reasons: dict[str, str]
-    """The description of each rejection reason in this document."""
+    """The description of each rejection reason in this document, and of each data problem."""
 
 
 def create_document(status: Status, bank: str | None, chain: ChainSummary, trainers: TrainerList) -> DashboardDocument:
     reasons = {trainer.last_outcome.reason for trainer in trainers.trainers if trainer.last_outcome}
     reasons.update(reason for reason, _ in chain.rejection_counts)
     descriptions = {reason: describe_rejection(reason) for reason in reasons if reason is not None}
+    descriptions |= DATA_PROBLEM_DESCRIPTIONS
     return DashboardDocument(status, status.is_current, bank, chain, trainers, descriptions)
 
 

@@ -2,10 +2,11 @@
 import { createElement, createText, formatDuration, formatNumber, renderTable, setContent } from "./elements.js";
 
 const PAGE_SIZE = 30;
-const STATE_SEVERITIES = { active: "healthy", silent: "critical", idle: "warning", unknown: "muted" };
+const STATE_SEVERITIES = { active: "healthy", failing: "critical", silent: "critical", idle: "warning", unknown: "muted" };
 const CATEGORIES = {
   all: ["All", () => true],
   inactive: ["Not active", (trainer) => trainer.isInactive],
+  failing: ["Failing or data problem", (trainer) => trainer.hasProblem],
   rejected: ["Last update rejected", (trainer) => Boolean(trainer.reason)],
   active: ["Active", (trainer) => trainer.state === "active"],
 };
@@ -25,14 +26,21 @@ function getMeanWeight(row) {
 // Weights are compared in steps of 0.25, so that rows do not change places at every version.
 function compareRows(first, second) {
   const getRank = (row) => (Number.isNaN(getMeanWeight(row)) ? 4 : Math.round(4 * getMeanWeight(row)));
-  return second.isInactive - first.isInactive || getRank(first) - getRank(second) || compareNames(first.name, second.name);
+  const getUrgency = (row) => (row.hasProblem ? 2 : Number(row.isInactive));
+  return getUrgency(second) - getUrgency(first) || getRank(first) - getRank(second) || compareNames(first.name, second.name);
 }
 
 function sumField(rows, field) {
   return rows.reduce((total, row) => total + row[field], 0);
 }
 
-function decodeTrainer([name, state, contactAge, isPending, outcome], dashboard, staleSeconds) {
+function describeCounts(label, counts) {
+  const parts = Object.entries(counts).map(([reason, count]) => `${formatNumber(count)} ${reason}`);
+  return parts.length ? [`${label}: ${parts.join(", ")}`] : [];
+}
+
+function decodeTrainer(fields, dashboard, staleSeconds) {
+  const [name, state, contactAge, isPending, outcome, discardCounts = {}, rejectionCounts = {}, dataProblem] = fields;
   const { trainers: list, chain, reasons } = dashboard;
   const [version, time, weight, reason] = outcome ?? [];
   const [mergedCount, rejectedCount, weightSum] = chain.trainer_totals[name] ?? [0, 0, 0];
@@ -44,10 +52,14 @@ function decodeTrainer([name, state, contactAge, isPending, outcome], dashboard,
       : `Merged into ${location}, with weight ${Number(weight.toPrecision(2))}`;
   }
   const isInactive = state === "silent" || state === "idle";
-  const searchText = `${name} ${state} ${reason ? `rejected ${reason} ${reasons[reason]}` : ""}`.toLowerCase();
-  const stateText = (staleSeconds ? `was ${state}` : state) + (isPending ? ", update pending" : "");
+  const lossText = [...describeCounts("Discarded", discardCounts), ...describeCounts("Rejected", rejectionCounts)].join(". ");
+  const remarks = [isPending && "update pending", dataProblem && reasons[dataProblem]].filter(Boolean);
+  const stateText = [staleSeconds ? `was ${state}` : state, ...remarks].join(", ");
+  const searchText = `${name} ${stateText} ${lossText} ${reason ? `rejected ${reason} ${reasons[reason]}` : ""}`.toLowerCase();
+  const hasProblem = state === "failing" || Boolean(dataProblem);
+  const severity = state === "active" && dataProblem ? "warning" : STATE_SEVERITIES[state];
   const contactText = contactAge === null ? "none since the replicas started" : `${formatDuration(contactAge + staleSeconds)} ago`;
-  const texts = { stateText, contactText, outcomeText, searchText };
+  const texts = { stateText, contactText, lossText, outcomeText, searchText, severity, hasProblem };
   return { name, bank: name.split("/")[0], state, isInactive, reason, mergedCount, rejectedCount, weightSum, ...texts };
 }
 
@@ -55,9 +67,10 @@ function summarizeBank([name, members]) {
   return {
     name,
     trainerCount: members.length,
-    activeCount: members.filter((trainer) => trainer.state === "active").length,
+    activeCount: members.filter((trainer) => ["active", "failing"].includes(trainer.state)).length,
     isUnknown: members.some((trainer) => trainer.state === "unknown"),
     isInactive: members.every((trainer) => trainer.isInactive),
+    hasProblem: members.every((trainer) => trainer.hasProblem),
     mergedCount: sumField(members, "mergedCount"),
     rejectedCount: sumField(members, "rejectedCount"),
     weightSum: sumField(members, "weightSum"),
@@ -74,10 +87,11 @@ function createTotalCells(row) {
 function createTrainerCells(trainer) {
   return [
     trainer.name,
-    createText(STATE_SEVERITIES[trainer.state], trainer.stateText),
+    createText(trainer.severity, trainer.stateText),
     trainer.contactText,
     ...createTotalCells(trainer),
     createText(trainer.reason ? "critical" : "", trainer.outcomeText),
+    trainer.lossText || "-",
   ];
 }
 
@@ -85,7 +99,10 @@ function renderBanks(names) {
   const totalWeight = sumField(banks, "weightSum");
   const createCells = (bank) => [
     bank.name,
-    createText(bank.isInactive ? "critical" : "", `${bank.isUnknown ? "unknown" : bank.activeCount} of ${bank.trainerCount}`),
+    createText(
+      bank.isInactive ? "critical" : bank.hasProblem ? "warning" : "",
+      `${bank.isUnknown ? "unknown" : bank.activeCount} of ${bank.trainerCount}`,
+    ),
     ...createTotalCells(bank),
     banks.length > 1 ? formatNumber((100 * bank.weightSum) / totalWeight, 1, "%") : "-",
   ];
@@ -117,6 +134,7 @@ export function renderTrainers(dashboard, staleSeconds) {
     "window",
     `Counts, mean weights, rejections and staleness cover the last ${dashboard.chain.versions.length} versions`,
     dashboard.bank === null ? "." : " and only your bank. An admin sees every bank.",
+    ` Lost work covers discards since the trainer started, and rejections since version ${dashboard.trainers.first_version}.`,
   );
   showPage(pageIndex);
 }

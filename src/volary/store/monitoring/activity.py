@@ -1,7 +1,9 @@
 """Which trainers are working, what became of their last updates, and how fast versions commit."""
 
 import time
+from collections import Counter, defaultdict
 from collections.abc import Sequence
+from dataclasses import dataclass, field
 
 from volary.protocol.attribution import AttributionScope
 from volary.protocol.chain import Manifest, VersionRecord
@@ -20,6 +22,28 @@ SILENCE_SECONDS = 30.0
 RECONNECTION_SECONDS = 10.0
 """After an outage, running trainers and the replicas' exchange of contacts need this long."""
 RATE_WINDOW_SECONDS = 60.0
+FAILING_WORK_COUNT = 3
+"""Discards and rejections since a trainer's last merged update. Without a known merged update, one suffices."""
+
+
+@dataclass
+class _OutcomeHistory:
+    last_outcome: LastOutcome | None = None
+    has_merged: bool = False
+    rejection_counts: Counter[str] = field(default_factory=Counter)
+    recent_rejection_count: int = 0
+    """Since the last merged update, without those of a rollback."""
+
+    def add_outcome(self, outcome: LastOutcome) -> None:
+        self.last_outcome = outcome
+        if outcome.reason is None:
+            self.has_merged, self.recent_rejection_count = True, 0
+        else:
+            self.rejection_counts[outcome.reason] += 1
+            self.recent_rejection_count += outcome.reason != "rolled_back"
+
+    def is_failing(self, recent_discard_count: int) -> bool:
+        return self.recent_rejection_count + recent_discard_count >= (FAILING_WORK_COUNT if self.has_merged else 1)
 
 
 def compute_rates(versions: Sequence[tuple[Manifest, VersionRecord]], seconds_since_commit: float) -> Rates:
@@ -40,7 +64,7 @@ class ActivityTracker:
         self._ledger = ledger
         self._commit_times = commit_times
         self._contacts = contacts
-        self._last_outcomes: dict[str, LastOutcome] = {}
+        self._histories: defaultdict[str, _OutcomeHistory] = defaultdict(_OutcomeHistory)
         self._first_version, self._last_version = 1, 0
 
     async def follow_chain(self) -> None:
@@ -56,13 +80,26 @@ class ActivityTracker:
         pending_trainers = {entry.update.trainer for entry in self._ledger.view.pending.values()}
 
         def summarize_trainer(member_id: str) -> TrainerSummary:
-            age, outcome = ages.get(member_id), self._last_outcomes.get(member_id)
+            age, history = ages.get(member_id), self._histories[member_id]
+            outcome, report = history.last_outcome, self._contacts.get_trainer_report(member_id)
             is_pending, state = member_id in pending_trainers, TrainerState.ACTIVE
             if age is None or age > SILENCE_SECONDS:
                 state = absent_state
             elif is_starved and not is_pending and (outcome is None or now - outcome.time > MAX_COMMIT_GAP_SECONDS):
                 state = TrainerState.IDLE
-            return TrainerSummary(member_id, state, None if age is None else int(age), is_pending, outcome)
+            elif history.is_failing(report.recent_discard_count):
+                state = TrainerState.FAILING
+            discard_counts = {reason.value: count for reason, count in report.discard_counts.items()}
+            return TrainerSummary(
+                member_id,
+                state,
+                None if age is None else int(age),
+                is_pending,
+                outcome,
+                discard_counts,
+                dict(history.rejection_counts),
+                report.data_problem,
+            )
 
         member_ids = filter(scope.includes_trainer, self._membership.roster.select_members(Role.TRAINER))
         return TrainerList(now, self._first_version, list(map(summarize_trainer, sorted(member_ids))))
@@ -70,18 +107,28 @@ class ActivityTracker:
     def get_activity(self, scope: AttributionScope, status: Status) -> TrainerActivity | None:
         """Return None if the state of any trainer is unknown."""
         by_state: dict[TrainerState, list[str]] = {state: [] for state in TrainerState}
+        failures, data_problems = dict[str, tuple[str, ...]](), dict[str, str]()
         for trainer in self.list_trainers(AttributionScope(), status).trainers:
             by_state[trainer.state].append(trainer.member_id)
+            if trainer.state is TrainerState.FAILING:
+                failures[trainer.member_id] = tuple(trainer.discard_counts | trainer.rejection_counts)
+            if trainer.data_problem is not None and trainer.state is not TrainerState.SILENT:
+                data_problems[trainer.member_id] = trainer.data_problem
         if by_state[TrainerState.UNKNOWN]:
             return None
         inactive_banks = set(map(get_bank, by_state[TrainerState.SILENT] + by_state[TrainerState.IDLE]))
-        inactive_banks -= set(map(get_bank, by_state[TrainerState.ACTIVE]))
+        active_ids = by_state[TrainerState.ACTIVE] + by_state[TrainerState.FAILING]
+        inactive_banks -= set(map(get_bank, active_ids))
         return TrainerActivity(
-            active_count=len(by_state[TrainerState.ACTIVE]),
+            active_count=len(active_ids),
             silent_trainers=tuple(filter(scope.includes_trainer, by_state[TrainerState.SILENT])),
             idle_trainers=tuple(filter(scope.includes_trainer, by_state[TrainerState.IDLE])),
             inactive_bank_count=len(inactive_banks),
             inactive_banks=tuple(bank for bank in sorted(inactive_banks) if scope.bank in (None, bank)),
+            failing_count=len(failures),
+            failing_trainers={key: reasons for key, reasons in failures.items() if scope.includes_trainer(key)},
+            data_problem_count=len(data_problems),
+            data_problems={key: problem for key, problem in data_problems.items() if scope.includes_trainer(key)},
         )
 
     def _is_reconnecting(self) -> bool:
@@ -94,9 +141,10 @@ class ActivityTracker:
             if manifest.seal is None or (version := manifest.version) <= self._last_version:
                 continue
             if version > self._last_version + 1:
-                self._first_version, self._last_outcomes = version, {}
+                self._first_version = version
+                self._histories.clear()
             self._last_version, seal_time = version, int(manifest.seal.time)
             for merged in record.merged:
-                self._last_outcomes[merged.trainer] = LastOutcome(version, seal_time, merged.weight, None)
+                self._histories[merged.trainer].add_outcome(LastOutcome(version, seal_time, merged.weight, None))
             for rejected in record.rejected:
-                self._last_outcomes[rejected.trainer] = LastOutcome(version, seal_time, 0.0, rejected.reason)
+                self._histories[rejected.trainer].add_outcome(LastOutcome(version, seal_time, 0.0, rejected.reason))

@@ -1,4 +1,4 @@
-"""When each trainer last reached any replica, and when each member's certificate expires.
+"""When each trainer last reached any replica and what it reported, and when each member's certificate expires.
 
 Replicas keep this in memory and copy it from each other. They exchange ages, so their clocks need not agree.
 """
@@ -13,13 +13,22 @@ import msgspec
 from cryptography import x509
 
 from volary.protocol.encoding import decode_object, encode_object
-from volary.protocol.errors import IntegrityError, UnavailableError
+from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
+from volary.protocol.monitoring import TrainerReport
 from volary.store.peers.calls import Peers
 
 EXCHANGE_INTERVAL = 3.0
 _MAX_EXCHANGE_AGE_SECONDS = 15.0
 _FULL_EXCHANGE_INTERVAL = 60.0
 """In between, a peer sends only its own new contacts. Full exchanges take a fifth of a core at 10,000 trainers."""
+_EMPTY_REPORT = TrainerReport()
+
+
+def _decode_report(text: str) -> TrainerReport:
+    try:
+        return msgspec.json.decode(text, type=TrainerReport) if text else _EMPTY_REPORT
+    except (msgspec.DecodeError, RecursionError) as error:
+        raise RefusalError(Reason.BAD_REQUEST, f"invalid report: {error}") from error
 
 
 class _Handshake(NamedTuple):
@@ -31,19 +40,25 @@ class _SharedContacts(msgspec.Struct, frozen=True):
     trainer_ages: dict[str, float]
     handshakes: dict[str, tuple[float, float]]
     """By member: the age of its last handshake, and the expiry of the certificate that it presented."""
+    trainer_reports: dict[str, TrainerReport] = {}
+    """Of the last poll. Reports with the default values are omitted."""
 
 
 class Contacts:
     def __init__(self, peers: Peers) -> None:
         self._peers = peers
         self._trainer_times: dict[str, float] = {}
+        self._trainer_reports: dict[str, TrainerReport] = {}
         self._handshakes: dict[str, _Handshake] = {}
         self._local_times: dict[str, float] = {}
         """By member: its last handshake with, or request as a trainer to, this replica."""
         self._exchange_times: dict[str, float] = {}
         self._full_exchange_times: dict[str, float] = {}
 
-    def record_trainer(self, member_id: str) -> None:
+    def record_trainer(self, member_id: str, report: str | None = None) -> None:
+        """`report` is that of a `HeadQuery`. None keeps the previous one."""
+        if report is not None:
+            self._trainer_reports[member_id] = _decode_report(report)
         self._trainer_times[member_id] = self._local_times[member_id] = time.monotonic()
 
     def record_certificate(self, member_id: str, certificate: x509.Certificate) -> None:
@@ -54,12 +69,15 @@ class Contacts:
         now = time.monotonic()
         return {member_id: now - contact_time for member_id, contact_time in self._trainer_times.items()}
 
+    def get_trainer_report(self, member_id: str) -> TrainerReport:
+        return self._trainer_reports.get(member_id, _EMPTY_REPORT)
+
     def get_expiry_times(self) -> dict[str, float]:
         return {member_id: handshake.certificate_expiry_time for member_id, handshake in self._handshakes.items()}
 
     @property
     def is_complete(self) -> bool:
-        """Every reachable peer has recently shared its contacts. Release 0.5.0 never does."""
+        """Every reachable peer has recently shared its contacts."""
         min_time = time.monotonic() - _MAX_EXCHANGE_AGE_SECONDS
         return all(self._exchange_times.get(peer, -math.inf) > min_time for peer in self._peers.list_reachable_peers())
 
@@ -73,6 +91,8 @@ class Contacts:
         for member_id in member_ids:
             if member_id in self._trainer_times:
                 shared.trainer_ages[member_id] = now - self._trainer_times[member_id]
+            if (report := self.get_trainer_report(member_id)) != _EMPTY_REPORT:
+                shared.trainer_reports[member_id] = report
             if handshake := self._handshakes.get(member_id):
                 shared.handshakes[member_id] = (now - handshake.time, handshake.certificate_expiry_time)
         return encode_object(shared)
@@ -95,7 +115,9 @@ class Contacts:
 
     def _merge_contacts(self, shared: _SharedContacts, start_time: float) -> None:
         for member_id, age in shared.trainer_ages.items():
-            self._trainer_times[member_id] = max(start_time - age, self._trainer_times.get(member_id, -math.inf))
+            if start_time - age > self._trainer_times.get(member_id, -math.inf):
+                self._trainer_times[member_id] = start_time - age
+                self._trainer_reports[member_id] = shared.trainer_reports.get(member_id, _EMPTY_REPORT)
         for member_id, (age, expiry_time) in shared.handshakes.items():
             if (known := self._handshakes.get(member_id)) is None or known.time < start_time - age:
                 self._handshakes[member_id] = _Handshake(start_time - age, expiry_time)

@@ -1,14 +1,14 @@
-"""Prometheus metrics of one replica. No label holds a value that a client chooses."""
+"""Prometheus metrics of one replica. Every label value comes from the roster or from a fixed set."""
 
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 
 from prometheus_client import CollectorRegistry, Counter, Histogram, ProcessCollector
-from prometheus_client.core import GaugeMetricFamily
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from volary.protocol.messages import Status
-from volary.protocol.monitoring import ProblemCode
+from volary.protocol.monitoring import ProblemCode, TrainerState, TrainerSummary
 from volary.protocol.version_ranges import count_versions
 
 
@@ -46,6 +46,30 @@ class _StatusCollector(Collector):
         yield family
 
 
+class TrainerCollector(Collector):
+    """The series that name a trainer, for one caller. A trainer without a discard or a problem has none."""
+
+    def __init__(self, trainers: Sequence[TrainerSummary]) -> None:
+        self._trainers = trainers
+
+    def collect(self) -> Iterator[Metric]:
+        labels = ["trainer", "reason"]
+        discards = CounterMetricFamily("volary_trainer_discards", "Work that the trainer dropped.", labels=labels)
+        rejections = CounterMetricFamily("volary_trainer_rejections", "Rejected updates.", labels=labels)
+        problems = GaugeMetricFamily(
+            "volary_trainer_problem", "1 while it is failing or has a data problem.", labels=labels
+        )
+        for trainer in self._trainers:
+            for family, counts in ((discards, trainer.discard_counts), (rejections, trainer.rejection_counts)):
+                for reason, count in counts.items():
+                    family.add_metric([trainer.member_id, reason], count)
+            for problem in filter(
+                None, [trainer.state is TrainerState.FAILING and trainer.state, trainer.data_problem]
+            ):
+                problems.add_metric([trainer.member_id, str(problem)], 1)
+        yield from (discards, rejections, problems)
+
+
 def _read_store_gauges(status: Status) -> dict[str, tuple[str, float | None]]:
     peers = {replica.member_id: replica for replica in status.replicas}
     local, expiring = peers.pop(status.replica), status.expiring_certificates
@@ -63,6 +87,7 @@ def _read_store_gauges(status: Status) -> dict[str, tuple[str, float | None]]:
         "unverified_versions": ("Versions that no member has recomputed.", count_versions(status.unverified_versions)),
         "refused_proposals": ("Wrong proposals since start.", sum(status.refused_proposals.values())),
         "expiring_certificates": ("Certificates with under 30 days left.", expiring.count if expiring else 0),
+        "authority_expiry_time_seconds": ("Unix time at which the authority expires.", status.authority_expiry_time),
     }
 
 
@@ -79,6 +104,8 @@ def _read_training_gauges(status: Status) -> dict[str, tuple[str, float | None]]
         "buffer_size": ("Updates that a version needs.", status.parameters.buffer_size if status.parameters else None),
         "trainers": ("Trainers in the roster.", status.trainer_count),
         "active_trainers": ("Trainers that are neither silent nor idle.", activity.active_count if activity else None),
+        "failing_trainers": ("All recent work was dropped.", activity.failing_count if activity else None),
+        "data_problems": ("Trainers that report one.", activity.data_problem_count if activity else None),
         "holdout_alarms": ("Active holdout alarms.", len(evaluation.active_alarms)),
         "evaluated_version": ("Newest evaluated version.", newest.version if newest else None),
         "evaluated_auprc": ("AUPRC of the newest evaluated version.", newest.auprc if newest and has_auprc else None),

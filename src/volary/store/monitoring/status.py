@@ -32,6 +32,7 @@ _ALL_BANKS = AttributionScope()
 @dataclass(frozen=True)
 class StatusReporter:
     member_id: str
+    authority_expiry_time: float
     membership: Membership
     ledger: Ledger
     contacts: Contacts
@@ -101,6 +102,7 @@ class StatusReporter:
             under_replicated_versions=under_replicated_versions,
             unrecoverable_versions=unrecoverable_versions,
             mismatched_versions=self.verifications.get_alarms(),
+            authority_expiry_time=self.authority_expiry_time,
             unverified_versions=self.verifications.get_unverified_versions(),
         )
 
@@ -111,16 +113,8 @@ class StatusReporter:
         if not self.publisher.is_caught_up:
             return (), ()
         retained_ranges = self.archive.get_plan().list_version_ranges()
-        # Release 0.5.0 is ready without an inventory.
         all_copies = count_copies(
-            [
-                health.inventory.missing_versions
-                if health.inventory
-                else ()
-                if health.state == "ready"
-                else retained_ranges
-                for health in replicas
-            ]
+            [health.inventory.missing_versions if health.inventory else retained_ranges for health in replicas]
         )
         if not all(health.inventory for health in replicas):
             return tuple(all_copies), ()

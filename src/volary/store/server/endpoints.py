@@ -83,7 +83,7 @@ def _create_route_groups(replica: Replica, metrics: Metrics) -> list[RouteGroup]
         AggregatorApi(ledger=replica.ledger, committer=replica.committer),
         VerificationApi(verifications=replica.verifications),
         EvaluationApi(evaluations=replica.evaluations, verifier=replica.verifier),
-        MonitoringApi(read_status=replica.status_reporter.read_status, registry=metrics.registry),
+        MonitoringApi(reporter=replica.status_reporter, registry=metrics.registry),
         PeerApi(
             chain_id=replica.signer.chain_id,
             blobs=replica.blobs,

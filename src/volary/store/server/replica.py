@@ -138,8 +138,10 @@ class Replica:
         self.contacts = Contacts(self.peers)
         self.contacts.record_certificate(self.member_id, load_certificate(self.config.credentials.certificate))
         self.activity = ActivityTracker(self.membership, self.ledger, self.publisher.commit_times, self.contacts)
+        authority = load_certificate(self.config.credentials.authority_certificate)
         self.status_reporter = StatusReporter(
             member_id=self.member_id,
+            authority_expiry_time=authority.not_valid_after_utc.timestamp(),
             membership=self.membership,
             ledger=self.ledger,
             contacts=self.contacts,
