@@ -99,12 +99,11 @@ def test_invalid_report_is_refused(cluster, report):
 async def test_every_replica_learns_of_a_problem_and_of_its_end(tmp_path):
     async with Cluster(tmp_path, replica_count=3) as cluster:
 
-        def list_problems():
-            return [
-                item.contacts.get_trainer_report("bank0/trainer").data_problem for item in cluster.replicas.values()
-            ]
-
-        for index, problem in enumerate(["no_records", None]):
+        def poll_and_compare(index, problem):
             (health := TrainerHealth()).set_data_problem(problem)
             cluster.replicas[index].contacts.record_trainer("bank0/trainer", health.encode_report())
-            await wait_until(lambda problem=problem: list_problems() == [problem] * 3)
+            reports = [replica.contacts.get_trainer_report("bank0/trainer") for replica in cluster.replicas.values()]
+            return [report.data_problem for report in reports] == [problem] * 3
+
+        await wait_until(lambda: poll_and_compare(0, "no_records"))
+        await wait_until(lambda: poll_and_compare(1, None))
