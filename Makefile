@@ -45,7 +45,7 @@ test-minimum-versions: test-tools
 	rm -rf .tools/minimum
 	$(PYTHON) -m venv .tools/minimum
 	python scripts/list-minimum-versions.py > .tools/minimum/requirements.txt
-	python -m pip install --quiet --requirement .tools/minimum/requirements.txt --editable '.[dev,torch]'
+	python -m pip install --quiet --requirement .tools/minimum/requirements.txt --editable '.[dev,full,torch]'
 	$(PYTEST)
 
 lock: .venv/installed-for-tests
@@ -57,9 +57,9 @@ lock: .venv/installed-for-tests
 .venv/installed .venv/installed-for-tests: pyproject.toml requirements.lock $(NATIVE_SOURCES) | .venv/bin/python
 
 .venv/installed:
-	$(INSTALL) --editable .
+	$(INSTALL) --editable '.[full]'
 	touch $@
 
 .venv/installed-for-tests:
-	$(INSTALL) --no-compile --editable '.[dev,torch]'
+	$(INSTALL) --no-compile --editable '.[dev,full,torch]'
 	touch $@ .venv/installed

@@ -24,6 +24,7 @@ from volary.testbed.machines.overlay import DEFAULT_PORT, enter_machine_network
 from volary.testbed.machines.plan import PlanOptions, load_plan, prepare_plan
 from volary.testbed.machines.report import load_baselines, report_run
 from volary.testbed.network import enter_private_network
+from volary.testbed.output import RunPaths
 from volary.testbed.reporting.display import create_console, print_summary
 from volary.testbed.reporting.report import Report
 from volary.testbed.runner import RunOptions, run_scenario
@@ -215,6 +216,8 @@ def _run(scenario: Scenario, options: RunOptions) -> None:
 
 def _print_report(console: Console, report: Report, output_directory: Path) -> None:
     print_summary(console, report)
-    console.print(f"Report, history, model and plot: {output_directory}", soft_wrap=True)
+    console.print(f"Output directory: {output_directory}", soft_wrap=True)
+    if not RunPaths(output_directory).plot.exists():
+        console.print("A plot needs the extra `full`: pip install '.[full]'", markup=False)
     if report.has_failed:
         raise typer.Exit(1)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import importlib.util
 import os
 import time
 from collections.abc import AsyncIterator, Coroutine
@@ -113,7 +114,8 @@ def write_report(scenario: Scenario, workload: Workload, measurements: Measureme
     report = create_report(scenario, workload, measurements)
     write_chain(paths.chain, measurements.record.chain)
     paths.report.write_bytes(msgspec.json.format(msgspec.json.encode(report)) + b"\n")
-    write_plot(paths.plot, report, measurements.record)
+    if importlib.util.find_spec("matplotlib"):
+        write_plot(paths.plot, report, measurements.record)
     return report
 
 

@@ -1,9 +1,9 @@
-"""An ONNX file that onnxruntime has shown to give the scores of the model."""
+"""An ONNX file that ONNX's reference implementation has shown to give the scores of the model."""
 
 from collections.abc import Mapping
 
 import numpy as np
-import onnxruntime
+from onnx.reference import ReferenceEvaluator
 
 from volary.fraud.scoring.onnx_graph import build_onnx_model
 from volary.fraud.scoring.scorer import Scorer, name_inputs
@@ -27,11 +27,10 @@ def export_onnx(scorer: Scorer, metadata: Mapping[str, str]) -> tuple[bytes, flo
     numbers[rng.random(numbers.shape) < 0.1] = np.nan
     keys = rng.integers(2**64, size=(CHECKED_RECORD_COUNT, len(scorer.schema.categorical_columns)), dtype=np.uint64)
     expected = scorer.score_arrays(numbers, keys)
-    content: bytes = build_onnx_model(scorer, metadata).SerializeToString()
-    options = onnxruntime.SessionOptions()
-    options.intra_op_num_threads = 1
-    session = onnxruntime.InferenceSession(content, options, providers=["CPUExecutionProvider"])
-    difference = float(np.abs(session.run(["score"], name_inputs(numbers, keys))[0] - expected).max())
+    model = build_onnx_model(scorer, metadata)
+    with np.errstate(all="ignore"):  # The graph computes with NaN, and then replaces it.
+        outputs = ReferenceEvaluator(model).run(["score"], name_inputs(numbers, keys))
+    difference = float(np.abs(np.asarray(outputs)[0] - expected).max())
     if not difference <= _TOLERANCE * max(1, np.abs(expected).max()):
         raise IntegrityError(f"the scores of the ONNX graph differ from the model's by up to {difference}")
-    return content, difference
+    return model.SerializeToString(), difference
