@@ -45,9 +45,9 @@ class AlteredClient(StoreClient):
     async def poll_head(self):
         return replace(self.verified, head=replace(self.verified.head, hash=compute_hash(self.encode_manifest())))
 
-    async def get_manifests(self, first, last):
-        manifests = await super().get_manifests(first, last)
-        return [*manifests[:-1], self.encode_manifest()] if last == HEAD_VERSION else manifests
+    async def iterate_manifests(self, first, last, *options):
+        async for page in super().iterate_manifests(first, last, *options):
+            yield [*page[:-1], self.encode_manifest()] if last == HEAD_VERSION else page
 
     async def get_blob(self, kind, name):
         record = encode_object(self.record)

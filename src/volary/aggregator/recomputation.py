@@ -63,8 +63,13 @@ async def find_rollback_mismatch(client: StoreClient, manifest: Manifest) -> str
 
 
 async def fetch_manifest(client: StoreClient, version: int) -> Manifest:
-    (encoded,) = await client.get_manifests(version, version)
-    return decode_object(encoded, Manifest)
+    return decode_object(await fetch_encoded_manifest(client, version), Manifest)
+
+
+async def fetch_encoded_manifest(client: StoreClient, version: int) -> bytes:
+    for encoded in await client.get_manifests(version, version):
+        return encoded
+    raise RefusalError(Reason.NOT_RETAINED, f"a restore of the store skipped the number {version}")
 
 
 async def recompute_manifest(client: StoreClient, manifest: Manifest, thread_count: int = 4) -> bytes:

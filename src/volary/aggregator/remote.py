@@ -9,7 +9,7 @@ import logging
 import time
 from collections import deque
 
-from volary.aggregator.recomputation import find_mismatch, read_remote_blobs
+from volary.aggregator.recomputation import fetch_encoded_manifest, find_mismatch, read_remote_blobs
 from volary.aggregator.reports import VersionResult, authenticate_reports, publish_results
 from volary.aggregator.worker import compute_version
 from volary.client.store_client import StoreClient
@@ -111,7 +111,7 @@ class RemoteAggregator:
     async def _verify_version(self, version: int) -> bool:
         """Return False if the version cannot be recomputed."""
         try:
-            (manifest,) = await self._client.get_manifests(version, version)
+            manifest = await fetch_encoded_manifest(self._client, version)
             is_proposed = compute_hash(manifest) == self._proposed_hash
             mismatch = None if is_proposed else await find_mismatch(self._client, manifest, self._thread_count)
         except (RefusalError, IntegrityError) as error:

@@ -9,7 +9,6 @@ from volary.identity.signatures import Signer, Verifier
 from volary.protocol.chain import Manifest
 from volary.protocol.encoding import compute_hash, decode_object
 from volary.protocol.errors import IntegrityError, Reason, RefusalError
-from volary.protocol.messages import MAX_MANIFESTS_PER_REQUEST
 from volary.protocol.verification import MAX_RANGE_COUNT, VERIFIER_ROLES, VerificationReport, VerificationReports
 from volary.protocol.version_ranges import collect_ranges, subtract_ranges
 from volary.retry import Backoff
@@ -44,8 +43,8 @@ async def drop_lost_history(
     if subtract_ranges([(report.head_version, report.head_version)], lost_versions):
         return report
     if report.head_version <= polled.head.version:
-        (manifest,) = await client.get_manifests(report.head_version, report.head_version)
-        if compute_hash(manifest) == report.head_hash:
+        manifests = await client.get_manifests(report.head_version, report.head_version)
+        if report.head_hash in map(compute_hash, manifests):
             return report
     mismatched = subtract_ranges(report.mismatched, lost_versions)[:MAX_RANGE_COUNT]
     return VerificationReport(report.number, polled.head.version, polled.head.hash, (), mismatched)
@@ -82,12 +81,8 @@ async def publish_results(client: StoreClient, signer: Signer, results: Mapping[
 
 async def _check_one_chain(client: StoreClient, hashes: list[tuple[int, str]]) -> None:
     """Otherwise a replica could show this member correct versions, and have it sign for the head of wrong ones."""
-    remaining, last_version, parent_hash = set(hashes), max(hashes)[0], None
-    for first in range(min(hashes)[0], last_version + 1, MAX_MANIFESTS_PER_REQUEST):
-        page = await client.get_manifests(first, min(last_version, first + MAX_MANIFESTS_PER_REQUEST - 1))
-        if parent_hash not in (None, decode_object(page[0], Manifest).parent):
-            break
-        remaining -= set(enumerate(map(compute_hash, page), first))
-        parent_hash = compute_hash(page[-1])
+    remaining = set(hashes)
+    async for page in client.iterate_manifests(min(hashes)[0], max(hashes)[0]):
+        remaining -= {(decode_object(encoded, Manifest).version, compute_hash(encoded)) for encoded in page}
     for version, manifest_hash in sorted(remaining):
         raise IntegrityError(f"the store served version {version} with hash {manifest_hash}, which is not in its chain")

@@ -148,25 +148,23 @@ class _ChainSegment:
     async def get_entries(self, first: int, last: int) -> list[tuple[Position, Manifest]]:
         if first < self._first_version:
             encoded = await self._client.get_manifests(first, self._first_version - 1)
-            if compute_hash(encoded[-1]) != self._entries[0][1].parent:
+            if encoded and compute_hash(encoded[-1]) != self._entries[0][1].parent:
                 if (epoch := (await self._client.poll_head()).head.epoch) > self._epoch:
-                    raise UnavailableError(f"a recovery of the store began epoch {epoch} during the download")
+                    raise UnavailableError(f"a restore of the store began epoch {epoch} during the download")
                 raise ForkError(f"the manifest of version {self._first_version - 1} is not an ancestor of the head")
-            self._entries[:0] = [
-                (Position(self._epoch, version, compute_hash(data)), decode_object(data, Manifest))
-                for version, data in enumerate(encoded, first)
-            ]
+            manifests = [(compute_hash(data), decode_object(data, Manifest)) for data in encoded]
+            self._entries[:0] = [(Position(self._epoch, item.version, name), item) for name, item in manifests]
             self._first_version = first
-        return self._entries[first - self._first_version : last - self._first_version + 1]
+        return [entry for entry in self._entries if first <= entry[0].version <= last]
 
 
 def _skip_undone_versions(entries: Sequence[tuple[Position, Manifest]]) -> list[tuple[Position, Manifest]]:
     """Return those of the consecutive `entries` from which the last one's parameters derive."""
-    steps, index = [], len(entries) - 1
-    while index >= 0:
-        steps.append(entries[index])
-        manifest = entries[index][1]
-        index -= max(1, manifest.version - manifest.rollback.version) if manifest.rollback else 1
+    steps, max_version = [], math.inf
+    for position, manifest in reversed(entries):
+        if manifest.version <= max_version:
+            steps.append((position, manifest))
+            max_version = manifest.rollback.version if manifest.rollback else manifest.version
     return steps[::-1]
 
 

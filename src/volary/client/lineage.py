@@ -31,7 +31,7 @@ async def fetch_first_rule_version(client: StoreClient, head: VerifiedHead, is_g
         return UNKNOWN_RULE_VERSION
     if head.manifest.version == 0:
         return None
-    (encoded,) = await client.get_manifests(1, 1)
+    (encoded,) = await anext(client.iterate_manifests(1, head.manifest.version, page_size=1))
     seal = decode_object(encoded, Manifest).seal
     assert seal is not None
     return seal.rule_version
@@ -42,5 +42,4 @@ async def is_version_in_chain(client: StoreClient, head: VerifiedHead, version: 
         head = await client.poll_head(version - 1, REPLICA_LAG_SECONDS)
     if version > head.manifest.version:
         return False
-    (encoded,) = await client.get_manifests(version, version)
-    return compute_hash(encoded) == manifest_hash
+    return manifest_hash in map(compute_hash, await client.get_manifests(version, version))

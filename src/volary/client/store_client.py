@@ -6,7 +6,7 @@ import itertools
 import math
 import secrets
 import zlib
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection
 from typing import NoReturn, Self, TypeVar
 from urllib.parse import quote, urlencode
 
@@ -249,12 +249,22 @@ class StoreClient:
         return heads
 
     async def get_manifests(self, first: int, last: int) -> list[bytes]:
-        """Return the encoded manifests of versions `first` to `last`, each verified to be the parent of the next."""
-        manifests: list[bytes] = []
-        while (start := first + len(manifests)) <= last:
-            end = min(last, start + MAX_MANIFESTS_PER_REQUEST - 1)
-            manifests += await self._get_manifest_page(start, end, compute_hash(manifests[-1]) if manifests else None)
-        return manifests
+        """Return the encoded manifests of versions `first` to `last`, each verified to be the parent of the next.
+
+        A number that a restore has skipped has none.
+        """
+        return [encoded async for page in self.iterate_manifests(first, last) for encoded in page]
+
+    async def iterate_manifests(
+        self, first: int, last: int, page_size: int = MAX_MANIFESTS_PER_REQUEST
+    ) -> AsyncIterator[list[bytes]]:
+        """Like `get_manifests`, in pages that are not empty."""
+        parent_hash = None
+        while first <= last:
+            page = await self._get_manifest_page(first, min(last, first + page_size - 1), parent_hash)
+            first, parent_hash = decode_object(page[-1], Manifest).version + 1, compute_hash(page[-1])
+            if page := page if first <= last + 1 else page[:-1]:
+                yield page
 
     async def get_blob(self, kind: BlobKind, name: str, received: bytearray | None = None) -> bytes:
         """Download and verify a blob. `received` holds the bytes transferred, so that a later call resumes."""
@@ -412,12 +422,16 @@ class StoreClient:
             page = _decode_manifest_page(await self._transport.send_request(url, request, stall_timeout))
             if not 0 < len(page) <= last - first + 1:
                 raise RefusalError(Reason.NOT_FOUND, f"received {len(page)} manifests for versions {first} to {last}")
-            expected_parent = parent_hash
-            for version, encoded in enumerate(page, first):
+            version, expected_parent = first, parent_hash
+            for encoded in page:
                 manifest = decode_object(encoded, Manifest)
-                if manifest.version != version or expected_parent not in (None, manifest.parent):
+                if (
+                    version > last
+                    or not manifest.can_have_number(version)
+                    or expected_parent not in (None, manifest.parent)
+                ):
                     raise IntegrityError(f"manifest of version {version} does not continue the chain")
-                expected_parent = compute_hash(encoded)
+                version, expected_parent = manifest.version + 1, compute_hash(encoded)
             return page
 
         return await self.replicas.call_any(attempt, self.timeout)

@@ -1,6 +1,7 @@
 """Rules for rosters and their succession, and edits that obey them. No I/O.
 
-Invariant: roster n + 1 names roster n by hash and is signed with a certificate that roster n lists for an admin.
+Invariant: roster n + 1 names roster n by hash and is signed with a certificate that roster n lists for an admin. The
+exception is the first roster of an epoch, which has a higher number than any before and the authority's signature.
 """
 
 from collections import Counter
@@ -26,6 +27,10 @@ def compute_roster_hash(signed: Signed) -> str:
     return compute_hash(encode_object(signed))
 
 
+def compute_roster_digest(roster: Roster) -> str:
+    return compute_hash(encode_object(replace(roster, epoch=msgspec.UNSET)))
+
+
 def derive_parameters(trainer_count: int) -> Parameters:
     """Return the defaults: f is 10% of the trainers, rounded down but at least 1, and K = 4f."""
     byzantine_count = max(1, trainer_count // TRAINERS_PER_BYZANTINE_TRAINER)
@@ -38,9 +43,17 @@ def validate_roster_change(
     """Return the roster in `signed` if it may follow `current` (None: if it may be the first); else RefusalError."""
     try:
         roster, signer = verifier.verify(signed, Roster, Role.ADMIN)
+        if roster.epoch and roster.is_epoch_start:
+            verifier.verify_epoch(roster.epoch, signed.chain_id)
     except IntegrityError as error:
         raise RefusalError(Reason.SIGNATURE_INVALID, str(error)) from error
     expected_number, expected_parent = (0, None) if current is None else (current.number + 1, current_hash)
+    if roster.epoch and roster.is_epoch_start and roster.number >= expected_number:
+        if roster.epoch.roster_digest != compute_roster_digest(roster):
+            raise RefusalError(Reason.SIGNATURE_INVALID, f"epoch {roster.number} was signed for another roster")
+        current, expected_number, expected_parent = None, roster.number, roster.parent
+    elif roster.number == expected_number and roster.epoch != (current.epoch if current else msgspec.UNSET):
+        raise RefusalError(Reason.ROSTER_INVALID, f"roster {roster.number} has another epoch than its parent")
     if (roster.number, roster.parent) != (expected_number, expected_parent):
         raise RefusalError(
             Reason.ROSTER_CONFLICT,

@@ -12,6 +12,7 @@ from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec
+from msgspec.structs import replace
 
 from volary.configuration import Credentials
 from volary.identity.certificates import (
@@ -27,7 +28,7 @@ from volary.identity.pem import load_certificate, load_private_key
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import InputError, IntegrityError
 from volary.protocol.quorum import Quorum
-from volary.protocol.roster import Role, Signature, Signed
+from volary.protocol.roster import Epoch, Role, Signature, Signed
 
 T = TypeVar("T")
 
@@ -52,6 +53,15 @@ def sign_object(value: object, certificate: bytes, private_key: PrivateKey, chai
 def _bind_to_chain(body: bytes, chain_id: str) -> bytes:
     """Return the bytes to sign. No body starts with a zero byte, so the two forms cannot be confused."""
     return b"\0" + encode_object(chain_id) + body if chain_id else body
+
+
+def sign_epoch(epoch: Epoch, authority_key: PrivateKey, chain_id: str) -> Epoch:
+    return replace(epoch, signature=authority_key.sign(_encode_epoch(epoch, chain_id), _ALGORITHM))
+
+
+def _encode_epoch(epoch: Epoch, chain_id: str) -> bytes:
+    """The first byte differs from that of a certificate, which the same key signs."""
+    return _bind_to_chain(encode_object(replace(epoch, signature=b"")), chain_id)
 
 
 class Signer:
@@ -80,6 +90,7 @@ class Verifier:
         """With `chain_id` None, the first object that verifies selects the chain."""
         self.chain_id = chain_id
         authority_certificate = load_certificate(authority_certificate_path)
+        self._authority_key = authority_certificate.public_key()
         self._check_certificate = functools.lru_cache(_CERTIFICATE_CACHE_SIZE)(
             functools.partial(_check_certificate, authority_certificate)
         )
@@ -93,6 +104,14 @@ class Verifier:
             actual, expected = _describe_chain(signed.chain_id), _describe_chain(self.chain_id)
             raise SignatureError(f"the {body_type.__name__} belongs to {actual}, expected {expected}")
         return decode_object(signed.body, body_type), identity
+
+    def verify_epoch(self, epoch: Epoch, chain_id: str) -> None:
+        """Raise SignatureError unless the authority has signed `epoch`."""
+        assert isinstance(self._authority_key, PublicKey)
+        try:
+            self._authority_key.verify(epoch.signature, _encode_epoch(epoch, chain_id), _ALGORITHM)
+        except InvalidSignature as error:
+            raise SignatureError(f"the consortium's authority did not sign epoch {epoch.number}") from error
 
     def verify_quorum(self, signed: Signed, body_type: type[T], quorum: Quorum) -> T:
         """Return the decoded body if `quorum.threshold` distinct members of `quorum` have signed it."""

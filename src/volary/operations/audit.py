@@ -74,9 +74,8 @@ async def audit_store(
     await _check_coverage(client, scope, report, report_progress)
     rosters = await _check_rosters(client, report)
     with contextlib.closing(ChainChecker()) as checker:
-        for first in range(0, head.version + 1, _PAGE_SIZE):
-            report_progress(first, head.version + 1)
-            page = await client.get_manifests(first, min(first + _PAGE_SIZE - 1, head.version))
+        async for page in client.iterate_manifests(0, head.version, _PAGE_SIZE):
+            report_progress(decode_object(page[0], Manifest).version, head.version + 1)
             await _check_page(client, checker, page, rosters, report)
             for manifest in (decode_object(encoded, Manifest) for encoded in page):
                 is_unchecked = manifest.rollback and manifest.version not in report.recomputed_versions

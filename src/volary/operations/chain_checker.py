@@ -67,7 +67,7 @@ class ChainChecker:
         """
         manifest = decode_object(encoded, Manifest)
         entries = list_entries(record) + [BufferEntry(update_id, "", 0) for update_id in hidden_ids]
-        problems = [*self._check_link(manifest, record), *self._index_outcomes(manifest.version, entries)]
+        problems = [*self._check_link(manifest, record, rosters), *self._index_outcomes(manifest.version, entries)]
         problems += self._check_bases(manifest, record)
         if (seal := manifest.seal) is not None:
             if (roster := rosters.get(seal.roster_hash)) is None:
@@ -96,9 +96,13 @@ class ChainChecker:
         query = "SELECT 1 FROM outcomes WHERE id = ? AND (trainer = '' OR trainer = ? AND base = ?)"
         return self._database.execute(query, key).fetchone() is not None
 
-    def _check_link(self, manifest: Manifest, record: VersionRecord) -> Iterator[tuple[FindingCode, str]]:
+    def _check_link(
+        self, manifest: Manifest, record: VersionRecord, rosters: Mapping[str, Roster]
+    ) -> Iterator[tuple[FindingCode, str]]:
         parent, seal = self._parent, manifest.seal
         expected_version = 0 if parent is None else parent.version + 1
+        if seal and seal.rollback and seal.roster_hash in rosters:
+            expected_version = max(expected_version, rosters[seal.roster_hash].epoch_number)
         if (manifest.version, manifest.parent) != (expected_version, self.head_hash):
             yield FindingCode.CHAIN_BROKEN, f"expected version {expected_version} with parent {self.head_hash}"
         if parent is None:

@@ -8,6 +8,7 @@ import secrets
 from dataclasses import dataclass
 from pathlib import Path
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from volary.client.lineage import append_rule_version
@@ -119,6 +120,6 @@ def _create_first_roster(current: Roster, port_offset: int) -> Roster:
         member_id: replace(member, url=shift_port(member.url), peer_url=shift_port(member.peer_url))
         for member_id, member in replicas.items()
     }
-    roster = replace(current, number=0, parent=None, members=current.members | moved)
+    roster = replace(current, number=0, parent=None, members=current.members | moved, epoch=UNSET)
     check_roster(roster)
     return roster

@@ -6,7 +6,7 @@ from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 
-from volary.aggregator.recomputation import find_mismatch
+from volary.aggregator.recomputation import fetch_encoded_manifest, find_mismatch
 from volary.aggregator.reports import VersionResult, authenticate_reports, drop_lost_history, publish_results
 from volary.client.store_client import StoreClient
 from volary.identity.signatures import Signer
@@ -33,6 +33,7 @@ class VersionCoverage:
         self._first_retained_version = first_retained_version
         self._skipped_versions: defaultdict[str, list[int]] = defaultdict(list)
         """By reason."""
+        self._lost_versions: VersionRanges = ()
         self.results: dict[int, VersionResult] = {}
         self.reports: dict[str, VerificationReport] = {}
         self.findings: list[Finding] = []
@@ -46,7 +47,7 @@ class VersionCoverage:
         candidates = range(self._head_version, self._first_retained_version - 1, -1) if versions is None else versions
         for index, version in enumerate(candidates):
             report_progress(index, len(candidates))
-            (manifest,) = await self._client.get_manifests(version, version)
+            manifest = await fetch_encoded_manifest(self._client, version)
             try:
                 mismatch = await find_mismatch(self._client, manifest, os.cpu_count() or 1)
             except RefusalError as error:
@@ -71,9 +72,10 @@ class VersionCoverage:
     async def load_reports(self) -> None:
         response = await self._client.get_verification_reports()
         polled = await self._client.poll_head()
+        self._lost_versions = polled.response.lost_versions
         for member_id, stored_report in authenticate_reports(self._client.verifier, response).items():
             report = await drop_lost_history(self._client, stored_report, polled)
-            (manifest,) = await self._client.get_manifests(report.head_version, report.head_version)
+            manifest = await fetch_encoded_manifest(self._client, report.head_version)
             if compute_hash(manifest) != report.head_hash:
                 message = f"{member_id} verified a chain in which this version has hash {report.head_hash}"
                 self.findings.append(Finding(FindingCode.CHAIN_BROKEN, report.head_version, message))
@@ -93,7 +95,7 @@ class VersionCoverage:
         """Return the versions that neither this audit nor any member's report has compared with a recomputation."""
         alarms = [item for report in self.reports.values() for item in report.mismatched]
         unconfirmed = find_unverified_versions(self._head_version, self.reports.values())
-        remaining = subtract_ranges(unconfirmed, [*collect_ranges(self.results), *alarms])
+        remaining = subtract_ranges(unconfirmed, [*collect_ranges(self.results), *alarms, *self._lost_versions])
         versions_by_reason: Mapping[str, VersionRanges] = {
             **{reason: collect_ranges(versions) for reason, versions in self._skipped_versions.items()},
             "the payloads are past retention": ((1, self._first_retained_version - 1),),

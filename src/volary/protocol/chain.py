@@ -119,6 +119,13 @@ class Manifest(msgspec.Struct, frozen=True):
     def rollback(self) -> Rollback | None:
         return (self.seal.rollback or None) if self.seal else None
 
+    def can_have_number(self, next_version: int) -> bool:
+        """Return whether this version may follow a parent with the number `next_version - 1`.
+
+        The first version of an epoch is a rollback, and skips every number that a lost history may have used.
+        """
+        return self.version == next_version or (self.version > next_version and self.rollback is not None)
+
 
 def encode_rollback_delta(version: int) -> bytes:
     """Return a delta of format version 2, which a reader that does not know rollbacks refuses instead of applying."""

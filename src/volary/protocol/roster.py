@@ -60,6 +60,25 @@ class Parameters(msgspec.Struct, frozen=True):
     max_trainers_per_bank: PositiveCount = 6
 
 
+class Epoch(msgspec.Struct, frozen=True, tag=True, forbid_unknown_fields=True):
+    """The authority's permission to continue the chain from restored data. Each roster of the epoch repeats it."""
+
+    number: PositiveCount
+    """Also that of the epoch's first version and first roster. It exceeds every number of a lost history."""
+    unix_time: float
+    """By the admin's clock."""
+    parent_hash: Hash
+    """Of the newest version that survived, which is the parent of the first version."""
+    model_hash: Hash
+    """Of the first version."""
+    roster_digest: Hash
+    """Of the first roster without its `epoch`."""
+    nonces: dict[str, str]
+    """By replica. Each installs one epoch with its nonce, and only once."""
+    signature: bytes = b""
+    """With the authority's key, over the other fields and the `chain_id`."""
+
+
 class Roster(msgspec.Struct, frozen=True):
     """Stored as `encode_object(Signed)`, signed by an admin of the parent roster. That blob's hash names it."""
 
@@ -71,6 +90,18 @@ class Roster(msgspec.Struct, frozen=True):
     requires_certificates: bool | msgspec.UnsetType = msgspec.UNSET
     """Each update needs its trainer's signature, and each commit a quorum certificate. No later roster can unset it.
     It is unset only in an upgraded consortium, until an admin states that every node can sign."""
+
+    epoch: Epoch | msgspec.UnsetType = msgspec.UNSET
+    """Unset until the first restore."""
+
+    @property
+    def epoch_number(self) -> int:
+        return self.epoch.number if self.epoch else 0
+
+    @property
+    def is_epoch_start(self) -> bool:
+        """Such a roster is valid by the authority's signature, whatever its parent lists."""
+        return self.number == self.epoch_number > 0
 
     def select_members(self, role: Role) -> dict[str, Member]:
         return {member_id: member for member_id, member in self.members.items() if member.role is role}

@@ -83,7 +83,9 @@ class ObjectApi:
         if query.last > self.ledger.view.head.version:
             await self.ledger.refresh()
         await self.chain.catch_up()
-        manifests = self.chain.get_manifests(query.first, query.last)
+        # If a restore has skipped `last`, the version after the gap shows the client where the chain continues.
+        enclosing = self.chain.get_enclosing_manifests(query.first, query.last)
+        manifests = [data for version, data in enclosing if version >= query.first]
         if query.is_compressed:
             return web.Response(body=zlib.compress(encode_object(manifests), zlib.Z_BEST_SPEED))
         return create_json_response(manifests)
@@ -118,7 +120,7 @@ class ObjectApi:
             await self.ledger.refresh()
         await self.chain.catch_up()
         if not (manifests := self.chain.get_manifests(version, version)):
-            raise RefusalError(Reason.NOT_FOUND, f"version {version} is above the head")
+            raise RefusalError(Reason.NOT_FOUND, f"version {version} does not exist")
         data = await self.blobs.read_blob(BlobKind.CHAIN, decode_object(manifests[0], Manifest).record_hash)
         scope = get_attribution_scope(caller.member_id, caller.role)
         return create_json_response(scope.redact_record(decode_object(data, VersionRecord)))

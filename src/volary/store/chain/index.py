@@ -75,12 +75,18 @@ class ChainIndex:
     def get_hash(self, version: int) -> str | None:
         return self._get_database().get_hash(version)
 
-    def list_delta_hashes(self, first: int, last: int) -> list[str]:
-        """Return one hash for each version from `first` to `last`, except version 0."""
-        manifests = [decode_object(data, Manifest) for data in self.get_manifests(first, last)]
-        if len(manifests) != len(range(max(first, 0), last + 1)):
+    def get_enclosing_manifests(self, first: int, last: int) -> list[tuple[int, bytes]]:
+        return self._get_database().get_enclosing_manifests(first, last)
+
+    def get_delta_hashes(self, first: int, last: int) -> dict[int, str]:
+        """Return the hash of each version from `first` to `last`, except version 0 and skipped numbers."""
+        if max(first, 0) <= last and last >= self.count_versions():
             raise UnavailableError(f"version {last} is not indexed yet")
-        return [manifest.delta_hash for manifest in manifests if manifest.delta_hash is not None]
+        manifests = [decode_object(data, Manifest) for data in self.get_manifests(first, last)]
+        return {manifest.version: manifest.delta_hash for manifest in manifests if manifest.delta_hash is not None}
+
+    def list_delta_hashes(self, first: int, last: int) -> list[str]:
+        return list(self.get_delta_hashes(first, last).values())
 
     def collect_delta_hashes(self, ranges: Iterable[VersionRange]) -> set[str]:
         return {name for first, last in ranges for name in self.list_delta_hashes(first, last)}
@@ -129,9 +135,10 @@ class ChainIndex:
         there. A difference starts a rebuild and raises UnavailableError."""
         head = self._ledger.view.head
         await self.catch_up()
-        name = head.hash
-        for version in range(head.version, first_version - 1, -1):
+        name, version = head.hash, head.version + 1
+        while name and version > first_version:
             manifest, record = await self.load_version(await self._blobs.read_blob(BlobKind.CHAIN, name))
+            version = manifest.version
             update_ids = [update.update_id for updates in (record.merged, record.rejected) for update in updates]
             is_outcome_lost = update_id in update_ids and self.get_outcome(update_id) is None
             if is_outcome_lost or self.get_hash(version) != name:
@@ -164,6 +171,9 @@ class ChainIndex:
         """Follow parent hashes from the head down to an indexed version. Each page is written while the next loads."""
         database, is_first, needs_pack = self._database, True, False
         page: Page = []
+        if 0 < database.count_versions() <= self._ledger.view.control.epoch:
+            # A manifest does not name its parent's number, so the walk cannot stop at a version before the gap.
+            await self._run_write(lambda: database.delete_versions(0))
         while manifest_hash is not None and database.get_hash(version) != manifest_hash:
             max_count = max(1, version + 1 - database.count_versions())
             loading = load_page(self._blobs, self._peers, manifest_hash, max_count)
@@ -173,7 +183,8 @@ class ChainIndex:
                 is_first = False
             else:
                 page, needs_pack = await loading
-            version, manifest_hash = version - len(page), self._decode_manifest(page[-1][0]).parent
+            oldest = self._decode_manifest(page[-1][0])
+            version, manifest_hash = oldest.version - 1, oldest.parent
         if database.get_hash(version + 1) is not None:
             await self._run_write(lambda: database.delete_versions(version + 1))
             self._recent.clear()

@@ -27,7 +27,7 @@ CREATE TABLE staged_outcomes (id_prefix INTEGER, version INTEGER);
 """
 _BUCKET_SHIFT = 24
 """The 44-bit ID prefixes form 2^20 buckets, so a lookup reads about 1,000 rows after a year at 40 updates/s."""
-_ROW_CHECKSUM = "(id_prefix % 2147483647 + 1) * (version + 1) % 2147483647"
+_ROW_CHECKSUM = "(id_prefix % 2147483647 + 1) * ((version + 1) % 2147483647) % 2147483647"
 """The modulus is a prime, so a change of one bit in either column changes the result."""
 _ADD_CHECKSUMS = f"""
 INSERT INTO bucket_checksums SELECT id_prefix >> {_BUCKET_SHIFT}, {_ROW_CHECKSUM} FROM {{table}} WHERE true
@@ -134,6 +134,7 @@ class IndexDatabase:
             return self._reader.execute(query, parameters).fetchall()
 
     def count_versions(self) -> int:
+        """Return the highest indexed version plus 1. The numbers that a restore has skipped count too."""
         match self._select_rows("SELECT version_count FROM totals"):
             case [(int(version_count),)]:
                 return version_count
@@ -141,19 +142,28 @@ class IndexDatabase:
 
     def get_manifests(self, first: int, last: int) -> list[bytes]:
         """Return the manifest of every indexed version from `first` to `last`, each the parent of the next."""
+        return [data for version, data in self.get_enclosing_manifests(first, last) if first <= version <= last]
+
+    def get_enclosing_manifests(self, first: int, last: int) -> list[tuple[int, bytes]]:
+        """Return (version, manifest) pairs. A bound that a restore has skipped extends to the version beyond the gap,
+        so that the parent hashes prove that no row is missing."""
         first, last = max(first, 0), min(last, self.count_versions() - 1)
-        query = "SELECT hash, manifest FROM versions WHERE version BETWEEN :first AND :last ORDER BY version"
+        if first > last:
+            return []
+        query = """SELECT version, hash, manifest FROM versions
+            WHERE version >= (SELECT max(version) FROM versions WHERE version <= :first)
+            AND version <= (SELECT min(version) FROM versions WHERE version >= :last) ORDER BY version"""
         rows, parent_hash = self._select_rows(query, first=first, last=last), None
-        if len(rows) != len(range(first, last + 1)):
+        if not rows or rows[0][0] > first or rows[-1][0] < last:
             raise self.report_damage(f"versions {first} to {last} have {len(rows)} rows")
-        for version, (name, data) in enumerate(rows, first):
+        for version, name, data in rows:
             if not isinstance(data, bytes) or compute_hash(data).encode() != name:
                 raise self.report_damage(f"the manifest of version {version} does not match its hash")
             link = decode_object(data, _Link)
             if link.version != version or parent_hash not in (None, link.parent):
                 raise self.report_damage(f"the manifest of version {version} does not continue the chain")
             parent_hash = name.decode()
-        return [data for _, data in rows]
+        return [(version, data) for version, _, data in rows]
 
     def get_hash(self, version: int) -> str | None:
         manifests = self.get_manifests(version, version)

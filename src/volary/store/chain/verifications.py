@@ -43,13 +43,16 @@ class Verifications:
 
     async def read_reports(self) -> VerificationReports:
         view = await self._ledger.refresh()
-        return VerificationReports(self._select_reports(), max(1, view.head.version + 1 - self._retained_version_count))
+        first_version = max(1, view.roster.epoch_number, view.head.version + 1 - self._retained_version_count)
+        return VerificationReports(self._select_reports(), first_version)
 
     def get_alarms(self) -> dict[str, VersionRanges]:
         return {key: report.mismatched for key, report in self._decode_reports().items() if report.mismatched}
 
     def get_unverified_versions(self) -> VersionRanges:
-        return find_unverified_versions(self._ledger.view.head.version, self._decode_reports().values())
+        view = self._ledger.view
+        versions = find_unverified_versions(view.head.version, self._decode_reports().values())
+        return subtract_ranges(versions, view.get_lost_versions())
 
     def find_overdue_versions(
         self, versions: Sequence[tuple[Manifest, VersionRecord]], seconds_since_commit: float

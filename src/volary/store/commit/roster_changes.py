@@ -100,6 +100,8 @@ class RosterChanges:
             check_new_urls(roster, self._ledger.view.roster)
         except (InputError, IntegrityError) as error:
             raise RefusalError(Reason.ROSTER_INVALID, str(error)) from error
+        if roster.is_epoch_start:
+            raise RefusalError(Reason.ROSTER_INVALID, "only `volary store restore` can start an epoch")
         if roster.parameters.rule not in RULE_NAMES:
             raise RefusalError(Reason.ROSTER_INVALID, f"rule {roster.parameters.rule!r} is not in {RULE_NAMES}")
         if self._embedded_replica_id and list(roster.select_members(Role.REPLICA)) != [self._embedded_replica_id]:

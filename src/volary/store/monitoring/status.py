@@ -14,6 +14,7 @@ from volary.protocol.health import assess_health
 from volary.protocol.messages import ReplicaHealth, Status
 from volary.protocol.monitoring import ExpiringCertificates, TrainerList
 from volary.protocol.roster import Role
+from volary.protocol.version_ranges import subtract_ranges
 from volary.store.chain.outcomes import Outcomes
 from volary.store.chain.verifications import Verifications
 from volary.store.commit.committer import Committer
@@ -112,7 +113,8 @@ class StatusReporter:
         """Return the under-replicated and the unrecoverable versions."""
         if not self.publisher.is_caught_up:
             return (), ()
-        retained_ranges = self.archive.get_plan().list_version_ranges()
+        plan = self.archive.get_plan()
+        retained_ranges = subtract_ranges(plan.list_version_ranges(), plan.lost_versions)
         all_copies = count_copies(
             [health.inventory.missing_versions if health.inventory else retained_ranges for health in replicas]
         )

@@ -45,7 +45,8 @@ class ChainRepair:
                 await self._repair_versions(range(first, first + _VERSIONS_PER_BATCH))
             while versions := range(self._next_version, end_version)[:_VERSIONS_PER_BATCH]:
                 await self._repair_versions(versions)
-                self._next_version = versions.stop
+                following = self._chain.get_enclosing_manifests(versions.stop, versions.stop)
+                self._next_version = following[-1][0] if following else versions.stop
             await self._repair_rosters()
             self.is_checked = True
             if not self.missing_versions:
@@ -54,7 +55,7 @@ class ChainRepair:
     async def _repair_versions(self, versions: range) -> None:
         names_by_version = {
             version: (compute_hash(data), decode_object(data, Manifest).record_hash)
-            for version, data in enumerate(self._chain.get_manifests(versions[0], versions[-1]), versions[0])
+            for version, data in self._chain.get_enclosing_manifests(versions[0], versions[-1])
         }
         all_names = [name for names in names_by_version.values() for name in names]
         with contextlib.suppress(UnavailableError):

@@ -34,7 +34,7 @@ class LocalVersions:
 
     def list_missing_versions(self, first: int, last: int) -> list[int]:
         missing_versions, can_rebuild = [], False
-        for version, name in enumerate(["", *self.chain.list_delta_hashes(first + 1, last)], first):
+        for version, name in [(first, ""), *self.chain.get_delta_hashes(first + 1, last).items()]:
             if version == first or version in self.rollbacks:
                 can_rebuild = self.can_rebuild(version)
             else:

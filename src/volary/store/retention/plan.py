@@ -2,7 +2,7 @@
 
 Snapshots are created at multiples of the interval and at rollbacks, and others remain from earlier settings. A
 version is retained with the snapshot at or below it and the deltas in between. The version that a recent rollback
-restores counts as pinned. The numbers that a recovery has skipped do not count towards `delta_versions`.
+restores counts as pinned. The numbers that a restore has skipped do not count towards `delta_versions`.
 """
 
 from collections.abc import Collection, Mapping, Sequence
@@ -42,7 +42,8 @@ class RetentionPlan:
         remaining_count = self.config.delta_versions
         for first, last in reversed(subtract_ranges([(0, self.head_version)], self.lost_versions)):
             if last - remaining_count >= first:
-                return self._round_down(last - remaining_count)
+                # The numbers before the first version of an epoch have no snapshot.
+                return max(self._round_down(last - remaining_count), first if first in self.rollbacks else 0)
             remaining_count -= last + 1 - first
         return 0
 
@@ -78,7 +79,12 @@ class RetentionPlan:
 
     def list_snapshot_versions(self) -> list[int]:
         recent = range(self.oldest_version, self.head_version + 1)
-        periodic = recent[-recent.start % self.config.snapshot_interval :: self.config.snapshot_interval]
+        interval = self.config.snapshot_interval
+        periodic = [
+            version
+            for first, last in subtract_ranges([(recent.start, self.head_version)], self.lost_versions)
+            for version in range(first + -first % interval, last + 1, interval)
+        ]
         versions = [*periodic, *(other for other in self.rollbacks if other in recent)]
         return sorted({*versions, *(first for first, _ in self.list_version_ranges())})
 

@@ -44,15 +44,16 @@ class Scrubber:
     async def scrub_history(self, head_version: int) -> None:
         """Covers the packs and the index. A pass over a long chain takes hours, so it is separate from the other."""
         start_time = time.monotonic()
-        for version in range(head_version, -1, -1):
-            for data in self._chain.get_manifests(version, version):
-                record_hash = decode_object(data, Manifest).record_hash
-                for name in (compute_hash(data), record_hash):
-                    if (blob := await self._blobs.read_locally(BlobKind.CHAIN, name)) is None:
-                        self._repair.missing_versions.add(version)
-                    elif name == record_hash:
-                        self._chain.verify_outcomes(version, blob)
-                    await _limit_rate(blob)
+        version = min(head_version + 1, self._chain.count_versions())
+        while manifests := self._chain.get_enclosing_manifests(version - 1, version - 1):
+            version, data = manifests[0]
+            record_hash = decode_object(data, Manifest).record_hash
+            for name in (compute_hash(data), record_hash):
+                if (blob := await self._blobs.read_locally(BlobKind.CHAIN, name)) is None:
+                    self._repair.missing_versions.add(version)
+                elif name == record_hash:
+                    self._chain.verify_outcomes(version, blob)
+                await _limit_rate(blob)
         self._repair.checked_rosters.clear()
         await asyncio.sleep(_get_pause_seconds(start_time))
 
