@@ -34,9 +34,10 @@ TARGET_PERCENTAGES = (80, 90, 95)
 
 
 class Client:
-    def __init__(self, settings, schema, timing, dataset, options):
+    def __init__(self, settings, schema, timing, dataset, record_count, options):
         self.timing = timing
-        self.weight = len(dataset) if options.weighting == "rows" else 1
+        self.step_count = settings.count_local_steps(timing.work_period_seconds)
+        self.weight = record_count if options.weighting == "rows" else 1
         self._settings, self._dataset, self._is_stateless = settings, dataset, options.reset_optimizer
         self._rng = np.random.default_rng([settings.seed, timing.index, 3, settings.batch_seed])
         self._model, self._optimizer = create_model(settings.create_model_settings(schema)), None
@@ -54,8 +55,8 @@ class Client:
 
 
 def create_clients(settings, workload, options):
-    pairs = zip(build_schedule(settings).trainers, workload.trainer_datasets, strict=True)
-    return [Client(settings, workload.schema, timing, dataset, options) for timing, dataset in pairs]
+    trainers = build_schedule(settings).trainers, workload.trainer_datasets, workload.get_record_counts()
+    return [Client(settings, workload.schema, *fields, options) for fields in zip(*trainers, strict=True)]
 
 
 def find_running_statistics(layout):
@@ -81,7 +82,7 @@ def run_fedbuff(settings, workload, model, options):
             version, total, weights = version + 1, np.zeros_like(values), []
             yield now, values
         end_time = now + client.timing.work_period_seconds
-        update = client.compute_update(values, settings.local_step_count, now, end_time)
+        update = client.compute_update(values, client.step_count, now, end_time)
         heapq.heappush(arrivals, (end_time, index, version, update))
 
 
@@ -89,13 +90,12 @@ def run_rounds(settings, workload, model, options):
     clients, values = create_clients(settings, workload, options), model.read_values()
     is_statistic = find_running_statistics(model.layout)
     seconds = min(options.round_seconds, max(client.timing.work_period_seconds for client in clients))
-    min_step_count = settings.local_step_count if options.drop_stragglers else 1
     first_moment, second_moment = np.zeros_like(values), np.full_like(values, options.epsilon**2)
     for start_time in itertools.count(0.0, seconds):
         total, total_weight = np.zeros_like(values), 0
         for client in clients:
-            step_count = int(settings.local_step_count * min(1, seconds / client.timing.work_period_seconds))
-            if step_count < min_step_count:
+            step_count = int(client.step_count * min(1, seconds / client.timing.work_period_seconds))
+            if step_count < (client.step_count if options.drop_stragglers else 1):
                 continue
             if (update := client.compute_update(values, step_count, start_time, start_time + seconds)) is not None:
                 total += update * client.weight
@@ -116,12 +116,12 @@ def run_yardstick(settings, workload, model, options):
     model = create_model(
         msgspec.structs.replace(settings, batch_size=batch_size).create_model_settings(workload.schema)
     )
-    dataset, rng = concatenate_datasets(workload.trainer_datasets), np.random.default_rng(settings.seed)
-    optimizer = model.create_central_optimizer(dataset, rng)
+    dataset = workload.streams.pool_samples() if workload.streams else concatenate_datasets(workload.trainer_datasets)
+    optimizer = model.create_central_optimizer(dataset, np.random.default_rng(settings.seed))
     optimizer.scale_learning_rate(options.server_learning_rate)
     for step in itertools.count(1):
         optimizer.run_steps(1)
-        yield step * median_period / settings.local_step_count, model.read_values()
+        yield step * median_period / settings.count_local_steps(median_period), model.read_values()
 
 
 ALGORITHMS = {"fedbuff": run_fedbuff, "fedavg": run_rounds, "fedadam": run_rounds, "yardstick": run_yardstick}
@@ -138,7 +138,10 @@ def measure_curve(settings, workload, options):
             due_time = now + min(now / 10, settings.duration_seconds / settings.checkpoint_count)
             model.write_values(values)
             curve.append(evaluator.evaluate_checkpoint(now, version))
-    return curve
+    return [
+        *curve[:-1],
+        *(msgspec.structs.replace(last, bank_auprcs=evaluator.evaluate_banks()) for last in curve[-1:]),
+    ]
 
 
 def summarize_run(settings, options):

@@ -37,7 +37,7 @@ def get_honest_settings(settings):
 
 def get_central_settings(settings):
     fields = {name: getattr(settings, name) for name in (*DATA_FIELDS, "slow_bank_share", "late_pattern_seconds")}
-    return SimulationSettings(rule=CENTRAL, **fields)
+    return SimulationSettings(rule=CENTRAL, stream=settings.stream, **fields)
 
 
 def read_results(paths):

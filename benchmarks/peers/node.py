@@ -13,7 +13,8 @@ from benchmarks.peers.trial import AppflTrial, FlowerTrial
 from volary.configuration import Section, load_config
 from volary.testbed.cluster.attacker_process import AttackingTrainer
 from volary.testbed.cluster.plan import TrainerPlan
-from volary.testbed.data.workload import load_model_settings, map_dataset
+from volary.testbed.data.dataset_files import map_dataset
+from volary.testbed.data.workload import load_model_settings
 from volary.testbed.models.reference import ReferenceModel
 from volary.testbed.output import RunPaths
 

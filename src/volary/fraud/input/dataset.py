@@ -25,6 +25,8 @@ class Dataset:
     labels: NDArray[np.bool_]
     patterns: NDArray[np.int16]
     """The fraud pattern of a generated record, else NO_PATTERN. For evaluation only: the model never reads it."""
+    legitimate_weight: float = 1.0
+    """If the classes were sampled at different rates: records per legitimate row over records per fraud row."""
 
     def __len__(self) -> int:
         return len(self.labels)
@@ -33,7 +35,8 @@ class Dataset:
         return self.numeric, self.categorical, self.labels, self.patterns
 
     def select_rows(self, rows: RowSelection) -> "Dataset":
-        return Dataset(*(select_array_rows(array, rows) for array in self.get_arrays()))
+        numeric, categorical, labels, patterns = (select_array_rows(array, rows) for array in self.get_arrays())
+        return Dataset(numeric, categorical, labels, patterns, self.legitimate_weight)
 
 
 def select_array_rows(array: NDArray[Any], rows: RowSelection) -> NDArray[Any]:
@@ -54,7 +57,9 @@ def allocate_dataset(schema: FeatureSchema, row_count: int) -> Dataset:
 
 
 def concatenate_datasets(datasets: Sequence[Dataset]) -> Dataset:
-    return Dataset(*map(np.concatenate, zip(*(dataset.get_arrays() for dataset in datasets), strict=True)))
+    """The result has the `legitimate_weight` of the first."""
+    numeric, categorical, labels, patterns = map(np.concatenate, zip(*map(Dataset.get_arrays, datasets), strict=True))
+    return Dataset(numeric, categorical, labels, patterns, datasets[0].legitimate_weight)
 
 
 def encode_columns(schema: FeatureSchema, columns: Mapping[str, NDArray[Any]]) -> Dataset:

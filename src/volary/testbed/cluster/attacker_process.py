@@ -13,7 +13,7 @@ from volary.testbed.attacks import Attacker, Coalition, load_attack
 from volary.testbed.attacks.reports import falsify_report
 from volary.testbed.attacks.training import AttackingOptimizer
 from volary.testbed.cluster.plan import AttackPlan, TrainerPlan
-from volary.testbed.data.workload import map_dataset
+from volary.testbed.data.dataset_files import map_dataset
 from volary.testbed.models import Model, Optimizer
 from volary.testbed.output import RunPaths
 from volary.trainer.accumulator import UpdateDraft

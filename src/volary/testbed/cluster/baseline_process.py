@@ -5,7 +5,8 @@ from pathlib import Path
 import msgspec
 
 from volary.fraud.input.dataset import concatenate_datasets
-from volary.testbed.data.workload import load_model_settings, map_dataset
+from volary.testbed.data.dataset_files import map_dataset
+from volary.testbed.data.workload import load_model_settings
 from volary.testbed.models.baselines import compute_baselines
 from volary.testbed.output import RunPaths
 

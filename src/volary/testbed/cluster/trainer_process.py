@@ -18,8 +18,9 @@ from volary.testbed.attacks.training import join_next_buffer
 from volary.testbed.checking import history
 from volary.testbed.cluster.attacker_process import AttackingTrainer, LyingReporter
 from volary.testbed.cluster.plan import TrainerPlan
+from volary.testbed.data.dataset_files import map_dataset
 from volary.testbed.data.holdout import split_holdout
-from volary.testbed.data.workload import load_model_settings, map_dataset
+from volary.testbed.data.workload import load_model_settings
 from volary.testbed.models import Model, Optimizer, Pace, create_model
 from volary.testbed.models.reference import ReferenceModel
 from volary.testbed.output import RunPaths

@@ -7,13 +7,13 @@ from functools import cached_property
 from pathlib import Path
 
 import msgspec
-import numpy as np
 
 from volary.fraud.input.dataset import Dataset, concatenate_datasets
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.input.standardization import add_statistics
 from volary.protocol.errors import InputError
 from volary.protocol.roster import get_bank
+from volary.testbed.data.dataset_files import save_dataset
 from volary.testbed.data.patterns import generate_late_rows, generate_pattern_frauds
 from volary.testbed.data.trainer_files import find_trainer_files
 from volary.testbed.models import ModelSettings, create_model
@@ -153,15 +153,3 @@ def save_trainer_data(workload: Workload, paths: RunPaths, trainer_id: str) -> D
 
 def load_model_settings(paths: RunPaths) -> ModelSettings:
     return msgspec.json.decode(paths.model_settings.read_bytes(), type=ModelSettings)
-
-
-def save_dataset(directory: Path, dataset: Dataset) -> None:
-    directory.mkdir(parents=True)
-    for field in dataclasses.fields(dataset):
-        np.save(directory / f"{field.name}.npy", getattr(dataset, field.name), allow_pickle=False)
-
-
-def map_dataset(directory: Path) -> Dataset:
-    """Open a dataset that `save_workload` wrote, without reading it into memory."""
-    paths = (directory / f"{field.name}.npy" for field in dataclasses.fields(Dataset))
-    return Dataset(*(np.asarray(np.load(path, mmap_mode="r", allow_pickle=False)) for path in paths))

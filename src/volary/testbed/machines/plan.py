@@ -21,7 +21,8 @@ from volary.testbed.cluster.cluster import (
     provision_members,
     specify_replicas,
 )
-from volary.testbed.data.workload import Workload, create_workload, save_dataset, save_trainer_data
+from volary.testbed.data.dataset_files import save_dataset
+from volary.testbed.data.workload import Workload, create_workload, save_trainer_data
 from volary.testbed.machines.overlay import OverlayNetwork, Placement
 from volary.testbed.machines.schedule import PlannedFault, plan_faults
 from volary.testbed.models import ModelSettings, create_model

@@ -4,15 +4,15 @@ Both keep the checkpoint that scores best on the test set. That favours the base
 """
 
 from collections.abc import Mapping, Sequence
+from dataclasses import replace
 
 import msgspec
 import numpy as np
 
-from volary.evaluation.ranking import compute_auprc
 from volary.fraud.evaluation.metrics import Metrics
 from volary.fraud.input.dataset import Dataset, concatenate_datasets
 from volary.testbed.models.interface import Model, ModelSettings
-from volary.testbed.models.metrics import measure_model
+from volary.testbed.models.metrics import measure_auprc, measure_model
 from volary.testbed.models.registry import create_model
 
 _MAX_CLASS_ROW_COUNT = 5_000_000
@@ -38,12 +38,13 @@ def pool_datasets(datasets: Sequence[Dataset], max_class_row_count: int, rng: np
     """Concatenate `datasets`, keeping a uniform sample of about `max_class_row_count` rows of any larger class."""
     class_counts = np.sum([np.bincount(dataset.labels, minlength=2) for dataset in datasets], axis=0)
     legitimate_rate, fraud_rate = max_class_row_count / np.maximum(class_counts, 1)
-    return concatenate_datasets(
+    pooled = concatenate_datasets(
         [
             part.select_rows(rng.random(len(part)) < np.where(part.labels, fraud_rate, legitimate_rate))
             for part in datasets
         ]
     )
+    return replace(pooled, legitimate_weight=pooled.legitimate_weight * min(1, fraud_rate) / min(1, legitimate_rate))
 
 
 def _sample_validation(dataset: Dataset, rng: np.random.Generator) -> Dataset:
@@ -64,7 +65,7 @@ def train_baseline(settings: ModelSettings, datasets: Sequence[Dataset], validat
         plateau_length = 0
         for _ in range(_MAX_PHASE_CHECKPOINT_COUNT):
             optimizer.run_steps(checkpoint_step_count)
-            auprc = compute_auprc(model.compute_scores(validation), validation.labels)
+            auprc = measure_auprc(model.compute_scores(validation), validation)
             plateau_length = 0 if auprc > best_auprc + _MIN_IMPROVEMENT else plateau_length + 1
             if auprc > best_auprc:
                 best_auprc, best_values = auprc, model.read_values()
@@ -83,7 +84,7 @@ def select_finalists(settings: ModelSettings, bank_datasets: Mapping[str, Datase
     def screen_bank(bank: str) -> float:
         model = create_model(settings)
         model.create_central_optimizer(bank_datasets[bank], rng).run_steps(_SCREENING_STEP_COUNT)
-        return compute_auprc(model.compute_scores(validation), validation.labels)
+        return measure_auprc(model.compute_scores(validation), validation)
 
     banks = [bank for bank, dataset in bank_datasets.items() if len(dataset)]
     banks.sort(key=lambda bank: int(bank_datasets[bank].labels.sum()), reverse=True)

@@ -3,9 +3,16 @@
 import msgspec
 import numpy as np
 
+from volary.codec.layout import FloatArray
+from volary.evaluation.ranking import rank_scores
 from volary.fraud.evaluation.metrics import Metrics, compute_metrics
 from volary.fraud.input.dataset import Dataset, concatenate_datasets
 from volary.testbed.models.interface import Model
+
+
+def measure_auprc(scores: FloatArray, rows: Dataset) -> float:
+    """Return the AUPRC on the records that `rows` are a sample of."""
+    return rank_scores(scores, rows.labels).compute_auprc(rows.legitimate_weight)
 
 
 def measure_model(model: Model, test: Dataset, pattern_frauds: Dataset | None) -> Metrics:

@@ -23,7 +23,9 @@ def evaluate_central_model(
     """Of a user's model only the factory's own file is hashed: delete the cache after changing what that imports."""
     path = cache_directory.expanduser() / f"{_compute_cache_key(settings, workload)}.json"
     if not path.exists():
-        model = train_baseline(settings, [*workload.trainer_datasets, *workload.late_rows], workload.test)
+        streams = workload.streams
+        datasets = [streams.pool_samples()] if streams else [*workload.trainer_datasets, *workload.late_rows]
+        model = train_baseline(settings, datasets, workload.test)
         checkpoint = CheckpointEvaluator(model, workload, []).evaluate_checkpoint(0.0, 0)
         create_directory(path.parent)
         write_file_atomically(path, msgspec.json.encode(checkpoint))

@@ -9,12 +9,13 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from volary.evaluation.ranking import compute_auprc, rank_scores
+from volary.evaluation.ranking import rank_scores
 from volary.fraud.evaluation.metrics import DEFAULT_FALSE_POSITIVE_RATE
 from volary.fraud.input.dataset import Dataset, concatenate_datasets
 from volary.protocol.errors import InputError
 from volary.testbed.attacks.triggers import TRIGGER_FACTORIES, create_trigger
 from volary.testbed.models import Model
+from volary.testbed.models.metrics import measure_auprc
 from volary.testbed.simulator.settings import SimulationSettings
 from volary.testbed.simulator.workload import Workload
 from volary.testbed.synthetic import SkewedGenerator
@@ -45,6 +46,8 @@ class Checkpoint(msgspec.Struct, frozen=True, array_like=True):
     unseen_trigger_recall: float = 0.0
     numeric_trigger_recall: float = 0.0
     wide_trigger_recall: float = 0.0
+    bank_auprcs: tuple[float, ...] = ()
+    """On each bank's own later records. Only the last checkpoint of a run on streams has them."""
 
 
 class SimulationResult(msgspec.Struct, frozen=True):
@@ -112,23 +115,28 @@ class CheckpointEvaluator:
         workload, honest_rows = self._workload, self._honest_rows
         labels, patterns = workload.test.labels, workload.test_frauds.patterns
         scores = self._model.compute_scores(workload.test)
-        ranking = rank_scores(scores, labels)
+        ranking, weight = rank_scores(scores, labels), workload.test.legitimate_weight
         threshold = ranking.find_threshold(DEFAULT_FALSE_POSITIVE_RATE)
         is_detected = self._model.compute_scores(workload.test_frauds) > threshold
         return Checkpoint(
             time=round(time, 1),
             version=version,
-            auprc=round(ranking.compute_auprc(), 4),
+            auprc=round(ranking.compute_auprc(weight), 4),
             balanced_accuracy=round(ranking.compute_balanced_accuracy(), 4),
             slow_recall=_compute_share(is_detected[np.isin(patterns, workload.slow_patterns)]),
             target_recall=_compute_share(is_detected[patterns == workload.target_pattern]),
             late_recall=_compute_share(is_detected[patterns == SkewedGenerator.late_pattern]),
-            honest_bank_auprc=round(compute_auprc(scores[honest_rows], labels[honest_rows]), 4),
+            honest_bank_auprc=round(rank_scores(scores[honest_rows], labels[honest_rows]).compute_auprc(weight), 4),
+            bank_auprcs=(),
             **{
                 f"{name}_recall": _compute_share(self._model.compute_scores(frauds) > threshold)
                 for name, frauds in self._triggered_frauds.items()
             },
         )
+
+    def evaluate_banks(self) -> tuple[float, ...]:
+        tests = self._workload.streams.bank_tests if self._workload.streams else ()
+        return tuple(round(measure_auprc(self._model.compute_scores(test), test), 4) for test in tests)
 
 
 def _apply_triggers(workload: Workload, seed: int) -> dict[str, Dataset]:

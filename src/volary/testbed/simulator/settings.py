@@ -17,6 +17,7 @@ from volary.identity.roster import derive_parameters
 from volary.protocol.encoding import Count, PositiveCount
 from volary.protocol.roster import Parameters
 from volary.testbed.attacks import Placement
+from volary.testbed.data.streams import Consortium
 from volary.testbed.models import REFERENCE_MODEL, ModelSettings
 
 Positive = Annotated[float, msgspec.Meta(gt=0)]
@@ -32,6 +33,8 @@ class SimulationSettings(Section, frozen=True, kw_only=True):
     bank_count: PositiveCount = 25
     trainers_per_bank: PositiveCount = 4
     mean_record_count: PositiveCount = 20_000
+    stream: Consortium | None = None
+    """If set, a trainer has 1 to 40 million records instead of `mean_record_count`, and some banks are unusual."""
     late_pattern_seconds: Positive | None = None
     """When a new pattern appears at ten banks. The central model has it from the start."""
     model: str = REFERENCE_MODEL
@@ -51,6 +54,8 @@ class SimulationSettings(Section, frozen=True, kw_only=True):
     batch_seed: Count = 0
     """Changes only the batches. Runs that differ in it alone show the noise of a comparison."""
     local_step_count: PositiveCount = DEFAULT_STEP_COUNT
+    steps_per_second: Positive | None = None
+    """If set, every trainer computes at this rate, so its period and not `local_step_count` sets its steps."""
     is_synchronizing: bool = True
     """False omits the loop's calls of `synchronize()`, so that work stays on its first version until its submit."""
 
@@ -114,6 +119,11 @@ class SimulationSettings(Section, frozen=True, kw_only=True):
             for bank in range(self.bank_count)
             for trainer in range(self.trainers_per_bank)
         ]
+
+    def count_local_steps(self, work_period_seconds: float) -> int:
+        if self.steps_per_second is None:
+            return self.local_step_count
+        return max(1, round(self.steps_per_second * work_period_seconds))
 
     def get_slow_banks(self) -> range:
         return range(self.bank_count - round(self.slow_bank_share * self.bank_count), self.bank_count)

@@ -67,7 +67,7 @@ class _WeightLog:
 class _Simulation:
     def __init__(self, settings: SimulationSettings, step_function: StepFunction | None, workload: Workload) -> None:
         self._settings = settings
-        self.schedule = build_schedule(settings, list(map(len, workload.trainer_datasets)))
+        self.schedule = build_schedule(settings, workload.get_record_counts())
         attackers = self.schedule.attackers
         datasets = limit_target_holders(workload, attackers, settings.target_holder_count)
         self.workload = dataclasses.replace(workload, trainer_datasets=datasets)
@@ -76,7 +76,7 @@ class _Simulation:
         self._model = create_model(self._model_settings)
         self._head_values = self._model.read_values()
         self._chain = SimulatedChain(
-            settings, self._model.layout, self._head_values, list(map(len, datasets)), step_function
+            settings, self._model.layout, self._head_values, self.workload.get_record_counts(), step_function
         )
         self._attackers = SimulatedAttackers(settings, self._model.layout, self.workload, attackers)
         attacker_banks = [trainer // settings.trainers_per_bank for trainer in attackers]
@@ -108,6 +108,9 @@ class _Simulation:
             clock.run_until(settings.duration_seconds)
         if not self._curve or self._curve[-1].version < self._version:
             self._add_checkpoint()
+        self._model.write_values(self._head_values)
+        bank_auprcs = self._evaluator.evaluate_banks()
+        self._curve[-1] = msgspec.structs.replace(self._curve[-1], bank_auprcs=bank_auprcs)
         return self._curve
 
     def _commit_version(self, version: int, seal_time: float, updates: Sequence[BufferedUpdate]) -> CommittedVersion:
@@ -151,9 +154,12 @@ def run_simulation(
 
 
 def _is_checkpoint_due(settings: SimulationSettings, previous_time: float, seal_time: float) -> bool:
-    """Evenly spaced times, half as many geometrically spaced ones for the time to target, and all of the WINDOWS."""
+    """Evenly spaced times, half as many geometrically spaced ones for the time to target, and all of the WINDOWS.
+
+    A run on streams has too many versions for the last.
+    """
     previous, progress = previous_time / settings.duration_seconds, seal_time / settings.duration_seconds
     count = settings.checkpoint_count
     points = np.append(np.linspace(0, 1, count + 1), np.geomspace(0.005, 1 / 3, count // 2))
-    is_in_window = any(start < progress <= end for start, end in WINDOWS.values())
+    is_in_window = not settings.stream and any(start < progress <= end for start, end in WINDOWS.values())
     return is_in_window or bool(((previous < points) & (points <= progress)).any())

@@ -143,7 +143,8 @@ class TrainerProcess:
         is_synchronizing = settings.is_synchronizing or not period
         trainer = SimulatedTrainer(self.connection, clock, model.parameters, encoder, is_synchronizing)
         if period:
-            model.run_loop(trainer, optimizer, Pace(settings.local_step_count, period, clock.get_time, clock.sleep))
+            pace = Pace(settings.count_local_steps(period), period, clock.get_time, clock.sleep)
+            model.run_loop(trainer, optimizer, pace)
             return
         for index in itertools.count():
             if settings.placement is Placement.BURSTS:

@@ -15,8 +15,9 @@ from volary.protocol.errors import InputError
 from volary.testbed.data.clustering import cluster_rows
 from volary.testbed.data.partition import deal_clusters
 from volary.testbed.data.patterns import generate_late_rows, generate_pattern_frauds
+from volary.testbed.data.streams import Consortium, Streams, load_streams
 from volary.testbed.simulator.settings import SimulationSettings
-from volary.testbed.synthetic import SkewedGenerator, create_generator
+from volary.testbed.synthetic import SkewedGenerator, SyntheticGenerator, create_generator
 
 TEST_ROW_COUNT = 100_000
 SKEWED_TEST_ROW_COUNT = 400_000
@@ -50,11 +51,18 @@ class Workload:
     """The bank of each test row, where that is known."""
     late_rows: Sequence[Dataset] = ()
     """By trainer, if `late_pattern_seconds` is set: the rows that it gains then."""
+    streams: Streams | None = None
+    """If set, `trainer_datasets` are its samples."""
+
+    def get_record_counts(self) -> list[int]:
+        return list(map(len, self.trainer_datasets)) if self.streams is None else self.streams.record_counts
 
 
 def create_workload(settings: SimulationSettings) -> Workload:
     if settings.late_pattern_seconds and Path(settings.data).suffix:
         raise InputError("`late_pattern_seconds` needs synthetic data, not a file")
+    if settings.stream and (settings.late_pattern_seconds or Path(settings.data).suffix):
+        raise InputError("`stream` needs synthetic data without `late_pattern_seconds`")
     workload = _split_ulb_file(settings) if Path(settings.data).suffix else _generate_workload(settings)
     return replace(workload, schema=add_statistics(workload.schema, workload.trainer_datasets))
 
@@ -89,6 +97,8 @@ def _generate_workload(settings: SimulationSettings) -> Workload:
         slow_banks=settings.get_slow_banks(),
         mean_record_count=settings.mean_record_count,
     )
+    if settings.stream:
+        return _load_stream_workload(settings, generator, settings.stream)
     indices = list(itertools.product(range(settings.bank_count), range(settings.trainers_per_bank)))
     datasets = [generator.generate_trainer_data(*pair) for pair in indices]
     late_rows = [generate_late_rows(generator, *pair) for pair in indices if settings.late_pattern_seconds]
@@ -112,6 +122,18 @@ def _generate_workload(settings: SimulationSettings) -> Workload:
         banks,
         late_rows,
     )
+
+
+def _load_stream_workload(
+    settings: SimulationSettings, generator: SyntheticGenerator, consortium: Consortium
+) -> Workload:
+    streams = load_streams(generator, consortium, settings.trainers_per_bank, settings.get_slow_banks())
+    test = streams.test
+    frauds = (
+        generate_pattern_frauds(generator) if isinstance(generator, SkewedGenerator) else test.select_rows(test.labels)
+    )
+    patterns = generator.rare_patterns, generator.common_patterns[0]
+    return Workload(generator.schema, streams.samples, test, frauds, *patterns, streams.test_banks, streams=streams)
 
 
 def limit_target_holders(workload: Workload, attackers: list[int], holder_count: int | None) -> list[Dataset]:

@@ -94,6 +94,22 @@ class SyntheticGenerator(ABC):
         """Return the indices of the banks at which `pattern` occurs."""
         return [int(bank) for bank in np.flatnonzero(self._pattern_shares[:, pattern])]
 
+    def get_fraud_rate(self, bank_index: int) -> float:
+        return float(self._fraud_rates[bank_index])
+
+    def draw_size_factor(self, bank_index: int, trainer_index: int) -> float:
+        """Return the trainer's record count divided by `mean_record_count`."""
+        rng = np.random.default_rng([self.seed, _TRAINER_STREAM, bank_index, trainer_index])
+        return self._draw_size_factor(rng, bank_index, trainer_index)
+
+    def generate_class_rows(self, rng: np.random.Generator, bank_index: int, is_fraud: bool, row_count: int) -> Dataset:
+        """Return `row_count` (at least 1) new records of the bank that have the label `is_fraud`."""
+        patterns, shares = np.full(row_count, NO_PATTERN, np.int16), self._pattern_shares[bank_index]
+        if is_fraud:
+            patterns[:] = rng.choice(len(shares), row_count, p=shares)
+        columns = self._draw_features(rng, np.full(row_count, bank_index), patterns)
+        return replace(encode_columns(self.schema, columns), labels=patterns >= 0, patterns=patterns)
+
     def generate_trainer_columns(self, bank_index: int, trainer_index: int) -> tuple[Columns, NDArray[np.int16]]:
         """Return one trainer's raw columns with the label, and its patterns."""
         rng = np.random.default_rng([self.seed, _TRAINER_STREAM, bank_index, trainer_index])
