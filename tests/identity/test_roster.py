@@ -15,7 +15,7 @@ from volary.identity.roster import (
 )
 from volary.identity.signatures import Signer, Verifier
 from volary.protocol.errors import Reason, RefusalError
-from volary.protocol.roster import Member, Parameters, Role, Roster
+from volary.protocol.roster import Member, MinimumParameters, Parameters, Role, Roster
 
 TRAINER = Member(Role.TRAINER, ("fingerprint",))
 
@@ -47,16 +47,22 @@ def test_default_parameters(trainer_count, expected):
 
 def test_f_rises_with_the_roster_and_does_not_fall_with_it(consortium):
     grown = add_members(consortium.roster, create_trainers(range(28)))
-    assert grown.parameters == Parameters(12, 3)
-    assert revoke_members(grown, create_trainers(range(28))).parameters == Parameters(12, 3)
+    assert grown.parameters == Parameters(12, 3, minimum=MinimumParameters(4, 1))
+    assert revoke_members(grown, create_trainers(range(28))).parameters == Parameters(
+        12, 3, minimum=MinimumParameters(4, 1)
+    )
 
 
 def test_configured_parameters_hold_until_the_default_f_rises_above_them(consortium):
     lowered = replace(add_members(consortium.roster, create_trainers(range(28))), parameters=Parameters(5, 1, 7))
     assert add_members(lowered, create_trainers([28])).parameters == Parameters(5, 1, 7)
-    assert add_members(lowered, create_trainers(range(28, 38))).parameters == Parameters(16, 4, 7)
+    assert add_members(lowered, create_trainers(range(28, 38))).parameters == Parameters(
+        16, 4, 7, minimum=MinimumParameters(5, 1)
+    )
     raised = replace(consortium.roster, parameters=Parameters(50, 1))
-    assert add_members(raised, create_trainers(range(28))).parameters == Parameters(50, 3)
+    assert add_members(raised, create_trainers(range(28))).parameters == Parameters(
+        50, 3, minimum=MinimumParameters(50, 1)
+    )
 
 
 def test_renewal_overlaps_until_old_certificates_are_revoked(consortium):
@@ -120,4 +126,4 @@ def test_honest_updates_must_be_a_majority_of_the_buffer(consortium):
 def test_adding_trainers_raises_a_byzantine_count_of_zero(previous_count, count, is_raised):
     roster = Roster(0, None, Parameters(1, 0), create_trainers(range(previous_count)))
     parameters = add_members(roster, create_trainers(range(previous_count, count))).parameters
-    assert parameters == (Parameters(4, 1) if is_raised else Parameters(1, 0))
+    assert parameters == (Parameters(4, 1, minimum=MinimumParameters(1, 0)) if is_raised else Parameters(1, 0))

@@ -43,27 +43,33 @@ from volary.fraud.model.network import DEFAULT_PARAMETER_COUNT, decode_specifica
 from volary.identity.certificates import DEFAULT_VALIDITY_DAYS
 from volary.identity.expiry import ExpiryMonitor
 from volary.identity.roster import (
-    BUFFER_SIZE_PER_BYZANTINE_TRAINER,
     derive_parameters,
     revoke_members,
     revoke_old_certificates,
     set_record_counts,
 )
 from volary.identity.signatures import Signer
+from volary.limits import raise_descriptor_limit
 from volary.operations.administration import change_roster, extend_certificate_file
 from volary.operations.change_log import open_change_log
 from volary.operations.creation import ReplicaRequest, create_consortium
-from volary.operations.enrollment import Enrollment, Grant
+from volary.operations.enrollment import Enrollment, Grant, list_request_paths
 from volary.operations.model_files import InitialModel, load_initial_model
 from volary.operations.node_files import get_request_path, has_listed_ports, write_signing_request
 from volary.operations.record_counts import read_record_counts
 from volary.protocol.errors import InputError
+from volary.protocol.participation import BUFFER_SIZE_PER_BYZANTINE_TRAINER
 from volary.protocol.roster import Role, Roster, get_bank
 
 EMBEDDED_URL = "https://127.0.0.1:7443"
 
-RequestsArgument = Annotated[list[Path], typer.Argument(metavar="REQUEST.csr...", help="Signing requests.")]
-BankOption = Annotated[str, typer.Option(help="The bank that sent the requests. A request of another bank is refused.")]
+RequestsArgument = Annotated[
+    list[Path], typer.Argument(metavar="REQUEST.csr...", help="Signing requests, or directories.")
+]
+BankOption = Annotated[
+    str | None,
+    typer.Option(help="A request of another bank is refused. Default: the name of each request's directory."),
+]
 RoleOption = Annotated[Role, typer.Option(help="The role of every requested member.")]
 ValidityOption = Annotated[int, typer.Option(min=1, max=3650, help="Days until the certificates expire.")]
 
@@ -151,7 +157,7 @@ def create_consortium_directory(
 def add_applicants(
     config: AdminConfigArgument,
     requests: RequestsArgument,
-    bank: BankOption,
+    bank: BankOption = None,
     role: RoleOption = Role.TRAINER,
     url: Annotated[str | None, typer.Option(help="A replica's HTTPS API, https://HOST:PORT.")] = None,
     peer_url: Annotated[str | None, typer.Option(help="A replica's etcd peer port, https://HOST:PORT.")] = None,
@@ -174,7 +180,7 @@ def add_applicants(
 def renew_certificates(
     config: AdminConfigArgument,
     requests: RequestsArgument,
-    bank: BankOption,
+    bank: BankOption = None,
     role: RoleOption = Role.TRAINER,
     validity_days: ValidityOption = DEFAULT_VALIDITY_DAYS,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
@@ -230,7 +236,7 @@ def set_parameters(
     max_trainers_per_bank: Annotated[int | None, typer.Option(help="Limits one bank's share of a buffer.")] = None,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
-    """Change parameters. They apply from the next seal."""
+    """Change parameters. They apply from the next seal, K and f also if enrolled trainers have not started."""
     if rule is not None and rule not in RULE_NAMES:
         raise InputError(f"--rule is {rule!r}, expected one of {', '.join(RULE_NAMES)}")
     if buffer_size is None and max_byzantine_count:
@@ -243,9 +249,11 @@ def set_parameters(
         "downlink_bytes_per_second": downlink_bytes_per_second,
         "max_trainers_per_bank": max_trainers_per_bank,
     }
-    changes = {name: value for name, value in options.items() if value is not None}
+    changes: dict[str, object] = {name: value for name, value in options.items() if value is not None}
     if not changes:
         raise InputError("pass at least one parameter to change")
+    if buffer_size is not None or max_byzantine_count is not None:
+        changes["minimum"] = msgspec.UNSET
     _apply_edit(config, timeout, lambda roster, _: replace(roster, parameters=replace(roster.parameters, **changes)))
 
 
@@ -269,7 +277,7 @@ def show_roster(
     if json:
         print_json(roster)
         return
-    print_table(["Parameter", "Value"], [list(item) for item in msgspec.structs.asdict(roster.parameters).items()])
+    print_table(["Parameter", "Value"], [list(item) for item in msgspec.to_builtins(roster.parameters).items()])
     typer.echo()
     print_table(
         ["Member", "Role", "Certificates", "Records", "URL"],
@@ -302,7 +310,8 @@ def _resolve_targets(roster: Roster, targets: list[str]) -> set[str]:
 def _enroll_applicants(
     config: Path, timeout: float, requests: list[Path], grant: Grant, edit: Callable[[Enrollment, Roster, str], Roster]
 ) -> None:
-    credentials = load_admin_config(config).credentials
+    credentials, requests = load_admin_config(config).credentials, list_request_paths(requests)
+    raise_descriptor_limit()  # Each bank's directory is locked.
     with report_system_errors(), lock_directories(path.parent for path in requests):
         enrollment = Enrollment(credentials, requests, grant)
         roster, chain_id = _apply_edit(config, timeout, functools.partial(edit, enrollment))
@@ -334,5 +343,10 @@ def _print_summary(roster: Roster) -> None:
         f"Roster {roster.number}: {trainer_count} trainers, K = {parameters.buffer_size}, "
         f"f = {parameters.max_byzantine_count}, S = {parameters.max_staleness}."
     )
-    if trainer_count < parameters.buffer_size:
+    if minimum := parameters.minimum:
+        typer.echo(
+            f"K and f rise to these values from K = {minimum.buffer_size}, f = {minimum.max_byzantine_count} "
+            "as the trainers start. `volary status` shows the current ones."
+        )
+    if trainer_count < (minimum or parameters).buffer_size:
         typer.echo("No version can commit until there are K trainers: add trainers, or lower K and f.")

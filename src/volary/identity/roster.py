@@ -15,10 +15,11 @@ from volary.identity.certificates import parse_member_id, read_fingerprint
 from volary.identity.signatures import Verifier
 from volary.protocol.encoding import compute_hash, encode_object
 from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError
-from volary.protocol.roster import Member, Parameters, Role, Roster, Signed, get_bank
+from volary.protocol.participation import BUFFER_SIZE_PER_BYZANTINE_TRAINER, TRAINERS_PER_BYZANTINE_TRAINER
+from volary.protocol.roster import Member, MinimumParameters, Parameters, Role, Roster, Signed, get_bank
 
-TRAINERS_PER_BYZANTINE_TRAINER = 10
-BUFFER_SIZE_PER_BYZANTINE_TRAINER = 4
+MAX_MEMBER_COUNT = 10_000
+"""Twice the 5,000 trainers that the store is built for. With 40,000, commits stalled."""
 MAX_FINGERPRINT_COUNT = 2
 MAX_RECORD_COUNT = 10**11
 
@@ -89,11 +90,18 @@ def check_parameters(parameters: Parameters) -> None:
         msgspec.convert(msgspec.to_builtins(parameters), Parameters)
     except msgspec.ValidationError as error:
         raise InputError(f"parameters: {error}") from error
-    if parameters.buffer_size <= 2 * parameters.max_byzantine_count:
-        raise InputError(
-            f"buffer_size (K = {parameters.buffer_size}) must exceed twice max_byzantine_count "
-            f"(f = {parameters.max_byzantine_count})"
-        )
+    for item in (parameters, parameters.minimum or parameters):
+        if item.buffer_size <= 2 * item.max_byzantine_count:
+            raise InputError(
+                f"buffer_size (K = {item.buffer_size}) must exceed twice max_byzantine_count "
+                f"(f = {item.max_byzantine_count})"
+            )
+
+
+def check_member_count(roster: Roster, parent: Roster) -> None:
+    """A stored roster may exceed the limit, so only growth is refused."""
+    if len(roster.members) > max(MAX_MEMBER_COUNT, len(parent.members)):
+        raise InputError(f"the roster would have {len(roster.members):,} members; the limit is {MAX_MEMBER_COUNT:,}")
 
 
 def parse_url(url: str) -> tuple[str, int]:
@@ -128,10 +136,12 @@ def add_members(roster: Roster, members: Mapping[str, Member]) -> Roster:
     """Add new members. If that raises 10% of the trainers above f, f follows and K rises to at least 4f.
 
     f = 0 rises too: once there are enough trainers for the default K, and with each addition from 10 trainers on.
+    The previous values become the `minimum`, so the new ones apply only as the new trainers start.
     """
     for member_id in members.keys() & roster.members.keys():
         raise InputError(f"{member_id} is already a member; renew its certificate instead")
     extended = replace(roster, members={**roster.members, **members})
+    check_member_count(extended, roster)
     previous_count, count = (len(item.select_members(Role.TRAINER)) for item in (roster, extended))
     previous, default = derive_parameters(previous_count), derive_parameters(count)
     byzantine_count = roster.parameters.max_byzantine_count
@@ -145,6 +155,7 @@ def add_members(roster: Roster, members: Mapping[str, Member]) -> Roster:
         roster.parameters,
         max_byzantine_count=default.max_byzantine_count,
         buffer_size=max(roster.parameters.buffer_size, default.buffer_size),
+        minimum=roster.parameters.minimum or MinimumParameters(roster.parameters.buffer_size, byzantine_count),
     )
     return replace(extended, parameters=parameters)
 

@@ -12,6 +12,7 @@ from volary.protocol.attribution import VersionUpdates
 from volary.protocol.chain import Manifest, Seal, VersionRecord
 from volary.protocol.encoding import compute_hash, decode_object
 from volary.protocol.messages import Acknowledgement
+from volary.protocol.participation import find_seal_errors
 from volary.protocol.roster import Roster
 from volary.protocol.update import BufferEntry
 
@@ -50,6 +51,7 @@ class ChainChecker:
         self._parent: Manifest | None = None
         self._roster_number = 0
         self._rollback_version = 0
+        self._started_ids: set[str] = set()
         self._database = sqlite3.connect("")
         self._database.execute(
             "CREATE TABLE outcomes (id TEXT PRIMARY KEY, trainer TEXT, base INTEGER, version INTEGER) WITHOUT ROWID"
@@ -68,12 +70,16 @@ class ChainChecker:
         manifest = decode_object(encoded, Manifest)
         entries = list_entries(record) + [BufferEntry(update_id, "", 0) for update_id in hidden_ids]
         problems = [*self._check_link(manifest, record, rosters), *self._index_outcomes(manifest.version, entries)]
+        self._started_ids.update(entry.trainer for entry in entries)
         problems += self._check_bases(manifest, record)
         if (seal := manifest.seal) is not None:
             if (roster := rosters.get(seal.roster_hash)) is None:
                 problems.append((FindingCode.ROSTER_INVALID, f"roster {seal.roster_hash} is not in the roster chain"))
             else:
-                problems += [*self._check_seal(seal, roster), *_check_record(seal, roster, record, len(hidden_ids))]
+                problems += [
+                    *self._check_seal(seal, roster, record),
+                    *_check_record(seal, roster, record, len(hidden_ids)),
+                ]
                 self._roster_number = roster.number
         self._parent, self.head_hash = manifest, compute_hash(encoded)
         return [Finding(code, manifest.version, message) for code, message in problems]
@@ -122,13 +128,12 @@ class ChainChecker:
                 message = f"update {update.update_id} began before the rollback in version {self._rollback_version}"
                 yield FindingCode.INADMISSIBLE_MERGE, message
 
-    def _check_seal(self, seal: Seal, roster: Roster) -> Iterator[tuple[FindingCode, str]]:
+    def _check_seal(self, seal: Seal, roster: Roster, record: VersionRecord) -> Iterator[tuple[FindingCode, str]]:
         if roster.number < self._roster_number:
             yield FindingCode.ROSTER_INVALID, f"roster {roster.number} is used after roster {self._roster_number}"
-        for name in ("buffer_size", "max_byzantine_count", "max_staleness", "rule"):
-            sealed, authorized = getattr(seal, name), getattr(roster.parameters, name)
-            if sealed != authorized:
-                yield FindingCode.SEAL_INVALID, f"{name} is {sealed}, but roster {roster.number} sets {authorized}"
+        # Only a seal that can merge must cover the trainers of its own buffer.
+        for message in find_seal_errors(seal, roster, self._started_ids if record.merged else ()):
+            yield FindingCode.SEAL_INVALID, message
 
     def _index_outcomes(self, version: int, entries: list[BufferEntry]) -> Iterator[tuple[FindingCode, str]]:
         for entry in entries:

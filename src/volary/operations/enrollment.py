@@ -53,11 +53,22 @@ _EXPIRY_TOLERANCE = timedelta(hours=1)
 class Grant:
     """What the admin decides about signing requests. A request chooses only its name within `bank`."""
 
-    bank: str
+    bank: str | None
+    """None: the name of each request's directory."""
     role: Role
     url: str | None = None
     peer_url: str | None = None
     validity_days: int = DEFAULT_VALIDITY_DAYS
+
+
+def list_request_paths(paths: Sequence[Path]) -> list[Path]:
+    """Replace each directory with the signing requests in it and in its subdirectories."""
+    request_paths = []
+    for path in paths:
+        if not (found := sorted(path.rglob("*.csr")) if path.is_dir() else [path]):
+            raise InputError(f"{path} contains no signing request (*.csr)")
+        request_paths += found
+    return request_paths
 
 
 class Enrollment:
@@ -75,8 +86,12 @@ class Enrollment:
         self.applicants: dict[str, Applicant] = {}
         for path in request_paths:
             applicant = load_applicant(path, self._authority)
-            if get_bank(applicant.member_id) != grant.bank:
-                raise InputError(f"{path} requests member ID {applicant.member_id}, which is not of bank {grant.bank}")
+            bank = grant.bank or path.absolute().parent.name
+            if get_bank(applicant.member_id) != bank:
+                remedy = "" if grant.bank else "; name the directory after its bank, or pass --bank"
+                raise InputError(
+                    f"{path} requests member ID {applicant.member_id}, which is not of bank {bank}{remedy}"
+                )
             if self.applicants.setdefault(applicant.member_id, applicant) is not applicant:
                 raise InputError(f"{path}: member ID {applicant.member_id} occurs twice")
             if applicant.get_path(_CERTIFICATE_SUFFIX).resolve() == admin.certificate.resolve():

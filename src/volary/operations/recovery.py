@@ -306,7 +306,7 @@ def _list_lost_changes(base: Roster, lost_rosters: Sequence[Roster], current: Ro
     changes = {
         name: value
         for name, value in asdict(lost.parameters).items()
-        if value not in (getattr(base.parameters, name), getattr(current.parameters, name))
+        if name != "minimum" and value not in (getattr(base.parameters, name), getattr(current.parameters, name))
     }
     if "max_byzantine_count" in changes:  # Without --buffer-size, `set` derives it from --max-byzantine-count.
         changes.setdefault("buffer_size", current.parameters.buffer_size)

@@ -48,6 +48,11 @@ class Member(msgspec.Struct, frozen=True, omit_defaults=True):
     """Trainers only: the size of the training data, as an admin declared it."""
 
 
+class MinimumParameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    buffer_size: PositiveCount
+    max_byzantine_count: Count
+
+
 class Parameters(msgspec.Struct, frozen=True):
     buffer_size: PositiveCount
     """K."""
@@ -58,6 +63,8 @@ class Parameters(msgspec.Struct, frozen=True):
     rule: str = "default"
     downlink_bytes_per_second: PositiveCount = 125_000
     max_trainers_per_bank: PositiveCount = 6
+    minimum: MinimumParameters | msgspec.UnsetType = msgspec.UNSET
+    """K and f before an enrolment raised them. If set, they rise from here as trainers start (`participation`)."""
 
 
 class Epoch(msgspec.Struct, frozen=True, tag=True, forbid_unknown_fields=True):

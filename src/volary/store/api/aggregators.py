@@ -36,7 +36,7 @@ class AggregatorApi:
         buffer = await self.committer.seal_buffer()
         if buffer is None:
             view = self.ledger.view
-            message = f"{view.count_mergeable_updates()} of {view.roster.parameters.buffer_size} updates are pending"
+            message = f"{view.count_mergeable_updates()} of {view.parameters.buffer_size} updates are pending"
             raise RefusalError(Reason.BUFFER_NOT_FULL, message)
         return create_json_response(buffer)
 

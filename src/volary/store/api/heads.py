@@ -60,7 +60,7 @@ class HeadApi:
             head=msgspec.structs.replace(publication.signed_head, certificate=certificate),
             manifest=_omit_if_cached(publication.manifest, query.cached_manifest),
             roster_hash=view.roster_hash,
-            parameters=view.roster.parameters,
+            parameters=view.parameters,
             pending_count=self.pacing.mergeable_count,
             is_starving=self.pacing.is_starving,
             snapshot_version=self.snapshots.get_newest_version(publication.head.version),

@@ -69,7 +69,7 @@ class Pacing:
         self.mergeable_count = view.count_mergeable_updates()
         self._forecast.observe_count(now, self.mergeable_count)
         if not view.is_sealed or view.unreachable_ids:
-            buffer_size = view.roster.parameters.buffer_size
+            buffer_size = view.parameters.buffer_size
             self.is_starving |= self._forecast.is_late(self.get_seconds_since_commit(), buffer_size)
 
     def _observe_seal(self) -> None:

@@ -6,7 +6,7 @@ import logging
 from collections.abc import Callable, Mapping, Sequence
 
 from volary.aggregation.registry import RULE_NAMES
-from volary.identity.roster import check_new_urls, validate_roster_change
+from volary.identity.roster import check_member_count, check_new_urls, validate_roster_change
 from volary.identity.signatures import Verifier
 from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import compute_hash, encode_object
@@ -97,6 +97,7 @@ class RosterChanges:
     def _check_support(self, roster: Roster, signed: Signed) -> None:
         try:
             check_roster_fields(signed)
+            check_member_count(roster, self._ledger.view.roster)
             check_new_urls(roster, self._ledger.view.roster)
         except (InputError, IntegrityError) as error:
             raise RefusalError(Reason.ROSTER_INVALID, str(error)) from error

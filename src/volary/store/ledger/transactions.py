@@ -162,6 +162,9 @@ class Ledger:
         if not view.can_seal():
             return False
         seal = self._create_seal(seed, delta_byte_budget, rule_version, unix_time)
+        if seal.max_byzantine_count < view.roster.parameters.max_byzantine_count:
+            # A trainer whose first update follows this view is not covered by the seal's f.
+            seal = msgspec.structs.replace(seal, cut=view.revision)
         if view.is_skipping_versions:
             seal = msgspec.structs.replace(seal, cut=view.head.cut)
         elif view.count_mergeable_updates() < seal.buffer_size:
@@ -226,7 +229,7 @@ class Ledger:
         return [(RULE_VERSION_KEY, encode_object(seal.rule_version))] if is_higher else []
 
     def _create_seal(self, seed: bytes, delta_byte_budget: int, rule_version: int, unix_time: float) -> Seal:
-        view, parameters = self.view, self.view.roster.parameters
+        view, parameters = self.view, self.view.parameters
         return Seal(
             version=view.head.version + 1,
             cut=CUT_AT_OWN_REVISION,

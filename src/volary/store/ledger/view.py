@@ -15,7 +15,8 @@ from volary.protocol.chain import Seal
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import Reason, RefusalError
 from volary.protocol.messages import Head, Loss, SealedBuffer
-from volary.protocol.roster import Roster, Signed
+from volary.protocol.participation import select_parameters
+from volary.protocol.roster import Parameters, Roster, Signed
 from volary.protocol.update import BufferEntry, UpdateHeader
 from volary.protocol.version_ranges import VersionRanges, merge_ranges
 from volary.store.ledger.branch_points import BranchPoint
@@ -117,6 +118,8 @@ class LedgerView:
 
     roster: Roster
     roster_hash: str
+    parameters: Parameters
+    """Those of the next seal: the roster's, with K and f for the trainers that take part."""
     seal: Seal
     """The newest seal: of version `head.version + 1` while a step is in progress, otherwise of the head."""
 
@@ -167,7 +170,7 @@ class LedgerView:
 
     def apply_changes(self, changes: ReadResult, rosters: Mapping[str, Roster]) -> None:
         """Advance to `changes.revision`. `rosters` holds the roster that `changes` names, if it names one."""
-        previous_cut = self.head.cut
+        previous_cut, started_count = self.head.cut, len(self.inbox)
         for entry in changes.entries:
             if entry.key.startswith(INBOX_PREFIX):
                 self._apply_inbox_entry(entry)
@@ -183,6 +186,8 @@ class LedgerView:
             self.evaluation = remove_lost_versions(self.evaluation, self.get_lost_versions())
         if any(entry.key in (PINS_KEY, LOSSES_KEY) for entry in changes.entries):
             self.pins = tuple(pin for pin in self.saved_pins if not self.is_version_lost(pin))
+        if len(self.inbox) != started_count or any(entry.key == ROSTER_KEY for entry in changes.entries):
+            self.parameters = select_parameters(self.roster, self.inbox)
         if self.head.cut != previous_cut:
             self.pending = {key: entry for key, entry in self.pending.items() if entry.revision > self.head.cut}
         self.revision = changes.revision
@@ -230,6 +235,10 @@ class LedgerView:
         entry = self.inbox.get(trainer)
         return entry.sequence if entry else 0
 
+    def list_started_trainers(self, cut: int) -> set[str]:
+        """Return the trainers that are known to have sent an update by revision `cut`, which is a current seal's."""
+        return {trainer for trainer, entry in self.inbox.items() if entry.revision <= cut or entry.sequence > 1}
+
     def _list_rejection_reasons(self) -> list[str | None]:
         """One element for each update that the next version would decide: None if it is mergeable."""
         max_staleness = self.roster.parameters.max_staleness
@@ -248,7 +257,7 @@ class LedgerView:
         """A stale update counts: its trainer cannot submit again before a version rejects it."""
         if self.is_sealed or self.control.is_halted:
             return False
-        buffer_size = self.roster.parameters.buffer_size
+        buffer_size = self.parameters.buffer_size
         if self.is_skipping_versions:
             return True
         if len(self.pending) < buffer_size:

@@ -74,7 +74,7 @@ class Evaluations:
             version: self._quorum_times.get(version, now)
             for version, reports in sorted(by_version.items())
             if view.evaluation.version < version <= view.head.version
-            and has_quorum(reports, view.roster.parameters.max_byzantine_count)
+            and has_quorum(reports, view.parameters.max_byzantine_count)
         }
         for version, quorum_time in self._quorum_times.items():
             if min(newest_versions.values()) < version and now - quorum_time < LATE_REPORT_TIMEOUT:
@@ -104,7 +104,7 @@ class Evaluations:
         baselines = {key: value for key, value in view.evaluation.baselines.items() if key in view.roster.members}
         state = msgspec.structs.replace(view.evaluation, baselines=baselines)
         is_retained = version >= plan.oldest_version
-        state = apply_reports(state, reports, view.roster.parameters.max_byzantine_count, time.time(), is_retained)
+        state = apply_reports(state, reports, view.parameters.max_byzantine_count, time.time(), is_retained)
         if await self._ledger.replace_evaluation(state, plan.get_last_retaining_head(version) if is_retained else None):
             for alarm in state.alarms:
                 if alarm.version == version:

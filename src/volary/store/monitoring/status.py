@@ -89,7 +89,7 @@ class StatusReporter:
             seconds_since_commit=self.pacing.get_seconds_since_commit() if publication else None,
             pending_count=len(self.ledger.view.pending),
             mergeable_count=self.ledger.view.count_mergeable_updates() if waiting_for == "updates" else None,
-            parameters=roster.parameters,
+            parameters=self.ledger.view.parameters if self.ledger.view.is_initialized else roster.parameters,
             trainer_count=trainer_count,
             replicas=tuple(sorted(replicas, key=lambda health: health.member_id)),
             pinned_versions=self.ledger.view.pins,
@@ -145,7 +145,7 @@ class StatusReporter:
 
     def _describe_progress(self, trainer_count: int) -> tuple[str, str]:
         view = self.ledger.view
-        version, buffer_size = view.head.version + 1, view.roster.parameters.buffer_size
+        version, buffer_size = view.head.version + 1, view.parameters.buffer_size
         if view.is_sealed and (missing_count := len(self.outcomes.missing_since)):
             return "payloads", f"version {version} waits for trainers to upload {missing_count} lost payloads again"
         if view.is_sealed or view.can_seal():

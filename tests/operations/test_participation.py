@@ -1,0 +1,113 @@
+"""Enrolment stops no commit, and f covers the trainers that take part."""
+
+import functools
+
+import pytest
+from msgspec.structs import replace
+
+from tests.support.cluster import Cluster, wait_until
+from tests.support.trainers import change_roster
+from volary.identity.roster import MAX_MEMBER_COUNT, add_members, check_member_count, revoke_members
+from volary.protocol.chain import Seal
+from volary.protocol.errors import InputError, RefusalError
+from volary.protocol.participation import find_seal_errors, select_parameters
+from volary.protocol.roster import Member, Parameters, Role, Roster
+
+pytestmark = pytest.mark.integration
+
+
+def create_trainers(count, prefix="bank"):
+    return {f"{prefix}{index}/trainer": Member(Role.TRAINER, ("0" * 64,)) for index in range(count)}
+
+
+def grow_roster(parameters, old_count, new_count):
+    return add_members(Roster(0, None, parameters, create_trainers(old_count)), create_trainers(new_count, "new"))
+
+
+@pytest.mark.parametrize(("initial", "old_count"), [((4, 1), 5), ((4, 1), 0), ((1, 0), 2), ((30, 1), 30), ((7, 3), 8)])
+def test_parameters_rise_with_the_started_trainers_and_never_need_another(initial, old_count):
+    roster = grow_roster(Parameters(*initial), old_count, 200)
+    member_ids, previous = list(roster.members), initial
+    for count in range(len(member_ids) + 1):
+        parameters = select_parameters(roster, {*member_ids[:count], "revoked/trainer"})
+        buffer_size, byzantine_count = parameters.buffer_size, parameters.max_byzantine_count
+        assert buffer_size >= previous[0] and byzantine_count >= max(previous[1], count // 10)
+        assert 2 * byzantine_count < buffer_size <= max(initial[0], count)
+        previous = buffer_size, byzantine_count
+    assert previous == (roster.parameters.buffer_size, roster.parameters.max_byzantine_count)
+
+
+def test_second_enrolment_and_revocation_keep_the_minimum():
+    roster = add_members(grow_roster(Parameters(8, 2), 20, 50), create_trainers(50, "later"))
+    assert select_parameters(roster, create_trainers(20)) == Parameters(8, 2)
+    assert select_parameters(revoke_members(roster, create_trainers(15)), create_trainers(20)) == Parameters(8, 2)
+
+
+@pytest.mark.parametrize(
+    ("buffer_size", "byzantine_count", "is_valid"),
+    [(8, 2, True), (16, 4, True), (4, 1, False), (8, 1, False), (7, 2, False), (8, 4, False), (20, 5, False)],
+)
+def test_seal_must_cover_the_started_trainers(buffer_size, byzantine_count, is_valid):
+    roster = grow_roster(Parameters(4, 1), 5, 35)
+    seal = Seal(1, 0, b"", 0, "", buffer_size, byzantine_count, 128, "default", 1, 0.0)
+    assert (not find_seal_errors(seal, roster, list(roster.members)[:20])) == is_valid
+
+
+async def test_commits_continue_and_a_burst_of_new_trainers_is_covered(tmp_path):
+    trainer_ids = list(create_trainers(21))
+    async with Cluster(tmp_path, trainer_ids=trainer_ids, parameters=Parameters(4, 1, rule="mean")) as cluster:
+        members, ledger = cluster.consortium.roster.members, cluster.replicas[0].ledger
+        await change_roster(cluster, functools.partial(revoke_members, member_ids=trainer_ids[5:]))
+        await change_roster(cluster, lambda roster: add_members(roster, {key: members[key] for key in trainer_ids[5:]}))
+        assert ledger.view.roster.parameters.buffer_size == 8
+        assert (await cluster.commit_versions(2)).manifest.seal.buffer_size == 4
+
+        # The seal is computed from a view that precedes the first updates of the other trainers.
+        async def submit_burst():
+            for trainer in trainer_ids[4:]:
+                await (await cluster.connect(trainer)).submit_update(*cluster.create_update(trainer, 1, 2))
+
+        async def write_after_burst(*arguments):
+            ledger._write = write
+            await submit_burst()
+            return await write(*arguments)
+
+        write, ledger._write = ledger._write, write_after_burst
+        await cluster.commit_versions()
+        await wait_until(
+            lambda: len(cluster.replicas[0].chain.get_recent_versions(2)) == 2 and ledger.view.head.version == 4
+        )
+        await cluster.replicas[0].chain.catch_up()
+        versions = cluster.replicas[0].chain.get_recent_versions(2)
+        assert [(len(record.merged), item.seal.max_byzantine_count) for item, record in versions] == [(4, 1), (17, 2)]
+        assert (await (await cluster.connect(cluster.admin_id)).get_status()).parameters.buffer_size == 8
+
+
+def test_one_command_enrols_many_banks_with_one_roster(cluster, run_volary):
+    for index in range(8):
+        run_volary(f"consortium request new{index}/a new{index}/b --output-directory requests/new{index}")
+    text = run_volary("consortium add admin.toml requests")
+    assert "Roster 1: 20 trainers, K = 8, f = 2" in text and "from K = 3" in text
+    assert cluster.call(cluster.commit_versions()).manifest.seal.buffer_size == 3
+    assert "of K = 3 updates" in run_volary("status admin.toml")
+    run_volary("audit admin.toml")
+    run_volary("consortium set admin.toml -f 2")
+    assert "of K = 8 updates" in run_volary("status admin.toml")
+
+
+def test_request_in_the_directory_of_another_bank_enrols_nobody(cluster, run_volary):
+    run_volary("consortium request north/a --output-directory requests/north")
+    run_volary("consortium request north/b --output-directory requests/south")
+    with pytest.raises(InputError, match="not of bank south"):
+        run_volary("consortium add admin.toml requests")
+    assert "north/a" not in run_volary("consortium show admin.toml")
+
+
+def test_roster_beyond_the_limit_is_refused_but_can_shrink(cluster):
+    members = create_trainers(MAX_MEMBER_COUNT, "new")
+    with pytest.raises(InputError, match="the limit is 10,000"):
+        add_members(cluster.consortium.roster, members)
+    with pytest.raises(RefusalError, match="the limit is 10,000"):
+        cluster.call(change_roster(cluster, lambda roster: replace(roster, members=roster.members | members)))
+    stored = Roster(0, None, Parameters(4, 1), create_trainers(MAX_MEMBER_COUNT + 2))
+    check_member_count(revoke_members(stored, ["bank0/trainer"]), stored)
