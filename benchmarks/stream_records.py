@@ -1,12 +1,14 @@
-"""Measure peak memory and time of sampling and refreshing large data, as `volary train` does, and of `volary evaluate`.
+"""Measure the record source of `volary train` on large data: first start, restart, refresh, throughput and memory.
 
 Usage: python benchmarks/stream_records.py DIRECTORY [--record-count 40000000] [--format parquet|csv]
 
-The file holds synthetic records with a text merchant column, and is deleted afterwards. As CSV it takes about 8 GB.
+The files hold a year of synthetic records with a text merchant column, and are deleted afterwards. Each file of a
+million records is a hard link to the first, in its own date partition. The encoded records take 3.7 GB.
 """
 
 import argparse
 import os
+import shutil
 import subprocess
 import sys
 import time
@@ -17,57 +19,66 @@ import pyarrow.compute
 import pyarrow.csv
 import pyarrow.parquet
 
-from volary.fraud.model.files import save_model
-from volary.fraud.model.network import FraudModel, design_model
-from volary.fraud.training.local_data import DataConfig, LocalData
+from volary.fraud.records.loader import DataConfig, LocalData
 from volary.testbed.synthetic import create_generator
 
-PART_ROW_COUNT = 1_000_000
+FILE_ROW_COUNT = 1_000_000
 ADDED_ROW_COUNT = 100_000
 GENERATOR = create_generator(seed=0, bank_count=8)
 
 
-def write_records(path, record_count):
-    table = pyarrow.table(GENERATOR.generate_test_columns(min(record_count, PART_ROW_COUNT))[0])
+def get_file_path(options, day):
+    path = options.directory / f"stream_records/data/date={np.datetime64('2026-01-01') + day}/part.{options.format}"
+    path.parent.mkdir(parents=True, exist_ok=True)
+    return path
+
+
+def write_file(path, row_count):
+    table = pyarrow.table(GENERATOR.generate_test_columns(row_count)[0])
     merchants = pyarrow.compute.binary_join_element_wise("merchant", table["merchant"].cast("string"), "-")
-    table = table.drop_columns("merchant").append_column("merchant", merchants)
-    writer_type = pyarrow.csv.CSVWriter if path.suffix == ".csv" else pyarrow.parquet.ParquetWriter
-    with writer_type(path, table.schema) as writer:
-        for start in range(0, record_count, PART_ROW_COUNT):
-            writer.write_table(table[: record_count - start])
+    write_table = pyarrow.csv.write_csv if path.suffix == ".csv" else pyarrow.parquet.write_table
+    write_table(table.drop_columns("merchant").append_column("merchant", merchants), path)
 
 
-def sample_twice(path):
-    """The peak of a trainer: it holds one sample while it draws the next."""
-    data = LocalData(DataConfig(path=path.with_stem(f"{path.stem}*")), GENERATOR.schema, np.random.default_rng(0))
-    sample = data.draw_sample()
-    data.resample_files()
-    sample = data.draw_sample()
-    print(f"each sample holds {len(sample.training)} of {sample.training_record_count} training records")
-
-    def measure_refresh(name):
-        start_time = time.monotonic()
-        data.detect_change()
-        record_count = data.draw_sample().training_record_count
-        print(f"{name} a file: {record_count} training records after {time.monotonic() - start_time:.1f} s")
-
-    added_path = path.with_stem(f"{path.stem}_added")
-    try:
-        write_records(added_path, ADDED_ROW_COUNT)
-        measure_refresh("adding")
-    finally:
-        added_path.unlink(missing_ok=True)
-    measure_refresh("removing")
+def write_files(options):
+    file_count = -(-options.record_count // FILE_ROW_COUNT)
+    write_file(first_path := get_file_path(options, 0), min(FILE_ROW_COUNT, options.record_count))
+    for index in range(1, file_count):
+        get_file_path(options, 365 * index // file_count).hardlink_to(first_path)
+    write_file(options.directory / f"stream_records/added.{options.format}", ADDED_ROW_COUNT)
 
 
-def measure_command(name, *arguments):
+def measure_load(name, data):
     start_time = time.monotonic()
-    process = subprocess.Popen([sys.executable, *map(str, arguments)])
+    records = data.load()
+    print(f"  {name}: {time.monotonic() - start_time:.1f} s, {records.describe_records()}")
+    return records
+
+
+def run_stage(options):
+    directory = options.directory / "stream_records"
+    config = DataConfig(path=directory / "data", time_column=options.time_column)
+    data = LocalData(config, GENERATOR.schema, np.random.default_rng(0), directory / "state")
+    records = measure_load("load", data)
+    if options.stage == "stream":
+        start_time, row_count = time.monotonic(), 0
+        while row_count < records.training_record_count:
+            row_count += len(data.read_block(records.source))
+        print(f"  one pass: {row_count / (time.monotonic() - start_time):,.0f} records/s")
+        (path := get_file_path(options, 365)).hardlink_to(directory / f"added.{options.format}")
+        measure_load("file added", data)
+        path.unlink()
+        measure_load("file removed", data)
+
+
+def measure_stage(name, stage):
+    start_time = time.monotonic()
+    process = subprocess.Popen([sys.executable, *sys.argv, "--stage", stage])
     _, status, usage = os.wait4(process.pid, 0)
     process.returncode = os.waitstatus_to_exitcode(status)
     if process.returncode:
         sys.exit(f"{name} exited with status {process.returncode}")
-    print(f"{name}: {time.monotonic() - start_time:.0f} s, peak resident memory {usage.ru_maxrss / 1024:.0f} MiB")
+    print(f"{name}: {time.monotonic() - start_time:.1f} s, peak resident memory {usage.ru_maxrss / 1024:.0f} MiB")
 
 
 def main():
@@ -75,23 +86,24 @@ def main():
     parser.add_argument("directory", type=Path)
     parser.add_argument("--record-count", type=int, default=40_000_000)
     parser.add_argument("--format", choices=["parquet", "csv"], default="parquet")
-    parser.add_argument("--stage", choices=["write", "sample"], help=argparse.SUPPRESS)
+    parser.add_argument("--time-column", choices=["date", ""], default="date")
+    parser.add_argument("--stage", choices=["write", "load", "stream"], help=argparse.SUPPRESS)
     options = parser.parse_args()
-    path = options.directory / f"stream_records.{options.format}"
-    if options.stage == "write":
-        write_records(path, options.record_count)
-    elif options.stage == "sample":
-        sample_twice(path)
-    else:
-        model_path = path.with_suffix(f".{options.format}.safetensors")
-        save_model(model_path, FraudModel(design_model(GENERATOR.schema)), 0)
-        try:
-            measure_command("write", *sys.argv, "--stage", "write")
-            measure_command("two samples", *sys.argv, "--stage", "sample")
-            measure_command("evaluate", "-m", "volary", "evaluate", model_path, path, "--json")
-        finally:
-            path.unlink(missing_ok=True)
-            model_path.unlink()
+    if options.stage:
+        return write_files(options) if options.stage == "write" else run_stage(options)
+    try:
+        measure_stage("write", "write")
+        measure_stage("first start", "load")
+        for _ in range(3):
+            measure_stage("restart", "load")
+        for path in (options.directory / "stream_records/state/records").iterdir():
+            with path.open("rb") as file:
+                os.fsync(file)
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        measure_stage("restart without the page cache", "load")
+        measure_stage("stream and refresh", "stream")
+    finally:
+        shutil.rmtree(options.directory / "stream_records")
 
 
 if __name__ == "__main__":

@@ -213,7 +213,7 @@ def test_number_outside_the_range_of_the_stated_format_is_refused(tmp_path, valu
 def test_scorer_reads_unix_seconds_that_resemble_a_date(tmp_path):
     path = write_model(tmp_path, FeatureSchema(numeric_columns=("time",), timestamp_columns=("time",)))
     expected = Scorer(path).score_record({"time": "2027-02-20 19:20"})
-    assert Scorer(path).score_record({"time": Decimal(1803151230)}) == expected
+    assert Scorer(path, timestamp_format="unix").score_record({"time": Decimal(1803151230)}) == expected
     for value in ("1803151230", " 1803151230.5", 1803151230_000, "2027-02-20 19:20"):
         assert Scorer(path, timestamp_format="unix").score_record({"time": value}) == expected
     for value in ("1803151920", 1803151920):

@@ -21,7 +21,7 @@ from volary.configuration import save_config
 from volary.evaluation.ranking import compute_auprc
 from volary.fraud.model.files import save_model
 from volary.fraud.model.network import FraudModel, design_model, encode_specification
-from volary.fraud.training.local_data import DataConfig
+from volary.fraud.records.loader import DataConfig
 from volary.fraud.training.loop import WorkSchedule, run_training
 from volary.fraud.training.node import TrainConfig
 from volary.fraud.training.optimizer import LocalOptimizer

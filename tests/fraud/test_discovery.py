@@ -100,7 +100,8 @@ def test_no_part_of_a_table_format_is_read(tmp_path, log, path):
 
 
 @pytest.mark.parametrize(
-    "content", [b"amount,is_fraud\n1,\n", b"amount,is_fraud\n1\n", b"amount\n1\n", b"x\n", b"\xff", b"PAR1", b"Obj\x01"]
+    "content",
+    [b"amount,is_fraud\n1,2\n", b"amount,is_fraud\n1\n", b"amount\n1\n", b"x\n", b"\xff", b"PAR1", b"Obj\x01"],
 )
 def test_error_locates_the_file_without_its_hive_values(tmp_path, content):
     write_files(tmp_path, name := "day=2/card=4111111111/merchant=Clinic/a.csv", content=content)

@@ -9,9 +9,9 @@ from msgspec.structs import replace
 
 from tests.fraud.test_commands import SPECIFICATION, cluster, create_config  # noqa: F401
 from volary import InputError, Trainer
-from volary.fraud.input.holdout import load_split
 from volary.fraud.model.network import FraudModel
-from volary.fraud.training.local_data import LocalData
+from volary.fraud.records.loader import LocalData
+from volary.fraud.records.split_state import load_state
 from volary.fraud.training.node import run_node
 from volary.trainer.state import StateDirectory, TrainerRecord
 
@@ -31,24 +31,24 @@ def test_refused_start_keeps_the_split(cluster, tmp_path):  # noqa: F811
     start_and_stop(config := create_config(cluster, 0))
     with Trainer(config, FraudModel(SPECIFICATION).tensors):
         assert_refused(config, "in use by another trainer")
-    assert load_split(config.state_directory).fraction == 0.1
+    assert load_state(config.state_directory).fraction == 0.1
     assert_refused(replace(create_config(cluster, 1), state_directory=config.state_directory), "belongs to")
-    assert load_split(config.state_directory).fraction == 0.1
+    assert load_state(config.state_directory).fraction == 0.1
     assert_refused(config, "No such file", holdout_fraction=0.01, path=tmp_path / "absent")
-    assert load_split(config.state_directory).fraction == 0.1
+    assert load_state(config.state_directory).fraction == 0.1
 
 
 def test_second_start_is_refused_while_the_first_reads_its_data(cluster):  # noqa: F811
-    config, draw_sample = create_config(cluster, 0), LocalData.draw_sample
+    config, load = create_config(cluster, 0), LocalData.load
 
     def start_second_trainer(data):
-        with mock.patch.object(LocalData, "draw_sample", draw_sample):
+        with mock.patch.object(LocalData, "load", load):
             assert_refused(config, "in use by another trainer")
-        return draw_sample(data)
+        return load(data)
 
-    with mock.patch.object(LocalData, "draw_sample", start_second_trainer):
+    with mock.patch.object(LocalData, "load", start_second_trainer):
         start_and_stop(config)
-    split = load_split(config.state_directory)
+    split = load_state(config.state_directory)
     assert (split.fraction, len(split.trained_fingerprints)) == (0.1, 0)
 
 
@@ -57,4 +57,4 @@ def test_start_in_the_directory_of_another_chain_keeps_the_split(cluster):  # no
     with contextlib.closing(StateDirectory(config.state_directory, cluster.trainer_ids[0])) as directory:
         directory.save_record(TrainerRecord(directory.record.member_id, genesis_hash="0" * 64))
     assert_refused(config, "another")
-    assert load_split(config.state_directory).fraction == 0.1
+    assert load_state(config.state_directory).fraction == 0.1

@@ -78,7 +78,7 @@ def test_record_above_the_header_is_refused(tmp_path, rows):
     (path := tmp_path / "a.csv").write_text(f"{rows}\namount,merchant,c,d\n2,b,x,y\n")
     with pytest.raises(InputError, match=r"row [12] seems to be a record"):
         score_path(model_path, path)
-    path.write_text("Card report, March 1, 2024\nAccount:,1234,,\n,,,\namount,merchant,c,d\n2,b,x,y\n")
+    path.write_text("Card report, March 2024\nAccount:,,,1234\n,,,\namount,merchant,c,d\n2,b,x,y\n")
     assert len(score_path(model_path, path)) == 1
 
 
@@ -131,6 +131,9 @@ def test_end_of_a_file_of_one_column_is_no_record(tmp_path, monkeypatch, content
         "t1,,3/1/24 9:30,,",
         "t1,Acme,,12.5",
         "t1,Acme,,12.5,0,",
+        "t1,Acme,,2O,",
+        "t1,,soon,2O,",
+        ",Acme,,in euros,",
     ],
 )
 def test_sparse_record_above_the_header_is_refused(tmp_path, row):
@@ -143,7 +146,7 @@ def test_padded_title_is_no_labelled_record(tmp_path, row):
     assert count_records_with_first_row(tmp_path, row, has_labels=True) == 1
 
 
-@pytest.mark.parametrize("row", ["Report 2024,,,,", ",,Report 2024,,", ",Acme,,in euros,", "Account,1234,Currency,EUR"])
+@pytest.mark.parametrize("row", ["Report 2024,,,,", ",,Report 2024,,", "Currency:,,,EUR,"])
 def test_padded_title_without_valid_features_is_no_record(tmp_path, row):
     assert count_records_with_first_row(tmp_path, row) == 1
 
@@ -153,29 +156,20 @@ def test_sparse_labelled_record_above_the_header_is_refused(tmp_path):
         count_records_with_first_row(tmp_path, "t1,,,,1", has_labels=True)
 
 
-AMBIGUOUS_ROW = pytest.mark.xfail(strict=True, reason="a record with only its first field has the form of a title")
-
-
-@pytest.mark.parametrize(
-    ("above", "below"),
-    [("t1", "t2"), ('"TX-2024-009"', '"TX-2024-010"'), pytest.param("Smith", "Jones", marks=AMBIGUOUS_ROW)],
-)
-def test_record_without_features_above_the_header_is_refused(tmp_path, above, below):
-    (path := tmp_path / "a.csv").write_text(f"{above},,,\r\nid,amount,merchant,note\r\n{below},2,b,\r\n")
-    with pytest.raises(InputError, match="row 1 seems to be a record"):
-        list(stream_dataset(path, FeatureSchema(numeric_columns=("amount",)), has_labels=False))
-
-
 @pytest.mark.parametrize("title", ["Sheet1", "2024-03-01", "2024-03-01 10:00", "export_2024.csv", "Q1", "t2"])
 @pytest.mark.parametrize("first_column", ["id", "merchant", "time", "amount"])
-def test_title_in_the_first_field_is_skipped_with_a_warning(tmp_path, caplog, title, first_column):
+def test_title_in_the_first_field_is_skipped_unless_it_is_a_valid_feature(tmp_path, caplog, title, first_column):
     schema = FeatureSchema(
         numeric_columns=("time", "amount"), timestamp_columns=("time",), categorical_columns=("merchant",)
     )
     record = {first_column: ""} | {"id": "t2", "merchant": "b", "time": "2024-03-01 22:30", "amount": "2"}
     (path := tmp_path / "a.csv").write_text(f"{title},,,\n{','.join(record)}\n{','.join(record.values())}\n")
-    assert sum(map(len, stream_dataset(path, schema, has_labels=False))) == 1
-    assert "rows [1] are above the header" in caplog.text
+    if first_column == "merchant" or (first_column, title) == ("time", "2024-03-01 10:00"):
+        with pytest.raises(InputError, match="row 1 seems to be a record"):
+            list(stream_dataset(path, schema, has_labels=False))
+    else:
+        assert sum(map(len, stream_dataset(path, schema, has_labels=False))) == 1
+        assert "rows [1] are above the header" in caplog.text
 
 
 def test_label_in_the_first_field_is_no_title(tmp_path):
@@ -186,7 +180,7 @@ def test_label_in_the_first_field_is_no_title(tmp_path):
 
 @pytest.mark.parametrize(
     ("row", "is_reported"),
-    [("Report,,,,", True), ("Report,Acme,2024-03-01 10:00", True), ("Report", False), (",,,,", False)],
+    [("Report,,,,", True), ("Report", False), (",,,,", False)],
 )
 def test_skipped_row_that_could_be_a_record_is_reported(tmp_path, caplog, row, is_reported):
     assert count_records_with_first_row(tmp_path, row) == 1
@@ -218,14 +212,9 @@ def test_preamble_without_a_valid_label_is_a_title(tmp_path, preamble, table):
 
 
 @pytest.mark.parametrize("preamble", PREAMBLES)
-def test_preamble_with_an_invalid_number_is_a_title(tmp_path, caplog, preamble):
-    assert count_records(tmp_path, [preamble, "id,amount,merchant,note", "t1,2,a,"]) == 1
-    assert "rows [1] are above the header" in caplog.text
-
-
-def test_preamble_that_is_a_valid_record_is_refused(tmp_path):
+def test_preamble_that_may_be_a_record_to_score_is_refused(tmp_path, preamble):
     with pytest.raises(InputError, match="below the header if it is a record, or else delete it"):
-        count_records(tmp_path, [PREAMBLES[0], "id,merchant,amount,note", "t1,a,2,"])
+        count_records(tmp_path, [preamble, "id,amount,merchant,note", "t1,2,a,"])
 
 
 @pytest.mark.parametrize("row", ["t1,a,2,,0", "t1,a,2,0", "t1,a,2,,0,"])
@@ -234,13 +223,11 @@ def test_labelled_record_below_a_preamble_and_above_the_header_is_refused(tmp_pa
         count_records(tmp_path, [PREAMBLES[0], row, "id,merchant,amount,note,is_fraud", "t2,a,2,,0"], has_labels=True)
 
 
-@pytest.mark.xfail(strict=True, reason="an invalid value marks a title")
 def test_invalid_record_above_the_header_is_refused(tmp_path):
     with pytest.raises(InputError, match="row 1"):
         count_records(tmp_path, ["Smith,a,2O,0", "id,merchant,amount,is_fraud", "t2,a,2,0"], has_labels=True)
 
 
-UNLABELLED_TOTAL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is a valid sparse record")
 RECORD_LINES = ["merchant,id,amount", "a,t1,0.1", "Total,t2,", "b,t3,1200.2"]
 
 
@@ -251,9 +238,6 @@ RECORD_LINES = ["merchant,id,amount", "a,t1,0.1", "Total,t2,", "b,t3,1200.2"]
         "Total,,1200.3",
         ',Grand Total:,"1,200.30"',
         "SUMME,,1200.3\n",
-        "TRL,3,",
-        "SUMME,3,1200.3",
-        pytest.param(",,1200.3", marks=UNLABELLED_TOTAL),
     ],
 )
 def test_total_row_gets_no_score(tmp_path, model_path, monkeypatch, caplog, total, block_length):
@@ -271,22 +255,12 @@ def test_total_row_gets_no_score(tmp_path, model_path, monkeypatch, caplog, tota
     [
         [*RECORD_LINES, "Total,t4,50"],
         [*RECORD_LINES, "c,t4,1200.3"],
-        [*RECORD_LINES, "Total,t4,1200.3"],
-        ["merchant,id,amount", "a,1,10", "b,2,20", "Total,3,30"],
+        ["merchant,amount", "a,10", "b,20", "c,30"],
         ["merchant,amount", "a,0.001", "b,0.001", "Total,0.004"],
-        [*RECORD_LINES, "Total,t4,1200.3", "c,t5,1"],
+        [*RECORD_LINES, "Total,,1200.3", "c,t5,1"],
         ["merchant,amount", "Total,50", "Total,50"],
-        ["merchant,id,amount", "a,0,10", "b,1,20", "Total,2,30"],
-        ["merchant,amount", "a,10", "b,20", "TRL,2"],
-        ["merchant,amount", "a,10", "b,NULL", "TRL,2"],
-        ["merchant,amount", "a,10", "b,20", "TRL,30"],
-        ["merchant,amount", "a,10", "b,20", "Trailer,"],
         ["merchant,amount", "a,10", "7-Eleven,20", "Total,2"],
-        ["merchant,amount", "a,10", "7-Eleven,20", "TRL,2"],
-        ["merchant,amount", "a,10", "Q8,20", "TRL,2"],
-        ["merchant,amount", "TRL,1"],
-        [*RECORD_LINES, "TRL,3,50"],
-        [*RECORD_LINES, "TRL,17,"],
+        [*RECORD_LINES, "c,,"],
     ],
 )
 def test_record_that_resembles_a_total_gets_a_score(tmp_path, monkeypatch, lines, block_length):
@@ -295,22 +269,27 @@ def test_record_that_resembles_a_total_gets_a_score(tmp_path, monkeypatch, lines
 
 
 @pytest.mark.parametrize("block_length", [1, 1000])
-@pytest.mark.parametrize("prefix", ["t", "100", "2024-03-0"])
 @pytest.mark.parametrize(
-    "trailer", ["TRL,0000002,", "TRAILER,4,30.5", "Record count:,,2", "EOF,,", "TRL,,30.5", "Total,2,30.5"]
+    "trailer",
+    [
+        *["TRL,0000002,", "TRAILER,4,30.5", "Record count:,,2", "EOF,,", "TRL,20270108,17", "Total,2,30.5"],
+        *[",,30.5", "Zusammen,,30.5", "Total,,31", "t3,Total,30.5"],
+    ],
 )
-def test_trailer_below_identifiers_gets_no_score(tmp_path, monkeypatch, caplog, trailer, prefix, block_length):
+def test_last_row_that_may_be_a_trailer_is_refused(tmp_path, monkeypatch, trailer, block_length):
     monkeypatch.setattr(csv_syntax, "_BLOCK_LENGTH", block_length)
-    assert count_records(tmp_path, ["id,merchant,amount", f"{prefix}1,a,10", f"{prefix}2,b,20.5", trailer]) == 2
-    assert "row 4 is skipped as the total" in caplog.text
+    with pytest.raises(InputError, match="row 4 may be a total or a trailer"):
+        count_records(tmp_path, ["id,merchant,amount", "t1,a,10", "t2,b,20.5", trailer])
 
 
-@pytest.mark.parametrize(
-    ("last_row", "record_count"),
-    [("Total,30,2,0,", 2), ("Total,64,2,0,", 3), ("Total,30,2,0,2024-03-01 23:58", 3), ("Total,,,0,", 3)],
-)
-def test_every_value_of_a_total_is_a_sum(tmp_path, last_row, record_count):
-    schema = FeatureSchema(numeric_columns=("amount", "chargebacks", "fee", "time"), timestamp_columns=("time",))
-    lines = ["merchant,amount,chargebacks,fee,time", "a,10,1,0,2024-03-01 10:00", "b,20,1,0,2024-03-01 11:00", last_row]
-    (path := tmp_path / "a.csv").write_text("\n".join(lines))
-    assert sum(map(len, stream_dataset(path, schema, has_labels=False))) == record_count
+def test_sum_of_many_records_is_refused_whatever_its_other_fields(tmp_path):
+    with pytest.raises(InputError, match="row 22 may be a total"):
+        count_records(tmp_path, ["id,merchant,amount", *["t,a,1.5"] * 20, "20,all,30"])
+
+
+@pytest.mark.parametrize("last_row", ["Total,30.5,", "TRL,2,"])
+def test_total_or_trailer_of_a_labelled_file_does_not_train(tmp_path, last_row):
+    lines = ["merchant,amount,is_fraud", "a,10,0", "b,20.5,1", last_row]
+    assert count_records(tmp_path, lines, has_labels=True) == 2
+    with pytest.raises(InputError, match="row 4 may be a total"):
+        count_records(tmp_path, [*lines[:-1], "Total,30.5,1"], has_labels=True)

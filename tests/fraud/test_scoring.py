@@ -14,17 +14,17 @@ import pyarrow.parquet
 import pytest
 
 from tests.fraud.test_commands import run_command
+from tests.fraud.test_split_state import write_old_state
 from volary import InputError, IntegrityError, Scorer
 from volary.configuration import Credentials, load_config, save_config
-from volary.fraud.input.holdout import HoldoutSplit, load_split, save_split
-from volary.fraud.input.options import ReadOptions
+from volary.fraud.input.holdout import HoldoutSplit
 from volary.fraud.input.schema import ColumnStatistics, FeatureSchema, Scaling
 from volary.fraud.input.tabular import read_dataset
 from volary.fraud.model.files import save_model
 from volary.fraud.model.network import FraudModel, ModelSpecification, design_model
+from volary.fraud.records.loader import DataConfig, LocalData
 from volary.fraud.scoring import onnx_graph
 from volary.fraud.scoring.calibration import fit_calibration
-from volary.fraud.training.local_data import DataConfig
 from volary.fraud.training.node import TrainConfig
 
 FORMAT_VERSIONS = typing.get_args(typing.get_type_hints(ModelSpecification)["format_version"])
@@ -39,6 +39,8 @@ SCHEMAS = {
     "numeric": FeatureSchema(**NUMERIC_FIELDS),
     "categorical": FeatureSchema(categorical_columns=("merchant", "Country")),
 }
+DIFFERING_COLUMNS = ("amount",)
+"""`write_trainer_files` spans all magnitudes."""
 RECORD = {"amount": 12.5, "time": "2024-03-01 22:30", "balance": None, "merchant": 742, "country": "DE"}
 
 
@@ -52,7 +54,7 @@ def write_model(directory, schema=SCHEMAS["mixed"], **changes):
     return directory / "model"
 
 
-def write_trainer_files(directory, row_count=600):
+def write_trainer_files(directory, differing_columns=DIFFERING_COLUMNS, row_count=600):
     rng = np.random.default_rng(0)
     columns = {
         "amount": [None, 3.0, 1.7e308, -1e200, 1e-300, *np.sinh(rng.normal(0, 8, row_count - 5))],
@@ -67,25 +69,36 @@ def write_trainer_files(directory, row_count=600):
         credentials=Credentials(authority_certificate="unused", certificate="unused", private_key="unused"),
         replica_urls=("unused",),
         state_directory=directory / "state",
-        data=DataConfig(path=directory / "data.parquet"),
+        data=DataConfig(
+            path=directory / "data.parquet", holdout_fraction=0.5, time_column="", differing_columns=differing_columns
+        ),
     )
     save_config(directory / "trainer.toml", config)
     return config.data.path, pa.table(columns).to_pylist()
+
+
+def start_trainer(directory, model_path):
+    """Save the split, as the first start of `volary train` does."""
+    config, schema = load_config(directory / "trainer.toml", TrainConfig), Scorer(model_path).schema
+    return LocalData(config.data, schema, np.random.default_rng(0), config.state_directory).load()
 
 
 @pytest.mark.parametrize("schema_name", SCHEMAS)
 @pytest.mark.parametrize("format_version", FORMAT_VERSIONS)
 def test_command_scorer_and_onnx_agree(tmp_path, format_version, schema_name):
     model_path = write_model(tmp_path, SCHEMAS[schema_name], format_version=format_version)
-    data_path, records = write_trainer_files(tmp_path)
-    save_split(tmp_path / "state", HoldoutSplit(0.5))
+    names = () if schema_name == "categorical" else DIFFERING_COLUMNS
+    data_path, records = write_trainer_files(tmp_path, names)
+    start_trainer(tmp_path, model_path)
     run_command("calibrate", model_path, tmp_path / "trainer.toml", calibrated_path := tmp_path / "calibrated")
-    output = run_command("score", calibrated_path, data_path).splitlines()
+    output = run_command(
+        "score", calibrated_path, data_path, *(f"--differing-column={name}" for name in names)
+    ).splitlines()
     assert output[0] == "record,score,probability"
     expected = np.loadtxt(output[1:], delimiter=",")[:, 1:]
     assert expected[:, 0].std() > 0.1
 
-    scorer = Scorer(calibrated_path)
+    scorer = Scorer(calibrated_path, differing_columns=names)
     np.testing.assert_allclose(scorer.score_records(records), expected, atol=1e-4)
     np.testing.assert_allclose(scorer.score_record(records[0]), expected[0], atol=1e-4)
     run_command("export-onnx", calibrated_path, onnx_path := tmp_path / "model.onnx")
@@ -135,15 +148,15 @@ def test_calibration_uses_exactly_the_holdout_of_the_trainer(tmp_path):
     arguments = ("calibrate", write_model(tmp_path), tmp_path / "trainer.toml", tmp_path / "calibrated")
     with pytest.raises(InputError, match="no holdout split"):
         run_command(*arguments)
-    save_split(tmp_path / "state", split := HoldoutSplit(0.5))
-    is_held_out = split.is_held_out(read_dataset(data_path, SCHEMAS["mixed"]))
+    start_trainer(tmp_path, arguments[1])
+    is_held_out = HoldoutSplit(0.5).is_held_out(read_dataset(data_path, SCHEMAS["mixed"]))
     labels = ~is_held_out | (np.arange(len(records)) % 10 == 0)
     pyarrow.parquet.write_table(pa.Table.from_pylist(records).set_column(5, "is_fraud", pa.array(labels)), data_path)
-    run_command(*arguments)
-    probabilities = np.array(Scorer(tmp_path / "calibrated").score_records(records))[:, 1]
+    assert "split is random" in run_command(*arguments)
+    probabilities = np.array(Scorer(arguments[3], differing_columns=DIFFERING_COLUMNS).score_records(records))[:, 1]
     assert probabilities.mean() == pytest.approx(0.1, abs=0.03)
     assert Scorer(tmp_path / "calibrated").metadata["unverified_version"] == "7"
-    save_split(tmp_path / "state", HoldoutSplit(0.01))
+    write_old_state(tmp_path / "state", "0.6.0", fraction=0.01)
     with pytest.raises(InputError, match="needs 10 of each"):
         run_command(*arguments)
 
@@ -168,26 +181,15 @@ def test_scorer_raises_only_input_errors(tmp_path):
             scorer.score_record(record)
 
 
-def test_calibration_refuses_a_split_with_other_category_keys(tmp_path):
+@pytest.mark.parametrize("release", [None, "0.6.0"])
+@pytest.mark.parametrize("changes", [{"decimal_categories": "number"}, {"timestamp_format": "unix_s"}])
+def test_calibration_refuses_a_split_of_other_read_options(tmp_path, release, changes):
     write_trainer_files(tmp_path)
-    save_split(tmp_path / "state", HoldoutSplit(0.5, decimal_categories="number"))
-    with pytest.raises(InputError, match="decimal_categories"):
-        run_command("calibrate", write_model(tmp_path), tmp_path / "trainer.toml", tmp_path / "calibrated")
-
-
-def test_calibration_on_a_split_of_release_0_6_uses_no_trained_record(tmp_path):
-    """Release 0.6.0 read the dates as Unix times, and the configuration now has their format."""
-    write_trainer_files(tmp_path)
-    config, indices = load_config(tmp_path / "trainer.toml", TrainConfig), np.arange(2000)
-    columns = {"amount": indices, "time": 1803150300 + indices % 60, "balance": indices, "is_fraud": indices % 2}
-    pyarrow.parquet.write_table(pa.table(columns | {"merchant": indices, "Country": indices}), config.data.path)
-    save_split(config.state_directory, split := HoldoutSplit(0.5))
-    was_held_out, is_held_out = (
-        split.is_held_out(read_dataset(config.data.path, SCHEMAS["mixed"], ReadOptions(timestamp_format=name)))
-        for name in ("unix", "%y%m%d%H%M")
-    )
-    data = msgspec.structs.replace(config.data, timestamp_format="%y%m%d%H%M")
+    start_trainer(tmp_path, model_path := write_model(tmp_path))
+    if release:
+        write_old_state(tmp_path / "state", release)
+    config = load_config(tmp_path / "trainer.toml", TrainConfig)
+    data = msgspec.structs.replace(config.data, **changes)
     save_config(tmp_path / "new.toml", msgspec.structs.replace(config, data=data))
-    output = run_command("calibrate", write_model(tmp_path), tmp_path / "new.toml", tmp_path / "calibrated")
-    assert f"on {(was_held_out & is_held_out).sum()} held-out records" in output
-    assert load_split(config.state_directory).read_options is None
+    with pytest.raises(InputError, match="restart `volary train`"):
+        run_command("calibrate", model_path, tmp_path / "new.toml", tmp_path / "calibrated")

@@ -8,18 +8,15 @@ from msgspec.structs import replace
 
 from tests.fraud.test_commands import run_command
 from tests.fraud.test_local_data import get_indices, write_records
-from tests.fraud.test_scoring import SCHEMAS, write_model, write_trainer_files
+from tests.fraud.test_scoring import SCHEMAS, start_trainer, write_model, write_trainer_files
 from tests.fraud.test_warm_start import create_model, create_schema
 from volary.cli.successor import _load_warm_start
-from volary.fraud.input.holdout import SPLIT_FILE_NAME, HoldoutSplit, save_split
 from volary.fraud.input.schema import Scaling
-from volary.fraud.input.tabular import read_dataset
 from volary.fraud.model.files import load_model, save_model
 from volary.fraud.model.network import encode_specification
 from volary.fraud.model.warm_start import change_schema
-from volary.fraud.training.local_data import DataConfig, LocalData
-
-CHANGED_HOLDOUT = pytest.mark.xfail(strict=True, reason="the successor cannot compute its predecessor's fingerprints")
+from volary.fraud.records.loader import DataConfig, LocalData
+from volary.fraud.records.split_state import SPLIT_FILE_NAME
 
 
 @pytest.fixture
@@ -30,7 +27,7 @@ def data_path(tmp_path):
 
 def split_records(path, model, state_directory=None, **options):
     config, schema = DataConfig(path=path, **options), model.specification.schema
-    sample = LocalData(config, schema, np.random.default_rng(0), state_directory).draw_sample()
+    sample = LocalData(config, schema, np.random.default_rng(0), state_directory).load()
     return get_indices(sample.training), get_indices(sample.holdout)
 
 
@@ -40,9 +37,6 @@ def split_records(path, model, state_directory=None, **options):
         (3, [("amount", "country merchant channel")]),
         (3, [("Amount", "Merchant Country")]),
         (3, [("amount age", "channel country merchant"), ("amount", "merchant country channel")]),
-        pytest.param(3, [("amount", "merchant")], marks=CHANGED_HOLDOUT),
-        pytest.param(1, [("amount", "country merchant channel")], marks=CHANGED_HOLDOUT),
-        pytest.param(2, [("amount", "country merchant channel")], marks=CHANGED_HOLDOUT),
     ],
 )
 def test_successor_keeps_the_holdout(data_path, category_format, changes):
@@ -54,17 +48,30 @@ def test_successor_keeps_the_holdout(data_path, category_format, changes):
         assert holdout == set(range(3000)) - training
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the fingerprints hash the changed features")
-@pytest.mark.parametrize("changes", [{"scaling": {"amount": Scaling(unit=100)}}, {"category_format": 3}])
-def test_successor_that_changes_a_column_holds_out_no_trained_record(tmp_path, changes):
-    path = write_records(tmp_path / "a.parquet", range(3000), merchant=["Großmarkt"] * 3000)
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {"scaling": {"amount": Scaling(unit=1.0001)}},
+        {"category_format": 3},
+        {"categorical_columns": ()},
+        {"categorical_columns": ("merchant", "channel")},
+    ],
+)
+def test_successor_with_a_copy_of_the_split_holds_out_no_trained_record(tmp_path, changes):
+    def write_data(row_count):
+        columns = {"merchant": ["Großmarkt"] * row_count, "channel": np.arange(row_count) % 3}
+        return write_records(tmp_path / "a.parquet", range(row_count), **columns)
+
     model = create_model(schema := create_schema("amount", "merchant", category_format=2))
-    schemas = schema, change_schema(model, replace(schema, **changes)).specification.schema
-    was_held_out, is_held_out = (
-        HoldoutSplit(column_indices=schema.list_holdout_indices()).is_held_out(read_dataset(path, schema))
-        for schema in schemas
-    )
-    assert not (is_held_out & ~was_held_out).any()
+    training, _ = split_records(write_data(1000), model, tmp_path / "v1")
+    (tmp_path / "v2").mkdir()
+    shutil.copy(tmp_path / "v1" / SPLIT_FILE_NAME, tmp_path / "v2")
+    for row_count in (1000, 3000):
+        _, holdout = split_records(
+            write_data(row_count), change_schema(model, replace(schema, **changes)), tmp_path / "v2"
+        )
+        assert not holdout & training
+    assert len(holdout) > 150
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a record has no identifier other than its features")
@@ -95,7 +102,11 @@ def test_lost_split_holds_out_no_trained_record(tmp_path, data_path):
     assert not training & split_records(data_path, model, tmp_path / "state", holdout_fraction=0.3)[1]
 
 
-@pytest.mark.xfail(strict=True, reason="the split lists only the trained records that are present when it changes")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the split lists only records that are present",
+)
 def test_record_that_is_absent_at_a_change_of_the_split_is_never_held_out(tmp_path):
     model, path = create_model(create_schema("amount", "merchant")), tmp_path / "a.parquet"
     training, _ = split_records(write_records(path, range(2000)), model, tmp_path / "state")
@@ -120,9 +131,9 @@ def test_raised_fraction_excludes_the_records_that_a_successor_trained_on(tmp_pa
 
 def test_successor_is_calibrated_on_the_holdout_of_its_predecessor(tmp_path):
     write_trainer_files(tmp_path)
-    save_split(tmp_path / "state", HoldoutSplit(0.5))
-    model_path, schema = write_model(tmp_path), SCHEMAS["mixed"]
-    schema = replace(schema, categorical_columns=schema.categorical_columns[::-1], category_format=3)
+    model_path = write_model(tmp_path, schema := replace(SCHEMAS["mixed"], category_format=3))
+    start_trainer(tmp_path, model_path)
+    schema = replace(schema, categorical_columns=schema.categorical_columns[::-1])
     save_model(successor_path := tmp_path / "successor", change_schema(load_model(model_path)[0], schema), 0)
     expected, actual = (
         run_command("calibrate", path, tmp_path / "trainer.toml", tmp_path / "calibrated")

@@ -122,7 +122,7 @@ def test_ambiguous_decimal_mark_needs_the_option(tmp_path):
         ('"4111111111,5",1,a,0', "column 'amount', row 304"),
         ("1,4.111111111E+15,a,0", "column 'mcc', row 304"),
         ("1,1,a,4111111111", "column 'is_fraud', row 304"),
-        ("4111111111,,,", "column 'is_fraud', row 304"),
+        ("4111111111,,,x", "column 'is_fraud', row 304"),
         ("1,4111111111,a", "row 304 has 3 fields"),
     ],
 )
@@ -138,7 +138,7 @@ def test_error_names_column_and_row_but_no_value(tmp_path, monkeypatch, row, exp
     ("changes", "expected"),
     [
         ({"amount": [1, 2, np.inf]}, "column 'amount', row 3"),
-        ({"is_fraud": [1, 0, None]}, "column 'is_fraud', row 3"),
+        ({"is_fraud": [1, 0, -1]}, "column 'is_fraud', row 3"),
         ({"amount": [[1], [2], [3]]}, "column 'amount', row 1"),
         ({"Amount": [1, 2, 3]}, "more than once"),
     ],

@@ -10,8 +10,9 @@ import pytest
 from tests.fraud.test_column_types import TIMESTAMP, read_column
 from tests.fraud.test_scoring import write_model
 from volary import Scorer
+from volary.fraud.input.options import ReadOptions
 from volary.fraud.input.tabular import read_dataset
-from volary.fraud.training.local_data import DataConfig, LocalData
+from volary.fraud.records.loader import DataConfig, LocalData
 from volary.protocol.errors import InputError
 
 DATE_LIKE_SECOND = 1803151200
@@ -24,10 +25,6 @@ DATES = [
 
 def write_file(path, values):
     pyarrow.csv.write_csv(pa.table({"value": values, "is_fraud": [0] * len(values)}), path)
-
-
-def draw_sample(data):
-    return data.draw_sample().training
 
 
 def create_local_data(path):
@@ -47,26 +44,17 @@ def test_fractional_unix_seconds_are_no_dates(tmp_path):
     assert len(read_column(tmp_path, TIMESTAMP, [DATE_LIKE_SECOND + index / 4 for index in range(40)])) == 40
 
 
-def test_small_files_of_unix_seconds_are_judged_together(tmp_path):
-    for index in range(10):
-        write_file(tmp_path / f"{index}.csv", [DATE_LIKE_SECOND + 10 * index])
-    data = create_local_data(tmp_path)
-    assert len(read_dataset(tmp_path, TIMESTAMP)) == len(draw_sample(data)) == 10
-    write_file(tmp_path / "new.csv", [DATE_LIKE_SECOND + 1])
-    assert len(draw_sample(data)) == 11
-
-
 def test_small_files_of_dates_are_refused_until_they_are_removed(tmp_path):
     write_file(tmp_path / "a.csv", ["2018-03-15 12:30"])
     for index in range(3):
         write_file(tmp_path / f"dates-{index}.csv", DATES[index::50])
     data = create_local_data(tmp_path)
-    for read_files in (lambda: read_dataset(tmp_path, TIMESTAMP), data.draw_sample, data.draw_sample):
+    for read_files in (lambda: read_dataset(tmp_path, TIMESTAMP), data.load, data.load):
         with pytest.raises(InputError, match=r"dates-0\.csv: column 'value': .*`timestamp_format`"):
             read_files()
     for path in tmp_path.glob("dates-*"):
         path.unlink()
-    assert len(draw_sample(data)) == 1
+    assert len(data.load().training) == 1
 
 
 @pytest.mark.parametrize("other_values", [[], ["1803159999"] * 500, ["2018-03-15 12:30", ""] * 500])
@@ -81,40 +69,25 @@ def test_file_of_dates_is_refused_beside_unix_seconds(tmp_path, other_values):
 def test_scorer_reads_unix_seconds_and_refuses_a_list_of_dates(tmp_path, convert):
     scorer = Scorer(write_model(tmp_path, TIMESTAMP))
     records = [{"value": convert(DATE_LIKE_SECOND + second)} for second in range(200)]
+    with pytest.raises(InputError, match="`timestamp_format`"):
+        scorer.score_records(records[:60])
+    assert len(scorer.score_records(records)) == 200
     assert scorer.score_record(records[0]) == scorer.score_record({"value": "2027-02-20 19:20"})
-    assert len(scorer.score_records(records[:60])) == 60 and len(scorer.score_records(records)) == 200
     with pytest.raises(InputError, match="`timestamp_format`"):
         scorer.score_records({"value": convert(text)} for text in DATES)
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="one value cannot be told from a ten-digit date")
-def test_file_of_one_unix_time_is_read(tmp_path):
-    assert len(read_column(tmp_path, TIMESTAMP, [DATE_LIKE_SECOND])) == 1
-
-
-@pytest.mark.xfail(strict=True, raises=InputError, reason="steps of 300 seconds are also dates in steps of three hours")
-def test_few_rounded_unix_times_are_read(tmp_path):
-    assert len(read_column(tmp_path, TIMESTAMP, [1803150000 + index % 8 * 300 for index in range(200)])) == 200
-
-
-@pytest.mark.xfail(strict=True, reason="one value cannot be told from Unix seconds")
-def test_scorer_refuses_one_ten_digit_date(tmp_path):
+@pytest.mark.parametrize("values", [[DATE_LIKE_SECOND], [1803150000 + index % 8 * 300 for index in range(200)]])
+def test_unix_times_that_are_all_dates_too_need_their_format(tmp_path, values):
     with pytest.raises(InputError, match="`timestamp_format`"):
-        Scorer(write_model(tmp_path, TIMESTAMP)).score_record({"value": DATES[0]})
+        read_column(tmp_path, TIMESTAMP, values)
+    assert len(read_column(tmp_path, TIMESTAMP, values, ReadOptions(timestamp_format="unix"))) == len(values)
 
 
-@pytest.mark.xfail(strict=True, reason="one value cannot be told from Unix milliseconds or microseconds")
-@pytest.mark.parametrize("value", ["1270301223015", "1270301223015250"])
+@pytest.mark.parametrize("value", [DATES[0], "1270301223015", "1270301223015250"])
 def test_scorer_refuses_one_packed_date(tmp_path, value):
-    scorer = Scorer(write_model(tmp_path, TIMESTAMP))
     with pytest.raises(InputError, match="`timestamp_format`"):
-        scorer.score_record({"value": value})
-
-
-@pytest.mark.xfail(strict=True, reason="some Unix seconds have the form of a date too")
-def test_few_dates_among_unix_seconds_are_refused(tmp_path):
-    with pytest.raises(InputError, match="`timestamp_format`"):
-        read_column(tmp_path, TIMESTAMP, [*map(str, range(1_700_000_000, 1_700_000_200)), *DATES[:5]])
+        Scorer(write_model(tmp_path, TIMESTAMP)).score_record({"value": value})
 
 
 @pytest.mark.parametrize("convert", [str, int, float])

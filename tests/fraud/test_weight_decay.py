@@ -13,8 +13,8 @@ from tests.support.cluster import run_cluster
 from volary.fraud.input.dataset import Dataset, concatenate_datasets
 from volary.fraud.input.schema import FEATURES_PER_NUMERIC_COLUMN, FeatureSchema
 from volary.fraud.model.network import FraudModel, design_model, encode_specification
+from volary.fraud.records.loader import DataConfig
 from volary.fraud.training.controller import UpdateController
-from volary.fraud.training.local_data import DataConfig
 from volary.fraud.training.node import TrainConfig, run_node
 from volary.fraud.training.optimizer import DEFAULT_STEP_COUNT, LocalOptimizer
 from volary.fraud.training.regularizer import LocalRegularizer

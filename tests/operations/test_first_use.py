@@ -14,7 +14,7 @@ from typer.testing import CliRunner
 import volary
 from volary.cli.main import create_app
 from volary.configuration import load_config, save_config
-from volary.fraud.training.local_data import DataConfig
+from volary.fraud.records.loader import DataConfig
 from volary.identity.roster import parse_url
 from volary.protocol.errors import InputError
 from volary.store.config import StoreConfig

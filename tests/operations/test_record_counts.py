@@ -24,6 +24,37 @@ def test_empty_rows_of_a_spreadsheet_are_skipped_but_counted(tmp_path):
         read_record_counts(path)
 
 
+@pytest.mark.parametrize(
+    "content",
+    [
+        "trainer;record_count\na;1250000",
+        "Trainer\tRecord_Count\na\t1250000.0",
+        "record_count,trainer,note\n1250000,a,rounded",
+        'Counts for 2024,\nAs of:,1 March\n\ntrainer,record_count\n a ,"1,250,000"',
+        "\ufefftrainer;record_count\r\na;1.250.000\r\n",
+    ],
+)
+def test_table_is_read_like_training_data(tmp_path, content):
+    (path := tmp_path / "counts.csv").write_text(content)
+    assert read_record_counts(path) == {"a": 1_250_000}
+
+
+@pytest.mark.parametrize(
+    ("content", "expected"),
+    [
+        ("trainer,record_count\na,250.000", "decimal mark is ambiguous"),
+        ("trainer,record_count\na,2.5", "whole number"),
+        ("trainer,record_count\n,7", "'trainer' is empty"),
+        ("b,7\ntrainer,record_count\na,7", "row 1 seems to be a record"),
+        ("trainer,record_count\n", "at least one row"),
+    ],
+)
+def test_ambiguous_or_invalid_table_is_refused(tmp_path, content, expected):
+    (path := tmp_path / "counts.csv").write_text(content)
+    with pytest.raises(InputError, match=expected):
+        read_record_counts(path)
+
+
 def test_record_counts_are_added_changed_and_validated(cluster, run_volary):
     def set_counts(rows, header="trainer,record_count\n"):
         Path("counts.csv").write_text(header + rows)

@@ -56,7 +56,6 @@ from volary.operations.creation import ReplicaRequest, create_consortium
 from volary.operations.enrollment import Enrollment, Grant, list_request_paths
 from volary.operations.model_files import InitialModel, load_initial_model
 from volary.operations.node_files import get_request_path, has_listed_ports, write_signing_request
-from volary.operations.record_counts import read_record_counts
 from volary.protocol.errors import InputError
 from volary.protocol.participation import BUFFER_SIZE_PER_BYZANTINE_TRAINER
 from volary.protocol.roster import Role, Roster, get_bank
@@ -259,12 +258,17 @@ def set_parameters(
 
 @commands.command("set-record-counts")
 def change_record_counts(
+    context: typer.Context,
     config: AdminConfigArgument,
     path: Annotated[Path, typer.Argument(metavar="COUNTS.csv", help="With the columns trainer and record_count.")],
+    encoding: EncodingOption = "utf-8",
+    decimal_mark: DecimalMarkOption = None,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
     """Declare how many training records the listed trainers have. Every member can read the counts."""
-    counts = read_record_counts(path)
+    from volary.operations.record_counts import read_record_counts  # It loads pyarrow.
+
+    counts = read_record_counts(path, parse_read_options(context))
     _apply_edit(config, timeout, lambda roster, _: set_record_counts(roster, counts))
 
 

@@ -27,6 +27,10 @@ TimestampFormatOption = Annotated[
     str | None,
     typer.Option(help="For ambiguous timestamps: a strptime format, unix, unix_{s,ms,us,ns} or spreadsheet."),
 ]
+DifferingColumnsOption = Annotated[
+    list[str] | None,
+    typer.Option("--differing-column", help="A numeric column that is rightly far from the model's statistics."),
+]
 
 
 def parse_read_options(context: typer.Context) -> "ReadOptions":
@@ -34,6 +38,7 @@ def parse_read_options(context: typer.Context) -> "ReadOptions":
     from volary.fraud.input.options import ReadOptions  # It loads pyarrow, which most commands do not need.
 
     try:
-        return msgspec.convert({name: context.params[name] for name in ReadOptions.__struct_fields__}, ReadOptions)
+        names = context.params.keys() & ReadOptions.__struct_fields__
+        return msgspec.convert({name: context.params[name] for name in names}, ReadOptions)
     except msgspec.ValidationError as error:
         raise InputError(f"{error}; see --help") from None

@@ -5,7 +5,6 @@ import os
 import sys
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
-from dataclasses import replace
 from itertools import count, repeat
 from pathlib import Path
 from typing import Annotated, TextIO, TypeAlias
@@ -18,6 +17,7 @@ from numpy.typing import NDArray
 from volary.cli.read_options import (
     DecimalCategoriesOption,
     DecimalMarkOption,
+    DifferingColumnsOption,
     EncodingOption,
     EscapeOption,
     EscapeScopeOption,
@@ -29,13 +29,17 @@ from volary.cli.read_options import (
 from volary.configuration import load_config
 from volary.evaluation.ranking import rank_scores
 from volary.files import check_not_credential, write_file_atomically
+from volary.fraud.evaluation.final_labels import find_final_labels
 from volary.fraud.evaluation.metrics import DEFAULT_FALSE_POSITIVE_RATE
 from volary.fraud.input.dataset import Dataset
 from volary.fraud.input.discovery import list_files
-from volary.fraud.input.holdout import load_split, plan_split, resolve_decimal_categories, select_read_options
-from volary.fraud.input.tabular import stream_dataset, stream_sourced_batches
+from volary.fraud.input.range_check import RangeCheck
+from volary.fraud.input.record_times import DateOrder, TimeColumn, UnorderedTimesError, select_time_column
+from volary.fraud.input.tabular import stream_sourced_batches
 from volary.fraud.model.files import save_model_with_metadata
 from volary.fraud.model.network import Floats
+from volary.fraud.records.loader import LocalData
+from volary.fraud.records.timeline import MAX_MATURITY_DAYS
 from volary.fraud.scoring.calibration import CALIBRATION_KEY, Calibration, fit_calibration
 from volary.fraud.scoring.scorer import Scorer
 from volary.model_origin import derive_metadata
@@ -116,10 +120,46 @@ def evaluate_files(
     escape_scope: EscapeScopeOption = None,
     allow_multiline_fields: MultilineOption = False,
     timestamp_format: TimestampFormatOption = None,
+    differing_columns: DifferingColumnsOption = None,
+    time_column: Annotated[str | None, typer.Option(help="Default: the model's timestamp column.")] = None,
+    date_order: Annotated[DateOrder | None, typer.Option(help="For dates such as 03/04/2024.")] = None,
+    label_maturity_days: Annotated[
+        float | None,
+        typer.Option(
+            min=0, max=MAX_MATURITY_DAYS, help="Leave out this many last days. Default: 120 if they lack frauds."
+        ),
+    ] = None,
 ) -> None:
-    """Report AUPRC and recall at a fixed false-positive rate on labelled records."""
+    """Report AUPRC and recall at a fixed false-positive rate on the records whose labels are final."""
     options, scorer = parse_read_options(context), Scorer(model_path)
-    ranking = rank_scores(*score_batches(scorer, stream_dataset(data_path, scorer.schema, options)))
+    range_check = RangeCheck(scorer.schema, differing_columns or ())
+
+    def score_final_records(column: TimeColumn | None) -> tuple[Floats, NDArray[np.bool_], int]:
+        batches = stream_sourced_batches(data_path, scorer.schema, options, True, column)
+        times, labels = bytearray(), bytearray()
+
+        def stream_datasets() -> Iterator[Dataset]:
+            for batch in range_check.check_batches(data_path, batches):
+                times.extend(batch.times.data)
+                labels.extend(batch.labels.data)
+                yield batch.dataset
+
+        scores, is_fraud = score_batches(scorer, stream_datasets())
+        is_final = find_final_labels(
+            np.frombuffer(times, np.int32), np.frombuffer(labels, np.uint8), label_maturity_days
+        )
+        return scores[is_final], is_fraud[is_final], len(scores) - int(is_final.sum())
+
+    try:
+        column = select_time_column(scorer.schema, time_column, date_order)
+        scores, is_fraud, pending_count = score_final_records(column)
+    except UnorderedTimesError as error:
+        if time_column or date_order or label_maturity_days:
+            raise
+        if label_maturity_days is None:
+            typer.echo(f"warning: every label counts as final, since the records have no order: {error}", err=True)
+        scores, is_fraud, pending_count = score_final_records(None)
+    ranking = rank_scores(scores, is_fraud)
     threshold = round_threshold(ranking.find_threshold(false_positive_rate))
     report = {
         "record_count": len(ranking.fraud_scores) + len(ranking.legitimate_scores),
@@ -129,7 +169,7 @@ def evaluate_files(
         "false_positive_rate": false_positive_rate,
         "recall": round(float(np.mean(ranking.fraud_scores > np.float64(threshold))), 6),
         "threshold": threshold,
-    }
+    } | ({"pending_record_count": pending_count} if pending_count else {})
     print(msgspec.json.encode(report).decode() if as_json else "\n".join(f"{k:<21}{v}" for k, v in report.items()))
 
 
@@ -165,13 +205,15 @@ def score_files(
     escape_scope: EscapeScopeOption = None,
     allow_multiline_fields: MultilineOption = False,
     timestamp_format: TimestampFormatOption = None,
+    differing_columns: DifferingColumnsOption = None,
 ) -> None:
     """Write CSV with each record's number, score and, for a calibrated model, probability. No label is needed."""
     options, scorer = parse_read_options(context), Scorer(model_path)
     sources: list[Source] | None = [] if with_source else None
 
     def stream_batches() -> Iterator[Dataset]:
-        for batch in stream_sourced_batches(data_path, scorer.schema, options, has_labels=False):
+        batches = stream_sourced_batches(data_path, scorer.schema, options, has_labels=False)
+        for batch in RangeCheck(scorer.schema, differing_columns or ()).check_batches(data_path, batches):
             if sources is not None:
                 sources.append((batch.path, batch.row_numbers))
             yield batch.dataset
@@ -190,31 +232,17 @@ def calibrate_model(
     from volary.fraud.training.node import TrainConfig  # The other commands start faster without the store client.
 
     config, scorer = load_config(config_path, TrainConfig), Scorer(model_path)
-    if (split := load_split(config.state_directory, scorer.schema.list_holdout_indices())) is None:
-        raise InputError(f"state_directory {config.state_directory} has no holdout split; start `volary train` first")
-    if split.decimal_categories != resolve_decimal_categories(scorer.schema, config.data):
-        raise InputError(
-            "`data.decimal_categories` differs from that of the holdout split; restart `volary train` first"
-        )
-    options = select_read_options(scorer.schema, config.data)
-    if split.read_options is None:  # Release 0.6.0 recorded none, so exclude what the trainer's next start will.
-        split = plan_split(
-            config.state_directory,
-            replace(split, read_options=options),
-            config.data.path,
-            lambda path, read_options: stream_dataset(path, scorer.schema, read_options),
-        )
-    elif split.read_options != options:
-        raise InputError(
-            "the read options in `data` differ from those of the holdout split; restart `volary train` first"
-        )
-    batches = stream_dataset(config.data.path, scorer.schema, config.data)
-    scores, labels = score_batches(scorer, (batch.select_rows(split.is_held_out(batch)) for batch in batches))
+    data = LocalData(config.data, scorer.schema, np.random.default_rng(), config.state_directory)
+    scores, labels = score_batches(scorer, data.stream_holdout())
     metadata = derive_metadata(model_path, scorer.metadata)
     metadata[CALIBRATION_KEY] = msgspec.json.encode(fit_calibration(scores, labels)).decode()
     with guard_output(output_path, model_path, config.data.path), guard_output(output_path, config_path):
         save_model_with_metadata(output_path, scorer.model, metadata)
     print(f"Wrote {output_path}, calibrated on {len(labels)} held-out records with {labels.sum()} frauds.")
+    if data.state is not None and data.state.is_later_than_training:
+        print("They are later than the training records.")
+    else:
+        print("The split is random, so probabilities for future records can be overconfident.")
 
 
 def export_onnx_file(model_path: ModelArgument, output_path: OutputArgument) -> None:

@@ -14,10 +14,15 @@ from numpy.typing import DTypeLike, NDArray
 
 from volary.fraud.input.category_text import find_number_text, format_decimal, normalize_category, normalize_format_3
 from volary.fraud.input.columns import CellError, reject_cells, to_numpy
+from volary.fraud.input.dataset import Label, Labels
 from volary.fraud.input.options import DecimalCategories
 from volary.fraud.input.schema import MISSING_CATEGORY_KEY, FeatureSchema, compute_text_key
 
-_LABELS = {**dict.fromkeys(("1", "t", "y", "yes"), True), **dict.fromkeys(("0", "f", "n", "no"), False)}
+_LABELS = {
+    **dict.fromkeys(("1", "t", "y", "yes"), Label.FRAUD),
+    **dict.fromkeys(("0", "f", "n", "no"), Label.LEGITIMATE),
+    **dict.fromkeys(("", "na", "none", "<na>"), Label.UNKNOWN),
+}
 _AMBIGUOUS_GROUPS_PATTERN = re.compile(r"[1-9]\d{0,2}([.,'\u2019]\d{3}){1,2}|[-+\u2212][1-9]\d{0,2},\d{3}", re.ASCII)
 """In a CSV file, "2.066" may be code 2066 as a spreadsheet formats it, and "-2,066" may be -2.066 or -2066. Three
 groups are left to IP addresses."""
@@ -135,11 +140,11 @@ def convert_categories(
     return _map_distinct_values(values, compute_key, np.uint64)
 
 
-def _parse_label(value: object) -> bool:
+def _parse_label(value: object) -> Label:
     if (label := _LABELS.get(normalize_format_3(_format_value(value), boolean_letters=True))) is None:
-        raise CellError(0, "expected 0, 1, true, false, yes or no")
+        raise CellError(0, "expected 0, 1, true, false, yes, no, or an empty value if the label is not yet known")
     return label
 
 
-def convert_labels(values: pa.Array) -> NDArray[np.bool_]:
-    return _map_distinct_values(values, _parse_label, np.bool_)
+def convert_labels(values: pa.Array) -> Labels:
+    return _map_distinct_values(values, _parse_label, np.uint8)

@@ -20,8 +20,8 @@ class RawBatch:
     columns: dict[str, pa.Array]
     row_numbers: NDArray[np.int64]
     """From 1. In a CSV file, the numbers that a spreadsheet shows: they count the header and empty rows."""
-    last_rows: tuple[tuple[str, ...], ...] = ()
-    """In a CSV file, the stripped fields of the last two rows, also from columns that are not read."""
+    last_fields: tuple[str, ...] = ()
+    """In a CSV file, the stripped fields of the last row, also from columns that are not read."""
 
 
 class CellError(Exception):

@@ -30,9 +30,7 @@ _DELIMITERS = ",;\t|"
 _MAX_HEADER_ROW = 50
 _HEADER_CHARACTER_COUNT = 100_000
 _EMPTY_LINE_PATTERN = re.compile(rb"(?:^|(?<=\n)|(?<=\r)(?!\n))(?=[\r\n])")
-_NUMBER_PATTERN = re.compile(r"[-+(]?\d[\d.,]*\)?")
 _OTHER_LINE_END_PATTERN = re.compile("[\v\f\x1c-\x1e\x85\u2028\u2029]")
-_IDENTIFIER_PATTERN = re.compile(r"([a-z]+[-_]?)\d[-_\d]*", re.IGNORECASE)
 
 
 class CsvFile:
@@ -42,14 +40,13 @@ class CsvFile:
         self.delimiter = ""
         self.column_names: list[str] = []
         self.padded_titles: dict[int, list[str]] = {}
-        """By row number, the rows above the header that have its field count, or a value for most of its columns."""
+        """By row number, the rows above the header that have a value and its field count, give or take one."""
         self._path = path
         self._options = options
         self._header_row = 0
         self._header_end = 0
         """In characters."""
-        if not options.is_legacy:
-            self._check_byte_order_mark()
+        self._check_byte_order_mark()
         self._find_header(expected_columns)
 
     def _check_byte_order_mark(self) -> None:
@@ -90,15 +87,11 @@ class CsvFile:
                 f"{describe_path(self._path)}: the lines seem to end in another character than CR or LF, such as the"
                 " NEL of a mainframe; convert the line ends"
             )
-        first_value = text[self._header_end :].partition(self.delimiter or "\n")[0].strip().strip(quote)
         for number, row in enumerate(title_rows, 1):
             if _count_names(row, expected_names) > best_count / 2:
                 self.reject_title(number)
-            if len(row) == len(self.column_names):
-                if row and _is_same_series(row[0].strip(), first_value):
-                    self.reject_title(number)
-                self.padded_titles[number] = row
-            elif _has_many_values(row, len(self.column_names)):
+            is_padded = len(row) > 1 and abs(len(row) - len(self.column_names)) <= 1
+            if (is_padded or len(row) == len(self.column_names)) and any(map(str.strip, row)):
                 self.padded_titles[number] = row
         if not best_count:
             raise InputError(
@@ -191,31 +184,13 @@ def _select_rows(
 ) -> RawBatch:
     if not is_selected.all():
         table, row_numbers = table.filter(is_selected), row_numbers[is_selected]
-    last_rows = zip(*(map(str.strip, column[-2:].to_pylist()) for column in table.columns), strict=True)
+    last_fields = tuple(text.strip() for column in table.columns for text in column[-1:].to_pylist())
     columns = {column: table[index].combine_chunks() for column, index in indices.items()}
-    return RawBatch(columns, row_numbers, tuple(last_rows))
+    return RawBatch(columns, row_numbers, last_fields)
 
 
 def _count_names(row: list[str], expected_names: set[str]) -> int:
     return len(expected_names.intersection(map(normalize_column_name, row)))
-
-
-def resembles_record(row: list[str], column_count: int) -> bool:
-    """Most titles have another field count than the header, or are a label and at most one value among empty fields."""
-    values = list(filter(None, map(str.strip, row)))
-    if not values or len(row) != column_count:
-        return False
-    return len(values) > min(2, column_count / 2) or bool(_NUMBER_PATTERN.fullmatch(values[0]))
-
-
-def _has_many_values(row: list[str], column_count: int) -> bool:
-    return sum(bool(value.strip()) for value in row) > max(2, column_count / 2)
-
-
-def _is_same_series(first: str, second: str) -> bool:
-    """Return whether the values are distinct numbered identifiers with one prefix, such as TX-001 and TX-017."""
-    first_match, second_match = (_IDENTIFIER_PATTERN.fullmatch(value) for value in (first, second))
-    return bool(first_match and second_match and first_match[1] == second_match[1] and first != second)
 
 
 def _find_records(table: pa.Table) -> NDArray[np.bool_]:

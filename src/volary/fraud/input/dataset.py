@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
+from enum import IntEnum
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -11,7 +12,16 @@ from volary.fraud.input.schema import FeatureSchema, compress_numbers, hash_cate
 
 RowSelection: TypeAlias = slice | NDArray[np.integer] | NDArray[np.bool_]
 
+Labels: TypeAlias = NDArray[np.uint8]
+"""Values of `Label`."""
+
 NO_PATTERN = -1
+
+
+class Label(IntEnum):
+    LEGITIMATE = 0
+    FRAUD = 1
+    UNKNOWN = 2
 
 
 @dataclass(frozen=True)

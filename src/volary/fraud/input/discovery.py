@@ -64,6 +64,13 @@ def list_files(path: Path) -> list[FileRevision]:
     return [file for file in files if file.size]
 
 
+def is_current(file: FileRevision) -> bool:
+    try:
+        return _read_revision(file.path) == file
+    except OSError:
+        return False
+
+
 def parse_partitions(path: Path) -> dict[str, str | None]:
     """Return the column values that the `COLUMN=VALUE` directories of a Hive layout give the file at `path`."""
     pairs = (name.split("=", 1) for name in Path(os.path.abspath(path)).parent.parts if "=" in name)

@@ -1,7 +1,7 @@
 """What a file does not state about itself."""
 
 import io
-from typing import ClassVar, Literal, TypeAlias
+from typing import Literal, TypeAlias
 
 from volary.configuration import Section
 from volary.fraud.input.timestamps import check_timestamp_format
@@ -10,8 +10,6 @@ DecimalCategories: TypeAlias = Literal["text", "number"]
 
 
 class ReadOptions(Section, frozen=True, kw_only=True):
-    is_legacy: ClassVar[bool] = False
-    """Accept what release 0.6.0 misread: a byte order mark, a lone thousands separator, and a time after 9999."""
     encoding: str = "utf-8"
     decimal_mark: Literal[".", ","] | None = None
     """None takes the mark that the numbers show, and refuses 12,500 or 12.500 unless its mark is that decimal mark."""

@@ -18,7 +18,7 @@ import pyarrow.parquet
 
 from volary.fraud.input.columns import RawBatch
 from volary.fraud.input.compression import CODECS, open_native_file
-from volary.fraud.input.csv_files import CsvFile, EmptyRows, resembles_record
+from volary.fraud.input.csv_files import CsvFile, EmptyRows
 from volary.fraud.input.discovery import describe_path, parse_partitions
 from volary.fraud.input.options import ReadOptions
 from volary.fraud.input.schema import normalize_column_name
@@ -107,21 +107,19 @@ class TableFile:
         """Return whether the file itself holds `column`, which otherwise comes from a Hive directory."""
         return normalize_column_name(column) in map(normalize_column_name, self.column_names)
 
-    def check_titles(self, is_record: Callable[[dict[str, str], bool], bool]) -> list[int]:
+    def check_titles(self, is_usable: Callable[[dict[str, str]], bool]) -> list[int]:
         """Return the numbers of the rows above the header that have a value and about its field count.
 
-        Raise InputError if `is_record` accepts a row's fields, by normalized column name, and `resembles_record`.
+        Raise InputError if `is_usable` accepts the values of one, by normalized column name: it may be a record.
         """
         if not isinstance(self._file, CsvFile):
             return []
         for number, row in self._file.padded_titles.items():
-            fields = dict(zip(map(normalize_column_name, self.column_names), row, strict=False))
-            # A much shorter row may end before every column that could show it to be invalid.
-            if len(row) >= len(self.column_names) - 1 and is_record(
-                fields, resembles_record(row, len(self.column_names))
-            ):
+            names = map(normalize_column_name, self.column_names)
+            values = {name: text for name, text in zip(names, row, strict=False) if text.strip()}
+            if is_usable(values):
                 self._file.reject_title(number)
-        return [number for number, row in self._file.padded_titles.items() if any(map(str.strip, row))]
+        return list(self._file.padded_titles)
 
     @contextmanager
     def _translate_errors(self) -> Iterator[None]:

@@ -1,9 +1,11 @@
 """Parquet and CSV files as encoded records. An error names the file, column and row, never a value."""
 
+import contextlib
 import logging
 import re
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from functools import partial
 from pathlib import Path
 from typing import Any, Literal, NamedTuple, TypeAlias
 
@@ -14,16 +16,26 @@ from numpy.typing import NDArray
 from volary.fraud.input.categories import convert_categories, convert_labels
 from volary.fraud.input.columns import CellError, RawBatch, is_text, match_pattern
 from volary.fraud.input.csv_files import EmptyRows
-from volary.fraud.input.dataset import Dataset, allocate_dataset, concatenate_datasets, encode_columns
+from volary.fraud.input.dataset import (
+    Dataset,
+    Label,
+    Labels,
+    RowSelection,
+    allocate_dataset,
+    concatenate_datasets,
+    encode_columns,
+)
 from volary.fraud.input.discovery import describe_path, list_files
+from volary.fraud.input.holdout import MISSING_TIME, Times
 from volary.fraud.input.numbers import convert_numbers, find_decimal_mark
 from volary.fraud.input.options import ReadOptions
+from volary.fraud.input.record_times import TimeColumn, TimeConverter, UnorderedTimesError
 from volary.fraud.input.schema import DEFAULT_LABEL_COLUMN, FeatureSchema, normalize_column_name
 from volary.fraud.input.schema_review import is_identifier, prepare_new_schema
 from volary.fraud.input.table_files import TableFile
-from volary.fraud.input.ten_digit_dates import AMBIGUOUS_DIGITS, DigitCounter, FileDigitCounts, check_digit_counts
+from volary.fraud.input.ten_digit_dates import AMBIGUOUS_DIGITS, DigitCounter
 from volary.fraud.input.timestamps import convert_timestamps
-from volary.fraud.input.total_rows import TotalDetector
+from volary.fraud.input.total_rows import RowKind, SummaryDetector
 from volary.protocol.errors import InputError
 
 logger = logging.getLogger(__name__)
@@ -31,6 +43,8 @@ logger = logging.getLogger(__name__)
 ColumnKind: TypeAlias = Literal["unsupported", "empty", "integer", "number", "timestamp", "text"]
 
 _KIND_PRECEDENCE: tuple[ColumnKind, ...] = ("empty", "integer", "number", "timestamp", "text", "unsupported")
+_MAX_TITLE_VALUE_COUNT = 2
+"""A name and its value."""
 _DATA_FRAME_INDEX_PATTERN = re.compile(r"|__index_level_\d+__|unnamed: \d+")
 
 
@@ -117,137 +131,139 @@ class SourcedBatch(NamedTuple):
     row_numbers: NDArray[np.int64]
     """As in RawBatch."""
     dataset: Dataset
+    labels: Labels
+    times: Times
+
+    def select_rows(self, rows: RowSelection) -> "SourcedBatch":
+        dataset = self.dataset.select_rows(rows)
+        return SourcedBatch(self.path, self.row_numbers[rows], dataset, self.labels[rows], self.times[rows])
 
 
 def stream_dataset(
-    path: Path,
-    schema: FeatureSchema,
-    options: ReadOptions | None = None,
-    *,
-    has_labels: bool = True,
-    digit_counts: FileDigitCounts | None = None,
+    path: Path, schema: FeatureSchema, options: ReadOptions | None = None, *, has_labels: bool = True
 ) -> Iterator[Dataset]:
-    """Yield every record of a file, directory or glob in order. Without `has_labels` the label column is not read.
-
-    A caller that reads its files one by one passes `digit_counts`, and then calls `check_digit_counts` for all of them.
-    """
-    batches = stream_sourced_batches(path, schema, options or ReadOptions(), has_labels, digit_counts)
-    return (batch.dataset for batch in batches)
+    """Yield the labelled records of a file, directory or glob in order, or without `has_labels` every record."""
+    for batch in stream_sourced_batches(path, schema, options or ReadOptions(), has_labels):
+        is_known = batch.labels != Label.UNKNOWN
+        yield batch.dataset if not has_labels or is_known.all() else batch.dataset.select_rows(is_known)
 
 
 def stream_sourced_batches(
-    path: Path,
-    schema: FeatureSchema,
-    options: ReadOptions,
-    has_labels: bool,
-    digit_counts: FileDigitCounts | None = None,
+    path: Path, schema: FeatureSchema, options: ReadOptions, has_labels: bool, time_column: TimeColumn | None = None
 ) -> Iterator[SourcedBatch]:
-    file_counts = {} if digit_counts is None else digit_counts
+    """Yield every record. Without `has_labels` the label column is not read, and every label is unknown."""
     for file in list_files(path):
-        yield from _stream_file(file.path, schema, options, has_labels, file_counts)
-    if digit_counts is None:
-        check_digit_counts(file_counts, schema.timestamp_columns)
+        yield from stream_file(file.path, schema, options, has_labels, time_column)
 
 
-def _is_valid_record(
-    fields: dict[str, str], has_record_form: bool, schema: FeatureSchema, options: ReadOptions, has_labels: bool
-) -> bool:
-    """Return whether a CSV row has a value in a column that is read, and no invalid number, timestamp or label.
-
-    Without `has_labels`, a row with only its first field is no record: spreadsheets save a title in that form.
-    With `has_record_form`, only an invalid value shows that the row is no record.
-    """
-    if not has_record_form and not has_labels and not any(text.strip() for text in list(fields.values())[1:]):
-        return False
-    has_value = has_record_form
-    for name in [*schema.feature_columns, schema.label_column] if has_labels else schema.feature_columns:
-        if (text := fields.get(normalize_column_name(name))) is None:
-            continue
-        has_value, values = has_value or bool(text.strip()), pa.array([text])
-        try:
-            if name == schema.label_column:
-                convert_labels(values)
-            elif name in schema.timestamp_columns:
-                convert_timestamps(values, options.timestamp_format)
-            elif name in schema.numeric_columns:
-                convert_numbers(values, find_decimal_mark([values]) or ".")
-        except CellError:
-            return False
-    return has_value
+def _has_valid_value(values: dict[str, str], names: Sequence[str], schema: FeatureSchema, options: ReadOptions) -> bool:
+    for name in names:
+        if (text := values.get(normalize_column_name(name))) is not None:
+            with contextlib.suppress(CellError):
+                if name == schema.label_column:
+                    convert_labels(pa.array([text]))
+                elif name in schema.timestamp_columns:
+                    convert_timestamps(pa.array([text]), options.timestamp_format)
+                elif name in schema.numeric_columns:
+                    convert_numbers(pa.array([text]), find_decimal_mark([pa.array([text])]) or ".")
+                return True
+    return False
 
 
-def _stream_file(
-    path: Path, schema: FeatureSchema, options: ReadOptions, has_labels: bool, digit_counts: FileDigitCounts
+def stream_file(
+    path: Path, schema: FeatureSchema, options: ReadOptions, has_labels: bool, time_column: TimeColumn | None = None
 ) -> Iterator[SourcedBatch]:
-    names = [*schema.feature_columns, schema.label_column] if has_labels else schema.feature_columns
+    names = [*schema.feature_columns, schema.label_column] if has_labels else [*schema.feature_columns]
     file = TableFile(path, names, options)
 
-    def is_record(fields: dict[str, str], has_record_form: bool) -> bool:
-        if has_labels and file.has_column(schema.label_column):  # A row that lacks a field would end with its label.
-            fields.setdefault(normalize_column_name(schema.label_column), list(fields.values())[-1])
-        return _is_valid_record(fields, has_record_form, schema, options, has_labels)
+    def is_usable(values: dict[str, str]) -> bool:
+        """A row above the header is skipped only if it holds nothing to train on, or to score."""
+        is_title_sized = len(values) <= _MAX_TITLE_VALUE_COUNT
+        if not (has_labels and file.has_column(schema.label_column)):
+            return not is_title_sized or _has_valid_value(values, schema.feature_columns, schema, options)
+        if not is_title_sized:  # A row that lacks a field would end with its label.
+            values.setdefault(normalize_column_name(schema.label_column), list(values.values())[-1])
+        return _has_valid_value(values, [schema.label_column], schema, options)
 
-    title_rows = file.check_titles(is_record)
-    if title_rows and not has_labels:  # Without a label, a sparse record can have the form of a title.
+    title_rows = file.check_titles(is_usable)
+    if title_rows and not has_labels:
         logger.warning("%s: rows %s are above the header, and are skipped as titles", describe_path(path), title_rows)
     decimal_mark: str | None = options.decimal_mark
     stored_columns = set(filter(file.has_column, names))
-    counters = {name: DigitCounter() for name in schema.timestamp_columns}
+    time_names = [time_column.name] if time_column else []
+    counters = {name: DigitCounter() for name in (*schema.timestamp_columns, *time_names)}
+    time_converter = TimeConverter(
+        time_column and time_column.date_order,
+        options.timestamp_format,
+        lambda: (batch.columns[time_names[0]] for batch in file.read_batches(time_names)),
+    )
 
-    def convert_column(name: str, batch: RawBatch) -> NDArray[Any]:
-        values = batch.columns[name]
-        try:
-            if name == schema.label_column:
-                return convert_labels(values)
-            if name in schema.categorical_columns:
-                is_csv = name in stored_columns and file.delimiter is not None
-                is_typed = name in stored_columns and not is_csv
-                return convert_categories(values, schema, is_csv, "text" if is_typed else options.decimal_categories)
-            if name in schema.timestamp_columns:
-                hours = convert_timestamps(values, options.timestamp_format, checks_unit=not options.is_legacy)
-                if options.timestamp_format is None:
-                    counters[name].add_values(values)
-                if counters[name].has_found_dates:
-                    raise InputError(f"{describe_path(path)}: column {name!r}: {AMBIGUOUS_DIGITS}")
-                return hours
-            return convert_numbers(values, decimal_mark, is_inferred=not (options.decimal_mark or options.is_legacy))
-        except CellError as error:
-            raise InputError(
-                f"{describe_path(path)}: column {name!r}, row {batch.row_numbers[error.index]}: {error.problem}"
-            ) from None
-        except pa.ArrowException:  # Its message may quote a value.
-            raise InputError(
-                f"{describe_path(path)}: column {name!r}: the type {values.type} is not supported"
-            ) from None
+    def convert_values(name: str, values: pa.Array) -> NDArray[Any]:
+        if name == schema.label_column:
+            return convert_labels(values)
+        if name in schema.categorical_columns:
+            is_csv = name in stored_columns and file.delimiter is not None
+            is_typed = name in stored_columns and not is_csv
+            return convert_categories(values, schema, is_csv, "text" if is_typed else options.decimal_categories)
+        if name in schema.timestamp_columns:
+            return convert_timestamps(values, options.timestamp_format)
+        return convert_numbers(values, decimal_mark, is_inferred=not options.decimal_mark)
 
     number_columns = [name for name in schema.numeric_columns if name not in schema.timestamp_columns]
-    # A labelled record is never empty. Skipping only the trailing rows of such a file shifts none of its scores.
+    # An empty row has no label to train on. Skipping only the trailing rows of a labelled file shifts no score.
     empty_rows: EmptyRows = (
         "skip" if has_labels else "skip_trailing" if file.has_column(schema.label_column) else "keep"
     )
-    # With labels, a total is an error for its missing label.
-    total_detector = TotalDetector(len(number_columns)) if file.delimiter and not has_labels else None
-    deferred_total: SourcedBatch | None = None
-    for batch in file.read_batches(names, empty_rows):
+    summary_detector = SummaryDetector(len(number_columns))
+    deferred: tuple[SourcedBatch, RowKind] | None = None
+    for batch in file.read_batches(list(dict.fromkeys(names + time_names)), empty_rows):
         decimal_mark = decimal_mark or find_decimal_mark(batch.columns[name] for name in number_columns)
         if decimal_mark is None and file.delimiter in (",", None):
             decimal_mark = "."
-        columns = {name: convert_column(name, batch) for name in names}
-        dataset, row_numbers = encode_columns(schema, columns), batch.row_numbers
-        if deferred_total is not None:  # It was not the file's last row.
-            yield deferred_total
-            deferred_total = None
-        if total_detector and total_detector.add_batch([columns[name] for name in number_columns], batch):
-            deferred_total = SourcedBatch(path, row_numbers[-1:], dataset.select_rows(slice(-1, None)))
-            dataset, row_numbers = dataset.select_rows(slice(-1)), row_numbers[:-1]
-        if len(dataset):
-            yield SourcedBatch(path, row_numbers, dataset)
-    if deferred_total is not None:
-        row_number = deferred_total.row_numbers[0]
-        logger.warning("%s: row %d is skipped as the total of the records", describe_path(path), row_number)
-    digit_counts[path] = {name: counter.counts for name, counter in counters.items()}
+        columns = {name: convert_column(path, batch, name, partial(convert_values, name)) for name in names}
+        labels = columns.pop(schema.label_column, np.full(len(batch.row_numbers), Label.UNKNOWN, np.uint8))
+        dataset = encode_columns(schema, columns | {schema.label_column: labels == Label.FRAUD})
+        times = np.full(len(labels), MISSING_TIME, np.int32)
+        if time_column is not None:
+            try:
+                times = convert_column(path, batch, time_column.name, time_converter.convert_times)
+            except InputError as error:
+                raise UnorderedTimesError(str(error)) from None
+        for name, counter in counters.items():
+            if options.timestamp_format is None:
+                counter.add_values(batch.columns[name])
+        records = SourcedBatch(path, batch.row_numbers, dataset, labels, times)
+        if deferred is not None:  # It was not the file's last row.
+            yield deferred[0]
+            deferred = None
+        if file.delimiter:
+            kind = summary_detector.add_batch([columns[name] for name in number_columns], batch.last_fields)
+            if kind != "record":
+                deferred, records = (records.select_rows(slice(-1, None)), kind), records.select_rows(slice(-1))
+        if len(records.labels):
+            yield records
+    for name, counter in counters.items():
+        if counter.resembles_dates:
+            raise InputError(f"{describe_path(path)}: column {name!r}: {AMBIGUOUS_DIGITS}")
+    if deferred is not None:
+        (last_record, kind), location = deferred, f"{describe_path(path)}: row {deferred[0].row_numbers[0]}"
+        if kind == "total":
+            logger.warning("%s is skipped as the total of the records", location)
+        elif not has_labels or last_record.labels[0] != Label.UNKNOWN:
+            raise InputError(f"{location} may be a total or a trailer; delete it, or if it is a record, move it up")
+
+
+def convert_column(path: Path, batch: RawBatch, name: str, convert: Callable[[pa.Array], NDArray[Any]]) -> NDArray[Any]:
+    """Raise InputError that names the file, the column and the row of an invalid value."""
+    values, location = batch.columns[name], f"{describe_path(path)}: column {name!r}"
+    try:
+        return convert(values)
+    except CellError as error:
+        raise InputError(f"{location}, row {batch.row_numbers[error.index]}: {error.problem}") from None
+    except pa.ArrowException:  # Its message may quote a value.
+        raise InputError(f"{location}: the type {values.type} is not supported") from None
 
 
 def read_dataset(path: Path, schema: FeatureSchema, options: ReadOptions | None = None) -> Dataset:
-    """Return every record of `path`. `draw_sample` bounds the memory instead."""
+    """Return every labelled record of `path`."""
     return concatenate_datasets([allocate_dataset(schema, 0), *stream_dataset(path, schema, options)])

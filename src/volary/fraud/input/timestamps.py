@@ -25,7 +25,7 @@ UNIX_FORMATS = {"unix_s": 1, "unix_ms": 10**3, "unix_us": 10**6, "unix_ns": 10**
 """Units per second."""
 
 _EXAMPLE = datetime.datetime(2024, 3, 1, 22, 30, tzinfo=datetime.UTC)
-_MINUTES_PER_DAY = 24 * 60
+MINUTES_PER_DAY = 24 * 60
 _UNAMBIGUOUS_UNIX_SECONDS = (1_262_304_000, 2_000_000_000)
 """2010 to 2033. MMDDhhmmss is below this range, and YYYYMMDDhh and YYMMDDhhmm since 2020 are above it."""
 _MAX_UNIX_SECONDS = 253_402_387_200
@@ -36,16 +36,16 @@ _ROUNDED_NUMBER_PATTERN = r"^\s*\d(?:[.,]\d{1,5})?E\+\d\d\s*$"
 """A spreadsheet saves six digits of a long number."""
 _ROUNDED_NUMBER = "the timestamp is in scientific notation, which loses digits; save it with all digits"
 _MONTH = r"(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\.?"
-_DATE_PATTERN = (
+DATE_PATTERN = (
     r"(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,? )?(?:\d{1,4}[-/.] ?(?:\d\d?|[a-z]{3})[-/.] ?\d{1,4}"
     rf"|\d\d? ?{_MONTH},? ?\d{{2,4}}|{_MONTH} +\d\d?,? \d{{4}}|\d{{8}})"
 )
-"""Only the time of day is used, so the order of day, month and year does not matter."""
-_TIMESTAMP_PATTERN = (
-    rf"^{_DATE_PATTERN}(?:t|,? +| at )(?P<hour>[01]?\d|2[0-3]):(?P<minute>[0-5]\d)(?::[\d.,:]+)?"
+TIME_PATTERN = (
+    r"(?:t|,? +| at )(?P<hour>[01]?\d|2[0-3]):(?P<minute>[0-5]\d)(?::[\d.,:]+)?"
     r"(?: ?(?P<half_day>[ap])m)? ?(?:z|utc|gmt)?"
-    r"(?:(?P<sign>[+-])(?P<offset_hour>[01]\d):?(?P<offset_minute>[0-5]\d)?)?$"
+    r"(?:(?P<sign>[+-])(?P<offset_hour>[01]\d):?(?P<offset_minute>[0-5]\d)?)?"
 )
+_TIMESTAMP_PATTERN = f"^{DATE_PATTERN}{TIME_PATTERN}$"
 _REWRITES = (
     (r"[- ](\d\d?)\.(\d\d)\.(\d\d(?:[.,]\d+)?(?: ?[ap]m)?(?: ?[+-]\d\d:\d\d| utc)?)$", r" \1:\2:\3"),  # Db2, Oracle
     (r"^(\d\d[a-z]{3}\d{2,4}):", r"\1 "),  # SAS
@@ -63,7 +63,7 @@ def check_timestamp_format(timestamp_format: str) -> None:
     with contextlib.suppress(ValueError, re.error):
         if timestamp_format in names or (
             "%Z" not in timestamp_format  # strptime accepts the names of the local time zone and ignores its offset.
-            and _parse_with_format(_EXAMPLE.strftime(timestamp_format), timestamp_format) == 22.5
+            and _convert_time(parse_datetime(_EXAMPLE.strftime(timestamp_format), timestamp_format)) == 22.5
         ):
             return
     raise ValueError(
@@ -72,68 +72,76 @@ def check_timestamp_format(timestamp_format: str) -> None:
     )
 
 
-def may_confuse_formats(used_format: str | None, actual_format: str | None) -> bool:
-    """Return whether `used_format` can accept a value of `actual_format` and give another hour."""
-    used_format, actual_format = used_format or UNIX_DETECTION_FORMAT, actual_format or UNIX_DETECTION_FORMAT
-    if used_format == actual_format or (used_format == UNIX_DETECTION_FORMAT and "%" not in actual_format):
-        return False
-    return all("%" not in name or _EXAMPLE.strftime(name).isdecimal() for name in (used_format, actual_format))
-
-
 def _convert_time(value: datetime.datetime | datetime.time) -> float:
     offset = (value.utcoffset() or datetime.timedelta()) // datetime.timedelta(minutes=1)
-    return (60 * value.hour + value.minute - offset) % _MINUTES_PER_DAY / 60
+    return (60 * value.hour + value.minute - offset) % MINUTES_PER_DAY / 60
 
 
-def _parse_with_format(text: str, timestamp_format: str) -> float:
+def parse_datetime(text: str, timestamp_format: str) -> datetime.datetime:
     text, timestamp_format = unicodedata.normalize("NFKD", text), unicodedata.normalize("NFKD", timestamp_format)
     if text.isdecimal():  # Stored as a number, 013000 has lost its leading zero, and would be read as 13:00:0.
         text = text.zfill(len(_EXAMPLE.strftime(timestamp_format.removesuffix("%f"))))
     if not re.search("%[yYGcx]", timestamp_format):  # The default year has no 29 February.
         text, timestamp_format = f"2000 {text}", f"%Y {timestamp_format}"
-    return _convert_time(datetime.datetime.strptime(text.upper(), timestamp_format))
+    return datetime.datetime.strptime(text.upper(), timestamp_format)
 
 
 def _combine_fields(read_number: Callable[[str], Any], match_field: Callable[[str, str], Any]) -> Any:
-    """Return the hours, or NaN if invalid, from the groups of _TIMESTAMP_PATTERN as scalars or as arrays."""
+    """Return the minutes after the date's midnight in UTC, or NaN, from TIME_PATTERN's groups: scalars or arrays."""
     hours = read_number("hour")
     half_day_hours = np.where(hours > 12, np.nan, hours % 12 + 12 * match_field("half_day", "p"))
     hours = np.where(match_field("half_day", ""), hours, half_day_hours)
     offsets = (60 * read_number("offset_hour") + read_number("offset_minute")) * (1 - 2 * match_field("sign", "-"))
-    return (60 * hours + read_number("minute") - offsets) % _MINUTES_PER_DAY / 60
+    return 60 * hours + read_number("minute") - offsets
+
+
+def _convert_minutes(minutes: Any) -> Any:
+    """Return the hour of the day."""
+    return minutes % MINUTES_PER_DAY / 60
 
 
 def _convert_unix_times(numbers: Any, units_per_second: int) -> Any:
-    return numbers // (60 * units_per_second) % _MINUTES_PER_DAY / 60
+    return _convert_minutes(numbers // (60 * units_per_second))
 
 
-def _convert_unambiguous_unix_times(numbers: Any) -> Any:
-    """Return NaN for a number that is outside _UNAMBIGUOUS_UNIX_SECONDS in every unit."""
-    hours: Any = np.nan
+def detect_unix_minutes(numbers: Any) -> Any:
+    """Return the minutes since 1970, or NaN for a number that is outside _UNAMBIGUOUS_UNIX_SECONDS in every unit."""
+    minutes: Any = np.nan
     first, last = _UNAMBIGUOUS_UNIX_SECONDS
     for unit in UNIX_FORMATS.values():
-        hours = np.where((numbers >= first * unit) & (numbers < last * unit), _convert_unix_times(numbers, unit), hours)
-    return hours
+        minutes = np.where((numbers >= first * unit) & (numbers < last * unit), numbers // (60 * unit), minutes)
+    return minutes
+
+
+def compute_group_minutes(groups: pa.Array) -> NDArray[np.float64]:
+    """`groups` are the results of `extract_regex` with TIME_PATTERN."""
+    minutes: NDArray[np.float64] = _combine_fields(
+        lambda name: to_numpy(pc.utf8_lpad(pc.struct_field(groups, name), 1, "0").cast(pa.float64())),
+        lambda name, text: to_numpy(pc.equal(pc.struct_field(groups, name), text).fill_null(False)),
+    )
+    return minutes
+
+
+def select_unix_numbers(texts: pa.Array) -> NDArray[np.float64]:
+    return to_numpy(pc.if_else(match_pattern(texts, r"^\d+(\.\d+)?$"), texts, None).cast(pa.float64()))
+
+
+def rewrite_texts(texts: pa.Array) -> pa.Array:
+    for pattern, replacement in _REWRITES:
+        texts = pc.replace_substring_regex(texts, pattern, replacement)
+    return texts
 
 
 def _parse_standard_texts(texts: pa.Array) -> NDArray[np.float64]:
-    parts = pc.extract_regex(texts, _TIMESTAMP_PATTERN)
-    hours: NDArray[np.float64] = _combine_fields(
-        lambda name: to_numpy(pc.utf8_lpad(pc.struct_field(parts, name), 1, "0").cast(pa.float64())),
-        lambda name, text: to_numpy(pc.equal(pc.struct_field(parts, name), text).fill_null(False)),
-    )
-    return hours
+    return np.asarray(_convert_minutes(compute_group_minutes(pc.extract_regex(texts, _TIMESTAMP_PATTERN))))
 
 
 def _parse_unix_texts(texts: pa.Array) -> NDArray[np.float64]:
-    numbers = pc.if_else(match_pattern(texts, r"^\d+(\.\d+)?$"), texts, None).cast(pa.float64())
-    return np.asarray(_convert_unambiguous_unix_times(to_numpy(numbers)))
+    return np.asarray(_convert_minutes(detect_unix_minutes(select_unix_numbers(texts))))
 
 
 def _parse_rewritten_texts(texts: pa.Array) -> NDArray[np.float64]:
-    for pattern, replacement in _REWRITES:
-        texts = pc.replace_substring_regex(texts, pattern, replacement)
-    return _parse_standard_texts(texts)
+    return _parse_standard_texts(rewrite_texts(texts))
 
 
 def _parse_texts(values: pa.Array, timestamp_format: str | None) -> NDArray[np.float64]:
@@ -142,7 +150,7 @@ def _parse_texts(values: pa.Array, timestamp_format: str | None) -> NDArray[np.f
     if timestamp_format is not None and timestamp_format != UNIX_DETECTION_FORMAT:
         for index, text in zip(np.flatnonzero(is_pending).tolist(), texts.drop_null().to_pylist(), strict=True):
             try:
-                hours[index] = _parse_with_format(text, timestamp_format)
+                hours[index] = _convert_time(parse_datetime(text, timestamp_format))
             except ValueError:
                 raise CellError(index, f"expected a timestamp in `timestamp_format` {timestamp_format!r}") from None
         return hours
@@ -172,9 +180,7 @@ def _reject_rounded_numbers(texts: pa.Array) -> None:
         reject_cells(is_short, _ROUNDED_NUMBER)
 
 
-def convert_timestamps(
-    values: pa.Array, timestamp_format: str | None = None, checks_unit: bool = True
-) -> NDArray[np.float64]:
+def convert_timestamps(values: pa.Array, timestamp_format: str | None = None) -> NDArray[np.float64]:
     """Return NaN for a missing value. `timestamp_format` applies to columns of text and of numbers."""
     if timestamp_format in (None, UNIX_DETECTION_FORMAT) and is_text(values.type):
         values = _cast_iso_texts(values.cast(pa.string()))
@@ -188,12 +194,12 @@ def convert_timestamps(
             if is_text(values.type):
                 _reject_rounded_numbers(values.cast(pa.string()))
             numbers, units_per_second = convert_numbers(values, "."), UNIX_FORMATS[timestamp_format]
-            reject_cells(checks_unit & (numbers / units_per_second > _MAX_UNIX_SECONDS), _WRONG_UNIT)
+            reject_cells(numbers / units_per_second > _MAX_UNIX_SECONDS, _WRONG_UNIT)
             return np.asarray(_convert_unix_times(numbers, units_per_second))
         if timestamp_format == SPREADSHEET_FORMAT:
             days = convert_numbers(values, find_decimal_mark([values]), is_inferred=True)
-            reject_cells(checks_unit & (days > _MAX_SPREADSHEET_DAYS), _WRONG_UNIT)
-            return np.asarray(_convert_unix_times(np.rint(days % 1 * 60 * _MINUTES_PER_DAY), 1))
+            reject_cells(days > _MAX_SPREADSHEET_DAYS, _WRONG_UNIT)
+            return np.asarray(_convert_unix_times(np.rint(days % 1 * 60 * MINUTES_PER_DAY), 1))
         if values.type == pa.float64():
             values = pa.array(convert_numbers(values, "."), from_pandas=True).cast(pa.int64(), safe=False)
         return _parse_texts(values, timestamp_format)
@@ -213,12 +219,13 @@ def convert_timestamp(value: object, timestamp_format: str | None = None) -> flo
     if isinstance(value, int | float | Decimal | np.integer) or (
         isinstance(value, str) and value.isdecimal() and value.isascii()
     ):
-        hour = float(_convert_unambiguous_unix_times(float(value)))
+        hour = float(_convert_minutes(detect_unix_minutes(float(value))))
     elif isinstance(value, str):
         text = value.strip().lower()
         for pattern, replacement in _REWRITES:
             text = re.sub(pattern, replacement, text)
         if match := re.match(_TIMESTAMP_PATTERN, text, re.ASCII):
             parts = match.groupdict("")
-            hour = float(_combine_fields(lambda name: int(parts[name] or 0), lambda name, part: parts[name] == part))
+            minutes = _combine_fields(lambda name: int(parts[name] or 0), lambda name, part: parts[name] == part)
+            hour = float(_convert_minutes(minutes))
     return float(convert_timestamps(pa.array([value]), timestamp_format)[0]) if math.isnan(hour) else hour

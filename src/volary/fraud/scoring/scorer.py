@@ -1,14 +1,13 @@
 """`volary.Scorer`: the scores of `volary score`, for records in memory."""
 
 import os
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple, TypeAlias, get_args
 
 import msgspec
 import numpy as np
-import pyarrow as pa
 from numpy.typing import NDArray
 
 from volary.fraud.input.categories import check_float_width, compute_category_key
@@ -16,8 +15,9 @@ from volary.fraud.input.columns import CellError
 from volary.fraud.input.dataset import Dataset, allocate_dataset
 from volary.fraud.input.numbers import convert_number
 from volary.fraud.input.options import DecimalCategories
+from volary.fraud.input.range_check import MIN_VALUE_COUNT, RangeCheck, count_distant_values
 from volary.fraud.input.schema import compress_numbers, compute_column_salts, hash_salted_keys, normalize_column_name
-from volary.fraud.input.ten_digit_dates import AMBIGUOUS_DIGITS, CONCLUSIVE_VALUE_COUNT, DigitCounter
+from volary.fraud.input.ten_digit_dates import AMBIGUOUS_DIGITS, CallChecker
 from volary.fraud.input.timestamps import check_timestamp_format, convert_timestamp
 from volary.fraud.model.files import load_model_with_metadata
 from volary.fraud.model.network import Floats
@@ -45,8 +45,9 @@ class Scorer:
         *,
         decimal_categories: DecimalCategories | None = None,
         timestamp_format: str | None = None,
+        differing_columns: Collection[str] = (),
     ) -> None:
-        """`decimal_categories` and `timestamp_format` are the read options of the same names."""
+        """The keyword arguments are the keys of the same names in a trainer's `data` section."""
         if decimal_categories not in (None, *get_args(DecimalCategories)):
             raise InputError(f"decimal_categories is {decimal_categories!r}, expected 'text' or 'number'")
         if timestamp_format is not None:
@@ -63,7 +64,8 @@ class Scorer:
                 self.calibration = msgspec.json.decode(self.metadata[CALIBRATION_KEY], type=Calibration)
             except msgspec.DecodeError as error:
                 raise InputError(f"{self._path}: metadata `{CALIBRATION_KEY}`: {error}") from error
-        self._detected_columns = () if timestamp_format else schema.timestamp_columns
+        self._digit_checkers = {} if timestamp_format else {name: CallChecker() for name in schema.timestamp_columns}
+        self._range_check = RangeCheck(schema, differing_columns)
         self._offsets, self._units = schema.list_scalings()
         self._salts = compute_column_salts(schema.categorical_columns)
 
@@ -104,15 +106,16 @@ class Scorer:
         return scores
 
     def _convert_records(self, records: Iterable[Record]) -> tuple[NDArray[np.float64], NDArray[np.uint64]]:
-        timestamps: dict[str, list[Any]] = {name: [] for name in self._detected_columns}
+        timestamps: dict[str, list[Any]] = {name: [] for name in self._digit_checkers}
         rows = [self._convert_record(record, index, timestamps) for index, record in enumerate(records)]
-        if len(rows) >= CONCLUSIVE_VALUE_COUNT:
-            for name, values in timestamps.items():
-                (counter := DigitCounter()).add_values(pa.array(map(str, values), pa.string()))
-                if counter.has_found_dates:
-                    raise InputError(f"column {name!r}: {AMBIGUOUS_DIGITS}")
+        for name, checker in self._digit_checkers.items():
+            if not checker.accepts_values(timestamps[name]):
+                raise InputError(f"column {name!r}: {AMBIGUOUS_DIGITS}")
         numeric_count = len(self._units)
         numbers = np.array([row[:numeric_count] for row in rows], np.float64).reshape(len(rows), numeric_count)
+        if len(rows) >= MIN_VALUE_COUNT:
+            counts = count_distant_values(self.schema, compress_numbers(numbers, self._offsets, self._units))
+            self._range_check.check_counts(counts)
         return numbers, np.array([row[numeric_count:] for row in rows], np.uint64).reshape(len(rows), len(self._salts))
 
     def _convert_record(self, record: Record, index: int, timestamps: dict[str, list[Any]]) -> list[float]:

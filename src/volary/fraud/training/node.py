@@ -13,11 +13,13 @@ from volary.client.download import fetch_genesis
 from volary.client.lineage import fetch_first_rule_version
 from volary.client.store_client import StoreClient
 from volary.fraud.evaluation.holdout import describe_holdout
+from volary.fraud.input.dataset import allocate_dataset
 from volary.fraud.input.sampling import Sample
 from volary.fraud.model.network import FraudModel, ModelSpecification, decode_specification
 from volary.fraud.model.warm_start import is_untrained_reference_model
+from volary.fraud.records.loader import DataConfig, LocalData, LocalRecords
 from volary.fraud.training.controller import UpdateController
-from volary.fraud.training.local_data import DataConfig, LocalData, ResamplingOptimizer, describe_sample
+from volary.fraud.training.local_data import StreamingOptimizer, log_warnings
 from volary.fraud.training.loop import WorkSchedule, run_training
 from volary.fraud.training.optimizer import FIRST_WEIGHT_DECAY_RULE_VERSION, LocalOptimizer, OptimizerConfig
 from volary.fraud.training.state_lock import lock_existing_state, lock_split
@@ -56,8 +58,11 @@ async def fetch_specification(config: TrainerConfig) -> tuple[ModelSpecification
     return decode_specification(genesis.application), head.manifest.genesis_hash, has_weight_decay
 
 
-def set_holdout(trainer: Trainer, model: FraudModel, sample: Sample) -> None:
-    trainer.set_holdout(*describe_holdout(sample, model.compute_scores))
+def set_holdout(trainer: Trainer, model: FraudModel, records: LocalRecords | None) -> None:
+    """None removes the holdout, whose files are gone."""
+    no_records = allocate_dataset(model.specification.schema, 0)
+    arguments = describe_holdout(records or Sample(no_records, no_records, 0, 0, 0), model.compute_scores)
+    trainer.set_holdout(*arguments, split="time" if records and records.state.is_later_than_training else "random")
 
 
 def stop_at_version(final_version: int | None, stop: threading.Event, event: events.Event) -> None:
@@ -80,21 +85,24 @@ def _train_model(config: TrainConfig, stop: threading.Event, on_ready: Callable[
     logger.info("reading the data", extra={"path": str(config.data.path)})
     with lock_existing_state(config.state_directory, trainer.member_id, genesis_hash):
         data = LocalData(config.data, model.specification.schema, np.random.default_rng(), config.state_directory)
-        sample = data.draw_sample()
-    optimizer = LocalOptimizer(model, sample.training, np.random.default_rng(), config.optimizer)
+        records = data.load()
+    optimizer = LocalOptimizer(model, records.training, np.random.default_rng(), config.optimizer)
     optimizer.has_weight_decay = has_weight_decay
     controller = UpdateController(optimizer)
     optimizer.defence, trainer.stop_event = trainer.defence, stop
     on_refresh = functools.partial(set_holdout, trainer, model)
-    on_refresh(sample)
+    on_refresh(records)
+    log_warnings(records)
     with (
         trainer,
-        ResamplingOptimizer(optimizer, data, sample.training_record_count, on_refresh) as resampling_optimizer,
+        StreamingOptimizer(
+            optimizer, data, records.source, on_refresh, trainer.set_data_problem
+        ) as streaming_optimizer,
     ):
-        fields = describe_sample(sample) | {"has_weight_decay": has_weight_decay}
-        del sample  # The first sample is freed when the optimizer replaces it.
+        fields = records.describe_records() | {"has_weight_decay": has_weight_decay}
+        del records  # The first block is freed when the optimizer replaces it.
         on_ready()
         with contextlib.suppress(WaitCancelledError):
             logger.info("training starts", extra={"version": trainer.synchronize(), **fields})
-            run_training(trainer, resampling_optimizer, config.schedule, stop=stop, controller=controller)
+            run_training(trainer, streaming_optimizer, config.schedule, stop=stop, controller=controller)
         logger.info("training stops", extra={"version": trainer.version, "step_count": optimizer.step_count})

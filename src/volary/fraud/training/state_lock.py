@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from volary.files import create_directory
-from volary.fraud.input.holdout import SPLIT_FILE_NAME
+from volary.fraud.records.split_state import SPLIT_FILE_NAME
 from volary.protocol.errors import InputError
 from volary.trainer.state import StateDirectory
 
@@ -15,7 +15,7 @@ from volary.trainer.state import StateDirectory
 def lock_split(state_directory: Path) -> Iterator[None]:
     """Exclude every other `volary train`, also while it reads its data before its first start.
 
-    The trainer's own `lock` cannot serve: without a split beside it, that file marks a trainer of release 0.5.0.
+    The trainer's own `lock` cannot serve: without a split beside it, that file means that the split was lost.
     """
     with contextlib.ExitStack() as stack:
         try:

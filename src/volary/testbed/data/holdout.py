@@ -1,17 +1,12 @@
 """Holds out part of a trainer's records, as `volary train` does."""
 
-import dataclasses
-
-import numpy as np
-
 from volary.fraud.input.dataset import Dataset
 from volary.fraud.input.holdout import HoldoutSplit
-from volary.fraud.input.sampling import Sample, draw_sample
+from volary.fraud.input.sampling import Sample, split_dataset
 from volary.fraud.input.schema import FeatureSchema
 
 
 def split_holdout(dataset: Dataset, schema: FeatureSchema) -> Sample:
     """`training` has every other record. If no record would remain for it, none is held out."""
     split = HoldoutSplit(0.0) if HoldoutSplit().is_held_out(dataset).all() else HoldoutSplit()
-    sample = draw_sample([dataset], schema, np.random.default_rng(0), split, byte_count=0)
-    return dataclasses.replace(sample, training=dataset.select_rows(~split.is_held_out(dataset)))
+    return split_dataset(dataset, split)

@@ -1,0 +1,112 @@
+"""Every training record of a trainer, as shuffled blocks of one class."""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from volary.fraud.input.dataset import NO_PATTERN, Dataset, Label, allocate_dataset, concatenate_datasets
+from volary.fraud.input.holdout import MISSING_TIME, HoldoutSplit, RecordKeys, Times, compute_fingerprints
+from volary.fraud.input.schema import FeatureSchema
+from volary.fraud.records.cache import Part, Rows
+
+MAX_ATTRIBUTE_VALUE_COUNT = 32
+"""A categorical column with more values counts as an identifier, such as a merchant's or a terminal's."""
+
+_DONOR_ROW_COUNT = 65_536
+_VERIFIED_ROW_COUNT = 8192
+"""Their temporary arrays fit the processor's cache."""
+
+
+class TrainingPart(NamedTuple):
+    part: Part
+    training_counts: tuple[int, int]
+    """Of legitimate and fraud records."""
+
+
+def decode_rows(schema: FeatureSchema, part: Part, rows: Rows, labels: NDArray[np.bool_]) -> Dataset:
+    """Return views of `rows`, or raise DamagedEntryError."""
+    numeric, categorical = np.hsplit(rows.words, [len(schema.numeric_columns)])
+    dataset = Dataset(numeric.view(np.float32), categorical, labels, np.full(len(labels), NO_PATTERN, np.int16))
+    column_indices = schema.list_holdout_indices() if schema.holdout_columns else None
+    for start in range(0, len(dataset), _VERIFIED_ROW_COUNT):
+        chunk = slice(start, start + _VERIFIED_ROW_COUNT)
+        with np.errstate(invalid="ignore", over="ignore"):
+            if (compute_fingerprints(dataset.select_rows(chunk), column_indices) != rows.fingerprints[chunk]).any():
+                raise part.discard_entry()
+    return dataset
+
+
+class RecordSource:
+    """Each block takes the same share of every part, so it is a uniform sample of its class, whatever the files' order.
+
+    A record after `window.recent_start` gets the identifiers of a random legitimate record, anew in each block. It
+    teaches its pattern, but not which merchant was compromised during the holdout's window.
+    """
+
+    def __init__(
+        self,
+        schema: FeatureSchema,
+        split: HoldoutSplit,
+        parts: Sequence[TrainingPart],
+        fraud_rate: float,
+        rng: np.random.Generator,
+    ) -> None:
+        self.legitimate_count = sum(part.training_counts[Label.LEGITIMATE] for part in parts)
+        self.fraud_count = sum(part.training_counts[Label.FRAUD] for part in parts)
+        self.fraud_rate = fraud_rate
+        """Among the records whose labels are final. Recent frauds train too, so the counts can give a higher rate."""
+        self._schema = schema
+        self._split = split
+        self._parts = parts
+        self._rng = rng
+        self._phases = rng.random(len(parts))
+        self._remaining_blocks: dict[tuple[Label, int], list[int]] = {}
+        """Of the current pass, by label and block count."""
+        self._donors = np.empty((0, 0), np.uint32)
+        self._identifier_columns = np.empty(0, np.intp)
+        if split.window is not None and self.legitimate_count:
+            categories = self._read_next_block(Label.LEGITIMATE, _DONOR_ROW_COUNT)[0].categorical
+            self._remaining_blocks.clear()
+            value_counts = np.array([len(np.unique(column)) for column in categories.T])
+            self._identifier_columns = np.flatnonzero(value_counts > MAX_ATTRIBUTE_VALUE_COUNT)
+            self._donors = categories[:, self._identifier_columns]
+
+    @property
+    def has_substitutions(self) -> bool:
+        return bool(len(self._identifier_columns))
+
+    def read_block(self, is_fraud: bool, max_row_count: int) -> Dataset:
+        """Return about `max_row_count` records or fewer. Blocks of one size cover each record once per pass."""
+        dataset, times = self._read_next_block(Label(is_fraud), max_row_count)
+        if self._split.window is not None and self.has_substitutions:
+            rows = np.flatnonzero((times >= self._split.window.recent_start) | (times == MISSING_TIME))
+            donors = self._donors.take(self._rng.integers(len(self._donors), size=len(rows)), axis=0)
+            dataset.categorical[rows[:, None], self._identifier_columns] = donors
+        return dataset.select_rows(self._rng.permutation(len(dataset)))
+
+    def _read_next_block(self, label: Label, max_row_count: int) -> tuple[Dataset, Times]:
+        """The block is empty only if its class is."""
+        block_count = math.ceil((self.legitimate_count, self.fraud_count)[label] / max_row_count)
+        datasets, times = [allocate_dataset(self._schema, 0)], [np.empty(0, np.int32)]
+        while block_count and not any(map(len, datasets)):
+            if not self._remaining_blocks.get((label, block_count)):
+                self._remaining_blocks[label, block_count] = self._rng.permutation(block_count).tolist()
+            block_index = self._remaining_blocks[label, block_count].pop()
+            for (part, training_counts), phase in zip(self._parts, self._phases.tolist(), strict=True):
+                class_range, offset = part.get_range(label), int(phase * block_count)
+                start, end = (
+                    (index * len(class_range) + offset) // block_count for index in (block_index, block_index + 1)
+                )
+                if training_counts[label] and start < end:
+                    rows = part.read_rows([class_range[start:end]])
+                    labels = np.full(end - start, label, np.uint8)
+                    if training_counts[label] < len(class_range):
+                        roles = self._split.assign_roles(RecordKeys(rows.fingerprints, rows.times, labels))
+                        indices = np.flatnonzero(roles.is_training)
+                        rows, labels = rows.select_rows(indices), labels[indices]
+                    datasets.append(decode_rows(self._schema, part, rows, labels.view(np.bool_)))
+                    times.append(rows.times)
+        return concatenate_datasets(datasets), np.concatenate(times)

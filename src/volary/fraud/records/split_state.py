@@ -1,0 +1,195 @@
+"""What a trainer remembers of its holdout split, and the next split that follows from it.
+
+Invariant: a record that was present and eligible for training is never held out later. While the settings are the
+same, fingerprints are too, and the window only moves forward. After any change of the settings, a present record is
+reserved only if the stored state lists its fingerprint as reserved.
+"""
+
+import logging
+from collections.abc import Callable, Iterable
+from dataclasses import replace
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from volary.files import TEMPORARY_SUFFIX, create_directory, write_file_atomically
+from volary.fraud.input.dataset import Label
+from volary.fraud.input.holdout import (
+    MISSING_TIME,
+    UNLIMITED_TIME,
+    Fingerprints,
+    HoldoutSplit,
+    RecordKeys,
+    TimeWindow,
+    is_member,
+)
+from volary.fraud.input.options import DecimalCategories, ReadOptions
+from volary.fraud.input.record_times import TimeColumn
+from volary.fraud.input.schema import FeatureSchema, Scaling, normalize_column_name
+from volary.fraud.input.timestamps import UNIX_DETECTION_FORMAT
+from volary.fraud.records.timeline import Timeline
+from volary.protocol.encoding import decode_object, encode_object
+from volary.protocol.errors import InputError, IntegrityError
+
+logger = logging.getLogger(__name__)
+
+SPLIT_FILE_NAME = "holdout_split"
+
+
+class SplitState(msgspec.Struct, frozen=True, kw_only=True):
+    fraction: float
+    trained_fingerprints: bytes = b""
+    decimal_categories: DecimalCategories = "text"
+    """Release 0.6.0 stored only the fields up to this one, and 0.7.0 those up to `held_out_fingerprints`."""
+    read_options: ReadOptions | None = None
+    held_out_fingerprints: bytes = b""
+    """Sorted. Those of all reserved records."""
+    columns: str | None = None
+    """The part of the schema that determines fingerprints."""
+    time_column: TimeColumn | None = None
+    window: TimeWindow | None = None
+    mature_end: int = UNLIMITED_TIME
+    configured_maturity_days: float | None = None
+    maturity_days: float | None = None
+    """The period that was applied, if the records had times."""
+    identified_end: int = MISSING_TIME
+    """Records before this time may have trained with their identifiers."""
+
+    @property
+    def is_later_than_training(self) -> bool:
+        return self.window is not None and self.identified_end <= self.window.start
+
+    def create_split(self, schema: FeatureSchema) -> HoldoutSplit:
+        trained_fingerprints = np.frombuffer(self.trained_fingerprints, "<u8")
+        indices = schema.list_holdout_indices()
+        return HoldoutSplit(self.fraction, trained_fingerprints, indices, self.window, self.mature_end)
+
+    def has_same_fingerprints(self, settings: "SplitState") -> bool:
+        """Return whether this stored state has the columns and the read options of `settings`."""
+        assert settings.read_options is not None
+        # Migration: release 0.6.0 stored no options. Those that later releases can newly require count as changed.
+        read_options = self.read_options or msgspec.structs.replace(
+            settings.read_options,
+            decimal_categories=self.decimal_categories,
+            decimal_mark=None,
+            escape_scope=None,
+            timestamp_format=UNIX_DETECTION_FORMAT,
+        )
+        return read_options == settings.read_options and self.columns in (None, settings.columns)
+
+
+def create_settings(
+    schema: FeatureSchema,
+    options: ReadOptions,
+    fraction: float,
+    time_column: TimeColumn | None,
+    maturity_days: float | None,
+) -> SplitState:
+    """Return the state of a trainer that has no records yet. Defaults become options that read the same values."""
+    fields = {name: getattr(options, name) for name in ReadOptions.__struct_fields__}
+    # None refuses every category that "number" would read otherwise.
+    fields["decimal_categories"] = "text" if schema.category_format == 3 else options.decimal_categories or "text"
+    fields["timestamp_format"] = options.timestamp_format or UNIX_DETECTION_FORMAT
+    columns = [
+        (normalize_column_name(name), name in schema.categorical_columns, schema.scaling.get(name, Scaling()))
+        for name in schema.holdout_columns or schema.feature_columns
+    ]
+    return SplitState(
+        fraction=fraction,
+        decimal_categories=fields["decimal_categories"],
+        read_options=ReadOptions(**fields),
+        columns=msgspec.json.encode([columns, schema.category_format or 1, schema.boolean_letters]).decode(),
+        time_column=time_column,
+        configured_maturity_days=maturity_days,
+    )
+
+
+def load_state(state_directory: Path) -> SplitState | None:
+    """Return None for a trainer that has never started."""
+    path = state_directory / SPLIT_FILE_NAME
+    try:
+        state = decode_object(path.read_bytes(), SplitState)
+        state.create_split(FeatureSchema(numeric_columns=("any",)))
+        np.frombuffer(state.held_out_fingerprints, "<u8")
+        return state
+    except FileNotFoundError:
+        # The trainer's first start creates `lock`. If the split is lost, no present record is known to be reserved.
+        return SplitState(fraction=0.0) if (state_directory / "lock").exists() else None
+    except (OSError, IntegrityError, ValueError) as error:
+        raise InputError(f"{path}: cannot read the holdout split: {error}") from error
+
+
+def save_state(state_directory: Path, state: SplitState) -> None:
+    try:
+        create_directory(state_directory)
+        for path in state_directory.glob(f"{SPLIT_FILE_NAME}.*{TEMPORARY_SUFFIX}"):  # Left by a crash.
+            path.unlink()
+        write_file_atomically(state_directory / SPLIT_FILE_NAME, encode_object(state))
+    except OSError as error:
+        raise InputError(f"state_directory {state_directory}: {error}") from error
+
+
+def encode_fingerprints(parts: Iterable[Fingerprints]) -> bytes:
+    fingerprints = np.concatenate([np.empty(0, np.uint64), *parts])
+    fingerprints.sort()
+    return fingerprints.astype("<u8", copy=False).tobytes()
+
+
+def plan_state(
+    settings: SplitState,
+    previous: SplitState | None,
+    schema: FeatureSchema,
+    timeline: Timeline | None,
+    read_keys: Callable[[], Iterable[RecordKeys]],
+) -> SplitState:
+    """Return the next state, without its `held_out_fingerprints`."""
+    state = settings if timeline is None else _plan_times(settings, previous, timeline)
+    if previous is None:
+        return state
+    state = msgspec.structs.replace(state, trained_fingerprints=previous.trained_fingerprints)
+    if state.window is None:
+        is_subset = previous.window is None and state.fraction <= previous.fraction
+    else:
+        is_subset = _has_same_times(previous, settings)
+    if is_subset and previous.has_same_fingerprints(settings):
+        return state
+    split, reserved = state.create_split(schema), np.frombuffer(previous.held_out_fingerprints, "<u8")
+    parts = []
+    for keys in read_keys():
+        candidates = split.assign_roles(keys).is_reserved & (keys.labels != Label.UNKNOWN)
+        if previous.read_options is None and previous.has_same_fingerprints(settings):  # Migration from release 0.6.0.
+            candidates &= ~replace(previous.create_split(schema), window=None).assign_roles(keys).is_reserved
+        parts.append(keys.fingerprints[candidates][~is_member(keys.fingerprints[candidates], reserved)])
+    if record_count := sum(map(len, parts)):
+        logger.warning(
+            "records that may have been trained on stay out of the holdout; new records fill it",
+            extra={"excluded_record_count": record_count},
+        )
+    return msgspec.structs.replace(
+        state, trained_fingerprints=encode_fingerprints([split.trained_fingerprints, *parts])
+    )
+
+
+def _has_same_times(previous: SplitState, settings: SplitState) -> bool:
+    """Return whether `previous` has a window whose times mean the same under `settings`."""
+    old_format, new_format = (
+        state.read_options and state.read_options.timestamp_format for state in (previous, settings)
+    )
+    return previous.window is not None and (previous.time_column, old_format) == (settings.time_column, new_format)
+
+
+def _plan_times(settings: SplitState, previous: SplitState | None, timeline: Timeline) -> SplitState:
+    # A period that began once the history is long enough would move the window back into trained records.
+    was_waived = previous is not None and (previous.configured_maturity_days, previous.maturity_days) == (None, 0)
+    is_waived = was_waived or timeline.has_short_history()
+    maturity_days = timeline.select_maturity_days(settings.configured_maturity_days, is_waived)
+    mature_end = timeline.find_mature_end(maturity_days)
+    window = timeline.plan_window(settings.fraction, mature_end)
+    identified_end = MISSING_TIME if previous is None else timeline.newest_time
+    if previous is not None and previous.window and _has_same_times(previous, settings) and settings.fraction:
+        window = TimeWindow(*map(max, window or previous.window, previous.window))
+        identified_end = previous.identified_end
+    return msgspec.structs.replace(
+        settings, window=window, mature_end=mature_end, maturity_days=maturity_days, identified_end=identified_end
+    )

@@ -1,0 +1,119 @@
+"""A column in another unit is refused wherever records are read, and a bank that merely differs is not."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet
+import pytest
+
+from tests.fraud.test_commands import run_command
+from tests.fraud.test_local_data import create_data
+from tests.fraud.test_scoring import write_model
+from volary import InputError, Scorer
+from volary.fraud.input.dataset import encode_columns
+from volary.fraud.input.range_check import RangeCheck, count_distant_values
+from volary.fraud.input.schema import FeatureSchema
+from volary.fraud.input.standardization import add_statistics
+from volary.testbed.synthetic import create_generator
+
+DISTRIBUTIONS = {
+    "narrow": lambda rng, count: rng.lognormal(3.5, 0.5, count),
+    "typical": lambda rng, count: rng.lognormal(3.5, 1.2, count),
+    "wide": lambda rng, count: rng.lognormal(4, 1.9, count),
+    "uniform": lambda rng, count: rng.uniform(1, 500, count),
+    "half zero": lambda rng, count: rng.lognormal(3, 1, count) * (rng.random(count) < 0.5),
+    "signed": lambda rng, count: rng.normal(0, 1, count),
+    "share": lambda rng, count: rng.random(count),
+}
+
+
+def draw_values(name="typical", count=2000, seed=1):
+    return DISTRIBUTIONS[name](np.random.default_rng(seed), count)
+
+
+def create_schema(sample):
+    schema = FeatureSchema(numeric_columns=("Amount",), categorical_columns=("merchant",))
+    return add_statistics(schema, [encode_columns(schema, {"Amount": sample, "merchant": np.zeros(len(sample), int)})])
+
+
+def is_refused(sample, values):
+    schema = create_schema(sample)
+    try:
+        RangeCheck(schema, ()).check_counts(count_distant_values(schema, np.arcsinh(values)[:, None]))
+    except InputError:
+        return True
+    return False
+
+
+SCHEMA = create_schema(draw_values(seed=0))
+
+
+def write_amounts(path, amounts):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    indices = np.arange(len(amounts))
+    table = pa.table({"amount": amounts, "merchant": indices % 7, "is_fraud": indices % 20 == 0})
+    pyarrow.parquet.write_table(table, path)
+    return table.to_pylist()
+
+
+@pytest.mark.parametrize("name", DISTRIBUTIONS)
+def test_factor_of_100_is_refused_and_factor_of_5_is_not(name):
+    sample, values = draw_values(name, seed=0), draw_values(name)
+    assert is_refused(sample, 100 * values)
+    assert not any(is_refused(sample, factor * values) for factor in (0.2, 1, 5))
+    assert name in ("half zero", "signed") or is_refused(100 * sample, values)
+
+
+def test_common_flag_missing_column_and_small_input_are_accepted():
+    assert not is_refused(np.arange(2000) % 100 == 0, np.ones(2000))
+    assert not is_refused(draw_values(seed=0), np.full(2000, np.nan))
+    assert not is_refused(draw_values(seed=0), 1e6 * draw_values(count=99))
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_no_generated_bank_is_refused_by_the_statistics_of_another(seed):
+    generator = create_generator(seed=seed, bank_count=12)
+    banks = [encode_columns(generator.schema, generator.generate_trainer_columns(bank, 0)[0]) for bank in range(12)]
+    for sample in banks:
+        schema = add_statistics(generator.schema, [sample])
+        for bank in banks:
+            counts = count_distant_values(schema, bank.numeric)
+            assert counts[0].any()
+            RangeCheck(schema, ()).check_counts(counts)
+
+
+def test_every_interface_refuses_cents_unless_the_column_is_named(tmp_path):
+    model_path, records = write_model(tmp_path, SCHEMA), write_amounts(path := tmp_path / "a", 100 * draw_values())
+    for read_records in (
+        lambda names: create_data(path, schema=SCHEMA, differing_columns=names).load(),
+        lambda names: run_command("score", model_path, path, *(f"--differing-column={name}" for name in names)),
+        lambda names: run_command("evaluate", model_path, path, *(f"--differing-column={name}" for name in names)),
+        lambda names: Scorer(model_path, differing_columns=names).score_records(records[:100]),
+        lambda names: Scorer(model_path, differing_columns=names).encode_records(records),
+    ):
+        with pytest.raises(InputError, match="column 'Amount' does not fit"):
+            read_records(())
+        with pytest.raises(InputError, match="not numeric columns"):
+            read_records(("merchant",))
+        assert read_records(("amount",))
+
+
+def test_one_file_in_cents_is_refused_but_a_partition_of_large_amounts_is_not(tmp_path):
+    model_path, directory = write_model(tmp_path, SCHEMA), tmp_path / "data"
+    write_amounts(directory / "a.parquet", draw_values(count=20_000))
+    write_amounts(directory / "merchant=airline/a.parquet", 100 * draw_values())
+    (data := create_data(directory, schema=SCHEMA)).load()
+    run_command("score", model_path, directory)
+    write_amounts(directory / "b.parquet", 100 * draw_values())
+    with pytest.raises(InputError, match=r"b\.parquet: column 'Amount'"):
+        run_command("score", model_path, directory)
+    [error] = data.load(skips_invalid_files=True).errors
+    assert "b.parquet: column 'Amount'" in error
+
+
+def test_many_small_files_in_cents_are_refused_together(tmp_path):
+    for seed in range(5):
+        write_amounts(tmp_path / f"data/{seed}.parquet", 100 * draw_values(count=40, seed=seed))
+    with pytest.raises(InputError, match="data: column 'Amount'"):
+        create_data(tmp_path / "data", schema=SCHEMA).load()
+    with pytest.raises(InputError, match="data: column 'Amount'"):
+        run_command("score", write_model(tmp_path, SCHEMA), tmp_path / "data")
