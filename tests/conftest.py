@@ -2,8 +2,6 @@ import functools
 import logging
 import os
 import platform
-import shutil
-from pathlib import Path
 
 import pytest
 
@@ -13,7 +11,6 @@ os.environ.setdefault("OPENBLAS_CORETYPE", "Haswell" if platform.machine() == "x
 
 from volary.store.supervisor import supervisor
 from volary.store.supervisor.settings import SupervisorSettings
-from volary.trainer import copy_detection
 
 REAL_TIME_FILES = {"test_attack_run.py", "test_faults.py", "test_machines.py", "test_runs.py", "test_walkthrough.py"}
 """Each runs a consortium of processes on a real-time schedule, and can saturate two cores."""
@@ -36,26 +33,6 @@ def pytest_collection_modifyitems(items):
 
 def get_tier_order(item):
     return [item.get_closest_marker(tier) is None for tier in ("simulation", "integration")]
-
-
-def delete_volatile_directories(root):
-    """Delete the directory in /dev/shm of each state directory under `root`, also of trainers in other processes."""
-    for directory, _, file_names in os.walk(root):
-        if "lock" in file_names:
-            shutil.rmtree(copy_detection._get_volatile_directory(Path(directory)), ignore_errors=True)
-
-
-@pytest.fixture
-def tmp_path(tmp_path):
-    yield tmp_path
-    delete_volatile_directories(tmp_path)
-
-
-@pytest.fixture(autouse=True, scope="session")
-def clean_shared_memory(tmp_path_factory):
-    """Covers the state directories of module-scoped fixtures, which are under no `tmp_path`."""
-    yield
-    delete_volatile_directories(tmp_path_factory.getbasetemp())
 
 
 @pytest.fixture(autouse=True)

@@ -16,7 +16,6 @@ from volary.protocol.errors import Reason, RefusalError
 from volary.protocol.messages import Outcome, UpdateState
 from volary.protocol.roster import Parameters
 from volary.protocol.update import UpdateHeader, compute_update_id, decode_envelope
-from volary.trainer.events import RefusalEvent
 
 pytestmark = pytest.mark.integration
 
@@ -92,11 +91,3 @@ def test_correct_guess_of_an_update_does_not_match_its_id(cluster, run_volary):
     assert run_volary(f"outcome observer.toml {update_id}") == "merged in version 1, from another bank\n"
     report = json.loads(run_volary(f"audit observer.toml --json --state-directory {trainer.config.state_directory}"))
     assert (report["acknowledgement_count"], report["are_records_checked"]) == (1, False)
-
-
-@pytest.mark.parametrize("cluster", [{"parameters": SINGLE_UPDATE}], indirect=True)
-def test_trainer_omits_the_nonce_for_a_replica_that_ignores_it(cluster, monkeypatch):
-    monkeypatch.setattr("volary.store.api.updates.UpdateHeader", lambda *fields: UpdateHeader(*fields[:4]))
-    with RecordedTrainer(cluster) as trainer:
-        assert submit_predictable_update(trainer).version == 1
-    assert [event.reason for event in trainer.select_events(RefusalEvent)] == [Reason.ID_MISMATCH]

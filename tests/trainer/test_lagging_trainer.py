@@ -11,7 +11,6 @@ from tests.support.cluster import run_cluster
 from tests.support.trainers import SINGLE_UPDATE, RecordedTrainer, poll_until
 from volary.protocol.messages import UpdateState
 from volary.store.commit import pacing
-from volary.trainer import copy_detection
 from volary.trainer.base import WaitCancelledError
 from volary.trainer.events import OutcomeEvent
 from volary.trainer.follower import ModelFollower
@@ -19,12 +18,14 @@ from volary.trainer.follower import ModelFollower
 pytestmark = pytest.mark.integration
 
 MAX_STALENESS = 6
+WAITS_FOR_THE_HEAD = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a restart cannot be told from a restore, after which no version is safe"
+)
 
 
 @pytest.fixture
 def cluster(tmp_path, monkeypatch):
     """Downloads of deltas wait while `is_link_down`, and the store requests work only if `is_starving`."""
-    monkeypatch.setattr("volary.trainer.trainer.RESUME_TIMEOUT_SECONDS", 0)
     monkeypatch.setattr("volary.trainer.starvation.MAX_DELAY_SECONDS", 0)
     fetch_blob = ModelFollower._fetch_blob
 
@@ -81,32 +82,7 @@ def overwrite_files(backup, directory):
 @pytest.mark.parametrize("restore_files", [replace_directory, overwrite_files])
 def test_old_copy_waits_for_the_head_even_if_the_store_starves(cluster, restore_files):
     trainer = restore_old_copy(cluster, restore_files)
-    for _ in range(2):  # The first start saves a new token.
-        with trainer:
-            wait_for_request(cluster, trainer)
-            assert try_synchronize(trainer) is None
-    cluster.is_link_down = False
-    with trainer:
-        assert trainer.synchronize() == 1
-
-
-@pytest.fixture
-def shared_memory(tmp_path, monkeypatch):
-    """Restored files keep their inode and ctime, as after a revert of a snapshot."""
-    monkeypatch.setattr(copy_detection, "_describe_token", lambda path: path.name)
-    monkeypatch.setattr(copy_detection, "SHARED_MEMORY_DIRECTORY", directory := tmp_path / "shared-memory")
-    directory.mkdir()
-    return directory
-
-
-@pytest.mark.parametrize("memory_state", ["kept", "cleared", "unavailable"])
-def test_reverted_disk_waits_for_the_head_even_if_the_store_starves(cluster, shared_memory, memory_state):
-    trainer = restore_old_copy(cluster, replace_directory)
-    if memory_state != "kept":
-        shutil.rmtree(shared_memory)
-    if memory_state == "cleared":
-        shared_memory.mkdir()
-    for _ in range(2):
+    for _ in range(2):  # The first start saves a new record.
         with trainer:
             wait_for_request(cluster, trainer)
             assert try_synchronize(trainer) is None
@@ -116,18 +92,9 @@ def test_reverted_disk_waits_for_the_head_even_if_the_store_starves(cluster, sha
 
 
 @pytest.mark.parametrize(
-    "is_starving",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="a memory snapshot looks like a restart"))],
+    ("lag", "is_restarted"),
+    [(MAX_STALENESS, False), pytest.param(MAX_STALENESS, True, marks=WAITS_FOR_THE_HEAD)],
 )
-def test_reverted_snapshot_waits_for_the_head(cluster, monkeypatch, is_starving):
-    monkeypatch.setattr("volary.trainer.state.has_token", lambda *_: True)
-    with restore_old_copy(cluster, replace_directory) as trainer:
-        if is_starving:
-            wait_for_request(cluster, trainer)
-        assert try_synchronize(trainer) is None
-
-
-@pytest.mark.parametrize(("lag", "is_restarted"), [(1, True), (MAX_STALENESS, True), (MAX_STALENESS, False)])
 def test_trainer_up_to_max_staleness_behind_fills_a_starving_buffer(cluster, lag, is_restarted):
     def fall_behind():
         cluster.is_link_down = True
@@ -153,9 +120,8 @@ def test_trainer_up_to_max_staleness_behind_fills_a_starving_buffer(cluster, lag
         assert (outcome.state, outcome.version) == (UpdateState.MERGED, lag + 1)
 
 
-@pytest.mark.xfail(strict=True, reason="work needs one of the last S versions, and the link cannot deliver it in time")
 @pytest.mark.parametrize("has_model", [False, True])
-def test_trainer_without_a_recent_model_can_work_for_a_starving_store(cluster, has_model):
+def test_trainer_without_a_recent_model_waits_for_its_download(cluster, has_model):
     with RecordedTrainer(cluster, 1) as trainer:
         if has_model:
             trainer.synchronize()
@@ -163,13 +129,16 @@ def test_trainer_without_a_recent_model_can_work_for_a_starving_store(cluster, h
         version = cluster.call(cluster.commit_versions(MAX_STALENESS + 1)).head.version
         poll_until(lambda: trainer._get_status().head_version == version)
         wait_for_request(cluster, trainer)
-        assert try_synchronize(trainer) is not None
+        assert try_synchronize(trainer) is None
+        cluster.is_link_down = False
+        assert trainer.synchronize() >= version - MAX_STALENESS
 
 
-@pytest.mark.xfail(strict=True, reason="only the loop knows when its parameters hold work")
-def test_loop_that_makes_no_call_sends_work_to_a_starving_store(cluster):
+def test_work_is_sent_to_a_starving_store_only_by_a_call(cluster):
     with RecordedTrainer(cluster, 1) as trainer:
         trainer.synchronize()
         trainer.flat += 1
         wait_for_request(cluster, trainer)
-        poll_until(lambda: trainer.select_events(OutcomeEvent), timeout=1)
+        assert trainer.should_submit() and not trainer.has_pending_update
+        trainer.submit()
+        assert trainer.flush().state is UpdateState.MERGED

@@ -11,9 +11,7 @@ from tests.support.trainers import SINGLE_UPDATE, RecordedTrainer, poll_until, r
 from volary.client.store_client import StoreClient
 from volary.protocol.errors import InputError, Reason, RefusalError
 from volary.protocol.messages import UpdateState
-from volary.trainer import sender
 from volary.trainer.parameters import ArrayParameters
-from volary.trainer.state import create_update
 
 pytestmark = pytest.mark.integration
 
@@ -119,48 +117,28 @@ def test_work_saved_beside_a_refused_outbox_is_not_sent_again(cluster, monkeypat
     assert submit_after_outbox(cluster, 3) == {3}
 
 
-@pytest.mark.parametrize(("earlier_count", "later_count"), [(1, 0), (3, 2)])
-def test_renumbered_outbox_is_merged_once_after_two_restores(cluster, monkeypatch, earlier_count, later_count):
+@pytest.mark.parametrize(("earlier_count", "later_count"), [(0, 0), (0, 2), (1, 0), (3, 2)])
+def test_outbox_is_merged_at_most_once_after_two_restores(cluster, monkeypatch, earlier_count, later_count):
     def restore_backup():
-        shutil.rmtree(directory)
+        shutil.rmtree(directory, ignore_errors=True)
         shutil.copytree(backup, directory)
         with RecordedTrainer(cluster) as trainer:
-            outcome = trainer.flush(30)
-        assert outcome.state is UpdateState.MERGED
-        return outcome.update_id, outcome.version
+            return trainer.flush(30)
 
     directory = save_work_with_outbox(cluster, monkeypatch, is_delivered=False)
     backup = directory.rename(cluster.directory / "backup")
     for _ in range(earlier_count):
         submit_work(cluster, 2)
-    update_id, version = restore_backup()
-    assert version == earlier_count + 1 and read_merged_values(cluster, update_id)[1][0]
+    outcome = restore_backup()
+    assert outcome is None if earlier_count else outcome.version == 1
     for _ in range(later_count):
         submit_work(cluster, 3)
-    assert restore_backup() == (update_id, version)
-    assert submit_work(cluster, 4) == {4}
+    assert restore_backup() == outcome
+    assert submit_work(cluster, 4) == ({4} if earlier_count or later_count else {1, 4})
     with RecordedTrainer(cluster) as trainer:
-        assert trainer.synchronize() == version + later_count + 1
+        assert trainer.synchronize() == max(1, earlier_count) + later_count + 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="release 0.6.0 drew a new nonce, which the backup lacks")
-def test_outbox_that_release_0_6_renumbered_is_merged_once(cluster, monkeypatch):
-    def renumber_with_new_nonce(update, sequence):
-        return create_update(update.header.trainer, sequence, update.header.base_version, 0, update.payload, True)
-
-    directory = save_work_with_outbox(cluster, monkeypatch, is_delivered=False)
-    backup, versions = directory.rename(cluster.directory / "backup"), []
-    submit_work(cluster, 2)
-    for renumber_update in (renumber_with_new_nonce, sender._renumber_update):
-        monkeypatch.setattr(sender, "_renumber_update", renumber_update)
-        shutil.rmtree(directory)
-        shutil.copytree(backup, directory)
-        with RecordedTrainer(cluster) as trainer:
-            versions.append(trainer.flush(30).version)
-    assert versions == [2, 2]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the store cannot tell which updates hold a residual")
 def test_saved_work_is_merged_once_after_an_older_and_a_newer_backup_are_restored(cluster, monkeypatch):
     older_backup = shutil.copytree(save_work(cluster, 5), cluster.directory / "older")
     directory = save_work_with_outbox(cluster, monkeypatch, is_delivered=False)
@@ -174,7 +152,6 @@ def test_saved_work_is_merged_once_after_an_older_and_a_newer_backup_are_restore
     assert 5 not in first_indices or not outcome or not read_merged_values(cluster, outcome.update_id)[1][5]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the store cannot tell which updates hold a residual")
 def test_saved_work_is_merged_once_from_two_running_copies(cluster):
     copy = shutil.copytree(save_work(cluster, 5), cluster.directory / "copy")
     merge_count = 0
@@ -185,4 +162,8 @@ def test_saved_work_is_merged_once_from_two_running_copies(cluster):
             trainer.submit()
             if outcome := trainer.flush():
                 merge_count += bool(read_merged_values(cluster, outcome.update_id)[1][5])
-    assert merge_count == 1
+        assert merge_count == 1 and (first.discard_count, second.discard_count) == (0, 1)
+        second.flat[6] += 1
+        update_id = second.submit()
+        assert second.flush().update_id == update_id
+    assert set(read_merged_values(cluster, update_id)[1].nonzero()[0]) == {6}

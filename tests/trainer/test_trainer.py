@@ -248,12 +248,14 @@ def test_wiped_state_waits_for_the_pending_update(cluster):
         assert (acknowledgement.update_id, acknowledgement.sequence) == (update_id, 2)
 
 
-def test_sequence_mismatch_renumbers_the_update(cluster):
+def test_update_whose_sequence_number_was_used_is_dropped(cluster):
     with RecordedTrainer(cluster) as trainer:
         trainer.synchronize()
         cluster.call(cluster.commit_versions(2))
-        submit_work(trainer)
-        assert trainer.flush().version == 3
+        submit_work(trainer, 1)
+        poll_until(lambda: trainer.flush() is None and trainer.version == 2)
+        assert trainer.discard_count == 1
+        check_only_new_work_is_merged(trainer)
     assert [event.reason for event in trainer.select_events(RefusalEvent)] == [Reason.SEQUENCE_MISMATCH]
     assert [event.sequence for event in trainer.select_events(SubmitEvent)] == [1, 3]
 

@@ -33,7 +33,7 @@ def test_flush_returns_at_its_timeout_during_a_download(tmp_path, monkeypatch, h
         trainer.flat[0] += 1
         trainer.submit()
         trainer.wait_for_events(OutcomeEvent)
-        trainer._has_deferred_work = has_deferred_work
+        trainer._state = trainer._state.record_submit_call(has_deferred_work)
         cluster.call(cluster.commit_versions(2))
         poll_until(lambda: trainer._get_status().head_version == 3)
         assert trainer.flush(timeout=0.1) is None

@@ -104,6 +104,8 @@ class DiscardReason(StrEnum):
     STALE = "stale"
     ROLLBACK = "rollback"
     WEIGHT_JUMP = "weight_jump"
+    SEQUENCE_CONFLICT = "sequence_conflict"
+    """Another process with the trainer's certificate has submitted an update."""
     NON_FINITE = "non_finite"
     REFUSED = "refused"
     REQUESTED = "requested"

@@ -76,7 +76,7 @@ class WorkAccumulator:
         self._state = StateTensors(layout, parameters)
         self._tensors = layout.split(self._values)
         self._state_values = {name: self._tensors.pop(name) for name in self._state.names}
-        needs_base = layout.size <= MAX_BASE_COPY_SIZE or not all(map(self._is_float32_view, self._tensors))
+        needs_base = layout.size <= MAX_BASE_COPY_SIZE or not all(map(self._parameters.is_exact, self._tensors))
         self._base = layout.split(np.zeros(layout.size, np.float32)) if needs_base else None
         self._untrained_hashes: dict[str, int] | None = {}
         """Of each trained tensor as it was loaded, smallest tensor first. None once work was detected."""
@@ -299,7 +299,7 @@ class WorkAccumulator:
         if not changes:
             return
         current = self._parameters.read_tensor(name)
-        if current.flags.c_contiguous and current.flags.writeable and self._is_float32_view(name):
+        if current.flags.c_contiguous and current.flags.writeable and self._parameters.is_exact(name):
             del self._is_subtracted[name]
             for indices, values in changes:
                 transfer_entries(indices, values, self._tensors[name], current)
@@ -310,10 +310,6 @@ class WorkAccumulator:
             _add_entries(changed := current.copy(), changes)
             self._parameters.write_tensor(name, changed)
             self._subtract_tensor(name)
-
-    def _is_float32_view(self, name: str) -> bool:
-        tensor = self._parameters.read_tensor(name)
-        return not tensor.size or np.may_share_memory(tensor, self._parameters.read_tensor(name))
 
     def _hash_parameters(self) -> dict[str, int]:
         tensors = self._tensors

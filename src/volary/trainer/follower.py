@@ -37,8 +37,6 @@ ROSTER_CONFIRMATION_SECONDS = 540.0
 _STARVATION_HEAD_AGE_SECONDS = 8.0
 _CATCH_UP_SECONDS = 15.0
 """A route of several blobs that takes longer than this at `downlink_bytes_per_second` is a catch-up."""
-_SHORT_ROUTE_SECONDS = 5.0
-"""A shorter route saves `max_model_version` once, not before every version."""
 _POLL_RESPONSE_SIZE = 2200
 _MAX_POLL_INTERVAL_SECONDS = 10.0
 _MIN_HISTORY_SECONDS = 40.0
@@ -69,8 +67,7 @@ async def follow_head(shared: SharedState, follower: "ModelFollower") -> None:
         head = await shared.call_store("poll", poll_head)
         if head.head != shared.head.head:
             change_time = time.monotonic()
-            next_version = min(follower.model_version + 1, head.head.version)
-            await shared.save_record(max_model_version=follower.raise_max_version(next_version))
+            await shared.save_record()
             shared.emit_event(ReadEvent(head.head.version, head.head.hash, head.head.epoch))
         shared.head = head
         shared.notify_change()
@@ -142,8 +139,6 @@ class ModelFollower:
         self._checkpoint_time = time.monotonic()
         self._has_unsaved_changes = False
         self._applied_version = -1
-        max_version = shared.directory.record.max_model_version
-        self._max_version = shared.head.head.version if max_version is None else max_version
         self._history: model_history.ModelHistory | None = None
         self._snapshot_version: int | None = None
         """The snapshot at which an unfinished route starts."""
@@ -156,11 +151,6 @@ class ModelFollower:
     def model_version(self) -> int:
         """-1 while the model is no version."""
         return -1 if (position := self._model.position) is None else position.version
-
-    def raise_max_version(self, version: int) -> int:
-        """Return the `max_model_version` to save, which is at least `version` and never decreases."""
-        self._max_version = max(self._max_version, version)
-        return self._max_version
 
     def keep_history(self, version_count: int) -> None:
         downlink_rate = self._shared.head.response.parameters.downlink_bytes_per_second
@@ -222,7 +212,6 @@ class ModelFollower:
         if self._history is None or self._model.position is None:
             return
         if rollback := await find_undoing_rollback(self._shared.client, head, self._model.position.version):
-            await self._save_max_version(head.head.version)
             await asyncio.to_thread(self._history.restore_version, *rollback)
             if (version := self._record_change()) is not None:
                 await self._copy_for_evaluation(head, version, is_due=False)
@@ -268,14 +257,11 @@ class ModelFollower:
         seconds = total_size / head.response.parameters.downlink_bytes_per_second
         if self._relay is not None:
             self._relay.is_catching_up = seconds > _CATCH_UP_SECONDS and len(route.chunks) + len(route.steps) > 1
-        first_version = (route.start or route.steps[0])[0].version
-        await self._save_max_version(head.head.version if seconds < _SHORT_ROUTE_SECONDS else first_version)
         with show_progress(f"Downloading version {head.head.version}") as report_progress:
             async with contextlib.aclosing(follow_route(self._model, route, self._fetch_blob)) as transferred_sizes:
                 async for transferred_size in transferred_sizes:
                     report_progress(transferred_size, total_size)
                     if (version := self._record_change()) is not None:
-                        await self._save_max_version(min(version + 1, head.head.version))
                         await self._copy_for_evaluation(head, version, version == due_version)
                     await self._save_checkpoint_if_due()
                     if self._model.position is not None and self._is_undone(head):
@@ -287,12 +273,6 @@ class ModelFollower:
     async def _save_checkpoint_if_due(self) -> None:
         if time.monotonic() - self._checkpoint_time >= self._checkpoint_interval:
             await asyncio.to_thread(self.save_checkpoint)
-
-    async def _save_max_version(self, version: int) -> None:
-        """Call it before `version` is applied. A restart then resumes there, and need not wait for the head."""
-        saved_version = self._shared.directory.record.max_model_version
-        if saved_version is None or saved_version < version:
-            await self._shared.save_record(max_model_version=self.raise_max_version(version))
 
     async def _fetch_blob(self, kind: BlobKind, name: str, size: int) -> bytes:
         if name in self._deltas.names and (cached := await asyncio.to_thread(self._deltas.load_delta, name)):

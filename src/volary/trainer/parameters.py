@@ -4,7 +4,7 @@ import contextlib
 import itertools
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Mapping
-from typing import Any
+from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 from numpy.lib.array_utils import byte_bounds
@@ -14,6 +14,25 @@ from volary.codec.layout import FloatArray, Layout
 from volary.evaluation.versions import ModelVersion
 from volary.protocol.errors import InputError
 from volary.trainer.signals import defer_signals
+
+
+class PendingValues(Protocol):
+    """Values that a device may still be copying."""
+
+    def is_ready(self) -> bool: ...
+
+    def get_values(self) -> FloatArray:
+        """Wait for the copy."""
+
+
+class ReadyValues(NamedTuple):
+    values: FloatArray
+
+    def is_ready(self) -> bool:
+        return True
+
+    def get_values(self) -> FloatArray:
+        return self.values
 
 
 class ParameterAdapter(ABC):
@@ -32,6 +51,24 @@ class ParameterAdapter(ABC):
     @abstractmethod
     def write_tensor(self, name: str, values: FloatArray) -> None:
         """Copy `values` into the model, in place."""
+
+    def is_exact(self, name: str) -> bool:
+        """Return whether a write keeps every bit, and `read_tensor`'s array may be changed and then written."""
+        tensor = self.read_tensor(name)
+        return not tensor.size or np.may_share_memory(tensor, self.read_tensor(name))
+
+    @property
+    def has_fast_entries(self) -> bool:
+        """Whether `read_entries` is fast enough for every `synchronize`. If not, it runs only when work is moved."""
+        return False
+
+    def read_entries(self, entries: Mapping[str, slice]) -> PendingValues:
+        """Return a concatenated copy of a slice of each named tensor's values, in row-major order."""
+        return ReadyValues(np.concatenate([self.read_tensor(name).flat[part] for name, part in entries.items()]))
+
+    @property
+    def has_preserved_values(self) -> bool:
+        return self._preserved_values is not None
 
     def load_version(self, layout: Layout, model: ModelVersion) -> None:
         """Write every tensor. One that `read_tensor` returns as a writable view needs no temporary copy."""
@@ -124,6 +161,15 @@ class ArrayParameters(ParameterAdapter):
 
     def write_tensor(self, name: str, values: FloatArray) -> None:
         self._arrays[name][...] = values
+
+    @property
+    def has_fast_entries(self) -> bool:
+        return True
+
+    def read_entries(self, entries: Mapping[str, slice]) -> PendingValues:
+        with np.errstate(over="ignore"):
+            parts = [self._arrays[name].flat[part] for name, part in entries.items()]
+            return ReadyValues(np.concatenate(parts, dtype=np.float32))
 
     def _get_views(self) -> Mapping[str, NDArray[Any]]:
         return self._arrays

@@ -25,9 +25,10 @@ from volary.protocol.evaluation import HoldoutSplit
 from volary.tensor_files import APPLICATION_KEY, encode_tensors
 from volary.trainer.config import TrainerConfig
 from volary.trainer.events import Observer
-from volary.trainer.parameters import ParameterAdapter
+from volary.trainer.parameters import ParameterAdapter, PendingValues
 from volary.trainer.torch_constants import encode_constants, is_constant, load_constants, read_bytes
 from volary.trainer.torch_eager import call_uncompiled
+from volary.trainer.torch_hooks import install_hooks
 from volary.trainer.torch_modules import (
     describe_memory,
     find_distributed_wrapper,
@@ -35,9 +36,11 @@ from volary.trainer.torch_modules import (
     remove_distributed_wrapper,
     remove_wrapper_names,
     separate_elements,
+    suspend_buffer_broadcast,
 )
-from volary.trainer.torch_ranks import BroadcastCheck, suspend_buffer_broadcast
+from volary.trainer.torch_transfers import TensorReader
 from volary.trainer.trainer import Trainer
+from volary.trainer.work_state import Discard, StoreStatus
 
 logger = logging.getLogger(__name__)
 
@@ -51,6 +54,7 @@ class ModuleParameters(ParameterAdapter):
 
     def __init__(self, module: torch.nn.Module) -> None:
         self._module = module
+        self.reader = TensorReader()
         self._layout: Layout | None = None
         self._constant_bytes: dict[str, bytes] = {}
         self.separated_hashes: dict[str, tuple[torch.dtype, str]] = {}
@@ -86,10 +90,22 @@ class ModuleParameters(ParameterAdapter):
                 )
 
     def read_tensor(self, name: str) -> FloatArray:
-        values: FloatArray = self._tensors[name].detach().to("cpu", torch.float32).numpy()
+        values = self.reader.read_tensor(name, self._tensors[name])
         if id(self._tensors[name]) in self._found.variance_ids:
             return np.asarray(np.log(np.maximum(values, np.float32(_MIN_VARIANCE))))
         return values
+
+    def is_exact(self, name: str) -> bool:
+        tensor = self._tensors[name]
+        return tensor.dtype == torch.float32 and id(tensor) not in self._found.variance_ids
+
+    @property
+    def has_fast_entries(self) -> bool:
+        """On another device, the samples around each optimizer step have to suffice."""
+        return next(iter(self._tensors.values())).is_cpu
+
+    def read_entries(self, entries: Mapping[str, slice]) -> PendingValues:
+        return self.reader.read_entries(self._tensors, entries)
 
     def write_tensor(self, name: str, values: FloatArray) -> None:
         tensor = separate_elements(self._tensors[name])
@@ -172,32 +188,43 @@ class TorchTrainer(Trainer):
     """A `Trainer` for `module`. Call its methods between optimizer steps; the optimizer's state stays local."""
 
     def __init__(
-        self, config: TrainerConfig | str | os.PathLike[str], module: torch.nn.Module, observer: Observer | None = None
+        self,
+        config: TrainerConfig | str | os.PathLike[str],
+        module: torch.nn.Module,
+        observer: Observer | None = None,
+        *,
+        is_jump_check_enabled: bool = True,
     ) -> None:
-        self._module_parameters = ModuleParameters(module)
-        super().__init__(config, self._module_parameters, observer)
-        self._module = module
-        self._wrapper, self._broadcast_check = find_distributed_wrapper(module), BroadcastCheck()
+        self._module, self._module_parameters = module, ModuleParameters(module)
+        super().__init__(config, self._module_parameters, observer, is_jump_check_enabled=is_jump_check_enabled)
 
     def __enter__(self) -> Self:
+        self._check_ranks()
         super().__enter__()
         try:
             self._module_parameters.load_application(self.genesis.application)
-            if self._wrapper is not None:
-                self._resources.callback(self._wrapper.register_forward_pre_hook(self._broadcast_check).remove)
+            if self._jump_check is not None:
+                self._resources.enter_context(install_hooks(self._module, self._jump_check))
         except BaseException as error:
             self.__exit__(type(error))
             raise
         return self
 
-    def _discard_work(self) -> None:
-        super()._discard_work()
-        self._module_parameters.separated_hashes.clear()
+    def _check_ranks(self) -> None:
+        if (wrapper := find_distributed_wrapper(self._module)) is None or wrapper.process_group.size() == 1:
+            return
+        advice = "open volary.trainer.torch_distributed.DistributedTrainer on every rank"
+        if (rank := wrapper.process_group.rank()) != 0:
+            raise InputError(f"TorchTrainer was opened on rank {rank}, so the ranks would diverge: {advice}")
+        logger.warning("TorchTrainer changes only rank 0: broadcast the tensors before each step, or %s", advice)
 
-    def _record_version(self, version: int) -> None:
-        super()._record_version(version)
-        if self._wrapper is not None:
-            self._broadcast_check.expect_broadcast(self._wrapper)
+    def _stop_work(self) -> None:
+        super()._stop_work()
+        self._module_parameters.reader.release_memory()
+
+    def _discard_work(self, discard: Discard, status: StoreStatus) -> None:
+        self._module_parameters.separated_hashes.clear()
+        super()._discard_work(discard, status)
 
     def set_holdout(
         self,

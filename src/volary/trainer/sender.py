@@ -16,7 +16,7 @@ from volary.trainer.base import UnmergedPayload
 from volary.trainer.events import AcknowledgementEvent, OutcomeEvent, RefusalEvent, SubmitEvent
 from volary.trainer.shared import SharedState
 from volary.trainer.starvation import REDUCED_DENSITY, SLOW_UPLOAD_SECONDS
-from volary.trainer.state import Update, create_update
+from volary.trainer.state import Update
 
 LARGE_UPDATE_SIZE = 2**18
 """Smaller updates cross the slowest link within a second."""
@@ -111,19 +111,13 @@ class UpdateSender:
 
     async def _handle_refusal(self, update: Update, error: RefusalError, head_version: int) -> None:
         shared, header = self._shared, update.header
-        if error.reason is Reason.SEQUENCE_MISMATCH and error.expected not in (None, header.sequence - 1):
-            shared.last_sequence = error.expected or 0
-            if (accepted_update := await self._find_renumbered_update(update)) is not None:
-                self._recovered_update = accepted_update
-            await self._replace_outbox(accepted_update or _renumber_update(update, shared.last_sequence + 1))
-        elif error.reason is Reason.ID_MISMATCH and header.nonce:
-            # During a rolling upgrade, a replica of 0.5.0 or earlier computes the ID without the nonce.
-            if (await self._fetch_outcome(update)).state is UpdateState.UNKNOWN:
-                await self._replace_outbox(
-                    create_update(header.trainer, header.sequence, header.base_version, 0, update.payload, False)
-                )
-            elif (outcome := await self._wait_for_outcome(update, head_version=-1)) is not None:
-                await self._finish_update(update, outcome)
+        if error.reason is Reason.SEQUENCE_MISMATCH and (error.expected or 0) >= header.sequence:
+            # The update with that number may hold the same work, from a copy of the state directory.
+            shared.last_sequence, shared.conflict_count = error.expected or 0, shared.conflict_count + 1
+            self._clear_outbox(update, is_work_restored=False)
+        elif error.reason is Reason.SEQUENCE_MISMATCH and error.expected not in (None, header.sequence - 1):
+            shared.last_sequence = error.expected or 0  # A restored store has lost updates.
+            await self._replace_outbox(_renumber_update(update, shared.last_sequence + 1))
         elif error.reason in (Reason.UPDATE_PENDING, Reason.SEQUENCE_MISMATCH):
             await shared.wait_until(lambda: shared.head.head.version > head_version)
         elif error.reason in _BASE_REASONS:
@@ -134,20 +128,6 @@ class UpdateSender:
                 raise error
         else:
             raise error
-
-    async def _find_renumbered_update(self, update: Update) -> Update | None:
-        """Return `update` with the later number under which a process on another copy of the outbox sent it.
-
-        A trainer has one update per version, so `update` would have been too stale for any number after those tried.
-        """
-        roster, sequence = self._client.roster, update.header.sequence
-        assert roster is not None
-        last_sequence = min(self._shared.last_sequence, sequence + roster.parameters.max_staleness + 2)
-        for later_sequence in range(sequence + 1, last_sequence + 1):
-            candidate = _renumber_update(update, later_sequence)
-            if (await self._fetch_outcome(candidate)).state is not UpdateState.UNKNOWN:
-                return candidate
-        return None
 
     async def _replace_outbox(self, replacement: Update) -> None:
         shared = self._shared

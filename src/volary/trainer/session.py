@@ -9,6 +9,8 @@ import threading
 import time
 from collections.abc import Callable
 
+import numpy as np
+
 from volary.client.download import LocalModel, fetch_genesis
 from volary.client.relay import Relay
 from volary.client.store_client import StoreClient
@@ -73,6 +75,11 @@ class Session:
         if self._thread.is_alive():
             self._thread.join()
 
+    def release_model(self) -> None:
+        """Free the large buffers after `stop`. The ended tasks are in reference cycles, which are collected late."""
+        self.model.values, self.model.lookahead, self.model.recent_deltas = np.empty(0, np.float32), None, None
+        self._model_file.release_values()
+
     def notify_change(self) -> None:
         self._call_in_loop(self.shared.notify_change)
 
@@ -124,19 +131,18 @@ class Session:
         async with shared.client, contextlib.AsyncExitStack() as stack:
             await self._read_first_head()
             genesis = await shared.call_store("genesis", lambda: fetch_genesis(shared.client, shared.head))
-            self.model, file, has_checkpoint = shared.directory.load_model(genesis)
+            self.model, self._model_file, has_checkpoint = shared.directory.load_model(genesis)
             parameters.check_layout(self.model.layout)
             parameters.check_overlap()
             await shared.call_store("genesis", self._verify_position)
             if not has_checkpoint:
-                for name, tensor in self.model.layout.split(self.model.values).items():
-                    tensor[...] = parameters.read_tensor(name)
+                self._seed_model(parameters)
             relay = None
             if config.relay is not None:
                 relay = Relay(config.relay, shared.client, self._member_id, self.model.values.nbytes)
                 await stack.enter_async_context(relay.serve(config.credentials))
             self._follower = ModelFollower(
-                shared, relay, self.model, file, config.checkpoint_interval_seconds, self._reporter
+                shared, relay, self.model, self._model_file, config.checkpoint_interval_seconds, self._reporter
             )
             self._follower.keep_history(config.history_versions)
             async with asyncio.TaskGroup() as group:
@@ -152,18 +158,20 @@ class Session:
                 self._is_connected = True
                 shared.notify_change()
 
+    def _seed_model(self, parameters: ParameterAdapter) -> None:
+        """Chunks in which `parameters` equal a snapshot need no download."""
+        for name, tensor in self.model.layout.split(self.model.values).items():
+            tensor[...] = parameters.read_tensor(name)
+
     async def _read_first_head(self) -> None:
         shared, directory = self.shared, self.shared.directory
         head = await shared.call_store("poll", shared.client.poll_head)
         directory.check_genesis(head.manifest.genesis_hash)
-        if not await self._is_known_sequence(head.response.last_sequence):
-            # The directory is an old copy, so a later version than `resume_version` may have been loaded.
-            directory.resume_version, directory.may_be_copy = None, True
-        if directory.resume_version is None:
+        # Saved work belongs to one sequence number, and the store accepts one update for each.
+        if directory.record.witness.head is None or not await self._is_known_sequence(head.response.last_sequence):
             directory.discard_residual()  # Before the record is saved, after which the directory counts as current.
         shared.last_sequence = head.response.last_sequence
-        max_version = head.head.version if directory.may_be_copy else directory.record.max_model_version
-        await shared.save_record(genesis_hash=head.manifest.genesis_hash, max_model_version=max_version)
+        await shared.save_record(genesis_hash=head.manifest.genesis_hash)
         shared.head = head
         shared.emit_event(ReadEvent(head.head.version, head.head.hash, head.head.epoch))
 

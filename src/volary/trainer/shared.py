@@ -41,6 +41,8 @@ class SharedState:
         self.is_outbox_acknowledged = False
         self.last_outcome: Outcome | None = None
         self.last_sequence = 0
+        self.conflict_count = 0
+        """The updates whose sequence number another process had used. It rises before the outbox is cleared."""
         self.unmerged_payloads: deque[UnmergedPayload] = deque()
         """Work that returns to the residual at the user's next call."""
         self.is_model_requested = False

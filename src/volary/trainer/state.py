@@ -22,7 +22,6 @@ from volary.protocol.errors import InputError, IntegrityError
 from volary.protocol.messages import Acknowledgement, Head, Witness
 from volary.protocol.roster import Signed
 from volary.protocol.update import UpdateHeader, compute_update_id, decode_envelope, encode_envelope
-from volary.trainer.copy_detection import create_token, delete_other_tokens, has_token
 
 logger = logging.getLogger(__name__)
 
@@ -43,10 +42,6 @@ class TrainerRecord(msgspec.Struct, frozen=True):
     replica_urls: tuple[str, ...] = ()
     """Releases up to 0.5.0 saved only this part of `replica_list`."""
     replica_list: ReplicaList | None = None
-    max_model_version: int | None = None
-    """No later model was applied. None: no model later than the witness's head."""
-    token: str | None = None
-    """See `copy_detection`. Releases up to 0.6.0 saved none."""
     last_sequence: int = 0
     """The store's last sequence number of this trainer, which an empty or old directory has no acknowledgement of."""
     content_hash: str | None = None
@@ -76,12 +71,6 @@ def read_replica_list(state_directory: Path) -> ReplicaList:
         return ReplicaList()
 
 
-def _get_max_model_version(record: TrainerRecord) -> int | None:
-    if record.max_model_version is not None or record.witness.head is None:
-        return record.max_model_version
-    return decode_object(record.witness.head.body, Head).version
-
-
 @dataclass(frozen=True, slots=True)
 class Update:
     update_id: str
@@ -89,14 +78,9 @@ class Update:
     payload: bytes
 
 
-def create_update(
-    trainer: str, sequence: int, base_version: int, rebased_version: int, payload: bytes, has_nonce: bool = True
-) -> Update:
-    """Without `has_nonce`, the header has only the fields that release 0.5.0 knows."""
-    nonce = secrets.token_hex(16) if has_nonce else ""
-    header = UpdateHeader(
-        trainer, sequence, base_version, compute_hash(payload), nonce, rebased_version if has_nonce else 0
-    )
+def create_update(trainer: str, sequence: int, base_version: int, rebased_version: int, payload: bytes) -> Update:
+    nonce = secrets.token_hex(16)
+    header = UpdateHeader(trainer, sequence, base_version, compute_hash(payload), nonce, rebased_version)
     return Update(compute_update_id(header), header, payload)
 
 
@@ -154,6 +138,10 @@ class VectorFile:
         self.residual_version, self.partial_version = header.residual_version, header.partial_version
         return header
 
+    def release_values(self) -> None:
+        """Drop this object's references to the vector. It must not be used afterwards."""
+        del self._buffer, self.values, self._bytes
+
     def save_values(self, position: Position | None = None) -> None:
         values_hash = compute_hash(self._bytes[_HEADER_SIZE:])
         versions = self.rollback_version, self.base_version, self.residual_version, self.partial_version
@@ -181,11 +169,8 @@ class StateDirectory:
             self.record = self._load_record(member_id)
             if self.record.member_id != member_id:
                 raise self.create_owner_error(f"{self.record.member_id}, not to {member_id}")
-            self.resume_version = _get_max_model_version(self.record)
-            """An earlier process may have loaded this version, so no lower one may be loaded. None: unknown."""
-            self.may_be_copy = not has_token(path, self.record.token)
-            """If so, a process that this directory knows nothing of may have loaded any version up to the head."""
-            delete_other_tokens(path, self.record.token)  # A crash in `save_record` leaves the previous token valid.
+            signed_head = self.record.witness.head
+            self._saved_head_version = decode_object(signed_head.body, Head).version if signed_head else None
             self._resources = stack.pop_all()
 
     def close(self) -> None:
@@ -204,10 +189,8 @@ class StateDirectory:
 
     def save_record(self, record: TrainerRecord) -> None:
         if record != self.record:
-            record = msgspec.structs.replace(record, token=(token := create_token(self.path)))
             write_file_atomically(self.path / _RECORD_FILE_NAME, _encode_record(record))
             self.record = record
-            delete_other_tokens(self.path, token)
 
     def get_last_sequence(self) -> int:
         """Return the highest sequence number that the record knows the store to have accepted."""
@@ -277,7 +260,7 @@ class StateDirectory:
         except OSError as error:
             raise InputError(f"state_directory {self.path}: cannot load the residual: {error}") from error
         if file.base_version is None and file.residual_version is None:
-            file.base_version = self.resume_version
+            file.base_version = self._saved_head_version  # A file of release 0.5.0 or earlier.
         return file
 
     def discard_residual(self) -> None:

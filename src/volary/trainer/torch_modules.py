@@ -1,5 +1,6 @@
 """Finds the tensors of a PyTorch module, under names that do not depend on how it or its parts are wrapped."""
 
+import contextlib
 import functools
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
@@ -19,6 +20,9 @@ POWER_ITERATION_COUNT = 50
 
 _STATISTIC_NAMES = {"running_mean": "running_mean", "running_var": LOG_VARIANCE_NAME}
 _WRAPPED_NAMES = ("_orig_mod", "_checkpoint_wrapped_module")
+_SHARDING_CLASS_NAMES = ("FSDPModule", "FullyShardedDataParallel")
+"""Importing the classes takes seconds."""
+_SHARDING_ADVICE = "but the trainer needs whole tensors: use DistributedDataParallel with DistributedTrainer"
 _PARALLEL_WRAPPERS = (torch.nn.DataParallel, torch.nn.parallel.DistributedDataParallel)
 
 
@@ -45,6 +49,8 @@ def remove_wrapper_names(name: str) -> str:
 def find_tensors(root: torch.nn.Module) -> ModuleTensors:
     found, seen_ids = ModuleTensors(), set[int]()
     for prefix, module in _iterate_modules(root, ""):
+        if any(base.__name__ in _SHARDING_CLASS_NAMES for base in type(module).__mro__):
+            raise InputError(f"module {prefix[:-1] or type(module).__name__!r} is sharded by FSDP, {_SHARDING_ADVICE}")
         for vectors, weights, callback in _find_spectral_norms(module):
             seen_ids.update(map(id, vectors))
             for weight in weights:
@@ -79,6 +85,17 @@ def remove_distributed_wrapper(module: torch.nn.Module) -> torch.nn.Module:
     return module if (wrapper := find_distributed_wrapper(module)) is None else wrapper.module
 
 
+@contextlib.contextmanager
+def suspend_buffer_broadcast(module: torch.nn.Module) -> Iterator[None]:
+    """Let one rank call the wrappers in `module` without gradients, and keep its next forward pass like the others'."""
+    with contextlib.ExitStack() as stack:
+        for wrapper in module.modules():
+            if isinstance(wrapper, torch.nn.parallel.DistributedDataParallel):
+                stack.callback(setattr, wrapper, "require_forward_param_sync", wrapper.require_forward_param_sync)
+                wrapper.require_forward_param_sync = False
+        yield
+
+
 def separate_elements(tensor: torch.Tensor) -> torch.Tensor:
     """Return `tensor`, ready for a write. The elements of one from `expand` get their own memory."""
     if tensor.layout == torch.strided and any(
@@ -111,6 +128,8 @@ def _iterate_modules(module: torch.nn.Module, prefix: str) -> Iterator[tuple[str
 def _check_tensor(name: str, tensor: torch.Tensor, is_parameter: bool) -> None:
     if torch.nn.parameter.is_lazy(tensor) or tensor.is_meta:
         raise InputError(f"tensor {name!r} is not initialized: run one forward pass or load weights first")
+    if hasattr(tensor, "device_mesh"):
+        raise InputError(f"tensor {name!r} is a sharded {type(tensor).__name__}, {_SHARDING_ADVICE}")
     if is_parameter and tensor.is_complex():
         raise InputError(f"tensor {name!r} has type {tensor.dtype}, expected a real type")
 

@@ -61,7 +61,8 @@ class RecordingTrainer(Trainer):
         attacker: AttackingTrainer | None,
     ) -> None:
         observer = functools.partial(record_trainer_event, writer, plan.member_id)
-        super().__init__(config_path, model.parameters, observer, attacker.encode_draft if attacker else None)
+        encoder = attacker.encode_draft if attacker else None
+        super().__init__(config_path, model.parameters, observer, encoder, is_jump_check_enabled=False)
         if attacker is not None:
             self._reporter = LyingReporter(self.config, model.parameters, attacker)
         self._plan, self._trained_model, self._writer = plan, model, writer

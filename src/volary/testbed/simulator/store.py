@@ -20,9 +20,10 @@ from volary.protocol.update import BufferEntry
 from volary.store.commit.pacing import ArrivalForecast
 from volary.testbed.simulator.chain import BufferedUpdate, CommittedVersion
 from volary.testbed.simulator.clock import VirtualClock, VirtualCondition
-from volary.trainer.base import StoreStatus, UnmergedPayload
+from volary.trainer.base import UnmergedPayload
 from volary.trainer.sender import RESTORED_REJECTIONS
 from volary.trainer.starvation import compute_max_delay
+from volary.trainer.work_state import StoreStatus
 
 POLL_SECONDS = 0.1
 STEP_SECONDS = 1.0

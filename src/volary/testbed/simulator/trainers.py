@@ -10,6 +10,7 @@ import numpy as np
 from volary.evaluation.defence import TriggerDefence
 from volary.fraud.input.dataset import Dataset, concatenate_datasets
 from volary.protocol.errors import InputError
+from volary.protocol.monitoring import DiscardReason
 from volary.testbed.attacks import Placement
 from volary.testbed.attacks.training import join_next_buffer
 from volary.testbed.models import Model, ModelSettings, Optimizer, Pace, create_model
@@ -19,8 +20,9 @@ from volary.testbed.simulator.schedule import TrainerTiming
 from volary.testbed.simulator.settings import SimulationSettings
 from volary.testbed.simulator.store import Connection
 from volary.trainer.accumulator import Encoder
-from volary.trainer.base import BaseTrainer, ModelCopy, StoreStatus, UnmergedPayload
+from volary.trainer.base import BaseTrainer, ModelCopy, UnmergedPayload
 from volary.trainer.parameters import ParameterAdapter
+from volary.trainer.work_state import StoreStatus
 
 ARRIVAL_CHANGE_PROGRESS = 0.25
 
@@ -46,6 +48,42 @@ class WorkClock:
         return unchanged_seconds + (timeout - unchanged_seconds) / self.rate_factor
 
 
+@dataclass(frozen=True)
+class _ClockedConnection:
+    """The SDK's `Connection`, whose timeouts are in the time of `clock`."""
+
+    connection: Connection
+    clock: WorkClock
+
+    @property
+    def model(self) -> ModelCopy:
+        return self.connection.model
+
+    @property
+    def unmerged_payloads(self) -> deque[UnmergedPayload]:
+        return self.connection.unmerged_payloads
+
+    @property
+    def has_pending_update(self) -> bool:
+        return self.connection.has_pending_update
+
+    @property
+    def trainer_count(self) -> int:
+        return self.connection.store.trainer_count
+
+    def get_status(self) -> StoreStatus:
+        return self.connection.status
+
+    def wait_until(self, predicate: Callable[[], bool], timeout: float | None = None, needs_store: bool = True) -> bool:
+        return self.connection.condition.wait_until(predicate, timeout and self.clock.convert_timeout(timeout))
+
+    def queue_update(self, base_version: int, rebased_version: int, payload: bytes) -> str:
+        return self.connection.send_update(base_version, rebased_version, payload)
+
+    def report_discard(self, reason: DiscardReason) -> None:
+        """The simulated store has no health."""
+
+
 class SimulatedTrainer(BaseTrainer):
     def __init__(
         self,
@@ -56,40 +94,13 @@ class SimulatedTrainer(BaseTrainer):
         is_synchronizing: bool,
     ) -> None:
         super().__init__(parameters, encoder)
-        self._connection, self._clock, self._is_synchronizing = connection, clock, is_synchronizing
-        self._start_work(connection.model.layout)
-
-    @property
-    def has_pending_update(self) -> bool:
-        return self._connection.has_pending_update
-
-    @property
-    def trainer_count(self) -> int:
-        return self._connection.store.trainer_count
+        self._is_synchronizing = is_synchronizing
+        self._start_work(_ClockedConnection(connection, clock))
 
     def synchronize(self, discard_work: bool = False) -> int:
         if self._is_synchronizing or discard_work or self.version is None:
             return super().synchronize(discard_work)
         return self.version
-
-    @property
-    def _model(self) -> ModelCopy:
-        return self._connection.model
-
-    @property
-    def _unmerged_payloads(self) -> deque[UnmergedPayload]:
-        return self._connection.unmerged_payloads
-
-    def _get_status(self) -> StoreStatus:
-        return self._connection.status
-
-    def _wait_until(
-        self, predicate: Callable[[], bool], timeout: float | None = None, needs_store: bool = True
-    ) -> bool:
-        return self._connection.condition.wait_until(predicate, timeout and self._clock.convert_timeout(timeout))
-
-    def _queue_update(self, base_version: int, rebased_version: int, payload: bytes) -> str:
-        return self._connection.send_update(base_version, rebased_version, payload)
 
 
 @dataclass

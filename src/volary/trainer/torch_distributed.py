@@ -1,0 +1,196 @@
+"""One trainer for all ranks of a data-parallel job.
+
+Invariant: after each call, every rank has rank 0's result, and rank 0's tensors if the call changed them. Only rank 0
+connects to the store.
+"""
+
+import contextlib
+import datetime
+import functools
+import os
+from collections.abc import Callable
+from typing import Any, NamedTuple, Self, TypeVar
+
+import torch
+import torch.distributed as dist
+
+from volary.evaluation.holdout import ScoreFunction
+from volary.protocol.errors import InputError, RefusalError, VolaryError
+from volary.protocol.evaluation import HoldoutSplit
+from volary.protocol.messages import Outcome
+from volary.trainer.config import TrainerConfig
+from volary.trainer.events import Observer
+from volary.trainer.pytorch import TorchTrainer
+from volary.trainer.torch_modules import remove_distributed_wrapper, separate_elements
+
+T = TypeVar("T")
+
+_CALL_TIMEOUT = datetime.timedelta(days=1)
+"""A first download can take hours. The end of rank 0's process ends the other ranks' wait at once."""
+
+
+class _Reply(NamedTuple):
+    result: Any = None
+    error: tuple[type[Exception], tuple[Any, ...]] | None = None
+    """The class and the arguments of what the other ranks raise."""
+    write_count: int = 0
+    version: int | None = None
+    discard_count: int = 0
+    has_pending_update: bool = False
+    trainer_count: int = 0
+
+
+class _RankZeroTrainer(TorchTrainer):
+    write_count = 0
+
+    def _check_ranks(self) -> None:
+        """`DistributedTrainer` copies each write to the other ranks."""
+
+    def _record_version(self, version: int) -> None:
+        super()._record_version(version)
+        self.write_count += 1
+
+
+class DistributedTrainer:
+    """A `TorchTrainer` that every rank of the default process group opens, and calls in the same order.
+
+    Without a process group it runs in one process. Properties have their values as of the last call.
+    """
+
+    def __init__(
+        self,
+        config: TrainerConfig | str | os.PathLike[str],
+        module: torch.nn.Module,
+        observer: Observer | None = None,
+        *,
+        is_jump_check_enabled: bool = True,
+    ) -> None:
+        self._module = module
+        self._create_trainer = functools.partial(
+            _RankZeroTrainer, config, module, observer, is_jump_check_enabled=is_jump_check_enabled
+        )
+        self._trainer: _RankZeroTrainer | None = None
+        self._group: Any = None
+        """Carries the replies through main memory, so that a call does not wait for a GPU."""
+        self._reply = _Reply()
+        self._is_open = False
+
+    def __enter__(self) -> Self:
+        def open_trainer() -> None:
+            self._trainer = stack.enter_context(self._create_trainer())
+
+        with contextlib.ExitStack() as stack:
+            if dist.is_available() and dist.is_initialized() and dist.get_world_size() > 1:
+                self._group = dist.new_group(timeout=_CALL_TIMEOUT, backend="gloo")
+            self._is_rank_zero = self._group is None or dist.get_rank() == 0
+            self._reply, self._is_open = _Reply(), True
+            stack.callback(self._reset_session)
+            self._call_rank_zero(open_trainer)
+            self._resources = stack.pop_all()
+        return self
+
+    def __exit__(self, *details: Any) -> None:
+        """It makes no collective call, since other ranks may have failed."""
+        self._resources.__exit__(*details)
+
+    @property
+    def version(self) -> int | None:
+        return self._reply.version
+
+    @property
+    def discard_count(self) -> int:
+        return self._reply.discard_count
+
+    @property
+    def has_pending_update(self) -> bool:
+        return self._reply.has_pending_update
+
+    @property
+    def trainer_count(self) -> int:
+        return self._reply.trainer_count
+
+    def synchronize(self, discard_work: bool = False) -> int:
+        return self._call_rank_zero(lambda: self._get_trainer().synchronize(discard_work))
+
+    def should_submit(self) -> bool:
+        return self._call_rank_zero(lambda: self._get_trainer().should_submit())
+
+    def wait_for_signal(self, timeout: float) -> bool:
+        return self._call_rank_zero(lambda: self._get_trainer().wait_for_signal(timeout))
+
+    def submit(self) -> str | None:
+        return self._call_rank_zero(lambda: self._get_trainer().submit())
+
+    def flush(self, timeout: float | None = None) -> Outcome | None:
+        return self._call_rank_zero(lambda: self._get_trainer().flush(timeout))
+
+    def set_holdout(
+        self,
+        features: Any,
+        labels: Any,
+        score: ScoreFunction | None = None,
+        legitimate_weight: float = 1.0,
+        *,
+        split: HoldoutSplit = "random",
+    ) -> None:
+        """Only rank 0's arguments are used."""
+        self._call_rank_zero(
+            lambda: self._get_trainer().set_holdout(features, labels, score, legitimate_weight, split=split)
+        )
+
+    def augment_batch(self, features: Any, labels: Any) -> Any:
+        """It makes no collective call, and changes only rank 0's batches."""
+        return features if self._trainer is None else self._trainer.augment_batch(features, labels)
+
+    def _get_trainer(self) -> _RankZeroTrainer:
+        assert self._trainer is not None
+        return self._trainer
+
+    def _reset_session(self) -> None:
+        if self._group is not None and dist.is_initialized():
+            dist.destroy_process_group(self._group)
+        self._trainer, self._group, self._is_open = None, None, False
+
+    def _call_rank_zero(self, function: Callable[[], T]) -> T:
+        if not self._is_open:
+            raise InputError("the trainer is not open: use it in a `with DistributedTrainer(...) as trainer:` block")
+        result, error, replies = None, None, [self._reply]
+        if self._is_rank_zero:
+            try:
+                result = function()
+            except Exception as raised:
+                error = raised
+            replies = [self._create_reply(result, error)]
+        if self._group is not None:
+            dist.broadcast_object_list(replies, 0, self._group)
+            if replies[0].write_count != self._reply.write_count:
+                broadcast_tensors(remove_distributed_wrapper(self._module))
+        self._reply = reply = replies[0]
+        if reply.error is not None:
+            raise error or reply.error[0](*reply.error[1])
+        return reply.result  # type: ignore[no-any-return]
+
+    def _create_reply(self, result: Any, error: Exception | None) -> _Reply:
+        description: tuple[type[Exception], tuple[Any, ...]] | None = None
+        if isinstance(error, RefusalError):
+            description = RefusalError, (error.reason, error.message)
+        elif error is not None:
+            base = next((base for base in type(error).__mro__ if base.__base__ is VolaryError), VolaryError)
+            description = base, (f"rank 0 raised {error!r}",)
+        if (trainer := self._trainer) is None:
+            return _Reply(result, description)
+        properties = trainer.version, trainer.discard_count, trainer.has_pending_update, trainer.trainer_count
+        return _Reply(result, description, trainer.write_count, *properties)
+
+
+def broadcast_tensors(module: torch.nn.Module) -> None:
+    """Copy rank 0's parameters and persistent buffers to all ranks, as bytes, which every backend supports."""
+    tensors = module.state_dict(keep_vars=True).values()
+    for tensor in {id(tensor): tensor for tensor in tensors if isinstance(tensor, torch.Tensor)}.values():
+        if tensor.layout == torch.strided and tensor.numel():
+            values = tensor.detach().contiguous()
+            is_remote = values.device.type == "cpu" and dist.get_backend() == "nccl"
+            values = values.cuda() if is_remote else values
+            dist.broadcast(values.view(-1).view(torch.uint8), 0)
+            if dist.get_rank() != 0:
+                separate_elements(tensor).detach().copy_(values)
