@@ -26,8 +26,10 @@ from volary.aggregation.step import run_step
 from volary.codec.sparse import apply_delta
 from volary.evaluation.evaluator import is_evaluation_due
 from volary.evaluation.holdout import Holdout
+from volary.evaluation.pairing import ReportPairing
 from volary.evaluation.ranking import rank_scores
-from volary.evaluation.tracking import EvaluationState, apply_reports, has_quorum
+from volary.evaluation.state import EvaluationState
+from volary.evaluation.tracking import apply_reports, has_quorum
 from volary.evaluation.versions import ModelVersion
 from volary.fraud.evaluation.holdout import describe_holdout
 from volary.fraud.input.dataset import concatenate_datasets
@@ -114,6 +116,7 @@ class Replay:
 
     def __init__(self, settings, model, samples):
         self.states = {"honest": EvaluationState(), "lying": EvaluationState()}
+        self._pairings = {name: ReportPairing() for name in self.states}
         self._settings, self._rng = settings, np.random.default_rng(settings.seed)
         self._byzantine_count = settings.derive_parameters().max_byzantine_count
         self._attack = FALSE_REPORTS if settings.attack == "none" else load_attack(settings.attack)
@@ -138,6 +141,7 @@ class Replay:
         for name, by_index in (("honest", honest), ("lying", honest | lies)):
             reports = {trainer_ids[index]: report for index, report in by_index.items()}
             if has_quorum(reports, self._byzantine_count):
+                reports = self._pairings[name].complete_reports(self.states[name], reports)
                 self.states[name] = apply_reports(self.states[name], reports, self._byzantine_count, time)
 
 

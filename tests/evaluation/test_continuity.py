@@ -1,5 +1,6 @@
 """Alarms, figures and the best version through restarts, rollbacks and data refreshes."""
 
+import shutil
 import time
 from types import SimpleNamespace
 
@@ -8,17 +9,18 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.cluster import OBSERVER_ID, Cluster
-from tests.support.evaluation import evaluate_next_version
+from tests.support.evaluation import Combiner, evaluate_next_version
 from volary.codec.layout import Layout
 from volary.evaluation.holdout import BATCH_ROW_COUNT, Holdout
 from volary.evaluation.holdout_scores import round_auprc
 from volary.evaluation.probe import draw_substitutions
 from volary.evaluation.ranking import compute_auprc
 from volary.evaluation.rollbacks import apply_rollbacks
-from volary.evaluation.tracking import EvaluationState, apply_reports
+from volary.evaluation.state import EvaluationState
+from volary.evaluation.tracking import apply_reports
 from volary.operations.rollback import roll_back
 from volary.protocol.encoding import decode_object, encode_object
-from volary.protocol.evaluation import AlarmKind, EvaluationReport, EvaluationStatus, VersionQuality
+from volary.protocol.evaluation import AlarmKind, EvaluationReport, EvaluationStatus
 from volary.protocol.health import assess_health
 from volary.protocol.monitoring import ProblemCode
 from volary.trainer import evaluation
@@ -67,15 +69,21 @@ class Consortium:
     def __init__(self, directory):
         self.banks = [Bank(directory / str(index), index) for index in range(5)]
         self.state, self.rollbacks, self.version = EvaluationState(), {}, 400
+        self.values_by_version, self.download_count = {}, 0
 
     def evaluate_versions(self, values, count=1):
         for _ in range(count):
             self.version += 1
+            self.values_by_version[self.version] = np.array(values, np.float32)
             reports = {
                 f"bank{i}/trainer": bank.score_version(self.version, values) for i, bank in enumerate(self.banks)
             }
             for bank in self.banks:
                 bank.reporter._receipt = self.state.create_receipt(self.rollbacks)
+                bank.reporter.save_best_version()
+                if (version := bank.reporter.find_missing_version()) is not None:
+                    bank.reporter.add_best_version(version, self.values_by_version[version])
+                    self.download_count += 1
             self.state = apply_rollbacks(apply_reports(self.state, reports, 1, 0.0), self.rollbacks)
         return self.state.get_status()
 
@@ -179,7 +187,7 @@ def test_recovery_that_coincides_with_a_refresh_is_measured(consortium, is_resta
         consortium.roll_back(consortium.best.version)
     consortium.refresh_holdouts(is_restarted)
     status = consortium.evaluate_versions(GOOD, 4)
-    assert not status.active_alarms and status.versions[-1].auprc == pytest.approx(consortium.best.auprc, abs=0.01)
+    assert not status.active_alarms and (status.versions[-1].change, consortium.download_count) == (0, 0)
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
@@ -188,15 +196,34 @@ def test_every_version_is_evaluated_although_the_holdouts_change_before_each(con
         consortium.refresh_holdouts(is_restarted)
         status = consortium.evaluate_versions(values)
         assert status.versions[-1].version == consortium.version
-    assert (list_alarms(status), status.best) == ([AlarmKind.REGRESSION], consortium.best)
+    assert (list_alarms(status), status.best.version) == ([AlarmKind.REGRESSION], consortium.best.version)
+    assert consortium.download_count == 0
+
+
+def test_refresh_before_every_version_raises_no_alarm_and_hides_no_gain(consortium):
+    for values in [GOOD] * 8 + [BETTER] * 4:
+        consortium.refresh_holdouts(is_restarted=False)
+        status = consortium.evaluate_versions(values)
+        assert status.versions[-1].change is not None
+    assert (status.alarms, status.best.version, consortium.download_count) == ((), consortium.version - 3, 0)
+
+
+def test_trainers_that_lose_their_state_and_their_holdouts_download_the_best_and_find_the_fall(consortium):
+    for bank in consortium.banks:
+        shutil.rmtree(bank.directory / evaluation.BEST_DIRECTORY_NAME)
+    consortium.refresh_holdouts(is_restarted=True)
+    assert consortium.evaluate_versions(RUINED, 2).versions[-1].change is None
+    status = consortium.evaluate_versions(RUINED, 3)
+    assert (list_alarms(status), status.best.version) == ([AlarmKind.REGRESSION], consortium.best.version)
+    assert consortium.download_count == len(consortium.banks)
 
 
 def test_best_version_does_not_rest_on_its_most_favourable_reports():
-    state = EvaluationState()
+    combiner = Combiner(1)
     for version, figures in enumerate([[0.5] * 5, [1.0, 0.53, 0.5, 0.48, 0.46]], 1):
         reports = {f"bank{i}/trainer": EvaluationReport(version, 0, 100, auprc) for i, auprc in enumerate(figures)}
-        state = apply_reports(state, reports, 1, 0.0)
-    assert state.versions[1].auprc > state.versions[0].auprc and state.get_status().best.version == 1
+        status = combiner.apply_reports(reports)
+    assert status.versions[1].auprc > status.versions[0].auprc and status.best.version == 1
 
 
 def test_long_scoring_is_spread_over_calls_and_gives_the_same_figure(tmp_path, monkeypatch):
@@ -242,6 +269,6 @@ async def test_store_applies_a_rollback_and_reports_a_stopped_evaluation(tmp_pat
             await cluster.stop_replica(0)
             await cluster.start_replicas(0)
     for version, age, is_stopped in [(1, 700, True), (1, 500, False), (5, 700, False)]:
-        versions = (VersionQuality(version, time.time() - age, 0.5, 3),)
-        problems = assess_health(replace(status, evaluation=EvaluationStatus(versions))).problems
+        evaluation_status = EvaluationStatus(recent_times=((version, time.time() - age),))
+        problems = assess_health(replace(status, evaluation=evaluation_status)).problems
         assert (ProblemCode.EVALUATION_STOPPED in [problem.code for problem in problems]) == is_stopped

@@ -4,7 +4,8 @@ import numpy as np
 import pytest
 
 from volary.evaluation.holdout_scores import round_auprc
-from volary.evaluation.tracking import EvaluationState, apply_reports
+from volary.evaluation.state import EvaluationState
+from volary.evaluation.tracking import apply_reports
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.evaluation import EvaluationReport
 
@@ -13,9 +14,11 @@ SMALL_HOLDOUTS = [(2, 1.0)] * 11 + [(2, 0.3)] * 4
 """The fraud count and AUPRC of each. The mean AUPRC is 0.81, and the median 1."""
 
 
-def evaluate_holdouts(state, holdouts, holdout_id=0):
+def evaluate_holdouts(state, holdouts, holdout_id=0, earlier_auprcs=()):
     reports = {
-        f"bank{index}/trainer": EvaluationReport(state.version + 1, holdout_id, fraud_count, auprc)
+        f"bank{index}/trainer": EvaluationReport(
+            state.version + 1, holdout_id, fraud_count, auprc, None, earlier_auprcs
+        )
         for index, (fraud_count, auprc) in enumerate(holdouts)
     }
     return decode_object(encode_object(apply_reports(state, reports, LIAR_COUNT, 0.0)), EvaluationState)
@@ -33,17 +36,12 @@ def test_few_frauds_are_detected_whatever_counts_liars_claim(holdouts, expected)
     assert evaluate_holdouts(EvaluationState(), holdouts).get_status().has_few_frauds == expected
 
 
-def test_missing_reports_do_not_hide_the_figure():
-    state = evaluate_holdouts(EvaluationState(), [(10, 0.5)] * 15)
-    assert not evaluate_holdouts(state, [(10, 0.5)] * 5).has_few_frauds
-
-
-@pytest.mark.parametrize(("auprc", "expected"), [(0.8, True), (0.95, False)])
-def test_larger_holdouts_show_the_figure_only_if_they_confirm_its_level(auprc, expected):
+def test_larger_holdouts_give_a_new_figure_and_the_earlier_one_stays_marked():
     state = evaluate_holdouts(EvaluationState(), SMALL_HOLDOUTS)
-    for _ in range(3):
-        state = evaluate_holdouts(state, [(50, auprc)] * len(SMALL_HOLDOUTS), holdout_id=1)
-    assert (state.versions[-1].auprc, state.has_few_frauds) == (1.0, expected)
+    state = evaluate_holdouts(state, [(50, 0.6)] * len(SMALL_HOLDOUTS), 1, ((1, 0.6),))
+    assert [item.has_few_frauds for item in state.versions] == [True, False]
+    status = state.get_status()
+    assert (status.best.version, status.best.auprc, status.has_few_frauds) == (1, 0.6, False)
 
 
 @pytest.mark.parametrize("fraud_count", [1, 2, 3])

@@ -7,7 +7,8 @@ from volary.codec.layout import Layout
 from volary.evaluation.defence import TriggerDefence
 from volary.evaluation.evaluator import Evaluator
 from volary.evaluation.holdout import Holdout
-from volary.evaluation.tracking import EvaluationState, apply_reports
+from volary.evaluation.state import EvaluationState
+from volary.evaluation.tracking import apply_reports
 from volary.evaluation.versions import ModelVersion
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.evaluation import AlarmKind

@@ -5,7 +5,9 @@ import pytest
 
 from tests.evaluation.test_evaluator import ProbedModel
 from tests.evaluation.test_tracking import LIAR_COUNT, TRAINER_COUNT, Consortium
-from volary.evaluation.tracking import MIN_ALARM_TRIGGER_LOSS, EvaluationState, apply_reports
+from tests.support.evaluation import Combiner
+from volary.evaluation.state import EvaluationState
+from volary.evaluation.tracking import MIN_ALARM_TRIGGER_LOSS, apply_reports
 from volary.protocol.evaluation import EvaluationReport
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/missed-and-false-alarms.md")
@@ -38,26 +40,26 @@ def test_liars_do_not_turn_a_fall_below_the_threshold_into_an_alarm():
 
 def test_version_that_ruins_f_trainers_is_not_the_best():
     consortium = Consortium()
-    best = consortium.evaluate_versions(0.6).best
+    best = consortium.evaluate_versions(0.6).best.version
     is_harmed = np.arange(TRAINER_COUNT) < LIAR_COUNT
-    assert consortium.evaluate_versions(np.where(is_harmed, 0.1, 0.61), 3).best == best
+    assert consortium.evaluate_versions(np.where(is_harmed, 0.1, 0.61), 3).best.version == best
 
 
 def test_fall_of_five_points_raises_an_alarm_with_few_held_out_frauds():
-    state = EvaluationState()
+    combiner = Combiner(2)
     for version, auprc in enumerate([0.8] + [0.75] * 8, 1):
         reports = {f"bank{index}/trainer": EvaluationReport(version, 0, 2, auprc) for index in range(24)}
-        state = apply_reports(state, reports, 2, 0.0)
-    assert state.alarms
+        status = combiner.apply_reports(reports)
+    assert status.alarms
 
 
 def test_best_version_follows_three_small_holdouts_of_which_one_missed_the_first_version():
-    state = EvaluationState()
+    combiner = Combiner(2)
     for version, difficult_auprcs in enumerate([[0.4] * 2] + [[0.7] * 3] * 8, 1):
         auprcs = [1.0] * 12 + difficult_auprcs
         reports = {f"bank{i}/trainer": EvaluationReport(version, 0, 2, auprc) for i, auprc in enumerate(auprcs)}
-        state = apply_reports(state, reports, 2, 0.0)
-    assert state.get_status().best.version > 1
+        status = combiner.apply_reports(reports)
+    assert status.best.version > 1
 
 
 def test_liars_raise_no_backdoor_alarm_if_few_trainers_search():

@@ -38,11 +38,12 @@ def test_alarm_ends_with_the_harm_and_returns_with_it(tmp_path, lost_state_indic
     for index, (bank, separation) in enumerate(zip(consortium.banks, SEPARATIONS, strict=True)):
         refresh_holdout(bank, separation)
         if index in lost_state_indices:
-            shutil.rmtree(bank.directory / "references.1")
+            for name in ("references.1", "best.1"):
+                shutil.rmtree(bank.directory / name)
             bank.restart()
     assert list_alarms(consortium.evaluate_versions(USELESS, 4)) == [AlarmKind.REGRESSION]
     if is_rolled_back:
         consortium.roll_back(best.version)
     status = consortium.evaluate_versions(BETTER, 6)
-    assert not list_alarms(status) and status.versions[-1].auprc == pytest.approx(best.auprc, abs=0.02)
+    assert not list_alarms(status) and (status.best.version, status.versions[-1].change) == (best.version, 0)
     assert list_alarms(consortium.evaluate_versions(USELESS, 4)) == [AlarmKind.REGRESSION]

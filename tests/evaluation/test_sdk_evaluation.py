@@ -10,11 +10,12 @@ import pytest
 import torch
 
 from tests.support.cluster import run_cluster
-from tests.support.trainers import SINGLE_UPDATE, create_trainer_config, download_model, poll_until
+from tests.support.evaluation import evaluate_next_version
+from tests.support.trainers import SINGLE_UPDATE, RecordedTrainer, create_trainer_config, download_model, poll_until
 from volary.evaluation import evaluator
 from volary.evaluation.holdout_scores import round_auprc
 from volary.evaluation.ranking import compute_auprc
-from volary.trainer.evaluation import STATUS_FILE_NAME
+from volary.trainer.evaluation import STATUS_FILE_NAME, HoldoutReporter
 from volary.trainer.model_files import ReferenceFiles
 from volary.trainer.pytorch import ModuleParameters, TorchTrainer
 
@@ -60,6 +61,29 @@ def test_trainers_score_the_exact_version_and_keep_their_local_work(tmp_path, mo
     assert np.array_equal(saved_values, values)
     assert module[0].weight.min() > 4
     assert all(submodule.training for submodule in module.modules())
+
+
+def test_new_trainers_download_the_best_version_and_compare_with_it(tmp_path, monkeypatch):
+    monkeypatch.setattr(
+        HoldoutReporter, "select_version", lambda self, manifests: manifests[-1].version if manifests else None
+    )
+    monkeypatch.setattr("volary.store.monitoring.evaluation.LATE_REPORT_TIMEOUT", 0)
+    labels = np.arange(500) < 100
+    with run_cluster(tmp_path, parameters=SINGLE_UPDATE) as cluster, contextlib.ExitStack() as stack:
+        cluster.call(evaluate_next_version(cluster, 0.123))
+        trainers = [stack.enter_context(RecordedTrainer(cluster, index)) for index in range(1, 4)]
+        for trainer in trainers:
+            trainer.set_holdout(labels.astype(np.float32), labels, np.ravel, split="time")
+            trainer.synchronize()
+        view = cluster.replicas[0].ledger.view
+        for _ in range(20):
+            version = cluster.call(cluster.commit_versions()).head.version
+            poll_until(lambda v=version: {item.synchronize() for item in trainers} and view.evaluation.version == v)
+            if view.evaluation.versions[-1].change is not None:
+                break
+        assert view.evaluation.versions[1].change is None and view.evaluation.versions[-1].change == 0
+        best = cluster.replicas[0].ledger.view.evaluation.get_status().best
+    assert (best.version, best.auprc, best.split) == (1, 1.0, "time")
 
 
 def test_failed_directory_listing_does_not_drop_the_references(tmp_path, monkeypatch):

@@ -9,8 +9,10 @@ from msgspec.structs import replace
 from tests.support.cluster import OBSERVER_ID, Cluster
 from tests.support.evaluation import evaluate_next_version
 from volary.evaluation.rollbacks import apply_rollbacks
-from volary.evaluation.tracking import EvaluationState, apply_reports
+from volary.evaluation.state import EvaluationState, decode_state
+from volary.evaluation.tracking import apply_reports
 from volary.protocol import health
+from volary.protocol.encoding import encode_object
 from volary.protocol.evaluation import EvaluationReport
 from volary.protocol.monitoring import ProblemCode
 
@@ -40,7 +42,8 @@ async def test_rollback_to_an_old_version_neither_starts_nor_delays_the_warning(
         )
 
     state = add_evaluations(EvaluationState(), range(1, 101), time.time())
-    assert not is_stopped(apply_rollbacks(replace(state, recent_times=()) if is_old_format else state, {101: 1}), 101)
+    state = decode_state(encode_object(replace(state, recent_times=()) if is_old_format else state))
+    assert not is_stopped(apply_rollbacks(state, {101: 1}), 101)
     state = apply_rollbacks(add_evaluations(EvaluationState(), range(1, 101), time.time() - 715), {101: 1})
     assert is_stopped(add_evaluations(state, [102], time.time() - 700), 150)
 

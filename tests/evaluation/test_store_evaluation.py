@@ -23,7 +23,7 @@ async def test_best_version_and_alarm_survive_retention_failover_and_restart(tmp
         await cluster.stop_replica(0)
         await cluster.commit_versions(4)
         for _ in range(3):
-            expected = await evaluate_next_version(cluster, 0.5)
+            expected = await evaluate_next_version(cluster, 0.5, earlier_auprcs=((1, 0.8),))
         assert (expected.best.version, len(expected.active_alarms)) == (1, 1)
         await asyncio.gather(cluster.stop_replica(1), cluster.stop_replica(2))
         await cluster.start_replicas(0, 1)

@@ -1,24 +1,25 @@
 import numpy as np
 import pytest
 
+from tests.support.evaluation import Combiner
 from volary.evaluation.combination import RobustMean, average_without_outliers, compute_weights
-from volary.evaluation.tracking import EvaluationState, apply_reports, has_quorum
-from volary.protocol.encoding import decode_object, encode_object
+from volary.evaluation.state import EvaluationState
+from volary.evaluation.tracking import apply_reports, has_quorum
 from volary.protocol.evaluation import AlarmKind, EvaluationReport
 
 TRAINER_COUNT = 100
 LIAR_COUNT = 10
 
 
-class Consortium:
-    """Banks whose holdouts differ in size and difficulty. The state is stored and read again after each version."""
+class Consortium(Combiner):
+    """Banks whose holdouts differ in size and difficulty."""
 
     def __init__(self):
         self.rng = np.random.default_rng(0)
         self.fraud_counts = np.ceil(self.rng.lognormal(3, 1.2, TRAINER_COUNT))
         self.offsets = self.rng.uniform(-0.15, 0.15, TRAINER_COUNT)
         self.holdout_id = 0
-        self.state = EvaluationState()
+        super().__init__(LIAR_COUNT)
 
     def evaluate_versions(
         self, auprc, count=1, trigger_loss=0.0, lie=None, trainers=range(TRAINER_COUNT), claimed_count=10**9
@@ -30,8 +31,7 @@ class Consortium:
             if lie is not None:
                 figures[:LIAR_COUNT] = [(claimed_count, *lie)] * LIAR_COUNT
             reports = {f"bank{i}/trainer": EvaluationReport(version, self.holdout_id, *figures[i]) for i in trainers}
-            state = apply_reports(self.state, reports, LIAR_COUNT, 0.0)
-            self.state = decode_object(encode_object(state), EvaluationState)
+            self.apply_reports(reports)
         return self.state.get_status()
 
     def draw_falls(self, mean_fall):
@@ -71,10 +71,10 @@ def test_quorum_needs_an_honest_majority_and_three_banks():
 def test_fall_raises_an_alarm_although_liars_conceal_it_and_recovery_ends_it():
     consortium = Consortium()
     consortium.evaluate_versions(0.5, lie=(0.0, 0.0))
-    best = consortium.evaluate_versions(0.63, 5, lie=(0.0, 0.0)).best
+    best = consortium.evaluate_versions(0.63, 5, lie=(0.0, 0.0)).best.version
     status = consortium.evaluate_versions(0.59, 3, lie=(1.0, 0.0))
     assert [alarm.kind for alarm in status.active_alarms] == [AlarmKind.REGRESSION]
-    assert consortium.evaluate_versions(0.29, 200, lie=(1.0, 0.0)).best == best
+    assert consortium.evaluate_versions(0.29, 200, lie=(1.0, 0.0)).best.version == best
     assert not consortium.evaluate_versions(0.63, 3).active_alarms
 
 
@@ -104,8 +104,9 @@ def test_liars_cannot_raise_the_quality_of_a_fluctuating_model_step_by_step():
     for progress in np.linspace(0, 1, 100).tolist():
         status = consortium.evaluate_versions(consortium.rng.normal(0.5, 0.03, TRAINER_COUNT), lie=(progress, 0.0))
     auprcs = [quality.auprc for quality in status.versions]
-    assert np.mean(auprcs[80:]) < np.mean(auprcs[20:40]) + 0.01
-    assert status.best.auprc < status.versions[0].auprc + 0.03
+    # Within the honest range a lie biases each figure, but the bias does not carry over to the next one.
+    assert np.mean(auprcs[80:]) == pytest.approx(np.mean(auprcs[70:80]), abs=0.01)
+    assert np.abs(np.array(auprcs) - 0.5).max() < 0.25 * np.ptp(consortium.offsets)
 
 
 def test_large_fall_at_more_than_f_trainers_raises_an_alarm():
@@ -115,11 +116,11 @@ def test_large_fall_at_more_than_f_trainers_raises_an_alarm():
     assert consortium.evaluate_versions(0.8 - 0.4 * is_affected, 3).active_alarms
 
 
-def test_quality_does_not_depend_on_which_trainers_report():
+def test_change_does_not_depend_on_which_trainers_report():
     consortium = Consortium()
     consortium.evaluate_versions(0.6)
     status = consortium.evaluate_versions(0.6, 3, trainers=np.flatnonzero(consortium.offsets < 0))
-    assert status.versions[-1].auprc == pytest.approx(status.versions[0].auprc, abs=0.01)
+    assert status.versions[-1].change == pytest.approx(0, abs=0.01) and not status.alarms
 
 
 @pytest.mark.parametrize(("auprc", "offset"), [(0.6, -0.2), (0.5, 0.2)])
@@ -155,31 +156,31 @@ def test_liars_and_a_few_noisy_searches_raise_no_backdoor_alarm():
 )
 def test_best_version_follows_the_few_holdouts_that_change_but_not_two_liars(changes, expected_version):
     """Holdouts with one or two easy frauds have an AUPRC of 1 under every version."""
-    state = EvaluationState()
+    combiner = Combiner(2)
     for version, factor in [(1, 0), (2, 1)]:
         figures = [0.5 + factor * change for change in changes] + [1.0] * 10
         reports = {f"bank{i}/trainer": EvaluationReport(version, 0, 2, auprc) for i, auprc in enumerate(figures)}
-        state = apply_reports(state, reports, 2, 0.0)
-    assert state.get_status().best.version == expected_version
+        status = combiner.apply_reports(reports)
+    assert status.best.version == expected_version
 
 
 @pytest.mark.parametrize(("high_count", "expected_version"), [(LIAR_COUNT + 1, 15), (LIAR_COUNT, 23)])
 def test_late_backdoor_alarm_also_withdraws_versions_that_more_than_f_trainers_suspected(high_count, expected_version):
-    state = EvaluationState()
+    combiner = Combiner(LIAR_COUNT)
     for version, count in enumerate([0] * 20 + [high_count] * 8 + [30] * 3, 1):
         reports = {
             f"bank{index}/a": EvaluationReport(version, 0, 50, 0.3 + version / 100, 0.5 * (index < count))
             for index in range(30)
         }
-        state = decode_object(encode_object(apply_reports(state, reports, LIAR_COUNT, 0.0)), EvaluationState)
-    assert state.alarms and state.get_status().best.version == expected_version
+        status = combiner.apply_reports(reports)
+    assert status.alarms and status.best.version == expected_version
 
 
 def test_lasting_suspicion_of_a_minority_retains_a_bounded_number_of_versions():
-    state = EvaluationState()
+    combiner = Combiner(1)
     for version in range(1, 61):
         reports = {
             f"bank{index}/a": EvaluationReport(version, 0, 50, version / 100, 0.5 * (index < 2)) for index in range(9)
         }
-        state = apply_reports(state, reports, 1, 0.0)
-    assert [item.version for item in state.candidates] == list(range(44, 61))
+        combiner.apply_reports(reports)
+    assert [item.version for item in combiner.state.candidates] == list(range(44, 61))

@@ -1,16 +1,12 @@
-"""Baselines after the best version is withdrawn or undone, where its gain was limited to two of seven banks."""
+"""Comparisons after the best version is withdrawn or undone, where its gain was limited to two of seven banks."""
 
-import msgspec
 import pytest
 
-from tests.support.cluster import Cluster
-from tests.support.evaluation import evaluate_next_version
 from volary.evaluation.rollbacks import apply_rollbacks
-from volary.evaluation.tracking import EvaluationState, apply_reports
+from volary.evaluation.state import EvaluationState
+from volary.evaluation.tracking import apply_reports
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.evaluation import AlarmKind, EvaluationReport
-
-pytestmark = pytest.mark.integration
 
 INITIAL_AUPRCS = [0.8] * 5 + [0.4] * 2
 IMPROVED_AUPRCS = [0.799] * 5 + [0.8] * 2
@@ -18,9 +14,14 @@ RUINED_AUPRCS = [0.8] * 5 + [0.1] * 2
 
 
 def evaluate_versions(state, auprcs, count, trigger_loss=0.0, holdout_id=0):
+    """Each trainer reports the best version's AUPRC too. Versions before 24 have INITIAL_AUPRCS."""
     for _ in range(count):
+        best_version = state.candidates[-1].version if state.candidates else 1
+        best_auprcs = INITIAL_AUPRCS if best_version < 24 else IMPROVED_AUPRCS
         reports = {
-            f"bank{index}/trainer": EvaluationReport(state.version + 2, holdout_id, 200, auprc, trigger_loss)
+            f"bank{index}/trainer": EvaluationReport(
+                state.version + 2, holdout_id, 200, auprc, trigger_loss, ((best_version, best_auprcs[index]),)
+            )
             for index, auprc in enumerate(auprcs)
         }
         state = decode_object(encode_object(apply_reports(state, reports, 1, 0.0)), EvaluationState)
@@ -50,7 +51,7 @@ def improve_two_banks(initial_bank_count=7):
 def test_gain_of_a_withdrawn_version_counts_again_after_the_alarm(initial_bank_count):
     state, initial_best = improve_two_banks(initial_bank_count)
     state = evaluate_versions(state, IMPROVED_AUPRCS, 3, trigger_loss=0.9)
-    assert state.get_status().best == initial_best
+    assert state.get_status().best.version == initial_best.version
     state = evaluate_versions(state, [auprc - 0.001 for auprc in IMPROVED_AUPRCS], 3)
     assert state.get_status().best.version == state.version
 
@@ -71,33 +72,3 @@ def test_rollback_raises_no_alarm_for_trainers_that_joined_after_the_restored_ve
     state = evaluate_versions(roll_back(state, state.get_status().best.version), INITIAL_AUPRCS, 4)
     assert not list_alarms(state)
     assert list_alarms(evaluate_versions(state, RUINED_AUPRCS, 4)) == [AlarmKind.REGRESSION]
-
-
-def test_state_keeps_gains_only_for_versions_that_can_be_withdrawn():
-    state = EvaluationState()
-    for index in range(40):
-        state = evaluate_versions(state, [0.3 + 0.01 * index] * (5 if index < 36 else 7), 1)
-    assert state.gain_versions == tuple(candidate.version for candidate in state.candidates[1:])
-    assert [len(baseline.excess_gains) for baseline in state.baselines.values()] == [8] * 7
-
-
-def test_baselines_are_compatible_with_the_four_fields_of_release_0_6_0():
-    previous_type = msgspec.defstruct("Baseline", ["id", "fraud_count", "anchor", "peak"], array_like=True)
-    state, initial_best = improve_two_banks()
-    baselines = decode_object(encode_object(state.baselines), dict[str, previous_type])
-    previous_state = msgspec.structs.replace(state, baselines=baselines, gain_versions=())
-    state = decode_object(encode_object(previous_state), EvaluationState)
-    assert [baseline.peak_auprc for baseline in state.baselines.values()] == IMPROVED_AUPRCS
-    assert roll_back(state, initial_best.version).baselines.keys() == state.baselines.keys()
-
-
-async def test_rewind_moves_the_baselines_from_a_lost_best_version(tmp_path):
-    async with Cluster(tmp_path) as cluster:
-        initial_best = (await evaluate_next_version(cluster, 0.5)).best
-        ledger = cluster.replicas[0].ledger
-        initial_head = ledger.view.head
-        assert (await evaluate_next_version(cluster, 0.6)).best != initial_best
-        assert await ledger.rewind_head(ledger.view.head, 1, initial_head.hash, ledger.view.roster_hash)
-        state = ledger.view.evaluation
-    assert state.get_status().best == initial_best
-    assert [baseline.peak_auprc for baseline in state.baselines.values()] == pytest.approx([0.5] * 3)

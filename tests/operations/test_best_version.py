@@ -39,3 +39,26 @@ def test_status_shows_no_auprc_from_few_frauds(cluster, run_volary):
         metrics.splitlines()
     )
     assert "Wrote version 1 " in run_volary("export observer.toml best.safetensors --best")
+
+
+def test_rollback_past_every_candidate_keeps_the_figures_and_the_export(cluster, run_volary):
+    for index in range(14):
+        quality = cluster.call(evaluate_next_version(cluster, 0.3 + 0.03 * index))
+    assert cluster.replicas[0].ledger.view.evaluation.candidates[0].version > 3
+    run_volary("rollback admin.toml 3")
+    text = run_volary("status observer.toml")
+    assert "0.300 (v1), 0.330 (v2), 0.360 (v3);" in text and "version 3, AUPRC 0.360" in text and "random split" in text
+    assert "Wrote version 3 " in run_volary("export observer.toml best.safetensors --best")
+    after = cluster.call(evaluate_next_version(cluster, 0.36))
+    assert after.versions[:-1] == quality.versions[:3] and after.versions[-1].auprc == 0.36
+
+
+def test_health_warns_while_versions_are_not_compared_with_the_best(cluster, run_volary):
+    cluster.call(evaluate_next_version(cluster, 0.8))
+    cluster.call(cluster.stop_replica(0))
+    cluster.call(cluster.start_replicas(0))
+    for _ in range(2):
+        cluster.call(evaluate_next_version(cluster, 0.3))
+    assert "not compared with the best" in run_volary("status observer.toml")
+    cluster.call(evaluate_next_version(cluster, 0.3, earlier_auprcs=((1, 0.3),)))
+    assert "not compared with the best" not in run_volary("status observer.toml")

@@ -19,7 +19,7 @@ from tests.support.cluster import OBSERVER_ID, wait_until
 from volary.client.download import LocalModel, download_version, fetch_genesis, follow_route, plan_route
 from volary.client.store_client import StoreClient
 from volary.configuration import save_config
-from volary.evaluation.tracking import EvaluationState
+from volary.evaluation.state import EvaluationState
 from volary.identity import certificates
 from volary.identity.pem import encode_pem, load_authority, load_certificate, load_private_key
 from volary.identity.roster import compute_roster_hash, renew_member, revoke_members, revoke_old_certificates

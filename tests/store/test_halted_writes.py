@@ -4,7 +4,7 @@ import pytest
 
 from tests.support.cluster import AGGREGATOR_ID, OBSERVER_ID, Cluster
 from volary.client.transport import Request
-from volary.evaluation.tracking import EvaluationState
+from volary.evaluation.state import EvaluationState
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
 from volary.protocol.messages import Acknowledgement, Head, Witness
 from volary.store.monitoring.metrics import Metrics

@@ -7,10 +7,10 @@ from volary.protocol.errors import VolaryError
 from volary.protocol.messages import Status
 
 _SHOWN_VERSION_COUNT = 6
-_BEST_VERSION_RULE = "a higher figure must hold without its f most favourable reports, and while no alarm is suspected"
+_BEST_VERSION_RULE = "a gain must be measured on the same holdouts, and hold without its f most favourable reports"
 _FEW_FRAUDS_EXPLANATION = (
     f"not shown, since it is based on fewer than {MIN_FRAUD_COUNT} held-out frauds, so an alarm needs a large fall"
-    " (enlarge the holdouts, then run `volary reset-evaluation`)"
+    " (enlarge the holdouts)"
 )
 
 
@@ -24,12 +24,21 @@ def describe_quality(status: Status) -> dict[str, str]:
     if status.evaluation.has_few_frauds:
         return {
             "Holdout AUPRC": f"{_FEW_FRAUDS_EXPLANATION}; reports on version {versions[-1].version} {source}",
+            "Holdouts": versions[-1].describe_split(),
             "Best": f"version {best.version}" if best else "",
         }
-    figures = ", ".join(f"{quality.auprc:.3f} (v{quality.version})" for quality in versions[-_SHOWN_VERSION_COUNT:])
+    newest, shown = versions[-1], [quality for quality in versions if not quality.has_few_frauds]
+    figures = ", ".join(f"{quality.auprc:.3f} (v{quality.version})" for quality in shown[-_SHOWN_VERSION_COUNT:])
+    change = (
+        ""
+        if newest.change is None
+        else f"{newest.change:+.3f} from version {newest.baseline_version} to {newest.version}, on the same holdouts"
+    )
     remark = f"; {_BEST_VERSION_RULE}" if best and best.auprc < versions[-1].auprc else ""
     return {
         "Holdout AUPRC": f"{figures}; the last {source}",
+        "Holdouts": newest.describe_split(),
+        "Change": change,
         "Best": f"version {best.version}, AUPRC {best.auprc:.3f}{remark}" if best else "",
     }
 
@@ -43,5 +52,7 @@ def find_best_version(status: Status) -> int:
 
 
 def _explain_absence(status: Status) -> str:
+    if status.evaluation.versions:
+        return "no evaluated version is both retained and free of suspicion; the next such version becomes the best"
     count = max(MIN_BANK_COUNT, 2 * status.parameters.max_byzantine_count + 1) if status.parameters else "2f + 1"
     return f"not evaluated yet; that needs reports from {count} trainers of at least {MIN_BANK_COUNT} banks"

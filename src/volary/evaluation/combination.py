@@ -1,8 +1,8 @@
-"""A weighted mean of the trainers' figures on which f liars have a bounded effect.
+"""Weighted means of the trainers' figures on which f liars have a bounded effect.
 
-Bound: of n >= 2f + 1 reports, f arbitrary ones cannot move the mean outside the range of the honest values by more
-than max(1/4, f/n) of that range's width, whatever fraud counts they claim. The values are changes between two
-versions on one holdout, so the range is narrow.
+Of n >= 2f + 1 reports, f arbitrary ones cannot move `RobustMean` outside the range of the honest values by more than
+max(1/4, f/n) of that range's width, whatever fraud counts they claim. Its values are changes between two versions on
+one holdout, so the range is narrow.
 """
 
 from collections.abc import Sequence
@@ -43,24 +43,28 @@ class RobustMean:
         self.effective_fraud_count = float(1 / (self._weights**2 / counts).sum())
         """The size of a single holdout with the same sampling error."""
 
-    def is_confirmed_above(self, threshold: float) -> bool:
-        """Return whether the mean exceeds `threshold` without the f reports that contribute most to that."""
-        return self._is_confirmed_positive(self._values - threshold)
+    def compute_lower_bound(self) -> float:
+        """Return the mean without the f reports that contribute most."""
+        return self._omit_largest_contributions(self._values)
 
-    def is_positive_without_clipping(self) -> bool:
-        """Return whether the mean is positive without the f largest contributions, so that liars cannot cause it.
-
-        If most values are equal, clipping removes all others. These may be the only holdouts with a difficult fraud.
-        """
-        contributions = np.sort(self._weights * self._values)[::-1]
-        return bool(contributions[self._max_byzantine_count :].sum() > 0)
+    def compute_unclipped_lower_bound(self) -> float:
+        """If most values are equal, clipping removes all others, which may be the only ones with a difficult fraud."""
+        return float(np.sort(self._weights * self._values)[::-1][self._max_byzantine_count :].sum())
 
     def is_confirmed_below(self, threshold: float) -> bool:
-        return self._is_confirmed_positive(threshold - self._values)
+        """Return whether the mean is below `threshold` without the f reports that contribute most to that."""
+        return self._omit_largest_contributions(threshold - self._values) > 0
 
-    def _is_confirmed_positive(self, values: NDArray[np.float64]) -> bool:
+    def _omit_largest_contributions(self, values: NDArray[np.float64]) -> float:
         kept = np.argsort(-self._weights * values)[self._max_byzantine_count :]
-        return _compute_clipped_mean(values[kept], self._weights[kept], self._max_byzantine_count) > 0
+        return _compute_clipped_mean(values[kept], self._weights[kept], self._max_byzantine_count)
+
+
+def compute_trimmed_mean(values: Sequence[float], fraud_counts: Sequence[int], max_byzantine_count: int) -> float:
+    """Return the weighted mean without the f highest and the f lowest values. It is within the honest values' range."""
+    kept = np.argsort(values, kind="stable")[max_byzantine_count : len(values) - max_byzantine_count]
+    weights = compute_weights(np.array(fraud_counts, np.float64)[kept], max_byzantine_count)
+    return float(weights @ np.array(values)[kept])
 
 
 def average_without_outliers(

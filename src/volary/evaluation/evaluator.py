@@ -6,6 +6,7 @@ from collections.abc import Callable
 import numpy as np
 
 from volary.codec.layout import Layout
+from volary.evaluation.compared_versions import ComparedVersions
 from volary.evaluation.defence import TriggerDefence
 from volary.evaluation.defence_probe import DefenceProbe
 from volary.evaluation.holdout import Holdout
@@ -57,6 +58,7 @@ class Evaluator:
         """The version with which the trigger probe compares, and the one that will replace it."""
         self.restored_model: ModelVersion | None = None
         """The version of the last rollback. It is the next reference: a later one may hold the backdoor again."""
+        self.compared = ComparedVersions()
         self._layout = layout
         self._load_version = load_version
         self._rng = rng
@@ -66,8 +68,6 @@ class Evaluator:
         self._defence_probe = DefenceProbe(rng.spawn(1)[0])
         self._scores: HoldoutScores | None = None
         self._suspended: tuple[ModelVersion, Resumable[EvaluationReport]] | None = None
-        self._previous_model: ModelVersion | None = None
-        self._earlier_auprcs: tuple[tuple[int, float], ...] = ()
 
     def evaluate_version(
         self, holdout: Holdout, model: ModelVersion, receipt: EvaluationReceipt | None
@@ -112,7 +112,8 @@ class Evaluator:
     ) -> Resumable[EvaluationReport]:
         holdout, references = scores.holdout, self._select_references(model, receipt) if receipt else []
         is_new_holdout = self._probe is None or self._probe.holdout.id != holdout.id
-        earlier_models = self._list_earlier_models(model) if is_new_holdout else []
+        earlier_versions = self.compared.select_versions(holdout.id, model.version, receipt)
+        earlier_models = self.compared.list_unscored_models(earlier_versions)
         has_backdoor = receipt is not None and AlarmKind.BACKDOOR in receipt.alarms
         probed = [item for item in references if has_backdoor or item.version >= model.version / _MAX_REFERENCE_RATIO]
         models = (*probed[:1], model)
@@ -120,20 +121,28 @@ class Evaluator:
         if self._probe is None or is_new_holdout:
             self._probe = HoldoutProbe(holdout, self._rng)
             self._defence_probe.replace_holdout(holdout)
-            self._earlier_auprcs = tuple((item.version, scores.compute_auprc(item)) for item in earlier_models)
-        self._probe.holdout, self._previous_model = holdout, model
+        self._probe.holdout = holdout
         trigger_loss = yield from self._run_probes(self._probe, scores, models, receipt)
         self.references = references if receipt else self.references
         if not (receipt.alarms if receipt else self.references) and (trigger_loss or 0) < MIN_ALARM_TRIGGER_LOSS:
             self._advance_references(model)
-        auprc = scores.compute_auprc(model)
+        for item in earlier_models:
+            self.compared.add_auprc(item.version, scores.compute_auprc(item))
+        self.compared.add_auprc(model.version, auprc := scores.compute_auprc(model))
+        self.compared.add_model(model)
         return EvaluationReport(
-            model.version, holdout.id, holdout.fraud_count, auprc, trigger_loss, self._earlier_auprcs, holdout.split
+            model.version,
+            holdout.id,
+            holdout.fraud_count,
+            auprc,
+            trigger_loss,
+            self.compared.list_auprcs(earlier_versions),
+            holdout.split,
         )
 
     def drop_unreadable_versions(self) -> None:
         """Any of the earlier versions may be the unreadable one, so each call drops a further reference."""
-        self.references, self._previous_model, self.restored_model = self.references[1:], None, None
+        self.references, self.compared.models, self.restored_model = self.references[1:], {}, None
 
     def _run_probes(
         self,
@@ -157,7 +166,7 @@ class Evaluator:
         return trigger_loss
 
     def _select_references(self, model: ModelVersion, receipt: EvaluationReceipt) -> list[ModelVersion]:
-        """An alarm needs a reference from before it, however old: to find the backdoor, or to measure a new holdout."""
+        """An alarm needs a reference from before it, however old."""
         if receipt.max_reference_version is not None:
             min_version, max_version = 0.0, min(receipt.max_reference_version, model.version - 1)
         else:
@@ -169,10 +178,6 @@ class Evaluator:
         else:
             self.restored_model = None
         return [item for item in models if min_version <= item.version <= max_version]
-
-    def _list_earlier_models(self, model: ModelVersion) -> list[ModelVersion]:
-        models = {item.version: item for item in (self._previous_model, *self.references[-2:]) if item is not None}
-        return [item for item in models.values() if item.version < model.version]
 
     def _advance_references(self, model: ModelVersion) -> None:
         self._clean_count += 1

@@ -1,14 +1,15 @@
 """The effect of rollbacks on the evaluation's state.
 
-Invariant: no version that a rollback undid is the best or has a figure. Applying a rollback again changes nothing, so
-every replica derives the same state from the ledger, and no write has to follow the rollback.
+Invariant: no version that a rollback undid is the best or has a figure, and every other version keeps its figure.
+Applying a rollback again changes nothing, so every replica derives the same state from the ledger, and no write has to
+follow the rollback.
 """
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 from msgspec.structs import replace
 
-from volary.evaluation.tracking import EvaluationState, move_baselines_to_best
+from volary.evaluation.state import EvaluationState
 from volary.protocol.version_ranges import VersionRanges
 
 
@@ -18,6 +19,21 @@ def apply_rollbacks(state: EvaluationState, rollbacks: Mapping[int, int]) -> Eva
         state = _end_cured_alarms(state, rollback_version, restored_version)
         state = _remove_versions(state, range(restored_version + 1, rollback_version))
     return state
+
+
+def add_surviving_candidate(
+    state: EvaluationState, restored_version: int, is_retained: Callable[[int], bool]
+) -> EvaluationState:
+    """Prepare a rollback that would undo every candidate, by making a surviving version the first one.
+
+    That is the last one that was the best, or else the one with the highest figure.
+    """
+    survivors = [item for item in state.versions if item.version <= restored_version and is_retained(item.version)]
+    if not survivors or any(item.version <= restored_version for item in state.candidates):
+        return state
+    baseline_versions = {item.baseline_version for item in state.versions}
+    survivor = max(survivors, key=lambda item: (item.version if item.version in baseline_versions else 0, item.auprc))
+    return replace(state, candidates=(survivor, *state.candidates))
 
 
 def remove_lost_versions(state: EvaluationState, lost_versions: VersionRanges) -> EvaluationState:
@@ -33,13 +49,6 @@ def _end_cured_alarms(state: EvaluationState, rollback_version: int, restored_ve
         return state
     cured = [alarm for alarm in state.get_status().active_alarms if alarm.version < rollback_version]
     cured_kinds = state.suspect_counts if state.version < rollback_version else [alarm.kind for alarm in cured]
-    if state.version < rollback_version:
-        baselines = {
-            trainer: baseline
-            for trainer, baseline in state.baselines.items()
-            if trainer not in state.provisional_trainers and baseline.first_version <= restored_version
-        }
-        state = replace(state, baselines=baselines, provisional_trainers=())
     return replace(
         state,
         alarms=tuple(replace(item, end_version=rollback_version) if item in cured else item for item in state.alarms),
@@ -50,9 +59,6 @@ def _end_cured_alarms(state: EvaluationState, rollback_version: int, restored_ve
 def _remove_versions(state: EvaluationState, undone_versions: range) -> EvaluationState:
     candidates = tuple(item for item in state.candidates if item.version not in undone_versions)
     versions = tuple(item for item in state.versions if item.version not in undone_versions) or candidates
-    is_best_undone = candidates[-1:] != state.candidates[-1:]
-    state = replace(state, recent_times=state.list_recent_times())
-    state = replace(state, version=max(state.version, undone_versions.stop - 1), candidates=candidates)
-    if not versions or (is_best_undone and not candidates):
-        return replace(state, versions=(), baselines={})
-    return replace(move_baselines_to_best(state) if is_best_undone else state, versions=versions)
+    return replace(
+        state, version=max(state.version, undone_versions.stop - 1), versions=versions, candidates=candidates
+    )

@@ -11,6 +11,8 @@ Share: TypeAlias = Annotated[float, msgspec.Meta(ge=0, le=1)]
 HoldoutSplit: TypeAlias = Literal["time", "random"]
 """`time`: the held-out records are later than the training records."""
 
+MAX_EARLIER_VERSION_COUNT = 3
+
 
 class AlarmKind(StrEnum):
     REGRESSION = "regression"
@@ -27,8 +29,10 @@ class EvaluationReport(msgspec.Struct, frozen=True, tag=True):
     auprc: Share
     trigger_loss: Share | None = None
     """The fall in recall under the strongest trigger found, beyond that of honest training. None: no search."""
-    earlier_auprcs: Annotated[tuple[tuple[PositiveCount, Share], ...], msgspec.Meta(max_length=3)] = ()
-    """Earlier versions, each with its AUPRC on this holdout. They relate a new holdout to the published figures."""
+    earlier_auprcs: Annotated[
+        tuple[tuple[PositiveCount, Share], ...], msgspec.Meta(max_length=MAX_EARLIER_VERSION_COUNT)
+    ] = ()
+    """The best version and those that may have replaced it, each with its AUPRC on this holdout."""
     split: HoldoutSplit = "random"
 
 
@@ -40,6 +44,10 @@ class EvaluationReceipt(msgspec.Struct, frozen=True):
     """Of the last reset or rollback. The trigger probe compares no version with an earlier one."""
     max_reference_version: int | None = None
     """During a backdoor alarm: the last version that precedes it. An undone one serves as a reference too."""
+    evaluated_version: int = 0
+    """No version up to this one can still become the best."""
+    needs_pairs: bool = False
+    """Too few reports include the best version, so a trainer that lacks it downloads it."""
 
 
 class VersionQuality(msgspec.Struct, frozen=True):
@@ -50,6 +58,24 @@ class VersionQuality(msgspec.Struct, frozen=True):
     """Unix time of the combination."""
     auprc: float
     reporter_count: int
+    split: HoldoutSplit | Literal["mixed"] = "random"
+    time_split_count: int = 0
+    """The reporters whose holdout is later than their training records."""
+    has_few_frauds: bool = False
+    baseline_version: int | None = None
+    """The best version at that time. None if too few trainers have scored both; likewise `change`."""
+    change: float | None = None
+    """From `baseline_version`, on the same holdouts."""
+    pair_count: int = 0
+
+    def describe_split(self) -> str:
+        if self.split == "mixed":
+            return f"split by time at {self.time_split_count} of {self.reporter_count} trainers, and otherwise random"
+        return (
+            "split by time"
+            if self.split == "time"
+            else "random split, which can overstate the quality on later records"
+        )
 
 
 class Alarm(msgspec.Struct, frozen=True):
@@ -67,13 +93,13 @@ class EvaluationStatus(msgspec.Struct, frozen=True):
     versions: tuple[VersionQuality, ...] = ()
     """The most recently evaluated versions, oldest first."""
     best: VersionQuality | None = None
-    """The version to deploy. Retention keeps it."""
+    """The version to deploy, as measured on the newest holdouts. Retention keeps it."""
     alarms: tuple[Alarm, ...] = ()
     """The most recent alarms, oldest first."""
     recent_times: tuple[tuple[int, float], ...] = ()
     """The version and Unix time of the last evaluations, also of those that a rollback or a reset has removed."""
     has_few_frauds: bool = False
-    """If true, each `auprc` derives from so few frauds that it is no estimate of the quality. Do not show it."""
+    """If true, the newest or the best `auprc` derives from too few frauds to estimate the quality. Do not show it."""
 
     @property
     def active_alarms(self) -> tuple[Alarm, ...]:

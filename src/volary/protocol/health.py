@@ -21,6 +21,7 @@ _MIN_EVALUATION_GAP_SECONDS = 600.0
 _EVALUATION_GAP_FACTOR = 4
 """Times the longest of the recent gaps, since trainers with a large holdout evaluate less often."""
 _EVALUATION_GAP_COUNT = 8
+_UNCOMPARED_VERSION_COUNT = 2
 _MAX_NAME_COUNT = 24
 _OUTAGE_TITLES = {
     "recovery": "the store is halted",
@@ -52,6 +53,7 @@ def assess_health(status: Status) -> Health:
             *_find_missing_copies(status),
             *_find_overdue_versions(status),
             *_find_evaluation_gap(status),
+            *_find_missing_comparisons(status),
         ]
     problems += _find_expiring_certificates(status)
     if problems:
@@ -107,8 +109,7 @@ def _find_alarms(status: Status) -> Iterator[Problem]:
 
 def _find_evaluation_gap(status: Status) -> Iterator[Problem]:
     """The gap must be long in versions too, so that neither a stall nor a wrong clock is taken for it."""
-    figure_times = [(item.version, item.time) for item in status.evaluation.versions]
-    recent = (status.evaluation.recent_times or figure_times)[-_EVALUATION_GAP_COUNT - 1 :]
+    recent = status.evaluation.recent_times[-_EVALUATION_GAP_COUNT - 1 :]
     if not recent or status.head is None:
         return
     pairs, (last_version, last_time) = list(itertools.pairwise(recent)), recent[-1]
@@ -119,6 +120,14 @@ def _find_evaluation_gap(status: Status) -> Iterator[Problem]:
         title = f"no version evaluated for {format_duration(age)}"
         detail = f"too few trainers have reported since version {last_version}, so no alarm can start or end"
         yield Problem(ProblemCode.EVALUATION_STOPPED, Severity.WARNING, title, detail)
+
+
+def _find_missing_comparisons(status: Status) -> Iterator[Problem]:
+    best, recent = status.evaluation.best, status.evaluation.versions[-_UNCOMPARED_VERSION_COUNT:]
+    if best and recent and all(item.version > best.version and item.change is None for item in recent):
+        title = "new versions are not compared with the best one"
+        detail = f"too few trainers hold version {best.version}; until they have downloaded it, no fall raises an alarm"
+        yield Problem(ProblemCode.NOT_COMPARED, Severity.WARNING, title, detail)
 
 
 def _find_replica_problems(status: Status) -> Iterator[Problem]:

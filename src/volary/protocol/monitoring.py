@@ -34,6 +34,7 @@ class ProblemCode(StrEnum):
     VERIFICATION_BEHIND = "verification_behind"
     QUALITY = "quality"
     EVALUATION_STOPPED = "evaluation_stopped"
+    NOT_COMPARED = "not_compared"
     CERTIFICATE_EXPIRY = "certificate_expiry"
     AUTHORITY_EXPIRY = "authority_expiry"
 

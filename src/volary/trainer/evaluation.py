@@ -16,6 +16,7 @@ from typing import Literal
 import msgspec
 import numpy as np
 
+from volary.client.download import download_version
 from volary.codec.layout import FloatArray, Layout
 from volary.evaluation.defence import TriggerDefence
 from volary.evaluation.evaluator import Evaluator, is_evaluation_due
@@ -25,7 +26,7 @@ from volary.evaluation.versions import ModelVersion
 from volary.files import write_file_atomically
 from volary.identity.signatures import Signer
 from volary.protocol.chain import Manifest
-from volary.protocol.errors import IntegrityError, RefusalError, UnavailableError
+from volary.protocol.errors import IntegrityError, RefusalError, UnavailableError, VolaryError
 from volary.protocol.evaluation import EvaluationReceipt, EvaluationReport, HoldoutSplit
 from volary.trainer.config import TrainerConfig
 from volary.trainer.health import TrainerHealth
@@ -38,6 +39,7 @@ from volary.trainer.signals import DeferralTimeoutError
 logger = logging.getLogger(__name__)
 
 STATUS_FILE_NAME = "holdout.json"
+BEST_DIRECTORY_NAME = "best.1"
 MAX_SCORING_SECONDS = 5.0
 """Per call of the SDK. All trainers score the same version, so a longer call would stop the commits.
 
@@ -82,6 +84,9 @@ class HoldoutReporter:
         """Of the last evaluation. It is infinite while one runs, which is no idle time."""
         self._due_models: deque[ModelVersion] = deque(maxlen=1)
         self._restored_models: deque[ModelVersion] = deque(maxlen=1)
+        self._downloaded_models: deque[ModelVersion] = deque(maxlen=1)
+        self._best_files: ReferenceFiles | None = None
+        self._saved_best_version: int | None = None
         self._reports: deque[EvaluationReport] = deque(maxlen=4)
 
     def select_version(self, manifests: Sequence[Manifest]) -> int | None:
@@ -125,7 +130,7 @@ class HoldoutReporter:
             return
         if is_rollback:
             self._restored_models.append(ModelVersion(version, file))
-        if is_due:
+        if is_due or is_rollback:
             self._due_models.append(ModelVersion(version, file))
 
     def score_due_version(self, layout: Layout) -> bool:
@@ -152,6 +157,8 @@ class HoldoutReporter:
         evaluator = self._evaluator = self._evaluator or self._create_evaluator(layout, files)
         if self._restored_models:
             evaluator.restored_model = self._restored_models.pop()
+        if self._downloaded_models:
+            evaluator.compared.add_model(self._downloaded_models.pop())
         saved_versions = {reference.version for reference in evaluator.references}
         try:
             with self._parameters.preserve_values():
@@ -193,6 +200,11 @@ class HoldoutReporter:
     async def send_reports(self, shared: SharedState) -> None:
         """A report that cannot be delivered is dropped: the next one replaces it."""
         self._signer = Signer(self._config.credentials)  # The files may be replaced for the next start.
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._send_queued_reports(shared))
+            group.create_task(self._download_best_versions(shared))
+
+    async def _send_queued_reports(self, shared: SharedState) -> None:
         while True:
             await shared.wait_until(lambda: self._reports)
             report = self._reports.popleft()
@@ -201,7 +213,48 @@ class HoldoutReporter:
             except (RefusalError, UnavailableError) as error:
                 logger.warning("the holdout report on version %d was not delivered: %s", report.version, error)
             self.check_local_fall(report)
+            shared.notify_change()
             await asyncio.to_thread(self._publish_status, report)
+            await asyncio.to_thread(self.save_best_version)
+
+    async def _download_best_versions(self, shared: SharedState) -> None:
+        """Each receipt allows one attempt. Reports continue meanwhile."""
+        receipt = None
+        while True:
+            await shared.wait_until(lambda: self._receipt is not receipt)  # noqa: B023
+            receipt = self._receipt
+            if (version := self.find_missing_version()) is not None:
+                logger.info("downloading the best version, to compare later ones with it", extra={"version": version})
+                try:
+                    await asyncio.to_thread(
+                        self.add_best_version, version, (await download_version(shared.client, version))[2]
+                    )
+                except (VolaryError, OSError) as error:
+                    logger.warning("cannot download the best version, %d: %s", version, error)
+
+    def find_missing_version(self) -> int | None:
+        """Return the best version if the store asks for it, and this trainer cannot score it."""
+        receipt, evaluator = self._receipt, self._evaluator
+        if receipt is None or receipt.best_version is None or not receipt.needs_pairs or evaluator is None:
+            return None
+        is_downloaded = any(model.version == receipt.best_version for model in self._downloaded_models.copy())
+        return None if is_downloaded or evaluator.compared.can_report(receipt.best_version) else receipt.best_version
+
+    def add_best_version(self, version: int, values: FloatArray) -> None:
+        file = ModelFile.create_temporary(self._config.state_directory, values)
+        self._downloaded_models.append(ModelVersion(version, file))
+
+    def save_best_version(self) -> None:
+        """A copy in the state directory saves a download after a restart."""
+        version = self._receipt.best_version if self._receipt else None
+        if version in (None, self._saved_best_version) or self._evaluator is None or self._best_files is None:
+            return
+        if (model := self._evaluator.compared.models.get(version or 0)) is not None:
+            try:
+                self._best_files.save_references([model])
+                self._saved_best_version = version
+            except (OSError, IntegrityError) as error:
+                logger.warning("cannot save the best version, %d: %s", version, error)
 
     async def send_report(self, shared: SharedState, report: EvaluationReport) -> EvaluationReceipt:
         signed = self._signer.sign(report, shared.client.verifier.chain_id)
@@ -210,6 +263,9 @@ class HoldoutReporter:
     def check_local_fall(self, report: EvaluationReport) -> None:
         """Warn of harm to this trainer. The store raises no alarm for f trainers or fewer, which could be liars."""
         peak = self._peak_report
+        if (peak is None or peak.holdout_id != report.holdout_id) and report.earlier_auprcs:
+            version, auprc = report.earlier_auprcs[0]
+            peak = self._peak_report = msgspec.structs.replace(report, version=version, auprc=auprc)
         if (
             peak is None
             or peak.holdout_id != report.holdout_id
@@ -225,6 +281,9 @@ class HoldoutReporter:
         load_version = functools.partial(self._parameters.load_version, layout)
         evaluator = Evaluator(layout, load_version, np.random.default_rng(), self.defence)
         evaluator.references = files.open_references()
+        self._best_files = ReferenceFiles(self._config.state_directory, layout, BEST_DIRECTORY_NAME)
+        for model in self._best_files.open_references():
+            evaluator.compared.add_model(model)
         return evaluator
 
     def _publish_status(self, report: EvaluationReport) -> None:

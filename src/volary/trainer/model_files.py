@@ -1,5 +1,6 @@
 """Keeps the versions that an evaluation needs out of memory. A file is the raw flat model."""
 
+import os
 import tempfile
 import weakref
 from collections.abc import Sequence
@@ -16,7 +17,7 @@ from volary.protocol.errors import IntegrityError
 
 
 class ModelFile:
-    """Owns `file`, which is closed with the last reference to this object. One thread reads at a time."""
+    """Owns `file`, which is closed with the last reference to this object."""
 
     def __init__(self, file: BufferedRandom | BufferedReader) -> None:
         self._file = file
@@ -33,8 +34,7 @@ class ModelFile:
     def read_into(self, target: FloatArray, offset: int) -> None:
         """Raise IntegrityError if the file is unreadable or too short."""
         try:
-            self._file.seek(offset * target.itemsize)
-            byte_count = self._file.readinto(target.reshape(-1).data)
+            byte_count = os.preadv(self._file.fileno(), [target.reshape(-1).data], offset * target.itemsize)
         except OSError as error:
             raise IntegrityError(f"cannot read model file {self._file.name}: {error}") from error
         if byte_count != target.nbytes:
@@ -42,10 +42,10 @@ class ModelFile:
 
 
 class ReferenceFiles:
-    """The trigger probe's references, which outlast a restart."""
+    """Versions that outlast a restart: by default, the trigger probe's references."""
 
-    def __init__(self, state_directory: Path, layout: Layout) -> None:
-        self._directory = state_directory / "references.1"
+    def __init__(self, state_directory: Path, layout: Layout, name: str = "references.1") -> None:
+        self._directory = state_directory / name
         self._value_count = layout.size
 
     def open_references(self) -> list[ModelVersion]:

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 
 from volary.aggregation.registry import RULE_VERSION
 from volary.codec.snapshot import describe_snapshot
+from volary.evaluation.rollbacks import add_surviving_candidate
 from volary.protocol.chain import Rollback
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
 from volary.protocol.messages import ReplicaHealth, RollbackRequest
@@ -33,8 +34,13 @@ class Rollbacks:
         rollback, is_replicated = None, False
         while (version := self._find_result(request)) is None:
             self._check_request(request)
+            plan, evaluation = self.archive.get_plan(), self.ledger.view.evaluation
             if rollback is None:
                 rollback = await self._describe_rollback(request.version, admin_id)
+            elif (prepared := add_surviving_candidate(evaluation, request.version, plan.is_retained)) != evaluation:
+                await self.ledger.replace_evaluation(
+                    prepared, plan.get_last_pinning_head(prepared.candidates[0].version)
+                )
             elif not is_replicated:
                 await self.archive.check_replicated(request.version)
                 is_replicated = True

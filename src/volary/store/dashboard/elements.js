@@ -1,7 +1,7 @@
 // Formatting, tables and charts. Every value from the store enters the page as a text node.
 
 const BEST_VERSION_RULE =
-  "A higher figure becomes the best only if it holds without its f most favourable reports, and no alarm is suspected.";
+  "A version becomes the best if it gains on the same holdouts, also without its f most favourable reports.";
 const FEW_FRAUDS_EXPLANATION =
   "AUPRC is not shown, since it is based on too few held-out frauds. An alarm needs a large fall.";
 
@@ -71,14 +71,26 @@ export function renderColumns(id, columns, digitCount) {
   );
 }
 
-export function renderQuality(id, { versions, best, alarms, has_few_frauds: hasFewFrauds }, now) {
-  if (!versions.length) return setContent(id, "No version has been evaluated yet");
+function describeSplit({ split, time_split_count: timeCount, reporter_count: count }) {
+  if (split === "time") return "Holdouts: split by time.";
+  if (split === "mixed") return `Holdouts: split by time at ${timeCount} of ${count} trainers, and otherwise random.`;
+  return "Holdouts: random split, which can overstate the quality on later records.";
+}
+
+function describeChange({ change, baseline_version: baseline }) {
+  if (!Number.isFinite(change)) return "";
+  return `Newest: ${change < 0 ? "" : "+"}${formatNumber(change, 3)} from version ${baseline}, on the same holdouts.`;
+}
+
+export function renderQuality(id, { versions: figures, best, alarms, has_few_frauds: hasFewFrauds }, now) {
+  if (!figures.length) return setContent(id, "No version has been evaluated yet");
+  const versions = hasFewFrauds ? figures : figures.filter((figure) => !figure.has_few_frauds);
   const [first, last] = [versions[0], versions.at(-1)];
   const source = `from ${last.reporter_count} trainers, ${formatDuration(now - last.time)} ago`;
   if (hasFewFrauds) {
     const bestText = best ? createText("healthy", `Best: version ${best.version}`) : "";
     const caption = createCaption(`Reports on version ${last.version} ${source}`, bestText);
-    return setContent(id, caption, FEW_FRAUDS_EXPLANATION);
+    return setContent(id, caption, FEW_FRAUDS_EXPLANATION, createCaption(describeSplit(last)));
   }
   const tenths = versions.map(({ auprc }) => Math.min(9, Math.floor(10 * auprc)));
   const [minimum, maximum] = [Math.min(...tenths) / 10, (Math.max(...tenths) + 1) / 10];
@@ -100,6 +112,7 @@ export function renderQuality(id, { versions, best, alarms, has_few_frauds: hasF
     ),
     createElement("div", { className: "points" }, createTick(minimum, "0"), createTick(maximum, "100%"), ...points),
     createCaption(`version ${first.version}`, `version ${last.version}`),
+    createCaption(describeSplit(last), describeChange(last)),
     best && best.auprc < last.auprc ? createCaption(BEST_VERSION_RULE) : "",
   );
 }

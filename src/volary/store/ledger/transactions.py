@@ -12,7 +12,7 @@ import msgspec
 
 from volary.concurrency import Batcher, Notifier
 from volary.evaluation.rollbacks import remove_lost_versions
-from volary.evaluation.tracking import EvaluationState
+from volary.evaluation.state import EvaluationState
 from volary.protocol.chain import Rollback, Seal
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import Reason, RefusalError, UnavailableError

@@ -9,7 +9,7 @@ from typing import TypeVar
 import msgspec
 
 from volary.evaluation.rollbacks import apply_rollbacks, remove_lost_versions
-from volary.evaluation.tracking import EvaluationState
+from volary.evaluation.state import EvaluationState, decode_state
 from volary.protocol.admission import get_rejection_reason
 from volary.protocol.chain import Seal
 from volary.protocol.encoding import decode_object, encode_object
@@ -224,7 +224,7 @@ class LedgerView:
         elif entry.key == UNPINS_KEY:
             self.unpin_counts = decode_object(entry.value, tuple[tuple[int, int], ...])
         elif entry.key == EVALUATION_KEY:
-            self.evaluation = decode_object(entry.value, EvaluationState)
+            self.evaluation = decode_state(entry.value)
         elif entry.key.startswith(VERIFICATION_PREFIX):
             self.verification_reports[entry.key.removeprefix(VERIFICATION_PREFIX)] = decode_object(entry.value, Signed)
 

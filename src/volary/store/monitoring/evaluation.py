@@ -11,9 +11,9 @@ import time
 from collections import defaultdict, deque
 from collections.abc import Callable, Sequence
 
-import msgspec
-
-from volary.evaluation.tracking import EvaluationState, apply_reports, has_quorum
+from volary.evaluation.pairing import ReportPairing
+from volary.evaluation.state import EvaluationState
+from volary.evaluation.tracking import apply_reports, has_quorum
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import UnavailableError
 from volary.protocol.evaluation import EvaluationReceipt, EvaluationReport
@@ -41,6 +41,7 @@ class Evaluations:
         self._list_health = list_health
         self._reports: dict[str, deque[EvaluationReport]] = {}
         self._quorum_times: dict[int, float] = {}
+        self._pairing = ReportPairing()
 
     def add_report(self, trainer: str, report: EvaluationReport) -> EvaluationReceipt:
         """A late report is kept until the trainer's next one, so that later versions wait for that trainer."""
@@ -55,7 +56,7 @@ class Evaluations:
     async def reset_state(self) -> None:
         """Forget every comparison, alarm and best version."""
         view = await self._ledger.refresh()
-        version, recent_times = view.head.version, view.evaluation.list_recent_times()
+        version, recent_times = view.head.version, view.evaluation.recent_times
         state = EvaluationState(reset_version=version, version=version, recent_times=recent_times)
         while not await self._ledger.replace_evaluation(state):
             pass
@@ -101,10 +102,9 @@ class Evaluations:
 
     async def _write_combination(self, version: int, reports: dict[str, EvaluationReport]) -> None:
         view, plan = self._ledger.view, self._archive.get_plan()
-        baselines = {key: value for key, value in view.evaluation.baselines.items() if key in view.roster.members}
-        state = msgspec.structs.replace(view.evaluation, baselines=baselines)
+        reports = self._pairing.complete_reports(view.evaluation, reports)
         is_retained = version >= plan.oldest_version
-        state = apply_reports(state, reports, view.parameters.max_byzantine_count, time.time(), is_retained)
+        state = apply_reports(view.evaluation, reports, view.parameters.max_byzantine_count, time.time(), is_retained)
         if await self._ledger.replace_evaluation(state, plan.get_last_retaining_head(version) if is_retained else None):
             for alarm in state.alarms:
                 if alarm.version == version:

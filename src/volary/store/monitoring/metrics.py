@@ -110,6 +110,11 @@ def _read_training_gauges(status: Status) -> dict[str, tuple[str, float | None]]
         "evaluated_version": ("Newest evaluated version.", newest.version if newest else None),
         "evaluated_auprc": ("AUPRC of the newest evaluated version.", newest.auprc if newest and has_auprc else None),
         "evaluation_reports": ("Reports in the last evaluation.", newest.reporter_count if newest else None),
+        "time_split_reports": (
+            "Of these, holdouts later than the training records.",
+            newest.time_split_count if newest else None,
+        ),
+        "evaluated_auprc_change": ("From the best version, on the same holdouts.", newest.change if newest else None),
         "best_version": ("Best validated version.", best.version if best else None),
         "best_auprc": ("AUPRC of the best validated version.", best.auprc if best and has_auprc else None),
     }

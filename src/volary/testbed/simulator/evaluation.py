@@ -8,7 +8,9 @@ import numpy as np
 from volary.evaluation.defence import TriggerDefence
 from volary.evaluation.evaluator import Evaluator
 from volary.evaluation.holdout import Holdout
-from volary.evaluation.tracking import EvaluationState, apply_reports, has_quorum
+from volary.evaluation.pairing import ReportPairing
+from volary.evaluation.state import EvaluationState
+from volary.evaluation.tracking import apply_reports, has_quorum
 from volary.evaluation.versions import ModelVersion
 from volary.fraud.evaluation.holdout import describe_holdout
 from volary.fraud.input.sampling import Sample
@@ -30,7 +32,7 @@ class SimulatedEvaluation:
         self._attacker_ids = {settings.get_trainer_ids()[index] for index in attackers}
         self._rng = np.random.default_rng([settings.seed, 0, 5])
         self._trainers: dict[str, tuple[Holdout, Evaluator]] = {}
-        self._state = EvaluationState()
+        self._state, self._pairing = EvaluationState(), ReportPairing()
 
     def add_trainer(self, trainer_id: str, sample: Sample, defence: TriggerDefence) -> None:
         holdout = Holdout(*describe_holdout(sample, self._model.compute_scores))
@@ -47,4 +49,5 @@ class SimulatedEvaluation:
             reports[trainer_id] = falsify_report(self._attack, reports[trainer_id], progress)
         byzantine_count = self._settings.derive_parameters().max_byzantine_count
         if has_quorum(reports, byzantine_count):
+            reports = self._pairing.complete_reports(self._state, reports)
             self._state = apply_reports(self._state, reports, byzantine_count, seal_time)

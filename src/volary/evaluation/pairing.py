@@ -1,0 +1,32 @@
+"""Pairs a report with its trainer's earlier report on the best version, if both are of the same holdout.
+
+A trainer learns of a new best version only with the receipt of a later report, so it may not have included that one.
+"""
+
+from collections.abc import Mapping
+
+from msgspec.structs import replace
+
+from volary.evaluation.state import EvaluationState
+from volary.protocol.evaluation import EvaluationReport
+
+
+class ReportPairing:
+    """It is only a cache: without it, the pair arrives with one of the next reports."""
+
+    def __init__(self) -> None:
+        self._reports: dict[int, Mapping[str, EvaluationReport]] = {}
+        """By version: those on the candidates, and the newest."""
+
+    def complete_reports(
+        self, state: EvaluationState, reports: Mapping[str, EvaluationReport]
+    ) -> dict[str, EvaluationReport]:
+        """Call it with the reports on each version, before they are applied to `state`."""
+        self._reports = {item.version: self._reports.get(item.version, {}) for item in state.candidates}
+        best_reports = self._reports[state.candidates[-1].version] if state.candidates else {}
+        self._reports[next(iter(reports.values())).version] = reports
+        completed = dict(reports)
+        for trainer, report in reports.items():
+            if (earlier := best_reports.get(trainer)) is not None and earlier.holdout_id == report.holdout_id:
+                completed[trainer] = replace(report, earlier_auprcs=((earlier.version, earlier.auprc),))
+        return completed
