@@ -64,9 +64,10 @@ def test_trainers_score_the_exact_version_and_keep_their_local_work(tmp_path, mo
 
 
 def test_new_trainers_download_the_best_version_and_compare_with_it(tmp_path, monkeypatch):
-    monkeypatch.setattr(
-        HoldoutReporter, "select_version", lambda self, manifests: manifests[-1].version if manifests else None
-    )
+    def select_version(self, manifests):
+        return max((manifest.version for manifest in manifests if manifest.version > 1), default=None)
+
+    monkeypatch.setattr(HoldoutReporter, "select_version", select_version)
     monkeypatch.setattr("volary.store.monitoring.evaluation.LATE_REPORT_TIMEOUT", 0)
     labels = np.arange(500) < 100
     with run_cluster(tmp_path, parameters=SINGLE_UPDATE) as cluster, contextlib.ExitStack() as stack:

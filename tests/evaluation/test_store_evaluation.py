@@ -26,7 +26,7 @@ async def test_best_version_and_alarm_survive_retention_failover_and_restart(tmp
             expected = await evaluate_next_version(cluster, 0.5, earlier_auprcs=((1, 0.8),))
         assert (expected.best.version, len(expected.active_alarms)) == (1, 1)
         await asyncio.gather(cluster.stop_replica(1), cluster.stop_replica(2))
-        await cluster.start_replicas(0, 1)
+        await cluster.start_replicas(0, 1, 2)
         await wait_until(lambda: cluster.replicas[0].ledger.view.evaluation.get_status() == expected)
         assert ((await download_version(observer, 1))[2] == expected_model).all()
         with pytest.raises(RefusalError, match=Reason.NOT_RETAINED):

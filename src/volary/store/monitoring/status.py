@@ -127,15 +127,16 @@ class StatusReporter:
         majority_size = self.membership.majority_size
         reachable_count = sum(health.state != "unreachable" for health in replicas)
         full_replicas = [health.member_id for health in replicas if health.state == "disk_full"]
+        wait_reason = f": {reason}" if (reason := self.supervisor and self.supervisor.wait_reason) else ""
         if self.ledger.view.control.is_halted:
             return "recovery", "confirmed data was lost; an admin must run `volary store recover`"
         if reachable_count < majority_size:
-            return "quorum", f"{reachable_count} of {len(replicas)} replicas are reachable, {majority_size} are needed"
+            cause = f"{reachable_count} of {len(replicas)} replicas are reachable, {majority_size} are needed"
+            return "quorum", cause + wait_reason
         if not self.publisher.is_caught_up:
-            cause = self.supervisor and self.supervisor.wait_reason
-            return "catch_up", f"{self.member_id} is catching up" + (f": {cause}" if cause else "")
+            return "catch_up", f"{self.member_id} is catching up{wait_reason}"
         if not self.publisher.is_ready:
-            return "quorum", f"the etcd member of {self.member_id} has no contact with a majority"
+            return "quorum", f"the etcd member of {self.member_id} has no contact with a majority{wait_reason}"
         if self.publisher.is_lagging and self.member_id not in full_replicas:
             return "catch_up", f"{self.member_id} cannot index version {self.ledger.view.head.version}"
         if reachable_count - len(full_replicas) < majority_size:
