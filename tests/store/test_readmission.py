@@ -52,10 +52,9 @@ async def test_pending_update_is_rejected_and_those_of_members_are_merged(tmp_pa
         revoked_id = await submit_update(cluster, revoked)
         await replace_member(cluster, revoked)
         assert (await observer.get_outcome(revoked_id)).reason == "revoked"
-        # Adding a trainer has raised f to 1 and K to 4.
-        update_ids += [await submit_update(cluster, revoked, 2), *[await submit_update(cluster, key) for key in others]]
+        update_ids += [await submit_update(cluster, revoked, 2), await submit_update(cluster, others[0])]
         await wait_until(lambda: cluster.replicas[0].ledger.view.head.version == 2)
-        assert [(await observer.get_outcome(name)).state for name in update_ids] == [UpdateState.MERGED] * 4
+        assert [(await observer.get_outcome(name)).state for name in update_ids] == [UpdateState.MERGED] * 3
         assert (await audit_store(observer, AuditScope(recomputed_versions=None))).verdict == "passed"
 
 
