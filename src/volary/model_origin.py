@@ -1,7 +1,8 @@
 """What a model file's metadata states about its origin.
 
 Invariant: a command uses or copies a file's `version` and `hash` only after it has found that the file's parameters
-and `application` are that version's. A derived file names its parent.
+and `application` are that version's. A derived file names its parent. An adapted model contains the version,
+but is not that version, so its keys are `parent_version` and `parent_hash`.
 """
 
 import base64
@@ -20,12 +21,15 @@ from volary.codec.snapshot import describe_snapshot
 from volary.protocol.chain import Genesis, Manifest
 from volary.protocol.encoding import Hash, compute_hash, decode_object, encode_object
 from volary.protocol.errors import InputError, IntegrityError
-from volary.tensor_files import APPLICATION_KEY, VERSION_KEY
+from volary.tensor_files import APPLICATION_KEY, VERSION_KEY, select_prefixed
 
+ADAPTATION_KEY = "adaptation"
 CONSORTIUM_KEY = "consortium"
 HASH_KEY = "hash"
 ORIGIN_KEY = "origin"
 PARENT_FILE_HASH_KEY = "parent_file_hash"
+SHARED_PREFIX = "shared/"
+"""Of the tensors of the version in an adapted model."""
 
 
 class Origin(msgspec.Struct, frozen=True):
@@ -90,9 +94,21 @@ def read_checked_metadata(path: Path) -> dict[str, str]:
 
 def derive_metadata(parent_path: Path, metadata: Mapping[str, str]) -> dict[str, str]:
     """Return the metadata of a file that has the parameters of the file at `parent_path`, whose metadata is given."""
-    unverified_keys = () if ORIGIN_KEY in metadata else (VERSION_KEY, HASH_KEY)
-    derived = {f"unverified_{key}" if key in unverified_keys else key: value for key, value in metadata.items()}
+    derived = _prefix_version_keys(metadata, "" if ORIGIN_KEY in metadata else "unverified_")
     return derived | {PARENT_FILE_HASH_KEY: blake3().update_mmap(parent_path).hexdigest()}
+
+
+def derive_adapted_metadata(parent_path: Path, metadata: Mapping[str, str]) -> dict[str, str]:
+    return _prefix_version_keys(derive_metadata(parent_path, metadata), "parent_")
+
+
+def check_not_adapted(path: Path, metadata: Mapping[str, str]) -> None:
+    if ADAPTATION_KEY in metadata:
+        raise InputError(f"{path} is adapted to one bank's records, which it can reveal; use a file of `volary export`")
+
+
+def _prefix_version_keys(metadata: Mapping[str, str], prefix: str) -> dict[str, str]:
+    return {prefix + key if key in (VERSION_KEY, HASH_KEY) else key: value for key, value in metadata.items()}
 
 
 def _check_origin(tensors: Mapping[str, NDArray[Any]], metadata: Mapping[str, str]) -> Origin:
@@ -103,8 +119,11 @@ def _check_origin(tensors: Mapping[str, NDArray[Any]], metadata: Mapping[str, st
         raise InputError(f"the metadata `{ORIGIN_KEY}` is invalid: {error}") from error
     version = expected_metadata[VERSION_KEY]
     remedy = f"Export it again, or save a changed model with no metadata but `{APPLICATION_KEY}`"
-    for key, expected in expected_metadata.items():
-        if key != ORIGIN_KEY and metadata.get(key) != expected:
+    if ADAPTATION_KEY in metadata:
+        tensors = select_prefixed(tensors, SHARED_PREFIX)
+        expected_metadata = _prefix_version_keys(expected_metadata, "parent_")
+    for key in sorted({*expected_metadata, VERSION_KEY, HASH_KEY} - {ORIGIN_KEY}):
+        if metadata.get(key) != expected_metadata.get(key):
             raise InputError(f"the metadata `{key}` is not that of version {version}, which it names. {remedy}")
     tensor_shapes = decode_object(origin.genesis, Genesis).tensor_shapes
     if describe_snapshot(0, Layout(tensor_shapes).flatten(tensors)).model_hash != origin.model_hash:

@@ -14,6 +14,11 @@ _LENGTH_SIZE = 8
 _HEADER_ALIGNMENT = 8
 
 
+def select_prefixed(tensors: Mapping[str, NDArray[Any]], prefix: str) -> dict[str, NDArray[Any]]:
+    """Return the tensors whose names start with `prefix`, by the rest of their names."""
+    return {name.removeprefix(prefix): tensor for name, tensor in tensors.items() if name.startswith(prefix)}
+
+
 def encode_tensors(tensors: Mapping[str, NDArray[Any]], metadata: Mapping[str, str]) -> bytes:
     """Equal arguments give equal bytes. The header is sorted here because the library's order of metadata is random."""
     data = memoryview(safetensors.numpy.save(dict(tensors), dict(metadata)))

@@ -19,6 +19,7 @@ COMMAND_MODULES = {
     "audit": "audit",
     **dict.fromkeys(("export", "pin", "unpin"), "versions"),
     **dict.fromkeys(("evaluate", "score", "calibrate", "export-onnx"), "scoring"),
+    **dict.fromkeys(("adapt", "compare"), "adaptation"),
     "etcd": "etcd",
 }
 """Command name to the module in `volary.cli` whose `register_commands(app)` adds it."""

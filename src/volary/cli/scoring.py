@@ -246,7 +246,7 @@ def calibrate_model(
 
 
 def export_onnx_file(model_path: ModelArgument, output_path: OutputArgument) -> None:
-    """Convert a model to ONNX, after checking with onnxruntime that it gives the same scores."""
+    """Convert a model to ONNX, after checking that it gives the same scores."""
     from volary.fraud.scoring.onnx_export import CHECKED_RECORD_COUNT, export_onnx  # Slow to import.
 
     scorer = Scorer(model_path)

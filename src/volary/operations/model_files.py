@@ -10,7 +10,14 @@ from numpy.typing import NDArray
 
 from volary.codec.layout import FloatArray, Layout
 from volary.files import write_file_atomically
-from volary.model_origin import HASH_KEY, ORIGIN_KEY, create_origin, describe_origin, read_checked_metadata
+from volary.model_origin import (
+    HASH_KEY,
+    ORIGIN_KEY,
+    check_not_adapted,
+    create_origin,
+    describe_origin,
+    read_checked_metadata,
+)
 from volary.protocol.chain import Genesis, Manifest
 from volary.protocol.errors import InputError
 from volary.tensor_files import APPLICATION_KEY, VERSION_KEY, encode_tensors
@@ -34,18 +41,19 @@ def load_initial_model(path: Path) -> InitialModel:
     """Read the floating-point tensors of a safetensors file as float32, in the order of their names."""
     try:
         with safetensors.safe_open(path, "numpy") as file:
-            application = (file.metadata() or {}).get(APPLICATION_KEY, "")
+            metadata = file.metadata() or {}
         entries = dict(safetensors.deserialize(path.read_bytes()))  # type: ignore[no-untyped-call]
     except (OSError, safetensors.SafetensorError) as error:
         raise InputError(
             f"{path}: cannot read it as safetensors: {error}; "
             "for PyTorch, write it with volary.trainer.pytorch.save_initial_model"
         ) from error
+    check_not_adapted(path, metadata)
     skipped_names = sorted(name for name, entry in entries.items() if entry["dtype"].startswith(_INTEGER_TYPE_PREFIXES))
     tensors = {name: _decode_tensor(name, entries[name]) for name in sorted(entries.keys() - skipped_names)}
     if not tensors:
         raise InputError(f"{path} holds no floating-point tensor")
-    return InitialModel(tensors, application.encode(), skipped_names)
+    return InitialModel(tensors, metadata.get(APPLICATION_KEY, "").encode(), skipped_names)
 
 
 def write_version(

@@ -8,12 +8,12 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
-from volary.codec.layout import Layout
 from volary.configuration import load_config
 from volary.files import write_file_atomically
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.input.schema_review import prepare_new_schema
 from volary.fraud.input.standardization import add_statistics
+from volary.fraud.model.adapted import AdaptedModel, create_network, decode_adapted_model
 from volary.fraud.model.network import (
     DEFAULT_PARAMETER_COUNT,
     Floats,
@@ -22,7 +22,7 @@ from volary.fraud.model.network import (
     design_model,
     encode_specification,
 )
-from volary.model_origin import read_model_file
+from volary.model_origin import ADAPTATION_KEY, check_not_adapted, read_model_file
 from volary.protocol.errors import InputError
 from volary.tensor_files import APPLICATION_KEY, VERSION_KEY, encode_tensors
 
@@ -84,7 +84,7 @@ def save_model(path: Path, model: FraudModel, version: int) -> None:
     save_model_with_metadata(path, model, metadata)
 
 
-def save_model_with_metadata(path: Path, model: FraudModel, metadata: dict[str, str]) -> None:
+def save_model_with_metadata(path: Path, model: FraudModel | AdaptedModel, metadata: dict[str, str]) -> None:
     write_file_atomically(path, encode_tensors(model.tensors, metadata))
 
 
@@ -96,15 +96,21 @@ def load_model(path: Path) -> tuple[FraudModel, int | None]:
 
 
 def load_model_with_metadata(path: Path) -> tuple[FraudModel, dict[str, str]]:
+    """Refuse an adapted model."""
+    model, metadata = load_scoring_model(path)
+    check_not_adapted(path, metadata)
+    assert isinstance(model, FraudModel)
+    return model, metadata
+
+
+def load_scoring_model(path: Path) -> tuple[FraudModel | AdaptedModel, dict[str, str]]:
     file = read_model_file(path)
     try:
         if not file.metadata.get(APPLICATION_KEY):
             raise InputError(f"the metadata has no key `{APPLICATION_KEY}`: this is not the reference fraud model")
         specification = decode_specification(file.metadata[APPLICATION_KEY].encode())
-        Layout(specification.tensor_shapes).check_tensors(file.tensors)
+        if ADAPTATION_KEY in file.metadata:
+            return decode_adapted_model(specification, file.tensors, file.metadata[ADAPTATION_KEY]), file.metadata
+        return create_network(specification, file.tensors), file.metadata
     except InputError as error:
         raise InputError(f"{path}: {error}") from error
-    model = FraudModel(specification)
-    for name, tensor in model.tensors.items():
-        tensor[:] = file.tensors[name]
-    return model, file.metadata

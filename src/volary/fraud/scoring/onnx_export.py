@@ -19,7 +19,7 @@ _TOLERANCE = 1e-4
 
 def export_onnx(scorer: Scorer, metadata: Mapping[str, str]) -> tuple[bytes, float]:
     """Return the file's content, and its largest difference from the scores of `scorer` on generated records."""
-    if (parameter_count := scorer.model.flat.size) > _MAX_PARAMETER_COUNT:
+    if (parameter_count := sum(tensor.size for tensor in scorer.model.tensors.values())) > _MAX_PARAMETER_COUNT:
         raise InputError(f"the model has {parameter_count} parameters; an ONNX file holds {_MAX_PARAMETER_COUNT}")
     rng = np.random.default_rng(0)
     offsets, units = scorer.schema.list_scalings()

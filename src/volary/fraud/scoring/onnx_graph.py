@@ -2,16 +2,19 @@
 
 import math
 from collections.abc import Mapping
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 from onnx import ModelProto, TensorProto, helper, numpy_helper
 
+from volary.evaluation.blending import LinearScore
 from volary.fraud.input.dataset import allocate_dataset
 from volary.fraud.input.schema import MAX_SCALED_VALUE, MIXING_ROUNDS, FeatureSchema, compute_column_salts
 from volary.fraud.input.standardization import INPUT_SCALE, MAX_DEVIATIONS, Standardizer
-from volary.fraud.model.network import FraudModel
+from volary.fraud.model.adapted import AdaptedModel
+from volary.fraud.model.network import Floats, FraudModel
+from volary.fraud.model.trees import LEAF_COUNT, MISSING_NUMBER, TREE_DEPTH, TreeModel
 from volary.fraud.scoring.calibration import Calibration
 from volary.fraud.scoring.scorer import CATEGORIES_INPUT, NUMBERS_INPUT, Scorer
 
@@ -47,8 +50,23 @@ class _Graph:
         return name
 
 
-def _add_numeric_features(graph: _Graph, schema: FeatureSchema, standardizer: Standardizer | None) -> list[str]:
-    """`compress_numbers` and `expand_numbers`. onnxruntime has no Asinh for float64, so it is built from Log."""
+class _Inputs(NamedTuple):
+    """The names of the arrays of a `Dataset`. A name is empty if the schema has no such column."""
+
+    compressed: str
+    is_missing: str
+    hashes: str
+
+
+def _add_inputs(graph: _Graph, schema: FeatureSchema) -> _Inputs:
+    compressed, is_missing = _add_compressed_numbers(graph, schema) if schema.numeric_columns else ("", "")
+    return _Inputs(
+        compressed, is_missing, _add_hashes(graph, schema.categorical_columns) if schema.categorical_columns else ""
+    )
+
+
+def _add_compressed_numbers(graph: _Graph, schema: FeatureSchema) -> tuple[str, str]:
+    """`compress_numbers`. onnxruntime has no Asinh for float64, so it is built from Log."""
     node, constant = graph.add_node, graph.add_constant
     offsets, units, one, bound, maximum = (
         constant(value, np.float64) for value in (*schema.list_scalings(), 1, _LOGARITHMIC_MAGNITUDE, MAX_SCALED_VALUE)
@@ -61,6 +79,13 @@ def _add_numeric_features(graph: _Graph, schema: FeatureSchema, standardizer: St
     argument = node("Add", bounded, node("Sqrt", node("Add", node("Mul", bounded, bounded), one)))
     argument = node("Mul", argument, node("Max", node("Div", magnitudes, bound), one))
     compressed = node("Cast", node("Mul", node("Sign", scaled), node("Log", argument)), to=TensorProto.FLOAT)
+    return compressed, is_missing
+
+
+def _add_numeric_features(
+    graph: _Graph, standardizer: Standardizer | None, compressed: str, is_missing: str
+) -> list[str]:
+    node, constant = graph.add_node, graph.add_constant
     if standardizer is not None:
         return _add_standardized_features(graph, standardizer, compressed, is_missing)
     blocks = [
@@ -84,10 +109,9 @@ def _add_standardized_features(
     return [node("Mul", block, constant(INPUT_SCALE)) for block in blocks]
 
 
-def _add_embeddings(graph: _Graph, model: FraudModel) -> list[str]:
-    """`hash_categories`, and the rows of the embedding table with their norms bounded."""
+def _add_hashes(graph: _Graph, columns: tuple[str, ...]) -> str:
+    """`hash_categories`."""
     node, constant = graph.add_node, graph.add_constant
-    columns = model.specification.schema.categorical_columns
 
     def apply_wrapping(operator: str, state: str, operand: ArrayLike) -> str:
         """Older runtimes add and multiply only signed integers, which gives the same bits."""
@@ -102,27 +126,76 @@ def _add_embeddings(graph: _Graph, model: FraudModel) -> list[str]:
     state = apply_wrapping("Add", keys, compute_column_salts(columns))
     for shift, factor in MIXING_ROUNDS:
         state = apply_wrapping("Mul", node("BitwiseXor", state, shift_right(state, shift)), factor)
-    hashes = node("Cast", shift_right(state, 32), to=TensorProto.INT64)
-    rows = node("Gather", constant(model.embedding), node("Mod", hashes, constant(len(model.embedding), np.int64)))
+    return node("Cast", shift_right(state, 32), to=TensorProto.INT64)
+
+
+def _add_table_rows(graph: _Graph, table: Floats, hashes: str) -> str:
+    indices = graph.add_node("Mod", hashes, graph.add_constant(len(table), np.int64))
+    return graph.add_node("Gather", graph.add_constant(table), indices)
+
+
+def _add_embeddings(graph: _Graph, model: FraudModel, hashes: str) -> list[str]:
+    node, constant = graph.add_node, graph.add_constant
+    rows = _add_table_rows(graph, model.embedding, hashes)
     if math.isfinite(model.max_row_norm):
         norms, max_norm = node("ReduceL2", rows, constant([2], np.int64)), constant(model.max_row_norm)
         rows = node("Mul", rows, node("Div", max_norm, node("Max", norms, max_norm)))
     return [node("Flatten", rows)]
 
 
-def _add_scores(graph: _Graph, model: FraudModel) -> str:
+def _add_network_scores(graph: _Graph, model: FraudModel, inputs: _Inputs) -> str:
     node, constant = graph.add_node, graph.add_constant
     schema = model.specification.schema
-    blocks = _add_numeric_features(graph, schema, model.standardizer) if schema.numeric_columns else []
-    blocks += _add_embeddings(graph, model) if schema.categorical_columns else []
+    blocks = (
+        _add_numeric_features(graph, model.standardizer, inputs.compressed, inputs.is_missing)
+        if inputs.compressed
+        else []
+    )
+    blocks += _add_embeddings(graph, model, inputs.hashes) if inputs.hashes else []
     activations = node("Concat", *blocks, axis=1)
     for bias, weight in model.layers[:-1]:
         activations = node("Relu", node("Gemm", activations, constant(weight), constant(bias)))
     bias, weight = model.layers[-1]
     weight = np.abs(weight) if model.is_output_non_negative else weight
-    inputs = model.encode_inputs(allocate_dataset(schema, 1))
-    offset = model.score_chunks([inputs]) - model.compute_activations(*inputs)[-1][0]
+    record = model.encode_inputs(allocate_dataset(schema, 1))
+    offset = model.score_chunks([record]) - model.compute_activations(*record)[-1][0]
     return node("Add", node("Gemm", activations, constant(weight), constant(bias)), constant(offset))
+
+
+def _add_tree_scores(graph: _Graph, trees: TreeModel, inputs: _Inputs) -> str:
+    node, constant = graph.add_node, graph.add_constant
+    blocks = (
+        [node("Where", inputs.is_missing, constant(MISSING_NUMBER), inputs.compressed)] if inputs.compressed else []
+    )
+    if inputs.hashes:
+        blocks.append(node("Flatten", _add_table_rows(graph, trees.category_statistics, inputs.hashes)))
+    features, tree_count = node("Concat", *blocks, axis=1), len(trees.leaf_values)
+    feature_indices, thresholds = constant(trees.feature_indices.ravel(), np.int64), constant(trees.thresholds.ravel())
+    tree_starts = constant(np.arange(tree_count) * LEAF_COUNT, np.int64)
+    shape = node("Concat", node("Shape", features, end=1), constant([tree_count], np.int64), axis=0)
+    nodes = node("Expand", constant(1, np.int64), shape)
+    for _ in range(TREE_DEPTH):
+        indices = node("Add", tree_starts, nodes)
+        values = node("GatherElements", features, node("Gather", feature_indices, indices), axis=1)
+        is_above = node("Greater", values, node("Gather", thresholds, indices))
+        nodes = node("Add", node("Add", nodes, nodes), node("Cast", is_above, to=TensorProto.INT64))
+    leaves = node("Sub", node("Add", tree_starts, nodes), constant(LEAF_COUNT, np.int64))
+    return node("ReduceSum", node("Gather", constant(trees.leaf_values.ravel()), leaves), constant([1], np.int64))
+
+
+def _add_adapted_scores(graph: _Graph, model: AdaptedModel, inputs: _Inputs) -> str:
+    node, constant = graph.add_node, graph.add_constant
+    components = [_add_network_scores(graph, network, inputs) for network in (model.shared, model.fine_tuned)]
+    components.append(_add_tree_scores(graph, model.trees, inputs))
+
+    def add_linear_score(score: LinearScore) -> str:
+        columns = node("Concat", *components[: len(score.weights)], axis=1)
+        return node("Gemm", columns, constant(np.array(score.weights)[:, None]), constant([score.bias]))
+
+    fitted, shared = add_linear_score(model.blend.fitted), add_linear_score(model.blend.shared)
+    return node(
+        "Add", node("Max", fitted, shared), node("Softplus", node("Neg", node("Abs", node("Sub", fitted, shared))))
+    )
 
 
 def _add_probabilities(graph: _Graph, scores: str, calibration: Calibration) -> str:
@@ -136,7 +209,11 @@ def _add_probabilities(graph: _Graph, scores: str, calibration: Calibration) -> 
 
 def build_onnx_model(scorer: Scorer, metadata: Mapping[str, str]) -> ModelProto:
     graph = _Graph()
-    scores = _add_scores(graph, scorer.model)
+    inputs = _add_inputs(graph, scorer.schema)
+    if isinstance(scorer.model, AdaptedModel):
+        scores = _add_adapted_scores(graph, scorer.model, inputs)
+    else:
+        scores = _add_network_scores(graph, scorer.model, inputs)
     graph.add_output("score", scores)
     if scorer.calibration is not None:
         graph.add_output("probability", _add_probabilities(graph, scores, scorer.calibration))

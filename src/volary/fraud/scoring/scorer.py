@@ -19,7 +19,7 @@ from volary.fraud.input.range_check import MIN_VALUE_COUNT, RangeCheck, count_di
 from volary.fraud.input.schema import compress_numbers, compute_column_salts, hash_salted_keys, normalize_column_name
 from volary.fraud.input.ten_digit_dates import AMBIGUOUS_DIGITS, CallChecker
 from volary.fraud.input.timestamps import check_timestamp_format, convert_timestamp
-from volary.fraud.model.files import load_model_with_metadata
+from volary.fraud.model.files import load_scoring_model
 from volary.fraud.model.network import Floats
 from volary.fraud.scoring.calibration import CALIBRATION_KEY, Calibration
 from volary.protocol.errors import InputError
@@ -56,7 +56,7 @@ class Scorer:
             except (TypeError, ValueError) as error:
                 raise InputError(str(error)) from None
         self._path = Path(model_path)
-        self.model, self.metadata = load_model_with_metadata(self._path)
+        self.model, self.metadata = load_scoring_model(self._path)
         self.schema = schema = self.model.specification.schema
         self.calibration: Calibration | None = None
         if CALIBRATION_KEY in self.metadata:

@@ -1,0 +1,48 @@
+# Adapting the shared version to a bank
+
+## Problem
+A bank scores only its own records, and joins only if the result beats its own model. The shared version often does not:
+on `payments` and `issuers` it was below the bank's own LightGBM on average. Plain fine-tuning repairs that, and forgets
+10 to 14 points of recall on patterns that only other banks have seen.
+
+## Options
+Simulated, on seed 11 of both generators, which is the tuning seed. The shared version is rule version 7's after 900 s with
+25 banks and 30,000 records per trainer. Each cell is the mean over banks of AUPRC on 200,000 new records of the bank,
+and of *foreign recall*: recall on patterns that the bank lacks, at its false-positive rate of 1%. Blends are logistic
+regressions on held-out records.
+
+| Model | `payments` | `issuers` |
+|---|---|---|
+| Shared version | 43.9 / 54.2 | 28.5 / 45.7 |
+| Own LightGBM | 48.1 / 13.2 | 29.7 / 16.0 |
+| Own network | 47.9 / 12.5 | 26.0 / 15.5 |
+| Fine-tuned | 56.4 / 40.3 | 39.5 / 35.5 |
+| Trees boosted from the shared score | 52.9 / 50.5 | 36.3 / 42.0 |
+| Shared + fine-tuned | 56.2 / 43.1 | 39.3 / 38.3 |
+| Shared + own LightGBM | 56.5 / 40.6 | 39.0 / 38.1 |
+| Shared + fine-tuned + own network | 57.5 / 39.9 | 40.1 / 36.3 |
+| Shared + fine-tuned + own LightGBM | 58.9 / 38.0 | 42.1 / 35.5 |
+| The same, plus a quarter of the shared version's odds | 58.0 / 47.4 | 41.4 / 40.4 |
+| **The same, plus all of its odds** | 56.4 / 50.9 | 39.7 / 43.2 |
+
+Adding odds is what keeps foreign patterns: a weighted sum of scores lets a confident local "legitimate" cancel the shared
+version, and a sum of odds does not. It costs 2.5 points of AUPRC on today's records, and returns 8 to 13 of foreign recall.
+The rest of the loss is inherent, since the bank's own patterns now take part of the same false-positive budget.
+
+The product's code gives 56.0 / 50.8 and 41.0 / 42.8 on nearly the same banks, where its shared version has 43.6 / 54.2 and
+29.7 / 45.8. No bank was below the shared version. The worst was 6.4 points below its own trees.
+
+## Wrong guesses
+- I expected trees that start from the shared score to win, since they need no copy of the model. They were 3 points behind fine-tuning.
+- LightGBM's bins are quantiles of all records. With 63 bins and a pattern in 1% of the records, its frauds shared the top
+  bin with as many legitimate records: AUPRC 0.46 where 0.78 was possible. Quantiles of a class-balanced sample gave 0.76.
+- The shared odds were first reduced whenever the result fell below any component. The fine-tuned model alone is as good
+  as the full result, so chance triggered that, and foreign recall fell from 0.89 to 0.64 in a test. Comparing only with
+  the bank's own trees, with a tolerance of one point, gives 0.80.
+- Calibrating the shared version on its top fifth of scores, since missed frauds flatten the fit, gained 0.2 points and
+  worsened the worst foreign recall. It was removed.
+
+## Format
+Trees are stored as complete binary trees in arrays. Scoring then needs no LightGBM, parses no model text, and ONNX needs only
+standard operators. Categories enter as out-of-fold fraud rates by hash bucket, which the same operators can look up.
+All tensor names have a prefix, so that release 0.7.0 refuses the file instead of scoring with the shared part alone.

@@ -1,0 +1,124 @@
+"""Combines the shared version's scores with those of a bank's own models (journal/adaptation.md).
+
+Invariant: the combined odds of fraud are at least a fixed multiple of the shared version's calibrated odds. A bank's
+own models have never seen the other banks' patterns, and so cannot cancel them.
+"""
+
+import math
+from collections.abc import Sequence
+from typing import Annotated, TypeAlias
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from volary.codec.layout import FloatArray
+from volary.evaluation.ranking import rank_scores
+from volary.protocol.errors import InputError
+
+Float64Array: TypeAlias = NDArray[np.float64]
+Coefficient: TypeAlias = Annotated[float, msgspec.Meta(ge=-1e6, le=1e6)]
+
+MIN_CLASS_COUNT = 5
+
+_RIDGE_WEIGHT = 5.0
+"""Draws the blend towards the shared version. It equals the evidence of a few frauds."""
+_SHARED_ODDS_FACTORS = (1.0, 1 / 4, 1 / 16, 1 / 256)
+_MAX_LOCAL_LOSS = 0.01
+"""Of AUPRC, below the bank's own model."""
+_NEWTON_STEP_COUNT = 50
+_MIN_STEP_SIZE = 1e-6
+
+
+class LinearScore(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    weights: tuple[Coefficient, ...]
+    bias: Coefficient
+
+    def compute_scores(self, component_scores: Sequence[FloatArray]) -> Float64Array:
+        return np.asarray(np.dot(self.weights, np.array(component_scores, np.float64)) + self.bias)
+
+
+class Blend(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The logarithm of the sum of two odds, relative to the bank's. Component 0 is the shared version."""
+
+    fitted: LinearScore
+    shared: LinearScore
+
+    def compute_scores(self, component_scores: Sequence[FloatArray]) -> FloatArray:
+        parts = self.fitted.compute_scores(component_scores), self.shared.compute_scores(component_scores[:1])
+        return np.asarray(np.logaddexp(*parts), np.float32)
+
+
+def check_class_counts(labels: NDArray[np.bool_], description: str) -> None:
+    fraud_count = int(labels.sum())
+    if min(fraud_count, len(labels) - fraud_count) < MIN_CLASS_COUNT:
+        raise InputError(
+            f"{description} have {fraud_count} frauds and {len(labels) - fraud_count} legitimate records, expected at"
+            f" least {MIN_CLASS_COUNT} of each; add records, or deploy the shared version as it is"
+        )
+
+
+def fit_blend(component_scores: Sequence[FloatArray], labels: NDArray[np.bool_], legitimate_weight: float) -> Blend:
+    """No component may have trained on the records. A legitimate record stands for `legitimate_weight` records.
+
+    The shared version's odds count less only where they would make the bank worse off than the last component,
+    which is the model that it could train alone.
+    """
+    if not all(np.isfinite(scores).all() for scores in component_scores):
+        raise InputError("the model gives scores that are not finite")
+
+    def measure_auprc(scores: FloatArray) -> float:
+        return rank_scores(scores, labels).compute_auprc(legitimate_weight)
+
+    weights = np.where(labels, 1.0, legitimate_weight)
+    (slope,), bias = msgspec.structs.astuple(_fit_logistic(component_scores[:1], labels, weights, [0.0], 1.0))
+    if slope <= 0:
+        slope = bias = 0.0
+    prior_weights = [slope] + [0.0] * (len(component_scores) - 1)
+    fitted = _fit_logistic(component_scores, labels, weights, prior_weights, _RIDGE_WEIGHT)
+    shared_auprc = measure_auprc(component_scores[0])
+    min_auprc = max(shared_auprc, measure_auprc(component_scores[-1]) - _MAX_LOCAL_LOSS)
+    blends = []
+    for factor in _SHARED_ODDS_FACTORS:
+        offset = -math.log1p(factor)
+        shared = LinearScore((slope,), bias + offset + math.log(factor))
+        blends.append(Blend(LinearScore(fitted.weights, fitted.bias + offset), shared))
+    auprcs = [measure_auprc(blend.compute_scores(component_scores)) for blend in blends]
+    if slope > 0 and max(auprcs) < shared_auprc:
+        return Blend(LinearScore(tuple(prior_weights), bias - math.log(2)), blends[0].shared)
+    return next(blend for blend, auprc in zip(blends, auprcs, strict=True) if auprc >= min(min_auprc, max(auprcs)))
+
+
+def _fit_logistic(
+    component_scores: Sequence[FloatArray],
+    labels: NDArray[np.bool_],
+    record_weights: Float64Array,
+    prior_weights: Sequence[float],
+    ridge_weight: float,
+) -> LinearScore:
+    """Return the log odds of fraud minus those of all records, by Newton's method with a line search."""
+    scores = np.array(component_scores, np.float64)
+    means = scores.mean(axis=1)
+    features = np.vstack([scores - means[:, None], np.ones(len(labels))])
+    base_log_odds = math.log(record_weights[labels].sum() / record_weights[~labels].sum())
+    prior = np.array([*prior_weights, 0.0])
+    ridge = np.array([ridge_weight] * len(prior_weights) + [1e-6])
+
+    def compute_loss(coefficients: Float64Array) -> float:
+        logits = coefficients @ features + base_log_odds
+        return float(
+            record_weights @ (np.logaddexp(0, logits) - labels * logits) + ridge @ (coefficients - prior) ** 2 / 2
+        )
+
+    coefficients = np.zeros(len(prior))
+    for _ in range(_NEWTON_STEP_COUNT):
+        probabilities = 0.5 + 0.5 * np.tanh((coefficients @ features + base_log_odds) / 2)
+        gradient = features @ (record_weights * (probabilities - labels)) + ridge * (coefficients - prior)
+        hessian = (features * (record_weights * probabilities * (1 - probabilities))) @ features.T + np.diag(ridge)
+        step, loss = np.linalg.solve(hessian, gradient), compute_loss(coefficients)
+        while np.abs(step).max() > _MIN_STEP_SIZE and compute_loss(coefficients - step) > loss:
+            step /= 2
+        if np.abs(step).max() <= _MIN_STEP_SIZE:
+            break
+        coefficients -= step
+    return LinearScore(tuple(coefficients[:-1].tolist()), float(coefficients[-1] - coefficients[:-1] @ means))

@@ -1,0 +1,119 @@
+"""Scores one set of a bank's records with several models, its own trees and a column of its files."""
+
+from collections.abc import Callable, Iterable, Mapping
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from volary.evaluation.comparison import ComparedRecords, ModelMetrics, compare_models
+from volary.fraud.adaptation.boosting import train_trees
+from volary.fraud.adaptation.records import sample_records
+from volary.fraud.evaluation.final_labels import find_final_labels
+from volary.fraud.input.dataset import Dataset, Label
+from volary.fraud.input.holdout import MISSING_TIME, HoldoutSplit, RecordKeys, compute_fingerprints
+from volary.fraud.input.range_check import RangeCheck
+from volary.fraud.input.record_times import select_time_column
+from volary.fraud.input.schema import FeatureSchema
+from volary.fraud.input.tabular import SourcedBatch, stream_sourced_batches
+from volary.fraud.input.timestamps import MINUTES_PER_DAY
+from volary.fraud.model.network import Floats
+from volary.fraud.records.loader import DataConfig, LocalData
+from volary.fraud.scoring.scorer import Scorer
+from volary.protocol.errors import InputError
+
+BASELINE_NAME = "own LightGBM"
+
+
+@dataclass(frozen=True)
+class ComparisonOptions:
+    alert_rate: float
+    daily_alert_count: int
+    training_path: Path | None
+    """None: the baseline trains on the earlier records, and only the held-out ones are compared."""
+    score_column: str | None
+    amount_column: str | None
+
+
+class Comparison(msgspec.Struct, frozen=True):
+    split: str
+    """`time`, `random`, or `none` with separate training records."""
+    record_count: int
+    fraud_count: int
+    alert_rate: float
+    daily_alert_count: int
+    models: dict[str, ModelMetrics]
+
+
+def compare_files(scorers: Mapping[str, Scorer], config: DataConfig, options: ComparisonOptions) -> Comparison:
+    """The baseline has the columns of the first model."""
+    schema, rng = next(iter(scorers.values())).schema, np.random.default_rng(0)
+    data = LocalData(msgspec.structs.replace(config, path=options.training_path or config.path), schema, rng)
+    training_records = sample_records(data, schema, rng)
+    is_compared, records = _select_records(config, schema, None if options.training_path else training_records.split)
+
+    def map_records(schema: FeatureSchema, convert: Callable[[Dataset], Floats]) -> Floats:
+        differing_columns = [name for name in config.differing_columns if name in schema.numeric_columns]
+        batches = stream_sourced_batches(config.path, schema, config, True)
+        checked_batches = RangeCheck(schema, differing_columns).check_batches(config.path, batches)
+        return _map_selected_records(checked_batches, is_compared, convert)
+
+    def read_column(name: str) -> Floats:
+        try:
+            column_schema = FeatureSchema(numeric_columns=(name,), label_column=schema.label_column)
+        except ValueError as error:
+            raise InputError(f"{name!r} is the label column") from error
+        return map_records(column_schema, lambda dataset: dataset.numeric[:, 0])
+
+    scores = {name: map_records(scorer.schema, scorer.score_dataset) for name, scorer in scorers.items()}
+    scores[BASELINE_NAME] = map_records(schema, train_trees(training_records, rng).compute_scores)
+    if options.score_column:
+        scores[f"column {options.score_column}"] = read_column(options.score_column)
+    if options.amount_column:
+        records = ComparedRecords(
+            records.labels, np.sinh(read_column(options.amount_column), dtype=float), records.days
+        )
+    return Comparison(
+        split="none" if options.training_path else "time" if training_records.is_split_by_time else "random",
+        record_count=len(records.labels),
+        fraud_count=int(records.labels.sum()),
+        alert_rate=options.alert_rate,
+        daily_alert_count=options.daily_alert_count,
+        models=compare_models(scores, records, options.alert_rate, options.daily_alert_count),
+    )
+
+
+def _select_records(
+    config: DataConfig, schema: FeatureSchema, split: HoldoutSplit | None
+) -> tuple[NDArray[np.bool_], ComparedRecords]:
+    """Return which records are held out by `split`, or without one have final labels."""
+    time_column = select_time_column(schema, config.time_column, config.date_order)
+    parts = [(np.empty(0, np.int32), np.empty(0, np.uint8), np.empty(0, np.bool_))]
+    for batch in stream_sourced_batches(config.path, schema, config, True, time_column):
+        is_held_out = np.empty(0, np.bool_)
+        if split is not None:
+            keys = RecordKeys(compute_fingerprints(batch.dataset, split.column_indices), batch.times, batch.labels)
+            is_held_out = split.assign_roles(keys).is_held_out
+        parts.append((batch.times, batch.labels, is_held_out))
+    times, labels, is_compared = map(np.concatenate, zip(*parts, strict=True))
+    if split is None:
+        is_compared = find_final_labels(times, labels, config.label_maturity_days)
+    times, labels = times[is_compared], labels[is_compared]
+    # A random split holds out a part of each day, whose highest scores are not the day's.
+    has_days = (times != MISSING_TIME).all() and (split is None or split.window is not None)
+    return is_compared, ComparedRecords(labels == Label.FRAUD, None, times // MINUTES_PER_DAY if has_days else None)
+
+
+def _map_selected_records(
+    batches: Iterable[SourcedBatch], is_selected: NDArray[np.bool_], convert: Callable[[Dataset], Floats]
+) -> Floats:
+    parts, end = [np.empty(0, np.float32)], 0
+    for batch in batches:
+        start, end = end, end + len(batch.labels)
+        if end <= len(is_selected):
+            parts.append(convert(batch.dataset.select_rows(is_selected[start:end])))
+    if end != len(is_selected):
+        raise InputError(f"the files had {len(is_selected)} records and now have {end}; run the command again")
+    return np.concatenate(parts)

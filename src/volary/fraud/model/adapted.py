@@ -1,0 +1,82 @@
+"""A bank's adapted model: the shared version, a fine-tuned copy of it, and the bank's own trees."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, fields
+from typing import Any, Literal
+
+import msgspec
+from numpy.typing import NDArray
+
+from volary.codec.layout import Layout
+from volary.evaluation.blending import Blend
+from volary.fraud.input.dataset import Dataset
+from volary.fraud.model.network import Floats, FraudModel, ModelSpecification
+from volary.fraud.model.trees import TreeModel
+from volary.model_origin import SHARED_PREFIX
+from volary.protocol.errors import InputError
+from volary.tensor_files import select_prefixed
+
+COMPONENT_NAMES = ("shared", "fine_tuned", "trees")
+
+
+class AdaptationMetadata(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    format_version: Literal[1] = 1
+    blend: Blend
+
+    def __post_init__(self) -> None:
+        if (len(self.blend.fitted.weights), len(self.blend.shared.weights)) != (len(COMPONENT_NAMES), 1):
+            raise ValueError(f"expected {len(COMPONENT_NAMES)} `fitted` weights and one `shared` weight")
+
+
+@dataclass(frozen=True)
+class AdaptedModel:
+    """A score above 0 means that fraud is likelier than for the bank's average record."""
+
+    shared: FraudModel
+    fine_tuned: FraudModel
+    trees: TreeModel
+    blend: Blend
+
+    @property
+    def specification(self) -> ModelSpecification:
+        return self.shared.specification
+
+    @property
+    def components(self) -> tuple[FraudModel | TreeModel, ...]:
+        return self.shared, self.fine_tuned, self.trees
+
+    @property
+    def tensors(self) -> dict[str, NDArray[Any]]:
+        return {
+            f"{prefix}/{name}": tensor
+            for prefix, component in zip(COMPONENT_NAMES, self.components, strict=True)
+            for name, tensor in component.tensors.items()
+        }
+
+    def compute_scores(self, dataset: Dataset) -> Floats:
+        return self.blend.compute_scores([component.compute_scores(dataset) for component in self.components])
+
+    def encode_adaptation(self) -> str:
+        return msgspec.json.encode(AdaptationMetadata(blend=self.blend)).decode()
+
+
+def create_network(specification: ModelSpecification, tensors: Mapping[str, NDArray[Any]]) -> FraudModel:
+    return FraudModel(specification, Layout(specification.tensor_shapes).flatten(tensors))
+
+
+def decode_adapted_model(
+    specification: ModelSpecification, tensors: Mapping[str, NDArray[Any]], adaptation: str
+) -> AdaptedModel:
+    try:
+        blend = msgspec.json.decode(adaptation, type=AdaptationMetadata).blend
+    except msgspec.DecodeError as error:
+        raise InputError(f"metadata `adaptation`: {error}") from error
+    shared, fine_tuned = (
+        create_network(specification, select_prefixed(tensors, prefix)) for prefix in (SHARED_PREFIX, "fine_tuned/")
+    )
+    tree_tensors = select_prefixed(tensors, "trees/")
+    if tree_tensors.keys() != (expected_names := {field.name for field in fields(TreeModel)}):
+        raise InputError(f"the trees have the tensors {sorted(tree_tensors)}, expected {sorted(expected_names)}")
+    trees = TreeModel(**tree_tensors)
+    trees.check_tensors(specification.schema)
+    return AdaptedModel(shared, fine_tuned, trees, blend)

@@ -1,0 +1,146 @@
+"""`volary adapt` and `volary compare`, for a bank that has one pattern of the shared version's two, and its own."""
+
+import json
+
+import lightgbm
+import numpy as np
+import onnxruntime
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+import safetensors.numpy
+
+from tests.fraud.test_scoring import run_command
+from volary import InputError, Scorer
+from volary.fraud.adaptation.boosting import convert_booster
+from volary.fraud.input.dataset import encode_columns
+from volary.fraud.input.schema import FeatureSchema
+from volary.fraud.model.files import save_model
+from volary.fraud.model.network import FraudModel, design_model
+from volary.fraud.model.trees import TREE_DEPTH, encode_tree_features
+from volary.fraud.training.optimizer import LocalOptimizer, OptimizerConfig
+from volary.model_origin import read_model_file
+from volary.operations.model_files import load_initial_model
+
+PATTERNS = ("common", "foreign", "own")
+SCHEMA = FeatureSchema(numeric_columns=(*PATTERNS, "amount"), categorical_columns=("merchant",))
+TIME_OPTIONS = ("--time-column", "time", "--label-maturity-days", "0")
+
+
+def generate_columns(seed, patterns, record_count=20_000, fraud_rate=0.02):
+    """A pattern shifts the column of its name."""
+    rng = np.random.default_rng(seed)
+    labels, fraud_patterns = rng.random(record_count) < fraud_rate, rng.choice(patterns, record_count)
+    columns = {name: rng.normal(size=record_count) + 4 * (labels & (fraud_patterns == name)) for name in PATTERNS}
+    amounts = np.where(rng.random(record_count) < 0.1, np.nan, rng.lognormal(3, 1, record_count))
+    times = (1_700_000_000 + 200 * np.arange(record_count)).astype("datetime64[s]")
+    return columns | {
+        "amount": amounts,
+        "merchant": rng.integers(30, size=record_count),
+        "time": times,
+        "is_fraud": labels,
+    }
+
+
+def write_records(path, *arguments, **options):
+    pq.write_table(pa.table(generate_columns(*arguments, **options)), path)
+    return path
+
+
+def train_shared_model():
+    model = FraudModel(design_model(SCHEMA, 10_000))
+    records = encode_columns(SCHEMA, generate_columns(0, ["common", "foreign"]))
+    LocalOptimizer(
+        model, records, np.random.default_rng(0), OptimizerConfig(name="adam", learning_rate=0.003)
+    ).run_steps(600)
+    return model
+
+
+@pytest.fixture(scope="module")
+def directory(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("adaptation")
+    save_model(directory / "shared", train_shared_model(), 7)
+    data_path = write_records(directory / "bank.parquet", 1, ["common", "own"])
+    output = run_command("adapt", directory / "shared", data_path, directory / "adapted", *TIME_OPTIONS)
+    assert "later than the training records" in output
+    return directory
+
+
+def test_adapted_model_gains_the_own_pattern_and_keeps_the_foreign_one(directory):
+    def measure_recall(model_name, pattern):
+        data_path = write_records(directory / "new.parquet", 2, [pattern])
+        return json.loads(run_command("evaluate", directory / model_name, data_path, "--json"))["recall"]
+
+    assert measure_recall("shared", "own") < 0.1 and measure_recall("adapted", "own") > 0.7
+    assert measure_recall("adapted", "foreign") > measure_recall("shared", "foreign") - 0.15 > 0.65
+
+
+def test_every_interface_gives_the_same_scores(directory):
+    data_path = write_records(directory / "new.parquet", 3, PATTERNS, 300)
+    records, scorer = pq.read_table(data_path).to_pylist(), Scorer(directory / "adapted")
+    expected = np.loadtxt(run_command("score", directory / "adapted", data_path).splitlines()[1:], delimiter=",")[:, 1]
+    np.testing.assert_allclose([scorer.score_record(record).score for record in records], expected, atol=1e-4)
+    run_command("export-onnx", directory / "adapted", directory / "adapted.onnx")
+    options = onnxruntime.SessionOptions()
+    options.intra_op_num_threads = 1
+    (scores,) = onnxruntime.InferenceSession(directory / "adapted.onnx", options).run(
+        None, scorer.encode_records(records)
+    )
+    np.testing.assert_allclose(scores, expected, atol=1e-4)
+
+
+def test_converted_trees_give_the_scores_of_lightgbm():
+    records = encode_columns(SCHEMA, generate_columns(4, PATTERNS, 5000))
+    statistics = np.random.default_rng(0).random((64, 2), np.float32)
+    features = encode_tree_features(records, statistics)
+    parameters = {"objective": "binary", "max_depth": TREE_DEPTH, "num_threads": 1, "verbose": -1}
+    booster = lightgbm.train(parameters, lightgbm.Dataset(features, records.labels), 30)
+    expected = booster.predict(features, raw_score=True, num_threads=1)
+    np.testing.assert_allclose(convert_booster(booster, statistics).compute_scores(records), expected, atol=1e-4)
+
+
+def test_adapting_again_starts_from_the_shared_version(directory):
+    run_command("adapt", directory / "adapted", directory / "bank.parquet", directory / "again", *TIME_OPTIONS)
+    first, second = (read_model_file(directory / name) for name in ("adapted", "again"))
+    assert first.metadata["adaptation"] == second.metadata["adaptation"] and "version" not in second.metadata
+
+
+def test_adapted_model_cannot_become_a_consortium(directory):
+    with pytest.raises(InputError, match="adapted to one bank"):
+        load_initial_model(directory / "adapted")
+
+
+@pytest.mark.parametrize(("fraud_rate", "expected"), [(0, "0 frauds"), (0.0003, "at least 5 of each")])
+def test_too_few_frauds_leave_the_output_unchanged(directory, tmp_path, fraud_rate, expected):
+    (output_path := tmp_path / "deployed").write_text("previous")
+    data_path = write_records(tmp_path / "few.parquet", 5, ["own"], fraud_rate=fraud_rate)
+    with pytest.raises(InputError, match=expected):
+        run_command("adapt", directory / "shared", data_path, output_path)
+    assert output_path.read_text() == "previous"
+
+
+def test_damaged_trees_are_refused(directory, tmp_path):
+    file = read_model_file(directory / "adapted")
+    changes = {"trees/feature_indices": 99 + file.tensors["trees/feature_indices"], "trees/thresholds": np.zeros(3)}
+    for name, tensor in changes.items():
+        safetensors.numpy.save_file(file.tensors | {name: tensor}, tmp_path / "damaged", file.metadata)
+        with pytest.raises(InputError, match=name.removeprefix("trees/")):
+            Scorer(tmp_path / "damaged")
+
+
+@pytest.mark.parametrize("has_training_data", [False, True])
+def test_compare_ranks_the_models(directory, tmp_path, has_training_data):
+    data_path = write_records(tmp_path / "later.parquet", 6, ["common", "own"])
+    arguments = ["compare", data_path, directory / "shared", directory / "adapted", *TIME_OPTIONS]
+    arguments += ["--score-column", "own", "--amount-column", "amount", "--alert-rate", "0.02"]
+    arguments += ["--training-data", directory / "bank.parquet"] if has_training_data else []
+    report = json.loads(run_command(*arguments, "--json", "--plot", tmp_path / "plot.png"))
+    assert report["split"] == ("none" if has_training_data else "time")
+    assert (report["record_count"] == 20_000) == has_training_data
+    shared, adapted, baseline, column = report["models"].values()
+    assert adapted["auprc_difference"]["low"] > 0.1 and baseline["auprc"]["value"] > 0.7
+    assert 0.35 < column["auprc"]["value"] < 0.65
+    for metric in ("recall", "value_recall", "daily_precision"):
+        assert adapted[metric]["value"] > shared[metric]["value"]
+    assert (tmp_path / "plot.png").read_bytes().startswith(b"\x89PNG")
+    assert f"{adapted['auprc']['value']:.3f} [" in run_command(*arguments)
