@@ -1,4 +1,3 @@
-import functools
 import logging
 import os
 import platform
@@ -9,8 +8,6 @@ import pytest
 # on Intel and AMD. OpenBLAS reads the variable when numpy is first imported.
 os.environ.setdefault("OPENBLAS_CORETYPE", "Haswell" if platform.machine() == "x86_64" else "")
 
-from volary.store.supervisor import supervisor
-from volary.store.supervisor.settings import SupervisorSettings
 
 REAL_TIME_FILES = {"test_attack_run.py", "test_faults.py", "test_machines.py", "test_runs.py", "test_walkthrough.py"}
 """Each runs a consortium of processes on a real-time schedule, and can saturate two cores."""
@@ -33,14 +30,6 @@ def pytest_collection_modifyitems(items):
 
 def get_tier_order(item):
     return [item.get_closest_marker(tier) is None for tier in ("simulation", "integration")]
-
-
-@pytest.fixture(autouse=True)
-def shorten_cold_start(monkeypatch):
-    """Replicas in this process do not wait 10 s more for a replica that a test has stopped. Replica processes do."""
-    monkeypatch.setattr(
-        supervisor, "SupervisorSettings", functools.partial(SupervisorSettings, unvouched_start_seconds=0)
-    )
 
 
 @pytest.fixture(autouse=True)

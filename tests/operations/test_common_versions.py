@@ -1,20 +1,14 @@
 """A store that learns of a second history withdraws only the numbers at which the two differ."""
 
-from unittest.mock import AsyncMock, Mock
-
 import pytest
 
 from tests.operations.test_recovery import RestorableStore
-from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.messages import Witness
 from volary.store.chain import version_hashes
-from volary.store.peers.replication import BlobDestroyedError
-from volary.store.supervisor.log_check import CommittedEntries, LogCheck
-from volary.store.supervisor.messages import CompareLog, EntryDigest
 
 pytestmark = pytest.mark.integration
 
-WITNESS_KINDS = ["head", "log"]
+WITNESS_KINDS = ["head"]
 
 
 @pytest.fixture
@@ -30,14 +24,6 @@ def store(cluster, run_volary):
 def create_second_history(store, witness_kind, version_count):
     """Return a witness of `version_count` versions after the backup, which is then restored."""
     witness = store.commit_versions(version_count) if version_count else None
-    if witness_kind == "log":
-        log_check = LogCheck(Mock(), Mock(), Mock())
-        log_check.loss_reporter = store.cluster.replicas[0].witnesses
-
-        async def create_request():
-            return log_check._create_request(CommittedEntries(EntryDigest(1, ""), None))
-
-        witness = decode_object(encode_object(store.call(create_request())), CompareLog)
     store.restore_backup()
     # Equals a replica that has run since version 0, while the second history ran on a copy of its directory.
     store.cluster.replicas[0].ledger.reconnection_version = 0
@@ -45,10 +31,7 @@ def create_second_history(store, witness_kind, version_count):
 
 
 def present_witness(store, witness):
-    if isinstance(witness, CompareLog):
-        store.call(store.cluster.replicas[0].witnesses.report_lost_write(witness.head_version, witness.version_hashes))
-    else:
-        store.halt_store(witness)
+    store.halt_store(witness)
     assert store.view.control.is_halted
 
 
@@ -77,17 +60,6 @@ def test_divergence_before_the_last_restart_is_found(store, monkeypatch, witness
     assert store.view.get_lost_versions() == ((4, 5),)
 
 
-@pytest.mark.parametrize("has_missing_blob", [False, True])
-def test_lost_write_without_a_version_halts_and_withdraws_nothing(store, monkeypatch, has_missing_blob):
-    witness = create_second_history(store, "log", 0)
-    if has_missing_blob:
-        witnesses = store.cluster.replicas[0].witnesses
-        chain = Mock(wraps=witnesses._chain, catch_up=AsyncMock(side_effect=BlobDestroyedError("no manifest")))
-        monkeypatch.setattr(witnesses, "_chain", chain)
-    present_witness(store, witness)
-    assert store.view.get_lost_versions() == ()
-
-
 @pytest.mark.parametrize("is_reversed", [False, True])
 def test_two_other_histories_withdraw_no_version_between_them(store, is_reversed):
     witnesses = [create_second_history(store, "head", 1)]
@@ -108,14 +80,6 @@ def test_long_second_history_withdraws_no_common_version(store, monkeypatch, wit
     store.restart_replica()
     present_witness(store, create_second_history(store, witness_kind, 4))
     assert store.view.get_lost_versions() == ((4, 8),)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restored copy signs its heads with the store's keys")
-def test_copy_of_a_backup_does_not_halt_the_intact_store(store):
-    witness = create_second_history(store, "log", 2)
-    store.commit_versions(4)
-    store.call(store.cluster.replicas[0].witnesses.report_lost_write(witness.head_version, witness.version_hashes))
-    assert not store.view.control.is_halted
 
 
 @pytest.mark.parametrize(

@@ -1,27 +1,48 @@
-"""A cold start with the product's own waits, which `tests/conftest.py` shortens for other replicas in this process."""
+"""Ordinary failures end without an operator, within the 60 s of promise 5, under the production timers."""
 
 import asyncio
+import shutil
 
 import pytest
 
 from tests.support.cluster import Cluster, wait_until
-from volary.store.supervisor.settings import SupervisorSettings
 
 pytestmark = pytest.mark.integration
 
-
-@pytest.fixture
-def shorten_cold_start():
-    """Overrides the fixture of that name."""
+MAX_COMMIT_GAP_SECONDS = 60
 
 
-async def test_majority_commits_after_a_cold_start_without_the_third_replica(tmp_path):
-    def is_waiting():
-        reasons = [replica.supervisor.wait_reason or "" for replica in cluster.replicas.values()]
-        return any(f"waiting up to {SupervisorSettings().unvouched_start_seconds:.0f} s" in text for text in reasons)
+async def restart_and_commit(cluster, *indices):
+    head = (await cluster.commit_versions()).head
+    await asyncio.gather(*map(cluster.stop_replica, indices))
+    async with asyncio.timeout(MAX_COMMIT_GAP_SECONDS):
+        await cluster.start_replicas(*indices)
+        assert (await cluster.commit_versions()).manifest.parent == head.hash
 
+
+def count_saved_members(cluster):
+    return {len(replica.supervisor._directory.marker.members) for replica in cluster.replicas.values()}
+
+
+async def test_store_commits_after_a_power_loss_and_after_reboots_beside_a_long_absent_replica(tmp_path):
+    async with Cluster(tmp_path, replica_count=3) as cluster:
+        await restart_and_commit(cluster, 0, 1, 2)
+        await cluster.stop_replica(2)
+        await wait_until(lambda: count_saved_members(cluster) == {2})
+        await restart_and_commit(cluster, 0)
+        await restart_and_commit(cluster, 0, 1)
+        await cluster.start_replicas(2)
+        await cluster.stop_replica(0)
+        await cluster.commit_versions()
+
+
+async def test_empty_replacement_of_a_destroyed_replica_ends_the_wait(tmp_path):
     async with Cluster(tmp_path, replica_count=3) as cluster:
         head = (await cluster.commit_versions()).head
         await asyncio.gather(*map(cluster.stop_replica, range(3)))
-        await asyncio.gather(cluster.start_replicas(0, 1), wait_until(is_waiting))
+        await cluster.start_replicas(0, 1, wait=False)
+        supervisor = (await wait_until(lambda: cluster.replicas.get(0))).supervisor
+        await wait_until(lambda: f"waiting for {cluster.replica_ids[2]}, which" in (supervisor.wait_reason or ""))
+        shutil.rmtree(cluster.configs[2].data_directory)
+        await cluster.start_replicas(2)
         assert (await cluster.commit_versions()).manifest.parent == head.hash

@@ -114,7 +114,7 @@ async def test_damage_to_each_kind_of_file_is_repaired(tmp_path, monkeypatch, is
         update_ids = [compute_update_id(cluster.create_update(name)[0]) for name in cluster.trainer_ids[:3]]
         await wait_for_repair(cluster.replicas[0], blobs)
         if is_peer_down:
-            await cluster.stop_replica(2)
+            await cluster.stop_and_remove_replica(2)
         for kind in DAMAGE:
             await cluster.stop_replica(0)
             for pattern in FILE_PATTERNS:

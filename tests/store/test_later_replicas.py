@@ -65,7 +65,7 @@ async def test_wiped_founders_create_no_second_store_and_rejoin_a_later_replica(
             await cluster.start_replicas(index, wait=False)
             supervisor = (await wait_until(lambda index=index: cluster.replicas.get(index))).supervisor
             await wait_until(
-                lambda supervisor=supervisor: "later/replica: trusted" in (supervisor.wait_reason or ""), 20
+                lambda supervisor=supervisor: "later/replica: running" in (supervisor.wait_reason or ""), 20
             )
             assert supervisor.pid is None and "store init" not in supervisor.wait_reason
 
@@ -148,7 +148,7 @@ async def test_chains_with_equal_addresses_have_different_etcd_clusters(tmp_path
         for chain_id in ("first successor", "second successor"):
             initialize_member(replica.config)
             replica.start()
-            replica.supervisor._chain_id = chain_id
+            replica.supervisor._cluster_name = chain_id
             await replica.wait_until_voter()
             cluster_ids.add(
                 (await replica.supervisor._gateway.call("maintenance/status", {}, dict))["header"]["cluster_id"]

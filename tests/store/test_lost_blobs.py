@@ -207,7 +207,8 @@ async def test_head_stays_while_a_stopped_replica_may_hold_its_blobs(tmp_path):
         await cluster.wait_for_retention()
         path = list_blob_paths(cluster, 2)["record"].relative_to(cluster.configs[0].data_directory)
         await wait_until(lambda: all((config.data_directory / path).exists() for config in cluster.configs))
-        await asyncio.gather(*map(cluster.stop_replica, range(3)))
+        await cluster.stop_and_remove_replica(2)
+        await asyncio.gather(*map(cluster.stop_replica, range(2)))
         for config in cluster.configs[:2]:
             (config.data_directory / path).unlink()
         await cluster.start_replicas(0, 1, wait=False)
@@ -225,7 +226,8 @@ async def test_recovery_fails_while_a_stopped_replica_may_hold_a_lost_delta(tmp_
         await cluster.advance_head(3)
         await cluster.wait_for_retention()
         path = list_blob_paths(cluster, 2)["delta"].relative_to(cluster.configs[0].data_directory)
-        await asyncio.gather(*map(cluster.stop_replica, range(3)))
+        await cluster.stop_and_remove_replica(2)
+        await asyncio.gather(*map(cluster.stop_replica, range(2)))
         for config in cluster.configs:
             (config.data_directory / path).unlink()
         await cluster.start_replicas(0, 1)

@@ -50,7 +50,8 @@ async def test_versions_are_not_averaged_for_trainers_that_ignore_the_lookahead(
 async def test_parent_deltas_that_only_a_stopped_replica_holds_are_recomputed(tmp_path):
     async with Cluster(tmp_path, replica_count=3) as cluster:
         heads = [await cluster.commit_versions() for _ in range(2)]
-        for index in range(3):
+        await cluster.stop_and_remove_replica(2)
+        for index in range(2):
             await cluster.stop_replica(index)
         for config, head in itertools.product(cluster.configs[:2], heads):
             (config.data_directory / "blobs" / BlobKind.DELTA / head.manifest.delta_hash).write_bytes(b"torn")

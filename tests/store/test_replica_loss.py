@@ -132,7 +132,13 @@ async def test_update_whose_only_copy_is_on_a_stopped_replica_is_merged_after_it
         await cluster.stop_replica(0)
         for path in (cluster.configs[1].data_directory / "blobs/update").iterdir():
             path.write_bytes(path.read_bytes()[:-1] + b"?")
-        await cluster.start_replicas(2)
+        # The start gate waits for the holder, which therefore runs once without its payloads.
+        payload_directory = cluster.configs[0].data_directory / "blobs/update"
+        hidden_directory = payload_directory.rename(tmp_path / "hidden")
+        await cluster.start_replicas(0, 2)
+        await cluster.stop_replica(0)
+        shutil.rmtree(payload_directory)
+        hidden_directory.rename(payload_directory)
         observer = await cluster.connect(OBSERVER_ID)
         for sequence in (1, 2):
             for name in cluster.trainer_ids[:3]:

@@ -8,9 +8,8 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from msgspec.structs import replace
 
-from tests.store.test_reverted_disk import revert_directory
 from tests.support.cluster import Cluster, wait_until
-from tests.support.etcd import EtcdCluster, SupervisedReplica
+from tests.support.etcd import EtcdCluster, SupervisedReplica, revert_directory
 from volary.aggregation.registry import RULE_VERSION
 from volary.identity.roster import add_members, renew_member, revoke_members, revoke_old_certificates
 from volary.identity.signatures import Signer
@@ -148,9 +147,11 @@ async def test_second_revocation_with_outdated_reports_is_refused_after_a_voter_
             return supervisor.prepare_roster_change(roster.select_members(Role.REPLICA), claim_removal)
 
         await retry_operation(lambda: prepare_revocation(1), 60)
-        outdated_reports = dict.fromkeys(
-            cluster.replica_ids[:3], Report(directory_state=DirectoryState.TRUSTED, is_serving=True)
-        )
+        outdated_reports = {
+            key: Report(directory_state=DirectoryState.TRUSTED, is_serving=True, fingerprint=member.fingerprints[0])
+            for key, member in ledger.view.roster.members.items()
+            if key in cluster.replica_ids[:3]
+        }
         monkeypatch.setattr(Voters, "_collect_reports", AsyncMock(return_value=outdated_reports))
         with pytest.raises(UnavailableError, match="has begun"):
             await prepare_revocation(0)
@@ -267,7 +268,6 @@ async def test_old_machine_of_a_replaced_replica_removes_no_member(tmp_path):
         assert await replacement.list_members() == members
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/cloned-replica-stops-the-store.md")
 async def test_clone_of_a_running_replica_starts_no_etcd(tmp_path):
     async with EtcdCluster(tmp_path) as cluster:
         *_, original = await cluster.start()

@@ -1,6 +1,5 @@
 """Whom etcd's connections reach, which TLS versions its ports accept, and who may change its directory."""
 
-import asyncio
 import os
 import re
 import socket
@@ -25,11 +24,6 @@ from volary.store.supervisor.administration import distrust_member, inspect_memb
 pytestmark = pytest.mark.integration
 
 
-class TunnelledCluster(EtcdCluster):
-    peer_host = "0.0.0.0"
-    """Linux connects it to this machine, but etcd does not take it for a loopback address, which bypasses the proxy."""
-
-
 async def can_write(replica):
     try:
         await replica.put("key", timeout=0)
@@ -41,7 +35,7 @@ async def can_write(replica):
 @pytest.mark.parametrize("fault", ["revoked certificate", "certificate of another replica"])
 async def test_server_without_the_listed_certificate_is_no_part_of_a_quorum(tmp_path, fault):
     """Raft needs one connection for each direction, and etcd opens both itself if its peer opens none."""
-    async with TunnelledCluster(tmp_path) as cluster:
+    async with EtcdCluster(tmp_path) as cluster:
         first, second, third = await cluster.start()
         await third.kill()
         await first.put("saved")
@@ -63,19 +57,18 @@ async def test_server_without_the_listed_certificate_is_no_part_of_a_quorum(tmp_
         assert "saved" in await second.read_keys()
 
 
-@pytest.mark.xfail(strict=True, reason="Go uses no proxy for a loopback address, so etcd checks only the issuer there")
 async def test_revoked_certificate_at_a_loopback_address_is_no_part_of_a_quorum(tmp_path):
     async with EtcdCluster(tmp_path, 2) as cluster:
         first, second = await cluster.start()
         revoked_member = replace(cluster.roster[second.member_id], fingerprints=("0" * 64,))
         first.roster = cluster.roster | {second.member_id: revoked_member}
-        await asyncio.sleep(20 * cluster.settings.poll_seconds)
+        await wait_until(lambda: not first.supervisor._create_report().is_serving)
         with pytest.raises(UnavailableError):
-            await first.put("unsaved")
+            await first.put("unsaved", timeout=5)
 
 
 async def test_wiped_member_rejoins_through_the_proxy(tmp_path):
-    async with TunnelledCluster(tmp_path) as cluster:
+    async with EtcdCluster(tmp_path) as cluster:
         first, second, _ = await cluster.start()
         await first.put("saved", bytes(2**19))
         await second.kill()
@@ -85,7 +78,7 @@ async def test_wiped_member_rejoins_through_the_proxy(tmp_path):
 
 
 async def test_etcd_connects_to_its_peers_after_a_renewed_certificate_is_installed(tmp_path):
-    async with TunnelledCluster(tmp_path, 2, stall_timeout=600) as cluster:
+    async with EtcdCluster(tmp_path, 2, stall_timeout=600) as cluster:
         first, second = await cluster.start()
         authority = load_authority(cluster.consortium.directory)
         for replica in cluster:

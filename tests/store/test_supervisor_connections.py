@@ -4,6 +4,7 @@ import contextlib
 import socket
 import tarfile
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -13,6 +14,7 @@ from tests.support.etcd import DelayProxies, EtcdCluster
 from volary.identity.roster import parse_url
 from volary.identity.tls import create_client_context
 from volary.protocol.errors import InputError
+from volary.retry import retry_operation
 from volary.store.etcd_proxy.peer_proxy import MAX_HANDSHAKE_COUNT
 from volary.store.supervisor.administration import trust_member
 
@@ -41,6 +43,8 @@ async def test_revoked_replica_loses_its_peer_connections_and_the_last_replica_c
         remaining, revoked = await cluster.start()
         with connect_to_peer_port(remaining, revoked) as connection:
             assert request_version(connection)
+            replicas = {remaining.member_id: cluster.roster[remaining.member_id]}
+            await retry_operation(lambda: remaining.supervisor.prepare_roster_change(replicas, AsyncMock()), 60)
             del cluster.roster[revoked.member_id]
             await wait_until(lambda: not request_version(connection), 10)
         with connect_to_peer_port(remaining, revoked) as connection:

@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.cluster import wait_until
-from tests.support.etcd import EtcdCluster
+from tests.support.etcd import EtcdCluster, block_peer_connections
 from volary.protocol.errors import InputError, IntegrityError, UnavailableError
 from volary.retry import retry_operation
 from volary.store.supervisor import wal
@@ -157,7 +157,10 @@ async def test_member_with_other_values_never_serves_and_rejoins(cluster, is_thi
     await put_and_record([damaged, intact, third])
     await damaged.kill()
     if is_third_down:
-        await third.kill()
+        # Its supervisor still answers, or the start gate would wait for it.
+        for peer in (damaged, intact):
+            block_peer_connections(third, peer)
+        await wait_until(lambda: not third.supervisor._member.is_serving)
     forget_digest(damaged)
     flip_value(damaged)
     damaged.start()
@@ -166,7 +169,7 @@ async def test_member_with_other_values_never_serves_and_rejoins(cluster, is_thi
         with pytest.raises(UnavailableError):
             await read_values(damaged, timeout=0)
         assert await read_values(intact) == {"pins": VALUE}
-        third.start()
+        third.roster = cluster.roster
     assert await read_values(damaged) == {"pins": VALUE}
     assert [replica.supervisor.rejoin_count for replica in cluster] == [1, 0, 0]
 

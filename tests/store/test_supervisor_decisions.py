@@ -2,8 +2,6 @@
 
 import itertools
 
-import pytest
-
 from volary.store.supervisor.decisions import (
     MAX_FAILURE_COUNT,
     Action,
@@ -17,16 +15,14 @@ from volary.store.supervisor.decisions import (
 from volary.store.supervisor.messages import AddLearner, DirectoryState, EtcdMember, Membership, RemoveMember, Report
 from volary.store.supervisor.output import classify_log_line
 from volary.store.supervisor.settings import SupervisorSettings
-from volary.store.supervisor.wal import LogPosition
 
 SETTINGS = SupervisorSettings()
 EMPTY = Report(directory_state=DirectoryState.EMPTY)
 SUSPECT = Report(directory_state=DirectoryState.SUSPECT)
-POSITIONS = [LogPosition(1, 9), LogPosition(2, 3), LogPosition(2, 4)]
 
 
-def create_trusted(position=POSITIONS[0], **fields):
-    return Report(directory_state=DirectoryState.TRUSTED, position=position, **fields)
+def create_trusted(**fields):
+    return Report(directory_state=DirectoryState.TRUSTED, **fields)
 
 
 def create_initialized(nonce):
@@ -49,10 +45,10 @@ def test_untrusted_directory_never_starts_and_is_discarded_only_with_a_quorum():
         assert decide([own, *others], waited_seconds=1e9) is (Action.REJOIN if SERVING in others else Action.WAIT)
 
 
-def test_cluster_is_created_only_if_every_replica_answers_without_a_log():
+def test_cluster_is_created_only_if_every_replica_answers_that_it_is_initialized():
     initialized = create_initialized("peer")
     for others in itertools.product([None, EMPTY, SUSPECT, initialized, create_trusted(), SERVING], repeat=2):
-        is_expected = initialized in others and set(others) <= {initialized, EMPTY}
+        is_expected = set(others) == {initialized}
         assert (decide([create_initialized("own"), *others], waited_seconds=1e9) is Action.BOOTSTRAP) == is_expected
 
 
@@ -65,30 +61,6 @@ def test_late_founder_starts_but_a_second_init_does_not():
 def test_replica_outside_its_own_roster_never_creates_a_cluster():
     reports = {key: create_initialized(key) for key in ("new", "a", "b", "c")}
     assert decide_start("new", ["a", "b", "c"], reports, 1e9, 0, SETTINGS) is Action.WAIT
-
-
-@pytest.mark.parametrize("replica_count", [3, 5])
-def test_cold_start_admits_a_majority_but_none_without_a_newest_log(replica_count):
-    majority = replica_count // 2 + 1
-    for positions in itertools.product([None, *POSITIONS], repeat=replica_count):
-        present = [index for index, position in enumerate(positions) if position]
-        for running_index in [None, *present]:
-            reports = [
-                position and create_trusted(position, is_running=index == running_index)
-                for index, position in enumerate(positions)
-            ]
-            started = [index for index in present if decide(reports, index, SETTINGS.cold_start_seconds) == "start"]
-            outdated = {index for index in present if positions[index] < max(filter(None, positions))}
-            assert len(outdated & {*started, running_index}) < majority
-            assert len(started) >= min(len(present), majority)
-
-
-def test_cold_start_waits_are_bounded():
-    old, new = create_trusted(POSITIONS[0]), create_trusted(POSITIONS[2])
-    assert decide([new, new, None]) is Action.WAIT
-    assert decide([old, SERVING, None]) is Action.START
-    assert decide([old, old, new], waited_seconds=SETTINGS.cold_start_seconds) is Action.WAIT
-    assert decide([old, old, new], waited_seconds=SETTINGS.max_cold_start_seconds) is Action.START
 
 
 def test_repeated_failures_discard_a_directory_only_with_a_quorum():

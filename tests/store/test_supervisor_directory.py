@@ -17,7 +17,7 @@ from volary.cli.main import create_app
 from volary.configuration import save_config
 from volary.protocol.errors import IntegrityError
 from volary.store.supervisor import cluster_api, wal
-from volary.store.supervisor.directory import MemberDirectory
+from volary.store.supervisor.directory import Marker, MemberDirectory
 from volary.store.supervisor.messages import DirectoryState
 from volary.store.supervisor.wal import LogPosition, WalSummary, WriteAheadLog
 
@@ -180,7 +180,7 @@ def directory(tmp_path):
     """A trusted directory at index 2, beside `backup`, which is a copy at index 1."""
     directory = MemberDirectory(tmp_path / "etcd")
     assert directory.inspect() is DirectoryState.EMPTY
-    directory.reset(nonce="nonce")
+    directory.reset(Marker(nonce="nonce"))
     assert directory.inspect() is DirectoryState.INITIALIZED
     writer = LogWriter(directory.wal_path)
     for index in (1, 2):

@@ -17,7 +17,8 @@ async def test_majority_starts_when_fdatasync_works_again(tmp_path, monkeypatch)
         raise OSError(errno.EIO, os.strerror(errno.EIO))
 
     async with EtcdCluster(tmp_path) as cluster:
-        first, second, _ = await cluster.start()
+        first, second, third = await cluster.start()
+        await cluster.kill_and_remove(third)
         await first.put("saved")
         await asyncio.gather(*(replica.kill() for replica in cluster))
         with monkeypatch.context() as patch:

@@ -22,17 +22,18 @@ from volary.store.metadata import gateway
 from volary.store.metadata.interface import Transaction
 from volary.store.supervisor import cluster_api, initialize_member, running
 from volary.store.supervisor.binary import find_binary
+from volary.store.supervisor.messages import AddLearner
 from volary.store.supervisor.settings import SupervisorSettings
 
 pytestmark = pytest.mark.integration
 
 
-async def test_power_loss_needs_only_a_majority_and_no_operator(tmp_path):
+async def test_power_loss_needs_no_operator_and_a_repeated_init_changes_nothing(tmp_path):
     async with EtcdCluster(tmp_path) as cluster:
         first, second, third = await cluster.start()
         await first.put("saved")
         await asyncio.gather(*(replica.kill() for replica in cluster))
-        for replica in (second, third):
+        for replica in cluster:
             initialize_member(replica.config)
             replica.start()
         assert await second.read_keys() == {"saved"}
@@ -84,11 +85,12 @@ async def test_replica_is_replaced_and_an_old_roster_removes_nobody(tmp_path):
         leader = await cluster.find_leader()
         first, second = (replica for replica in cluster if replica is not leader)
         await leader.put("saved")
-        leader.roster = dict(cluster.roster)
+        old_roster = dict(cluster.roster)
         new_replica = cluster.add_replica()
-        new_replica.roster = dict(leader.roster)
+        new_replica.roster = old_roster
         new_replica.start()
         assert await new_replica.read_keys() == {"saved"}
+        leader.roster = old_roster
         await asyncio.sleep(4 * cluster.settings.removal_delay)
         assert len(await first.list_members()) == 4
         assert new_replica.supervisor.rejoin_count == 1
@@ -140,9 +142,8 @@ async def test_space_alarm_is_disarmed_and_the_file_shrinks(tmp_path):
         await wait_until(has_small_database)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stall check also counts during a defragmentation")
 async def test_defragmentation_may_outlast_the_stall_timeout(tmp_path, monkeypatch):
-    async with EtcdCluster(tmp_path, 1, stall_timeout=2, max_unanswered_polls=1000) as cluster:
+    async with EtcdCluster(tmp_path, 1, stall_timeout=2, fence_timeout=6, max_unanswered_polls=3) as cluster:
         (replica,) = await cluster.start()
         outcomes = asyncio.Queue()
 
@@ -151,7 +152,7 @@ async def test_defragmentation_may_outlast_the_stall_timeout(tmp_path, monkeypat
             process = psutil.Process(replica.supervisor.pid or -1)
             process.suspend()
             try:
-                await asyncio.sleep(30)
+                await asyncio.sleep(15)
             except asyncio.CancelledError:
                 outcomes.put_nowait("stopped")
                 raise
@@ -164,6 +165,7 @@ async def test_defragmentation_may_outlast_the_stall_timeout(tmp_path, monkeypat
         outcome = await asyncio.wait_for(outcomes.get(), TIMEOUT)
         monkeypatch.undo()
         assert outcome == "finished"
+        await replica.put("saved")
 
 
 async def test_rejoin_and_failover_at_80_ms_round_trips(tmp_path):
@@ -193,9 +195,13 @@ async def test_only_replicas_reach_the_peer_port_and_only_the_owner_the_client_p
         (replica,) = await cluster.start()
         credentials = cluster.consortium.credentials
         peer_url = replica.config.etcd.listen_peer_url
+        learner = cluster.add_replica()
+        await cluster_api.apply_operation(
+            replica.supervisor._gateway, AddLearner(cluster.roster[learner.member_id].peer_url)
+        )
         contexts = {
             "owner": create_client_context(replica.config.credentials),
-            "replica": create_client_context(cluster.add_replica().config.credentials),
+            "replica": create_client_context(learner.config.credentials),
             "trainer": create_client_context(credentials[TRAINER_ID]),
             "admin": create_client_context(credentials[cluster.consortium.admin_id]),
             "anonymous": ssl.create_default_context(cafile=replica.config.credentials.authority_certificate),

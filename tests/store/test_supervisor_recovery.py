@@ -55,8 +55,8 @@ async def test_without_the_gate_an_old_disk_loses_an_acknowledged_write(cluster)
     _, second, third, backup = await write_to_bare_majority(cluster)
     second.restore_directory(backup)
     bypass_gate(second)
-    second.start()
-    third.start()
+    second.start(skips_gate=True)
+    third.start(skips_gate=True)
     assert await third.read_keys() == {"old"}
 
 
@@ -70,25 +70,13 @@ async def test_with_the_gate_the_write_survives(cluster, fault):
         initialize_member(second.config)
     second.start()
     third.start()
-    await wait_until(lambda: third.supervisor.pid)
+    await third.wait_for_reason(f"waiting for {first.member_id}")
     with pytest.raises(UnavailableError):
         await third.read_keys(timeout=1.5)
     assert second.supervisor.pid is None
     first.start()
     await assert_all_vote(cluster, {"old", "saved"})
     assert [replica.supervisor.rejoin_count for replica in cluster] == [0, 1, 0]
-
-
-async def test_cold_start_selects_the_newest_log_despite_an_undetected_rollback(tmp_path):
-    async with EtcdCluster(tmp_path, cold_start_seconds=30, max_cold_start_seconds=60) as cluster:
-        first, second, third, backup = await write_to_bare_majority(cluster)
-        second.restore_directory(backup)
-        bypass_gate(second)
-        second.start()
-        third.start()
-        await asyncio.sleep(1)
-        first.start()
-        await assert_all_vote(cluster, {"old", "saved"})
 
 
 async def test_tocommit_panic_and_corrupt_files_lead_to_a_rejoin(cluster):
@@ -147,8 +135,9 @@ async def test_rejoin_continues_after_a_crash_at_every_step(cluster, is_wiped):
     assert is_wiped or WriteAheadLog(second.directory / "retired/wal").read_summary() == summary
     await asyncio.gather(first.kill(), third.kill())
     second.intercept_reply = None
-    second.start()
-    third.start()
+    first.wipe()
+    for replica in cluster:
+        replica.start()
     assert await second.read_keys() == {"saved"}
 
 
@@ -172,13 +161,17 @@ async def test_five_members_rejoin_with_one_down_two_at_once_and_past_a_stopped_
         await assert_all_vote(cluster, {"saved"})
 
 
-async def test_wipe_between_init_and_first_start_then_wipe_while_running(cluster):
+async def test_first_start_waits_for_every_init_and_a_wipe_while_running_is_repaired(cluster):
     first, second, _ = cluster
     for replica in cluster:
         initialize_member(replica.config)
     second.wipe()
     for replica in cluster:
         replica.start()
+    await first.wait_for_reason(f"{second.member_id}: empty")
+    await second.kill()
+    initialize_member(second.config)
+    second.start()
     await first.put("saved")
     await assert_all_vote(cluster, {"saved"})
     first.directory.rename(first.directory.with_name("detached"))

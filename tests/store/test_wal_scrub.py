@@ -2,6 +2,7 @@
 
 import errno
 import os
+import shutil
 
 import pytest
 
@@ -41,6 +42,23 @@ async def test_damaged_member_keeps_running_while_the_quorum_needs_it(tmp_path, 
         await wait_until(lambda: caplog.text.count("WAL segment is damaged") >= 2)
         assert await damaged.read_keys() == {"earlier", "later"}
         assert damaged.supervisor.pid == process_id
+
+
+@pytest.mark.parametrize("damage", ["deleted", "truncated", "replaced"])
+async def test_running_member_with_a_damaged_wal_rejoins(tmp_path, damage):
+    async with EtcdCluster(tmp_path) as cluster:
+        damaged, *others = await cluster.start()
+        backup = damaged.copy_directory()
+        await damaged.put("before")
+        damaged.supervisor._directory.refresh_summary()
+        for path in (damaged.directory / "member/wal").glob("*.wal"):
+            os.truncate(path, 0) if damage == "truncated" else path.unlink()
+            if damage == "replaced":
+                shutil.copy(backup / "member/wal" / path.name, path)
+        await others[0].put("after")
+        await wait_until(lambda: damaged.supervisor.rejoin_count)
+        assert await damaged.read_keys() == {"before", "after"}
+        assert [replica.supervisor.rejoin_count for replica in others] == [0, 0]
 
 
 IGNORED_READ_ERROR = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/latent-wal-damage.md")

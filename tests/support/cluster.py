@@ -18,8 +18,11 @@ from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import Reason, RefusalError
 from volary.protocol.roster import Parameters, Role
 from volary.protocol.update import UpdateHeader
+from volary.retry import retry_operation
 from volary.store.config import EtcdConfig, StoreConfig
 from volary.store.server.process import initialize_store, serve_store
+from volary.store.supervisor.cluster_api import apply_operation
+from volary.store.supervisor.messages import ListMembers, RemoveMember
 from volary.testbed.network import Network
 
 AGGREGATOR_ID = "operator/aggregator"
@@ -41,6 +44,22 @@ async def wait_until(condition, timeout=60):
             if value := await value if inspect.isawaitable(value) else value:
                 return value
             await asyncio.sleep(0.02)
+
+
+async def remove_stopped_member(supervisors, peer_url):
+    """Remove an etcd member, as the leader does after `silent_member_timeout`. Return when all have saved that."""
+
+    async def remove_member():
+        for member in await apply_operation(supervisors[0]._gateway, ListMembers()):
+            if member.peer_url == peer_url:
+                await apply_operation(supervisors[0]._gateway, RemoveMember(member.etcd_id))
+
+    def has_saved_removal(supervisor):
+        members = supervisor._directory.marker.members
+        return members is not None and all(member.peer_url != peer_url for member in members)
+
+    await retry_operation(remove_member, 60, max_delay=0.1)
+    await wait_until(lambda: all(map(has_saved_removal, supervisors)))
 
 
 class Cluster(contextlib.AsyncExitStack):
@@ -129,6 +148,12 @@ class Cluster(contextlib.AsyncExitStack):
         with contextlib.suppress(asyncio.CancelledError):
             await task
         self.replicas.pop(index, None)
+
+    async def stop_and_remove_replica(self, index):
+        """Stop a replica as if for a long time, so that the others can restart without it."""
+        await self.stop_replica(index)
+        supervisors = [replica.supervisor for replica in self.replicas.values()]
+        await remove_stopped_member(supervisors, self.configs[index].etcd.listen_peer_url)
 
     async def _stop_replicas(self):
         await asyncio.gather(*map(self.stop_replica, list(self._tasks)))

@@ -11,8 +11,9 @@ import time
 
 import numpy as np
 import psutil
+from msgspec.structs import replace
 
-from tests.support.cluster import find_etcd, wait_until
+from tests.support.cluster import find_etcd, remove_stopped_member, wait_until
 from volary.concurrency import cancel_tasks
 from volary.identity.pem import load_authority
 from volary.identity.provisioning import MemberSpec, provision_consortium, provision_member
@@ -24,6 +25,8 @@ from volary.store.config import EtcdConfig, StoreConfig
 from volary.store.metadata.interface import Transaction
 from volary.store.supervisor import EtcdSupervisor, initialize_member
 from volary.store.supervisor.cluster_api import list_members
+from volary.store.supervisor.directory import Marker, MemberDirectory
+from volary.store.supervisor.gate import Admit
 from volary.store.supervisor.messages import Request
 from volary.store.supervisor.settings import SupervisorSettings
 from volary.testbed.network import Network
@@ -38,10 +41,32 @@ FAST_SETTINGS = SupervisorSettings(
     maintenance_seconds=0.2,
     removal_delay=0.4,
     stopped_learner_timeout=0.5,
-    cold_start_seconds=0.5,
-    unvouched_start_seconds=0.0,
+    silent_member_timeout=600.0,
     first_start_seconds=0.0,
 )
+
+
+def revert_directory(path, backup):
+    """A revert of the volume keeps the token's inode and times, so the copied marker is bound to a new token."""
+    shutil.rmtree(path)
+    backup.rename(path)
+    MemberDirectory(path).write_marker(decode_object((path / "member/volary-marker").read_bytes(), Marker))
+
+
+def block_peer_connections(replica, peer):
+    """The two etcd members then cannot connect in either direction."""
+    replica.roster = replica.roster | {
+        peer.member_id: replace(replica.roster[peer.member_id], fingerprints=("0" * 64,))
+    }
+
+
+def _open_fence(fence):
+    async def admit_all(_):
+        fence.admit_learner()
+        return Admit()
+
+    fence.evaluate_gate = admit_all
+    return fence
 
 
 class SupervisedReplica:
@@ -63,10 +88,14 @@ class SupervisedReplica:
         self._cluster = cluster
         self._task = None
 
-    def start(self):
+    def start(self, skips_gate=False):
+        """With `skips_gate` it acts like plain etcd, or like a VM that was reverted with its memory."""
         self.supervisor = EtcdSupervisor(
             self.config, self.member_id, lambda: self.roster, self._call_peer, self._cluster.settings
         )
+        if skips_gate:
+            create_fence = self.supervisor._create_fence
+            self.supervisor._create_fence = lambda: _open_fence(create_fence())
         self._task = asyncio.create_task(self.supervisor.run())
 
     @property
@@ -109,6 +138,9 @@ class SupervisedReplica:
         await wait_until(lambda: self.supervisor.is_voter or self._task.done())
         if self._task.done():
             self._task.result()
+
+    async def wait_for_reason(self, text):
+        await wait_until(lambda: text in (self.supervisor.wait_reason or ""))
 
     async def put(self, key, value=b"value", timeout=TIMEOUT):
         transactions = [Transaction([], [(key, value)])]
@@ -176,6 +208,12 @@ class EtcdCluster(contextlib.AsyncExitStack):
 
         await wait_until(lambda: len(get_leaders()) == 1)
         return get_leaders()[0]
+
+    async def kill_and_remove(self, replica):
+        """Leave the cluster as it is once `replica` has been down for `silent_member_timeout`."""
+        await replica.kill()
+        supervisors = [other.supervisor for other in self if other.is_up]
+        await remove_stopped_member(supervisors, self.roster[replica.member_id].peer_url)
 
     def add_replica(self):
         """Add a replica to the roster, without starting it."""

@@ -1,7 +1,7 @@
 """The process that listens on a replica's etcd peer port, and forwards to etcd's Unix socket.
 
-Invariant: etcd receives bytes only from a certificate that the roster lists for a replica. etcd itself can check the
-issuer but not the roster. `volary.store.etcd_proxy.peer_tunnels` does the same for etcd's outgoing connections.
+Invariant: etcd exchanges bytes only with a certificate that the permit lists, and only until the permit's deadline.
+etcd itself can check the issuer but not the roster. `peer_tunnels` does the same for etcd's outgoing connections.
 This is a process of its own, so that Raft messages never wait for the replica's requests.
 """
 
@@ -18,20 +18,16 @@ import msgspec
 
 from volary.event_loop import create_event_loop
 from volary.store.etcd_proxy.peer_tunnels import PeerTunnels, configure_socket, join_streams, read_peer_fingerprint
+from volary.store.etcd_proxy.permit import Permit
 
 MAX_HANDSHAKE_COUNT = 64
 _HANDSHAKE_TIMEOUT = 5.0
 _ACCEPT_INTERVAL_SECONDS = 0.002
 """Limits handshakes to 500 per second, about half a core."""
-_SNAPSHOT_REQUEST_PREFIX = b"POST /raft/snapshot "
-"""etcd's HTTP/1.1 client does not pipeline, so each request begins a read."""
 
 
 class ProxyOptions(msgspec.Struct, frozen=True):
-    """The process's only argument, as JSON.
-
-    Each line of its standard input is JSON too: the fingerprints by URL, or whether Raft snapshots are accepted.
-    """
+    """The process's only argument, as JSON. Each line of its standard input is a Permit, as JSON."""
 
     listener_descriptor: int
     tunnel_descriptor: int
@@ -50,11 +46,15 @@ class _PeerProxy:
         self._context.verify_mode = ssl.CERT_REQUIRED
         socket_directory, self._socket_name = os.path.split(options.etcd_socket_path)
         self._tunnels = PeerTunnels(
-            Path(socket_directory), options.authority_certificate, options.certificate, options.private_key
+            Path(socket_directory),
+            options.authority_certificate,
+            options.certificate,
+            options.private_key,
+            self._is_expired,
         )
         os.chdir(socket_directory)  # A Unix socket's address has at most 107 bytes.
         self._fingerprints: list[str] = []
-        self._accepts_snapshots = True
+        self._permit = Permit()
         self._handshake_hosts: dict[asyncio.Task[None], str] = {}
         self._admitted_fingerprints: dict[asyncio.Task[None], str] = {}
 
@@ -71,15 +71,15 @@ class _PeerProxy:
             acceptor.cancel()
 
     def _apply_line(self, line: bytes) -> None:
-        if isinstance(value := msgspec.json.decode(line or b"{}"), bool):
-            self._accepts_snapshots = value
-        else:
-            self._replace_fingerprints(value)
+        previous_permit, self._permit = self._permit, msgspec.json.decode(line or b"{}", type=Permit)
+        if self._permit.reset_count != previous_permit.reset_count:
+            self._replace_fingerprints({})
+        self._replace_fingerprints(self._permit.fingerprints_by_url)
 
-    def _is_refused_snapshot(self, data: bytes) -> bool:
-        return not self._accepts_snapshots and data.startswith(_SNAPSHOT_REQUEST_PREFIX)
+    def _is_expired(self) -> bool:
+        return self._permit.is_expired()
 
-    def _replace_fingerprints(self, fingerprints_by_url: dict[str, list[str]]) -> None:
+    def _replace_fingerprints(self, fingerprints_by_url: dict[str, tuple[str, ...]]) -> None:
         self._tunnels.replace_fingerprints(fingerprints_by_url)
         self._fingerprints = [item for fingerprints in fingerprints_by_url.values() for item in fingerprints]
         for task, fingerprint in self._admitted_fingerprints.items():
@@ -118,7 +118,7 @@ class _PeerProxy:
             stack.callback(self._admitted_fingerprints.pop, task)
             etcd_reader, etcd_writer = await asyncio.open_unix_connection(self._socket_name)
             stack.callback(etcd_writer.close)
-            await join_streams((reader, writer), (etcd_reader, etcd_writer), self._is_refused_snapshot)
+            await join_streams((reader, writer), (etcd_reader, etcd_writer), self._is_expired)
 
     async def _complete_handshake(self, connection: socket.socket) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
         configure_socket(connection)

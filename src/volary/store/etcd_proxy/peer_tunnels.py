@@ -1,6 +1,6 @@
 """The HTTP proxy for etcd's outgoing connections. It runs in the process of `volary.store.etcd_proxy.peer_proxy`.
 
-Invariant: etcd exchanges bytes only with a certificate that the roster lists for the replica at the requested address.
+Invariant: etcd exchanges bytes only with a certificate that the permit lists for the replica at the requested address.
 TLS 1.3 hides that certificate from a plain tunnel. So this proxy makes the connection to the peer, and answers etcd's
 handshake itself, under an authority that only this etcd process trusts.
 """
@@ -26,6 +26,7 @@ from volary.identity.pem import encode_pem, load_authority, load_certificate
 from volary.identity.roster import parse_url
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Role
+from volary.store.etcd_proxy.loopback import decode_peer_url
 
 Address = tuple[str, int]
 Stream = tuple[asyncio.StreamReader, asyncio.StreamWriter]
@@ -39,9 +40,17 @@ _READ_SIZE = 2**16
 
 
 class PeerTunnels:
-    def __init__(self, directory: Path, authority_certificate: str, certificate: str, private_key: str) -> None:
+    def __init__(
+        self,
+        directory: Path,
+        authority_certificate: str,
+        certificate: str,
+        private_key: str,
+        is_expired: Callable[[], bool],
+    ) -> None:
         """`directory` is private, and holds the authority for the handshakes with etcd."""
         self._directory = directory
+        self._is_expired = is_expired
         self._authority_path = Path(authority_certificate).absolute()
         self._certificate_path = Path(certificate).absolute()
         self._client_context = ssl.create_default_context(cafile=authority_certificate)
@@ -71,7 +80,8 @@ class PeerTunnels:
             stack.callback(writer.close)
             async with asyncio.timeout(_SETUP_TIMEOUT):
                 method, target, _ = (await reader.readuntil(b"\r\n\r\n")).decode().split(maxsplit=2)
-                if method != "CONNECT" or (address := parse_url(f"https://{target}")) not in self._fingerprints:
+                address = parse_url(decode_peer_url(url := f"https://{target}"))
+                if method != "CONNECT" or address not in self._fingerprints or self._is_expired():
                     return
                 peer_reader, peer_writer = await self._connect_to_peer(address)
                 stack.callback(peer_writer.close)
@@ -79,12 +89,12 @@ class PeerTunnels:
                     return
                 self._tunnels[peer_writer] = (address, fingerprint)
                 stack.callback(self._tunnels.pop, peer_writer)
-                context = self._get_server_context(address[0])
+                context = self._get_server_context(parse_url(url)[0])
                 writer.write(b"HTTP/1.1 200 OK\r\n\r\n")
                 await writer.start_tls(context)
             # Any local process can reach the listener. etcd reads the file at each handshake, also after a renewal.
             if read_peer_fingerprint(writer) == compute_fingerprint(load_certificate(self._certificate_path)):
-                await join_streams((reader, writer), (peer_reader, peer_writer))
+                await join_streams((reader, writer), (peer_reader, peer_writer), self._is_expired)
 
     async def _connect_to_peer(self, address: Address) -> Stream:
         # One lookup for each peer at a time, so that a name that does not resolve cannot occupy every thread.
@@ -137,10 +147,10 @@ def read_peer_fingerprint(writer: asyncio.StreamWriter) -> str:
     return read_fingerprint(ssl_object.getpeercert(binary_form=True))
 
 
-async def join_streams(first: Stream, second: Stream, is_refused: Callable[[bytes], bool] | None = None) -> None:
-    """Copy in both directions until one ends, or until `is_refused` is true of a read from `first`."""
-    directions = ((first[0], second[1], is_refused), (second[0], first[1], None))
-    copies = [asyncio.create_task(_copy_stream(*direction)) for direction in directions]
+async def join_streams(first: Stream, second: Stream, is_expired: Callable[[], bool]) -> None:
+    """Copy in both directions until one ends. `is_expired` is checked before each write, and so also after a pause."""
+    directions = ((first[0], second[1]), (second[0], first[1]))
+    copies = [asyncio.create_task(_copy_stream(*direction, is_expired)) for direction in directions]
     try:
         await next(asyncio.as_completed(copies))
     finally:
@@ -149,11 +159,9 @@ async def join_streams(first: Stream, second: Stream, is_refused: Callable[[byte
 
 
 async def _copy_stream(
-    reader: asyncio.StreamReader, writer: asyncio.StreamWriter, is_refused: Callable[[bytes], bool] | None
+    reader: asyncio.StreamReader, writer: asyncio.StreamWriter, is_expired: Callable[[], bool]
 ) -> None:
     with contextlib.suppress(OSError):
-        while (data := await reader.read(_READ_SIZE)) and not writer.is_closing():
-            if is_refused is not None and is_refused(data):
-                return
+        while (data := await reader.read(_READ_SIZE)) and not writer.is_closing() and not is_expired():
             writer.write(data)
             await writer.drain()

@@ -4,6 +4,7 @@ The gateway writes 64-bit integers as strings, omits default values, and ignores
 """
 
 import asyncio
+import contextlib
 from typing import TypeVar
 
 import aiohttp
@@ -12,7 +13,7 @@ import msgspec
 from volary.configuration import Credentials
 from volary.identity.certificates import REPLICA_DNS_NAME
 from volary.identity.tls import create_client_context
-from volary.protocol.errors import UnavailableError
+from volary.protocol.errors import Reason, RefusalError, UnavailableError, VolaryError
 
 REQUEST_TIMEOUT = 5.0
 """Bounds a request that no leader change interrupts. It is not the failover time: see `abort_requests`."""
@@ -22,6 +23,30 @@ T = TypeVar("T")
 _REQUIRE_LEADER = {"Grpc-Metadata-hasleader": "true"}
 _BARRIER_REQUEST = {"failure": [{"request_delete_range": {"key": b"\0"}}]}
 """The branch never runs, but makes the request a write. Unlike a put, it is accepted under a NOSPACE alarm."""
+_INVALID_ARGUMENT, _OUT_OF_RANGE, _UNIMPLEMENTED = 3, 11, 12
+"""gRPC status codes."""
+
+
+class RevisionRangeError(RefusalError):
+    """The requested revision is compacted, or not yet written."""
+
+
+class _ErrorResponse(msgspec.Struct):
+    code: int
+    message: str = ""
+
+
+def _decode_error(path: str, status: int, body: bytes) -> VolaryError:
+    """The other codes depend on etcd's state, such as its leader, members, load or free space, so a retry may help."""
+    with contextlib.suppress(msgspec.DecodeError):
+        error = msgspec.json.decode(body, type=_ErrorResponse)
+        message = f"etcd {path}: gRPC code {error.code}: {error.message}"
+        if error.code == _OUT_OF_RANGE:
+            return RevisionRangeError(Reason.NOT_RETAINED, message)
+        if error.code in (_INVALID_ARGUMENT, _UNIMPLEMENTED):
+            return RefusalError(Reason.BAD_REQUEST, message)
+        return UnavailableError(message)
+    return UnavailableError(f"etcd {path}: HTTP {status}: {body[:300].decode(errors='replace')}")
 
 
 class Header(msgspec.Struct, frozen=True):
@@ -72,7 +97,7 @@ class EtcdGateway:
         timeout_seconds: float = REQUEST_TIMEOUT,
         requires_leader: bool = True,
     ) -> T:
-        """POST `request` to `/v3/<path>`. Every failure raises UnavailableError."""
+        """POST `request` to `/v3/<path>`. Raise RefusalError if no retry can succeed, else UnavailableError."""
         if self._session is None:
             raise UnavailableError("etcd is not running")
         timeout = asyncio.timeout(timeout_seconds)
@@ -94,7 +119,7 @@ class EtcdGateway:
         finally:
             self._leader_timeouts.discard(timeout)
         if response.status != 200:
-            raise UnavailableError(f"etcd {path}: HTTP {response.status}: {body[:300].decode(errors='replace')}")
+            raise _decode_error(path, response.status, body)
         return msgspec.json.decode(body, type=response_type, strict=False)
 
     async def commit_barrier(self) -> int:

@@ -101,8 +101,6 @@ class Replica:
         config, ledger, chain, blobs = self.config, self.ledger, self.chain, self.blobs
         self.outcomes = Outcomes(ledger, chain)
         self.witnesses = WitnessChecker(ledger, chain, blobs, self.outcomes, self.verifier)
-        if self.supervisor is not None:
-            self.supervisor.set_loss_reporter(self.witnesses)
         self.submissions = Submissions(layout, ledger, self.outcomes, blobs)
         self.uploads = Uploads()
         self.verifications = Verifications(config.retention.update_versions, ledger, chain, self.verifier)

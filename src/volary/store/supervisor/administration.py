@@ -13,7 +13,7 @@ from volary.files import create_directory
 from volary.protocol.errors import InputError, IntegrityError
 from volary.store.config import StoreConfig
 from volary.store.supervisor.directory import Marker, MemberDirectory, get_directory_path
-from volary.store.supervisor.messages import DirectoryState
+from volary.store.supervisor.messages import DirectoryState, EtcdMember
 from volary.store.supervisor.new_cluster import create_single_member_cluster
 from volary.store.supervisor.wal import WalSummary, WriteAheadLog
 
@@ -61,7 +61,7 @@ def initialize_member(config: StoreConfig) -> None:
     _check_owner(directory)
     with lock_directory(directory.path):
         if directory.inspect() is DirectoryState.EMPTY:
-            directory.reset(nonce=secrets.token_hex(16))
+            directory.reset(Marker(nonce=secrets.token_hex(16)))
 
 
 def inspect_member(config: StoreConfig) -> tuple[DirectoryState, WalSummary]:
@@ -72,7 +72,7 @@ def inspect_member(config: StoreConfig) -> tuple[DirectoryState, WalSummary]:
 
 
 def trust_member(config: StoreConfig, *, force_new_cluster: bool = False) -> None:
-    """Override the start gate. If the log is older than what this member acknowledged, writes can be lost.
+    """Treat a copied or restored log as this member's own. Writes can be lost if a majority's logs are outdated.
 
     With `force_new_cluster` this member becomes the only one, even if it was a learner; the others rejoin it.
     """
@@ -80,7 +80,9 @@ def trust_member(config: StoreConfig, *, force_new_cluster: bool = False) -> Non
     _check_owner(directory)
     with lock_directory(directory.path):
         summary = _read_log(directory)
+        members: tuple[EtcdMember, ...] | None = None
         if force_new_cluster:
+            members = ()
             if config.etcd is None:
                 raise InputError("the store configuration has no [etcd] table")
             # In a thread, because the caller may have an event loop of its own.
@@ -92,7 +94,7 @@ def trust_member(config: StoreConfig, *, force_new_cluster: bool = False) -> Non
                 directory.check_applied_index(summary.position.last_index)
             except IntegrityError as error:
                 raise InputError(f"cannot trust {directory.path}: {error}") from error
-        directory.write_marker(Marker(commit_index=_read_log(directory).commit_index))
+        directory.write_marker(Marker(commit_index=_read_log(directory).commit_index, members=members))
 
 
 def distrust_member(config: StoreConfig) -> None:

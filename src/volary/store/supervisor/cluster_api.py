@@ -2,9 +2,9 @@
 
 import msgspec
 
-from volary.protocol.errors import UnavailableError
+from volary.store.etcd_proxy.loopback import decode_peer_url, encode_peer_url
 from volary.store.metadata.etcd import RangeResponse
-from volary.store.metadata.gateway import EtcdGateway, Header, Response
+from volary.store.metadata.gateway import EtcdGateway, Header, Response, RevisionRangeError
 from volary.store.supervisor.database import KeyValue, compute_ledger_hash
 from volary.store.supervisor.messages import (
     AddLearner,
@@ -18,7 +18,7 @@ from volary.store.supervisor.messages import (
 _STATUS_TIMEOUT = 2.0
 _TRANSFER_TIMEOUT = 1.0
 """etcd abandons a transfer after one election timeout."""
-_DEFRAGMENT_TIMEOUT = 60.0
+_DEFRAGMENT_TIMEOUT = 600.0
 
 
 class EtcdStatus(msgspec.Struct, frozen=True, rename="camel"):
@@ -66,20 +66,26 @@ async def get_status(gateway: EtcdGateway) -> EtcdStatus:
 async def list_members(gateway: EtcdGateway) -> tuple[EtcdMember, ...]:
     """Return the members that the local member has applied."""
     response = await gateway.call("cluster/member/list", {}, _MemberList)
-    return tuple(EtcdMember(item.etcd_id, item.peer_urls[0], item.is_learner) for item in response.members)
+    return tuple(
+        EtcdMember(item.etcd_id, url := decode_peer_url(item.peer_urls[0]), item.is_learner, url != item.peer_urls[0])
+        for item in response.members
+    )
 
 
-async def read_ledger_hash(gateway: EtcdGateway, revision: int) -> str | None:
-    """Return the hash of the local keys at `revision`: None if it is compacted, empty if it is not reached."""
+async def store_loopback_alias(gateway: EtcdGateway, member: EtcdMember) -> None:
+    request = {"ID": str(member.etcd_id), "peerURLs": [encode_peer_url(member.peer_url)]}
+    await gateway.call("cluster/member/update", request, Response)
+
+
+async def read_ledger_hash(gateway: EtcdGateway, revision: int, current_revision: int) -> str | None:
+    """Return the hash of the local keys at `revision`: None if it is compacted, empty above `current_revision`."""
+    if revision > current_revision:
+        return ""
     request = {"key": b"\0", "range_end": b"\0", "revision": revision, "serializable": True}
     try:
         response = await gateway.call("kv/range", request, RangeResponse)
-    except UnavailableError as error:
-        if "required revision has been compacted" in str(error):
-            return None
-        if "required revision is a future revision" in str(error):
-            return ""
-        raise
+    except RevisionRangeError:
+        return None
     return compute_ledger_hash(KeyValue(item.key, item.value, item.mod_revision) for item in response.kvs)
 
 
@@ -87,6 +93,8 @@ async def apply_operation(gateway: EtcdGateway, operation: MembershipOperation) 
     """Return the members after `operation` and a barrier."""
     match operation:
         case AddLearner(peer_url):
+            if any(member.is_aliased for member in await list_members(gateway)):
+                peer_url = encode_peer_url(peer_url)
             await gateway.call("cluster/member/add", {"peerURLs": [peer_url], "isLearner": True}, Response)
         case RemoveMember(etcd_id):
             await gateway.call("cluster/member/remove", {"ID": str(etcd_id)}, Response)

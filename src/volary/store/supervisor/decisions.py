@@ -1,12 +1,11 @@
-"""The supervisor's decisions, without I/O or clocks.
+"""The supervisor's decisions besides those of the start gate, without I/O or clocks.
 
-Invariant: an etcd member ID votes only with a log that holds everything that this ID has acknowledged. A member
-that cannot show this has its ID removed by a quorum of the others, and returns under a new ID as a learner.
+A member whose log is known to be damaged or copied has its ID removed by a quorum of the others, and returns under a
+new ID as a learner.
 """
 
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping, Sequence
-from dataclasses import dataclass
 from enum import StrEnum
 
 from volary.protocol.roster import Member
@@ -21,7 +20,6 @@ from volary.store.supervisor.messages import (
     Report,
 )
 from volary.store.supervisor.settings import SupervisorSettings
-from volary.store.supervisor.wal import LogPosition
 
 MAX_FAILURE_COUNT = 3
 """After this many consecutive failures with no external cause, the directory is replaced if a quorum exists."""
@@ -38,7 +36,7 @@ class ExitCause(StrEnum):
     EXTERNAL = "external"
     """A signal, a full disk, an occupied port, a wrong option or binary: the directory is intact."""
     STALLED = "stalled"
-    """No write commits although a majority of the members runs. The directory is intact."""
+    """The member commits nothing, although a majority serves without it. The directory is intact."""
     LOG_LOST = "log_lost"
     """The leader has an acknowledgement from this member for an entry that its log lacks."""
     LEDGER_DIFFERS = "ledger_differs"
@@ -67,43 +65,20 @@ def decide_start(
     failure_count: int,
     settings: SupervisorSettings,
 ) -> Action:
-    """Decide for a stopped member. `reports` holds its own report and those of the replicas that answered."""
+    """Decide for a stopped member. `reports` holds its own report and those of the replicas that answered.
+
+    START and BOOTSTRAP are subject to `gate.decide_gate`.
+    """
     own_report = reports[member_id]
     has_quorum = any(report.is_serving for report in reports.values())
     if has_quorum and failure_count >= MAX_FAILURE_COUNT:
         return Action.REJOIN
     if own_report.directory_state is DirectoryState.TRUSTED:
-        may_start = has_quorum or _may_cold_start(member_id, replica_ids, reports, waited_seconds, settings)
-        return Action.START if may_start else Action.WAIT
+        return Action.START
     if own_report.directory_state is DirectoryState.INITIALIZED and _may_bootstrap(member_id, replica_ids, reports):
         is_early = is_first_start(reports) and waited_seconds < settings.first_start_seconds
         return Action.WAIT if is_early else Action.BOOTSTRAP
     return Action.REJOIN if has_quorum else Action.WAIT
-
-
-def is_wait_finished(member_id: str, replica_ids: Collection[str], reports: Mapping[str, Report]) -> bool:
-    """A member that starts late does not prolong an outage for which a majority has waited.
-
-    The wait of a minority does not count: the others may have had a quorum since then.
-    """
-    waited_count = sum(report.has_waited for report in reports.values())
-    return reports[member_id].has_waited or waited_count >= get_majority(len(replica_ids))
-
-
-def is_unvouched_start(member_id: str, replica_ids: Collection[str], reports: Mapping[str, Report]) -> bool:
-    """Return whether this member could complete a majority that lacks a write, if one of its disks was reverted.
-
-    That write is then on a replica that does not answer. Only a serving majority vouches for the start: a single
-    running replica may have been paused or partitioned while the silent one voted. A silent replica can also be part
-    of that majority, since a paused one votes as soon as it resumes.
-    """
-    if is_wait_finished(member_id, replica_ids, reports):
-        return False
-    trusted = {key: report for key, report in reports.items() if report.directory_state is DirectoryState.TRUSTED}
-    silent_count = len(set(replica_ids) - set(reports))
-    if member_id not in trusted or not silent_count or len(trusted) + silent_count < get_majority(len(replica_ids)):
-        return False
-    return sum(report.is_serving for report in trusted.values()) < get_majority(len(replica_ids))
 
 
 def collect_founder_nonces(reports: Mapping[str, Report]) -> frozenset[str]:
@@ -118,80 +93,14 @@ def is_first_start(reports: Mapping[str, Report]) -> bool:
 
 
 def _may_bootstrap(member_id: str, replica_ids: Collection[str], reports: Mapping[str, Report]) -> bool:
-    """A cluster is created only if every replica answers that it has no log. A later `init` has a new nonce."""
+    """A cluster is created only if every replica answers that it is initialized. A later `init` has a new nonce."""
     if any(report.founder_nonces for report in reports.values()):
         return reports[member_id].nonce in collect_founder_nonces(reports)
-    states = [report.directory_state for report in reports.values()]
     return (
         set(reports) == set(replica_ids)
-        and is_first_start(reports)
+        and all(report.directory_state is DirectoryState.INITIALIZED for report in reports.values())
         and len({report.peer_urls for report in reports.values()}) == 1
-        and states.count(DirectoryState.INITIALIZED) >= get_majority(len(replica_ids))
     )
-
-
-def _may_cold_start(
-    member_id: str,
-    replica_ids: Collection[str],
-    reports: Mapping[str, Report],
-    waited_seconds: float,
-    settings: SupervisorSettings,
-) -> bool:
-    """Start fewer than a majority of members with an outdated log, so that an election needs a newest log's vote."""
-    if waited_seconds >= settings.max_cold_start_seconds:
-        return True
-    if waited_seconds < settings.cold_start_seconds and not set(replica_ids) <= set(reports):
-        return False
-    return member_id not in _list_delayed_members(replica_ids, reports)
-
-
-@dataclass(frozen=True)
-class PeerRestriction:
-    """The only replicas that a starting member connects to, until it votes or `timeout` seconds have passed."""
-
-    member_ids: frozenset[str]
-    timeout: float
-
-
-def select_first_peers(
-    member_id: str,
-    replica_ids: Collection[str],
-    reports: Mapping[str, Report],
-    waited_seconds: float,
-    settings: SupervisorSettings,
-) -> PeerRestriction | None:
-    """Restrict a member with an outdated log to the replicas with the newest one, which may still be at their gate.
-
-    Delaying the start is not enough: a replica that cannot reach those does not know that its own log is outdated.
-    The restriction ends at the same time for a member that was delayed and for one that was not.
-    A serving minority proves no quorum: a replica that was paused reports its old leader for an election timeout.
-    """
-    is_trusted = reports[member_id].directory_state is DirectoryState.TRUSTED
-    if not is_trusted or sum(report.is_serving for report in reports.values()) >= get_majority(len(replica_ids)):
-        return None
-    newest_ids = _select_newest_members(reports)
-    timeout = max(0.0, settings.max_cold_start_seconds - waited_seconds) + settings.stall_timeout
-    return None if member_id in newest_ids else PeerRestriction(frozenset({member_id, *newest_ids}), timeout)
-
-
-def compute_outdated_seconds(member_id: str, reports: Mapping[str, Report], report_ages: Mapping[str, float]) -> float:
-    """Return for how long every replica with the newest log has answered, or 0 if this member's log is as new."""
-    newest_ids = _select_newest_members(reports)
-    return 0.0 if member_id in newest_ids else min((report_ages[key] for key in newest_ids), default=0.0)
-
-
-def _select_newest_members(reports: Mapping[str, Report]) -> set[str]:
-    positions = {key: item.position for key, item in reports.items() if item.directory_state is DirectoryState.TRUSTED}
-    return {key for key, position in positions.items() if position == max(positions.values())}
-
-
-def _list_delayed_members(replica_ids: Collection[str], reports: Mapping[str, Report]) -> list[str]:
-    """Return the members whose start would let a majority with outdated logs run."""
-    trusted = {key: report for key, report in reports.items() if report.directory_state is DirectoryState.TRUSTED}
-    newest_position = max((report.position for report in trusted.values()), default=LogPosition())
-    outdated_ids = [key for key, report in trusted.items() if report.position < newest_position]
-    outdated_ids.sort(key=lambda key: (trusted[key].is_running, trusted[key].position, key), reverse=True)
-    return outdated_ids[get_majority(len(replica_ids)) - 1 :]
 
 
 def find_required_version(own_version: tuple[int, ...], reports: Mapping[str, Report]) -> tuple[int, ...] | None:
@@ -242,7 +151,7 @@ def select_remaining_replicas(
         key
         for key in current.keys() & changed.keys() & reports.keys()
         if reports[key].is_serving
-        and reports[key].fingerprint in ("", *changed[key].fingerprints)
+        and reports[key].fingerprint in changed[key].fingerprints
         and (current[key].url, current[key].peer_url) == (changed[key].url, changed[key].peer_url)
     }
 

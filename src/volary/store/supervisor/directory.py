@@ -24,7 +24,7 @@ from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import IntegrityError
 from volary.store.config import StoreConfig
 from volary.store.supervisor.database import LedgerDigest, LogAnchor, check_database, check_recent_writes
-from volary.store.supervisor.messages import DirectoryState
+from volary.store.supervisor.messages import DirectoryState, EtcdMember
 from volary.store.supervisor.wal import LogPosition, WalSummary, WriteAheadLog, has_checksum, list_segments
 
 _MARKER_NAME = "volary-marker"
@@ -45,6 +45,10 @@ class Marker(msgspec.Struct, frozen=True, kw_only=True):
     """The last one that a majority confirmed. etcd's database has no checksums of its own."""
     log_anchor: LogAnchor | None = None
     """Of the confirmation before that one, since etcd flushes its database late. The WAL verifies the later values."""
+    members: tuple[EtcdMember, ...] | None = None
+    """The last member list that etcd has applied, with learners. A cold start waits for all of them."""
+    is_learner: bool = False
+    """Set from a rejoin until just before the promotion is requested."""
 
 
 def get_directory_path(config: StoreConfig) -> Path:
@@ -132,7 +136,6 @@ class MemberDirectory:
             try:
                 self._log.check_last_index(min_index)
             except IntegrityError:
-                # Without its marker, the log is not presented as proof: an older copy can end with replaced entries.
                 self.distrust()
                 raise
 
@@ -187,11 +190,11 @@ class MemberDirectory:
                 self._marker_path.unlink()
                 sync_directory(self._member_path)
 
-    def reset(self, nonce: str | None = None) -> None:
+    def reset(self, marker: Marker) -> None:
         """Move etcd's files aside and trust the log that etcd creates next."""
         with self._lock:
             self._retire_files()
-            self.write_marker(Marker(nonce=nonce))
+            self.write_marker(marker)
             self.inspect()
 
     def copy_files(self, path: Path) -> "MemberDirectory":

@@ -36,14 +36,14 @@ class LedgerCheck:
     async def read_state(self, revision: int | None = None) -> LedgerState:
         """Return the state after a barrier, with the hash at `revision`, by default the current one."""
         header = await self._gateway.commit_barrier_with_header()
-        ledger_hash = await cluster_api.read_ledger_hash(self._gateway, revision or header.revision)
+        ledger_hash = await cluster_api.read_ledger_hash(self._gateway, revision or header.revision, header.revision)
         etcd_ids = frozenset(member.etcd_id for member in await cluster_api.list_members(self._gateway))
         return LedgerState(header.revision, ledger_hash, header.member_id, etcd_ids, self.confirmed_digest is not None)
 
     async def compare_ledgers(self) -> None:
         """Update `is_confirmed`. Raise IntegrityError if this member's keys are wrong."""
         own_state = await self.read_state()
-        await self._check_confirmed_digest()
+        await self._check_confirmed_digest(own_state.revision)
         if not own_state.hash:
             return
         digest = LedgerDigest(own_state.revision, own_state.hash)
@@ -60,8 +60,6 @@ class LedgerCheck:
         if is_outvoted(differing.values(), majority):
             raise self._report_damage(f"its ledger or cluster at revision {digest.revision} differs from {names}")
         equal_ids = {key for key, state in states.items() if key not in differing and state.hash == digest.hash}
-        # Release 0.6.0 cannot compare, and must not keep the first upgraded replica from serving.
-        equal_ids |= {key for key, report in reports.items() if report.is_serving and not report.instance_id}
         equal_ids |= {self._peers.member_id} & replica_ids
         self.is_sole_survivor = not differing and await self._lacks_other_voters(own_state, reports, len(replica_ids))
         if len(equal_ids) >= majority:
@@ -75,10 +73,11 @@ class LedgerCheck:
             return sum(not member.is_learner for member in await cluster_api.list_members(self._gateway)) == 1
         return len(state.etcd_ids) == 1 and len(reports) + 1 < get_majority(replica_count)
 
-    async def _check_confirmed_digest(self) -> None:
+    async def _check_confirmed_digest(self, current_revision: int) -> None:
         if (digest := self.confirmed_digest) is None:
             return
-        if await cluster_api.read_ledger_hash(self._gateway, digest.revision) not in (None, digest.hash):
+        own_hash = await cluster_api.read_ledger_hash(self._gateway, digest.revision, current_revision)
+        if own_hash not in (None, digest.hash):
             raise self._report_damage(f"its values at revision {digest.revision} differ from their recorded hash")
 
     async def _collect_states(self, reports: Mapping[str, Report], revision: int) -> dict[str, LedgerState]:
@@ -88,9 +87,7 @@ class LedgerCheck:
             with contextlib.suppress(UnavailableError):
                 states[peer_id] = await self._peers.fetch_ledger_state(peer_id, revision)
 
-        await asyncio.gather(
-            *(fetch_state(key) for key, item in reports.items() if item.is_serving and item.instance_id)
-        )
+        await asyncio.gather(*(fetch_state(key) for key, item in reports.items() if item.is_serving))
         return states
 
     def _report_damage(self, message: str) -> IntegrityError:

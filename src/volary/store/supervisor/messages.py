@@ -4,7 +4,6 @@ from enum import StrEnum
 
 import msgspec
 
-from volary.protocol.messages import VersionHashes
 from volary.store.supervisor.wal import LogPosition
 
 
@@ -16,6 +15,15 @@ class DirectoryState(StrEnum):
     SUSPECT = "suspect"
     """A log that was copied, restored or damaged: it may lack entries or votes that this member acknowledged."""
     TRUSTED = "trusted"
+
+
+class EtcdMember(msgspec.Struct, frozen=True):
+    etcd_id: int
+    peer_url: str
+    """As in the roster."""
+    is_learner: bool = False
+    is_aliased: bool = False
+    """etcd stores the loopback alias of `peer_url`."""
 
 
 class Report(msgspec.Struct, frozen=True, kw_only=True):
@@ -34,22 +42,14 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     peer_urls: frozenset[str] = frozenset()
     """Of the replicas in this supervisor's roster."""
     etcd_version: tuple[int, ...] = ()
-    """Empty from releases before 0.6.0."""
     instance_id: str = ""
-    """Random for each supervisor process. Empty from releases before 0.7.0, which compare no ledgers or logs."""
+    """Random for each supervisor process."""
     fingerprint: str = ""
-    """Of the certificate that the process uses. Empty from releases before 0.7.0."""
-    commit_index: int = 0
-    """Current unless `is_serving`."""
-    was_confirmed: bool = False
-    """A majority has confirmed this directory's ledger since its creation, or since `volary etcd trust`."""
-    has_waited: bool = False
-    """Since it last voted, this process or a majority has waited `unvouched_start_seconds` for a silent replica."""
-
-
-class EntryDigest(msgspec.Struct, frozen=True):
-    log_index: int
-    hash: str
+    """Of the certificate that the process uses."""
+    members: tuple[EtcdMember, ...] | None = None
+    """etcd's members, as last saved in the directory. None before the first save."""
+    is_learner: bool = False
+    """The member has never requested its promotion."""
 
 
 class LedgerState(msgspec.Struct, frozen=True):
@@ -65,12 +65,6 @@ class LedgerState(msgspec.Struct, frozen=True):
     """A majority has had this member's keys since its start."""
 
 
-class EtcdMember(msgspec.Struct, frozen=True):
-    etcd_id: int
-    peer_url: str
-    is_learner: bool = False
-
-
 class Membership(msgspec.Struct, frozen=True):
     """The cluster's members, read after a barrier."""
 
@@ -82,6 +76,9 @@ class Membership(msgspec.Struct, frozen=True):
 class GetReport(msgspec.Struct, frozen=True, tag=True):
     """Answered with a Report."""
 
+    checks_requester: bool = False
+    """Refuse a requester that is not the process at its replica's `url`."""
+
 
 class GetLedgerState(msgspec.Struct, frozen=True, tag=True):
     """Answered with a LedgerState."""
@@ -90,19 +87,7 @@ class GetLedgerState(msgspec.Struct, frozen=True, tag=True):
 
 
 class CompareLog(msgspec.Struct, frozen=True, tag=True):
-    """The requester's last committed entries. The store halts if it lacks `last_write`. Answered with `is_log_lost`."""
-
-    last_entry: EntryDigest
-    last_write: EntryDigest | None
-    head_version: int
-    """The newest version that the requester has indexed."""
-    version_hashes: VersionHashes = ()
-
-
-class GetEntryDigest(msgspec.Struct, frozen=True, tag=True):
-    """Answered, also by a stopped member, with the digest of a committed entry unless its log lacks that."""
-
-    log_index: int
+    """Sent during a rolling upgrade by the previous release, whose etcd starts only after a false `is_log_lost`."""
 
 
 class ListMembers(msgspec.Struct, frozen=True, tag=True):
@@ -126,7 +111,7 @@ class PromoteLearner(msgspec.Struct, frozen=True, tag=True):
 MembershipOperation = ListMembers | AddLearner | RemoveMember | PromoteLearner
 """Answered with the Membership after the operation."""
 
-Operation = GetReport | GetLedgerState | CompareLog | GetEntryDigest | MembershipOperation
+Operation = GetReport | GetLedgerState | CompareLog | MembershipOperation
 
 
 class Request(msgspec.Struct, frozen=True):
@@ -142,5 +127,4 @@ class Reply(msgspec.Struct, frozen=True):
     membership: Membership | None = None
     ledger_state: LedgerState | None = None
     is_log_lost: bool | None = None
-    entry_digest: EntryDigest | None = None
     error: str | None = None

@@ -1,10 +1,10 @@
-"""Runs the peer proxy on the peer port, and keeps its admitted certificates equal to the roster's."""
+"""Runs the peer proxy on the peer port, and sends it each change of its permit."""
 
 import asyncio
 import contextlib
 import socket
 import sys
-from collections.abc import AsyncIterator, Callable, Mapping
+from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -14,9 +14,9 @@ from volary.configuration import Credentials
 from volary.identity.certificates import create_authority
 from volary.identity.pem import AUTHORITY_CERTIFICATE_NAME, AUTHORITY_KEY_NAME, encode_pem
 from volary.identity.roster import parse_url
-from volary.protocol.roster import Member
 from volary.store.config import EtcdConfig
 from volary.store.etcd_proxy import peer_proxy
+from volary.store.etcd_proxy.permit import Permit
 from volary.store.supervisor.decisions import ExitCause
 from volary.store.supervisor.process import PEER_SOCKET_NAME, ChildProcess, run_process
 
@@ -28,14 +28,14 @@ class PeerProxy:
     process: ChildProcess
     etcd_options: dict[str, object]
     etcd_variables: dict[str, str]
-    """They send etcd's outgoing connections through the proxy. Go exempts loopback addresses."""
+    """They send etcd's outgoing connections through the proxy."""
 
 
 @contextlib.asynccontextmanager
 async def run_peer_proxy(
     config: EtcdConfig, credentials: Credentials, socket_directory: Path
 ) -> AsyncIterator[PeerProxy]:
-    """Listen until the block ends. Connections wait in the backlog until `follow_replicas` runs."""
+    """Listen until the block ends. Connections wait in the backlog until `send_permits` runs."""
     with (
         _create_listener(config.listen_peer_url) as listener,
         socket.create_server(("127.0.0.1", 0)) as tunnel_listener,
@@ -69,25 +69,14 @@ def _create_tunnel_authority(directory: Path, credentials: Credentials) -> Path:
     return path
 
 
-async def follow_replicas(
-    proxy: ChildProcess,
-    get_replicas: Callable[[], Mapping[str, Member]],
-    may_install_snapshot: Callable[[], bool],
-    interval_seconds: float,
-) -> ExitCause:
-    """Send `proxy` each change of the replicas' fingerprints or of `may_install_snapshot`, until it has exited."""
-    sent_line, accepts_snapshots = None, True
+async def send_permits(proxy: ChildProcess, create_permit: Callable[[], Permit], interval_seconds: float) -> ExitCause:
+    """Send `proxy` each change of the permit, until it has exited."""
+    sent_permit = None
     async with asyncio.TaskGroup() as group:
         exit_task = group.create_task(proxy.wait_for_exit())
         while not exit_task.done():
-            line = msgspec.json.encode(
-                {item.peer_url or "": item.fingerprints for item in get_replicas().values()}
-            ).decode()
-            if line != sent_line:
-                proxy.write_line(sent_line := line)
-            if may_install_snapshot() != accepts_snapshots:
-                accepts_snapshots = not accepts_snapshots
-                proxy.write_line(msgspec.json.encode(accepts_snapshots).decode())
+            if (permit := create_permit()) != sent_permit:
+                proxy.write_line(msgspec.json.encode(sent_permit := permit).decode())
             await asyncio.wait([exit_task], timeout=interval_seconds)
     return ExitCause.EXTERNAL
 

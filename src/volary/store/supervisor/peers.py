@@ -3,22 +3,15 @@
 import asyncio
 import random
 import secrets
-from collections.abc import Awaitable, Callable, Collection, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import UnavailableError, VolaryError
 from volary.protocol.roster import Member
-from volary.store.supervisor.decisions import get_majority
-from volary.store.supervisor.downgrades import DowngradeDelays
 from volary.store.supervisor.messages import (
-    CompareLog,
-    EntryDigest,
-    EtcdMember,
-    GetEntryDigest,
     GetLedgerState,
     GetReport,
     LedgerState,
-    ListMembers,
     Membership,
     MembershipOperation,
     Operation,
@@ -44,7 +37,8 @@ class SupervisorPeers:
         self.member_id = member_id
         self.instance_id = secrets.token_hex(16)
         self.get_replicas = get_replicas
-        self.downgrades = DowngradeDelays(settings.downgrade_delay)
+        self.refusals: dict[str, str] = {}
+        """By peer: its answer to the last report request with `checks_requester`, if that was an error."""
         self._call_peer = call_peer
         self._settings = settings
 
@@ -52,10 +46,10 @@ class SupervisorPeers:
         """Return the etcd peer URL of each replica in the local roster, by member ID."""
         return {key: member.peer_url for key, member in self.get_replicas().items() if member.peer_url is not None}
 
-    async def collect_reports(self) -> dict[str, Report]:
+    async def collect_reports(self, checks_requester: bool = False) -> dict[str, Report]:
         """Return the reports of the other replicas that answer in time, by member ID."""
         peer_ids = [peer_id for peer_id in self.get_peer_urls() if peer_id != self.member_id]
-        reports = await asyncio.gather(*map(self.fetch_report, peer_ids))
+        reports = await asyncio.gather(*(self.fetch_report(peer_id, checks_requester) for peer_id in peer_ids))
         return {peer_id: report for peer_id, report in zip(peer_ids, reports, strict=True) if report is not None}
 
     async def request_operation(self, reports: Mapping[str, Report], operation: MembershipOperation) -> Membership:
@@ -69,65 +63,45 @@ class SupervisorPeers:
             raise UnavailableError(f"{peer_id}: {reply.error}")
         return reply.membership
 
-    async def find_member(self, etcd_id: int, excluded_ids: Collection[str] = ()) -> EtcdMember | None:
-        """Return None if no serving replica lists `etcd_id`. They may be of two clusters, after two forced starts."""
-        reports = await self.collect_reports()
-        reports = {key: report for key, report in reports.items() if report.is_serving and key not in excluded_ids}
-        if not reports:
-            raise UnavailableError("no other replica has a quorum")
-        for peer_id, report in reports.items():
-            for member in (await self.request_operation({peer_id: report}, ListMembers())).members:
-                if member.etcd_id == etcd_id:
-                    return member
-        return None
-
     async def fetch_ledger_state(self, peer_id: str, revision: int) -> LedgerState:
         reply = await self._send_request(peer_id, GetLedgerState(revision), _OPERATION_TIMEOUT)
         if reply.ledger_state is None:
             raise UnavailableError(f"{peer_id}: {reply.error}")
         return reply.ledger_state
 
-    async def compare_log(self, reports: Mapping[str, Report], request: CompareLog) -> bool:
-        """Return whether a serving majority lacks the entries in `request`. A replica of release 0.6.0 cannot tell.
-
-        One peer's answer is not enough to discard a log: that peer may be the one that has another history.
-        Raise UnavailableError if the result depends on a peer that fails: a follower of another history's leader
-        reports `is_serving`, but commits nothing.
-        """
-        serving_ids = [key for key, report in reports.items() if report.is_serving]
-        peer_ids = [key for key in serving_ids if reports[key].instance_id]
-        random.shuffle(peer_ids)
-        if not peer_ids or not await self._compare_log_at(peer_ids[0], request):
-            return False
-        holder_count, errors = 0, []
-        for peer_id in peer_ids[1:]:
-            try:
-                holder_count += not await self._compare_log_at(peer_id, request)
-            except UnavailableError as error:
-                errors.append(error)
-        max_lacking_count, majority = len(serving_ids) - holder_count, get_majority(len(self.get_peer_urls()))
-        if max_lacking_count - len(errors) < majority <= max_lacking_count:
-            raise errors[0]
-        return max_lacking_count >= majority
-
-    async def _compare_log_at(self, peer_id: str, request: CompareLog) -> bool:
-        reply = await self._send_request(peer_id, request, _OPERATION_TIMEOUT)
-        if reply.is_log_lost is None:
-            raise UnavailableError(f"{peer_id}: {reply.error}")
-        return reply.is_log_lost
-
-    async def fetch_entry_digest(self, peer_id: str, log_index: int) -> EntryDigest | None:
-        reply = await self._send_request(peer_id, GetEntryDigest(log_index), 2 * self._settings.report_timeout)
-        return reply.entry_digest
-
-    async def fetch_report(self, peer_id: str) -> Report | None:
+    async def fetch_report(self, peer_id: str, checks_requester: bool = False) -> Report | None:
+        timeout = self._settings.report_timeout
         try:
-            report = (await self._send_request(peer_id, GetReport(), self._settings.report_timeout)).report
+            reply = await self._send_request(peer_id, GetReport(checks_requester), timeout)
         except UnavailableError:
-            return None
-        if report is not None:
-            self.downgrades.record_report(peer_id, report.instance_id)
-        return report
+            reply = Reply()
+        if checks_requester:
+            self.refusals.pop(peer_id, None)
+            if reply.error is not None:
+                self.refusals[peer_id] = reply.error
+        return reply.report
+
+    async def check_instance(self, member_id: str, instance_id: str, is_answer_required: bool) -> None:
+        """Raise UnavailableError if the process at the `url` of `member_id` is not `instance_id`, as for a clone."""
+        try:
+            # Shorter than the requester's own timeout.
+            reply = await self._send_request(member_id, GetReport(), self._settings.report_timeout / 2)
+        except UnavailableError:
+            reply = Reply()
+        if reply.report is None:
+            if is_answer_required:
+                raise UnavailableError(f"no process answers at the url of {member_id}")
+        elif reply.report.instance_id != instance_id:
+            raise UnavailableError(f"another process answers at the url of {member_id}; stop the copy or the old one")
+
+    def describe_peers(self, reports: Mapping[str, Report]) -> str:
+        def describe_peer(peer_id: str) -> str:
+            if (report := reports.get(peer_id)) is None:
+                return "no answer"
+            return "running" if report.is_running else report.directory_state
+
+        states = ", ".join(f"{key}: {describe_peer(key)}" for key in self.get_peer_urls() if key != self.member_id)
+        return "; ".join([f"no quorum ({states})", *(f"{key}: {text}" for key, text in self.refusals.items())])
 
     async def _send_request(self, peer_id: str, operation: Operation, timeout: float) -> Reply:
         try:

@@ -107,14 +107,14 @@ def build_options(
     }
 
 
-def build_cluster_options(cluster: InitialCluster, chain_id: str) -> dict[str, object]:
+def build_cluster_options(cluster: InitialCluster, cluster_name: str) -> dict[str, object]:
     """etcd derives its IDs from the URLs and the token, and refuses the messages of another cluster ID."""
     return {
         "name": urlsplit(cluster.own_peer_url).netloc,
         "initial-advertise-peer-urls": cluster.own_peer_url,
         "initial-cluster": ",".join(f"{urlsplit(url).netloc}={url}" for url in cluster.peer_urls),
         "initial-cluster-state": "new" if cluster.is_new else "existing",
-        "initial-cluster-token": f"volary{chain_id}",
+        "initial-cluster-token": f"volary{cluster_name}",
     }
 
 

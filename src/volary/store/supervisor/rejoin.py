@@ -6,21 +6,20 @@ from collections.abc import Mapping
 
 from volary.protocol.errors import UnavailableError
 from volary.store.supervisor.decisions import decide_join_step, should_evict_learner
-from volary.store.supervisor.messages import AddLearner, EtcdMember, ListMembers, RemoveMember, Report
+from volary.store.supervisor.messages import AddLearner, EtcdMember, ListMembers, Membership, RemoveMember, Report
 from volary.store.supervisor.peers import SupervisorPeers
-from volary.store.supervisor.process import InitialCluster
 from volary.store.supervisor.settings import SupervisorSettings
 
 logger = logging.getLogger(__name__)
 
 
-class Rejoin:
+class LearnerRegistration:
     def __init__(self, peers: SupervisorPeers, settings: SupervisorSettings) -> None:
         self._peers = peers
         self._settings = settings
         self._blocked_since: dict[EtcdMember, float] = {}
 
-    async def register_learner(self, reports: Mapping[str, Report]) -> InitialCluster:
+    async def register_learner(self, reports: Mapping[str, Report]) -> Membership:
         """Remove the old etcd ID and add a new one, or raise UnavailableError; the caller then repeats the call.
 
         A successful return proves that a quorum without this member holds every committed entry.
@@ -35,7 +34,7 @@ class Rejoin:
             membership = await self._peers.request_operation(reports, operation)
             logger.info("changed the etcd membership", extra={"operation": repr(operation)})
             if isinstance(operation, AddLearner):
-                return InitialCluster(peer_url, [member.peer_url for member in membership.members], is_new=False)
+                return Membership(membership.members, peer_url)
 
     def _evict_learner(self, learner: EtcdMember, reports: Mapping[str, Report]) -> RemoveMember:
         """Return the removal of `learner`, or raise UnavailableError while it may still be promoted."""

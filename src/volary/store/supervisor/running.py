@@ -3,28 +3,29 @@
 import asyncio
 import contextlib
 import logging
-import math
 import random
 import time
-from collections.abc import Awaitable, Callable, Collection, Mapping
+from collections.abc import Awaitable, Callable
 
 from volary.concurrency import cancel_tasks
-from volary.protocol.errors import IntegrityError, UnavailableError
-from volary.protocol.roster import Member
+from volary.protocol.errors import IntegrityError, RefusalError, UnavailableError
+from volary.store.etcd_proxy.permit import read_clock
 from volary.store.metadata.gateway import EtcdGateway
 from volary.store.supervisor import cluster_api
 from volary.store.supervisor.cluster_api import EtcdStatus
 from volary.store.supervisor.database import LogAnchor
-from volary.store.supervisor.decisions import ExitCause, PeerRestriction, get_majority, should_defragment
+from volary.store.supervisor.decisions import ExitCause, get_majority, should_defragment
 from volary.store.supervisor.directory import MemberDirectory
+from volary.store.supervisor.fence import Fence
+from volary.store.supervisor.gate import Rejoin
 from volary.store.supervisor.ledger_check import LedgerCheck
-from volary.store.supervisor.log_check import LogCheck
 from volary.store.supervisor.messages import (
     EtcdMember,
+    ListMembers,
     PromoteLearner,
     Report,
 )
-from volary.store.supervisor.peer_port import follow_replicas
+from volary.store.supervisor.peer_port import send_permits
 from volary.store.supervisor.peers import SupervisorPeers
 from volary.store.supervisor.process import ChildProcess
 from volary.store.supervisor.settings import SupervisorSettings
@@ -33,8 +34,7 @@ from volary.store.supervisor.voters import Voters
 logger = logging.getLogger(__name__)
 
 _STALL_CHECK_COUNT = 4
-_SNAPSHOT_DELAY_FACTOR = 3
-"""Times `stall_timeout`. A stalled member is stopped before that, even if every check waits for a silent replica."""
+_MAX_STALL_DOUBLING_COUNT = 5
 _SCRUB_INTERVAL_FACTORS = (3, 6)
 """Times `checkpoint_seconds`. The interval is random, so that two damaged members do not leave at once."""
 
@@ -50,9 +50,7 @@ class RunningMember:
         peers: SupervisorPeers,
         settings: SupervisorSettings,
         create_report: Callable[[], Report],
-        log_check: LogCheck,
-        restriction: PeerRestriction | None,
-        conflicting_ids: Collection[str] = (),
+        fence: Fence,
     ) -> None:
         self.is_voter = False
         """A barrier has been committed through this process, which etcd refuses on a learner."""
@@ -66,18 +64,17 @@ class RunningMember:
         self._directory = directory
         self._peers = peers
         self._settings = settings
-        self._log_check = log_check
-        self._restriction = restriction
-        self._conflicting_ids = set(conflicting_ids)
-        """The peers with other committed entries. etcd would follow one with a higher term, and append nothing."""
+        self._fence = fence
         self._start_time = self._quorum_time = time.monotonic()
+        self._next_gate_time = 0.0
+        self._members_lock = asyncio.Lock()
+        self._is_defragmenting = False
         self._next_comparison_time = 0.0
-        self._history_check_time = -math.inf
         self._log_anchor: LogAnchor | None = None
         self._leader_id = 0
         self._written_index = 0
         """etcd has written its log up to this index."""
-        self._unanswered_count = self._stalled_check_count = 0
+        self._unanswered_count = self._stalled_check_count = self._reset_count = 0
         self._unlisted_since: dict[EtcdMember, float] = {}
 
     @property
@@ -88,13 +85,19 @@ class RunningMember:
     def is_leader(self) -> bool:
         return self.is_voter and self.status is not None and self.status.leader == self.status.header.member_id
 
+    @property
+    def seconds_without_quorum(self) -> float:
+        return time.monotonic() - self._quorum_time
+
     async def supervise(self, process: ChildProcess, proxy: ChildProcess, stall_count: int) -> ExitCause:
         """Return when etcd has exited or must be stopped. `stall_count` preceding processes were stopped as stalled."""
         stall_check_seconds = self._settings.stall_timeout / _STALL_CHECK_COUNT
         scrub_seconds = self._settings.checkpoint_seconds * random.uniform(*_SCRUB_INTERVAL_FACTORS)
         duties = (
             process.wait_for_exit(),
-            follow_replicas(proxy, self._select_peers, self._may_install_snapshot, self._settings.poll_seconds),
+            send_permits(proxy, self._fence.create_permit, self._settings.poll_seconds / 4),
+            _repeat_duty(self._evaluate_gate, self._settings.poll_seconds),
+            _repeat_duty(self.save_members, self._settings.poll_seconds),
             _repeat_duty(self._probe_quorum, stall_check_seconds),
             _repeat_duty(lambda: self._check_progress(stall_count), stall_check_seconds),
             _repeat_duty(self._poll_status, self._settings.poll_seconds),
@@ -103,9 +106,8 @@ class RunningMember:
             _repeat_duty(self._expire_confirmation, self._settings.poll_seconds),
             _repeat_duty(self._write_checkpoint, self._settings.checkpoint_seconds),
             _repeat_duty(self._scrub_log, scrub_seconds),
-            _repeat_duty(self._check_majority_history, self._settings.poll_seconds),
-            _repeat_duty(self._readmit_peers, self._settings.maintenance_seconds),
-            _repeat_duty(self._check_own_membership, self._settings.maintenance_seconds),
+            _repeat_duty(self._remove_silent_member, self._settings.maintenance_seconds / 2),
+            _repeat_duty(self._migrate_loopback_urls, self._settings.maintenance_seconds),
             _repeat_duty(self._remove_unlisted_members, self._settings.maintenance_seconds),
             _repeat_duty(self._reclaim_space, self._settings.maintenance_seconds),
         )
@@ -116,45 +118,46 @@ class RunningMember:
             self.is_voter = False
             await cancel_tasks(tasks)
 
-    def _get_restriction(self) -> PeerRestriction | None:
-        if self._restriction is None or self.has_voted:
+    async def _evaluate_gate(self) -> ExitCause | None:
+        """Renew the permit of a fenced member. One that was removed, or joined with a broken log, may never exit."""
+        if self.is_serving and not self._fence.is_fenced:
+            self._next_gate_time = time.monotonic() + self._settings.maintenance_seconds
             return None
-        return self._restriction if time.monotonic() - self._start_time < self._restriction.timeout else None
+        if self._fence.is_open and time.monotonic() < self._next_gate_time:
+            return None
+        await asyncio.to_thread(self._directory.refresh_summary)
+        decision = await self._fence.evaluate_gate(await self._fence.collect_reports())
+        self._next_gate_time = time.monotonic() + self._settings.maintenance_seconds
+        is_learner = self._directory.marker.is_learner or (self.status is not None and self.status.is_learner)
+        is_overdue = is_learner and time.monotonic() - self._start_time > self._settings.learner_timeout
+        return ExitCause.REPLACE if isinstance(decision, Rejoin) or is_overdue else None
 
-    def _select_peers(self) -> Mapping[str, Member]:
-        excluded_ids = self._conflicting_ids | self._peers.downgrades.list_delayed_peers()
-        replicas = {key: item for key, item in self._peers.get_replicas().items() if key not in excluded_ids}
-        if (restriction := self._get_restriction()) is None:
-            return replicas
-        return {key: member for key, member in replicas.items() if key in restriction.member_ids}
-
-    def _may_install_snapshot(self) -> bool:
-        """A member that has just committed needs no Raft snapshot. One from another history would replace its keys."""
-        if not self.has_voted or self._history_check_time > self._quorum_time:
-            return True
-        return time.monotonic() - self._quorum_time > _SNAPSHOT_DELAY_FACTOR * self._settings.stall_timeout
-
-    async def _check_majority_history(self) -> None:
-        """Permit a snapshot early if this member only lags behind a serving majority."""
-        start_time = time.monotonic()
-        if self._may_install_snapshot() or start_time - self._quorum_time < self._settings.stall_timeout / 2:
+    async def save_members(self) -> None:
+        """Only after a barrier is the list at least as new as the saved one."""
+        if not self.is_voter:
             return
-        reports = {key: report for key, report in (await self._peers.collect_reports()).items() if report.is_serving}
-        has_majority = len(reports) >= get_majority(len(self._peers.get_peer_urls()))
-        if has_majority and not await self._log_check.list_conflicting_peers(reports):
-            self._history_check_time = start_time
+        async with self._members_lock:
+            members, saved_members = await cluster_api.list_members(self._gateway), self._directory.marker.members
+            if members == saved_members:
+                return
+            direct_ids = {member.etcd_id for member in saved_members or () if not member.is_aliased}
+            if any(member.is_aliased and member.etcd_id in direct_ids for member in members):
+                self._fence.reset_connections()  # etcd keeps the connections that it opened without the proxy.
+            await asyncio.to_thread(self._directory.write_checkpoint, members=members)
 
-    async def _readmit_peers(self) -> None:
-        for peer_id in self._conflicting_ids & self._peers.get_peer_urls().keys():
-            if await self._log_check.is_conflict_resolved(peer_id):
-                self._conflicting_ids.remove(peer_id)
+    async def _remove_silent_member(self) -> None:
+        await self.voters.remove_silent_member(self.is_leader, self._settings.silent_member_timeout)
+
+    async def _migrate_loopback_urls(self) -> None:
+        if self.is_leader:
+            await self.voters.migrate_loopback_urls()
 
     async def _poll_status(self) -> ExitCause | None:
         try:
             self.status = await cluster_api.get_status(self._gateway)
         except UnavailableError:
             self.status = None
-            self._unanswered_count += self.is_voter
+            self._unanswered_count += self.is_voter and not self._is_defragmenting
             return ExitCause.EXTERNAL if self._unanswered_count >= self._settings.max_unanswered_polls else None
         self._unanswered_count = 0
         if self._leader_id not in (0, self.status.leader):
@@ -167,9 +170,15 @@ class RunningMember:
             return
         if status.is_learner:
             reports = await self._peers.collect_reports()
+            if self._directory.marker.is_learner:
+                # From here on a cold start must respect this log, so the flag is cleared as late as possible.
+                membership = await self._peers.request_operation(reports, ListMembers())
+                await self.voters.check_learner_saved(status.header.member_id, membership.members)
+                await asyncio.to_thread(self._directory.write_checkpoint, is_learner=False)
             await self._peers.request_operation(reports, PromoteLearner(status.header.member_id))
         await self._probe_quorum()
-        await asyncio.to_thread(self._directory.write_checkpoint)
+        members = await cluster_api.list_members(self._gateway)
+        await asyncio.to_thread(self._directory.write_checkpoint, members=members, is_learner=False)
         await asyncio.to_thread(self._directory.confirm_replacement)
         self.is_voter = self.has_voted = True
         logger.info("etcd is a voting member", extra={"etcd_id": f"{status.header.member_id:x}"})
@@ -190,7 +199,6 @@ class RunningMember:
             self._next_comparison_time = time.monotonic() + delay
         if self.ledger_check.is_confirmed:
             self._quorum_time = max(self._quorum_time, start_time)
-            self._log_check.discard_own_entries()
         if (digest := self.ledger_check.confirmed_digest) is not None and digest is not previous_digest:
             anchor = LogAnchor(digest, commit_index)
             saved_anchor, self._log_anchor = self._log_anchor or anchor, anchor
@@ -198,37 +206,41 @@ class RunningMember:
         return None
 
     async def _expire_confirmation(self) -> None:
-        """While this member was isolated or paused, the others may have elected a leader without its entries."""
-        if self.ledger_check.is_confirmed and time.monotonic() - self._quorum_time > self._settings.stall_timeout:
+        """Meanwhile a snapshot from the leader may have replaced the keys."""
+        if self.ledger_check.is_confirmed and self.seconds_without_quorum > self._settings.stall_timeout:
             self.ledger_check.is_confirmed, self._next_comparison_time = False, 0.0
-            await asyncio.to_thread(self._log_check.read_own_entries, was_confirmed=True)
 
     async def _probe_quorum(self) -> None:
-        applied_index = self.status.raft_applied_index if self.status else 0
+        applied_index, start_time = self.status.raft_applied_index if self.status else 0, read_clock()
         await self._gateway.commit_barrier()
-        self._peers.downgrades.record_quorum()
+        self._fence.record_own_barrier(start_time)
         # etcd can apply a batch of entries while it writes them, but it finishes that write before the next batch.
         self._written_index = max(self._written_index, applied_index)
         await self._expire_confirmation()
         self._quorum_time = time.monotonic()
-        self._stalled_check_count = 0
+        self._stalled_check_count = self._reset_count = 0
 
     async def _check_progress(self, restart_count: int) -> ExitCause | None:
         """etcd 3.5 has no read timeout on its peer streams, and keeps a silently dropped connection for 165 s.
 
-        Checks are counted instead of seconds, so a pause of this process is no stall. Nor is a wait for a peer.
+        A restart fences the member, so while the quorum needs it, only its connections are replaced.
+        Checks are counted instead of seconds, so a pause of this process is no stall.
         """
-        if self._get_restriction() is not None or self._peers.downgrades.list_delayed_peers():
+        is_busy = self._is_defragmenting or (self.status is not None and self.status.is_learner)
+        self._stalled_check_count = 0 if is_busy else self._stalled_check_count + 1
+        # The member may be replaying its log or receiving a snapshot, so each further attempt gets twice as long.
+        attempt_count = self._reset_count + (0 if self.is_voter else restart_count + 1)
+        if self._stalled_check_count <= _STALL_CHECK_COUNT * 2 ** min(attempt_count, _MAX_STALL_DOUBLING_COUNT):
             return None
-        self._stalled_check_count += 1
-        if self._stalled_check_count <= _STALL_CHECK_COUNT // 2:
+        serving_count = sum(report.is_serving for report in (await self._peers.collect_reports()).values())
+        if not self._stalled_check_count:
             return None
-        running_count = 1 + sum(report.is_running for report in (await self._peers.collect_reports()).values())
-        if running_count < get_majority(len(self._peers.get_peer_urls())) or (self.status and self.status.is_learner):
-            self._stalled_check_count = 0
-        # A process that has not yet committed may be replaying its log or receiving a snapshot.
-        max_count = _STALL_CHECK_COUNT * (1 if self.is_voter else 2 ** min(restart_count + 1, 5))
-        return ExitCause.STALLED if self._stalled_check_count > max_count else None
+        if self._reset_count and serving_count >= get_majority(len(self._peers.get_peer_urls())):
+            return ExitCause.STALLED
+        self._fence.reset_connections()
+        self._stalled_check_count = 0
+        self._reset_count += 1
+        return None
 
     async def _write_checkpoint(self) -> None:
         if self._written_index:
@@ -244,20 +256,7 @@ class RunningMember:
         serving_count = sum(report.is_serving for report in (await self._peers.collect_reports()).values())
         if serving_count < get_majority(len(self._peers.get_peer_urls())):
             return None
-        # Before the exit, so that the damaged log is not presented as proof of a loss.
-        await asyncio.to_thread(self._directory.distrust)
         return ExitCause.LOG_LOST
-
-    async def _check_own_membership(self) -> ExitCause | None:
-        """A member that was removed while it was down, or that joined with a broken log, may never exit."""
-        if self.is_serving:
-            return None
-        await asyncio.to_thread(self._directory.refresh_summary)
-        if not (etcd_id := self._directory.summary.etcd_id):
-            return None
-        own_member = await self._peers.find_member(etcd_id, self._conflicting_ids)
-        is_overdue = time.monotonic() - self._start_time > self._settings.learner_timeout
-        return ExitCause.REPLACE if own_member is None or (own_member.is_learner and is_overdue) else None
 
     async def _remove_unlisted_members(self) -> None:
         """The leader removes the members that the roster does not list. An unlisted leader is removed by the others."""
@@ -278,7 +277,11 @@ class RunningMember:
             return
         if should_defragment(status.db_size, status.db_size_in_use, status.has_space_alarm, self._settings):
             logger.info("defragmenting etcd", extra={"size": status.db_size, "used_size": status.db_size_in_use})
-            await cluster_api.defragment_database(self._gateway)
+            self._is_defragmenting = True
+            try:
+                await cluster_api.defragment_database(self._gateway)
+            finally:
+                self._is_defragmenting = False
         elif status.has_space_alarm and self.is_leader:
             await cluster_api.disarm_space_alarms(self._gateway)
 
@@ -290,6 +293,8 @@ async def _repeat_duty(duty: Duty, interval_seconds: float) -> ExitCause:
             with contextlib.suppress(UnavailableError):
                 if cause := await duty():
                     return cause
+        except RefusalError as error:
+            logger.error("etcd refused a request of the supervisor", extra={"error": str(error)})
         except OSError as error:
             logger.warning("cannot write to the etcd directory", extra={"error": str(error)})
         except IntegrityError as error:

@@ -11,18 +11,10 @@ class SupervisorSettings:
     poll_seconds: float = 0.2
     """Between status requests to etcd, and between attempts at the start gate."""
     report_timeout: float = 2.0
-    cold_start_seconds: float = 3.0
-    """A cold start waits this long for the replicas that do not answer."""
-    unvouched_start_seconds: float = 10.0
-    """It first waits this long, the inspection of its files included, if a reverted disk could hide their writes.
-
-    A commit is due within 60 s. Both waits take up to 18 s, since a silent replica delays each poll by
-    `report_timeout`. The election takes 3 s, a slow bank's uploads 25 s, and a large step several seconds.
-    """
-    max_cold_start_seconds: float = 15.0
-    """A trusted member then starts regardless, since the replica with the newest log may be unable to run etcd."""
-    downgrade_delay: float = 15.0
-    """A member without a quorum refuses a peer for this long after that has returned to release 0.6.0."""
+    fence_timeout: float = 30.0
+    """A member that commits no barrier for this long is cut off from its peers, and passes the start gate again."""
+    silent_member_timeout: float = 10.0
+    """The leader removes a member whose supervisor has not answered for this long."""
     first_start_seconds: float = 2.5
     """Before a cluster is created, the replicas of an existing one get this long to send a heartbeat."""
     checkpoint_seconds: float = 5.0
@@ -37,7 +29,7 @@ class SupervisorSettings:
     max_unanswered_polls: int = 15
     """etcd is restarted after this many consecutive status requests fail."""
     stall_timeout: float = 8.0
-    """etcd is restarted if no barrier commits for this long while a majority runs. Its ledger is then unconfirmed."""
+    """If no barrier commits for this long, the peer connections are reopened, and the ledger is unconfirmed."""
     compaction_seconds: int = 10
     min_defragment_bytes: int = 64 * 2**20
     quota_bytes: int = 2 * 2**30

@@ -12,10 +12,11 @@ from volary.identity.genesis import read_initial_roster
 from volary.identity.pem import load_certificate
 from volary.identity.roster import parse_url
 from volary.protocol.encoding import decode_object, encode_object
-from volary.protocol.errors import InputError, IntegrityError, UnavailableError
+from volary.protocol.errors import InputError, IntegrityError, RefusalError, UnavailableError
 from volary.protocol.roster import Member
 from volary.retry import Backoff
 from volary.store.config import StoreConfig
+from volary.store.etcd_proxy.loopback import encode_peer_url
 from volary.store.metadata.etcd import EtcdMetadataStore
 from volary.store.metadata.gateway import EtcdGateway
 from volary.store.metadata.interface import MetadataStore
@@ -25,24 +26,20 @@ from volary.store.supervisor.binary import find_binary, format_version
 from volary.store.supervisor.decisions import (
     Action,
     ExitCause,
-    PeerRestriction,
     collect_founder_nonces,
-    compute_outdated_seconds,
     compute_rejoin_delay,
     count_failures,
     decide_start,
     find_required_version,
     is_first_start,
-    is_unvouched_start,
-    is_wait_finished,
-    select_first_peers,
 )
-from volary.store.supervisor.directory import MemberDirectory, get_directory_path
-from volary.store.supervisor.log_check import LogCheck, LossReporter
+from volary.store.supervisor.directory import Marker, MemberDirectory, get_directory_path
+from volary.store.supervisor.fence import RESTORE_ADVICE, Fence
+from volary.store.supervisor.gate import Rejoin, Wait
 from volary.store.supervisor.messages import (
+    AddLearner,
     CompareLog,
     DirectoryState,
-    GetEntryDigest,
     GetLedgerState,
     GetReport,
     ListMembers,
@@ -61,11 +58,10 @@ from volary.store.supervisor.process import (
     create_socket_directory,
     run_process,
 )
-from volary.store.supervisor.rejoin import Rejoin
+from volary.store.supervisor.rejoin import LearnerRegistration
 from volary.store.supervisor.running import RunningMember
 from volary.store.supervisor.settings import SupervisorSettings
 from volary.store.supervisor.voters import ClaimRemoval
-from volary.store.supervisor.wal import LogPosition
 
 logger = logging.getLogger(__name__)
 
@@ -73,7 +69,7 @@ _STABLE_SECONDS = 60.0
 """A process that ran for this long ends a series of failures."""
 _STOP_REASONS = {
     ExitCause.EXTERNAL: "it did not answer status requests",
-    ExitCause.STALLED: "no write committed although a majority runs; check the connections to each replica's peer_url",
+    ExitCause.STALLED: "it committed nothing although a majority serves; check the connections to each peer_url",
     ExitCause.LOG_LOST: "its directory changed while it ran",
     ExitCause.LEDGER_DIFFERS: "its ledger differed from its recorded hash, or from that of a majority",
     ExitCause.REPLACE: "it was removed from the cluster, or did not catch up as a learner",
@@ -92,8 +88,12 @@ class EtcdSupervisor:
         call_peer: CallPeer,
         settings: SupervisorSettings | None = None,
         announced_ids: Collection[str] = (),
+        epoch: int = 0,
     ) -> None:
-        """`announced_ids` is a live view of the replicas that have called, and that the local roster does not list."""
+        """`announced_ids` is a live view of the replicas that have called, and that the local roster does not list.
+
+        Each `epoch` has an etcd cluster of its own.
+        """
         if config.etcd is None:
             raise InputError("the store configuration has no [etcd] table")
         self._settings = settings or SupervisorSettings()
@@ -110,14 +110,11 @@ class EtcdSupervisor:
         self._is_inspected = False
         self._failure_count = self._stall_count = self._unfinished_rejoin_count = 0
         self._removal_time = -math.inf
-        self._has_waited = False
-        self._restriction: PeerRestriction | None = None
-        self._conflicting_ids: frozenset[str] = frozenset()
-        self._log_check = LogCheck(self._gateway, self._directory, self._peers)
+        self._fence = self._create_fence()
         self._sole_writer_count = 0
         self._logged_reasons: set[str] = set()
         self._announced_ids = announced_ids
-        self._chain_id = read_initial_roster(config.genesis_directory).chain_id
+        self._cluster_name = read_initial_roster(config.genesis_directory).chain_id + (f"-{epoch}" if epoch else "")
         self._gate_reason: str | None = None
         self._exit_reason: str | None = None
         self.metadata: MetadataStore = EtcdMetadataStore(self._gateway, self._is_readable, self._is_writable)
@@ -130,8 +127,8 @@ class EtcdSupervisor:
     def wait_reason(self) -> str | None:
         """Why etcd does not vote, for operators: what prevents its start, and its last error."""
         if self._member is not None and self._member.is_voter:
-            return self._member.ledger_check.wait_reason
-        reasons = (self._gate_reason, self._exit_reason)
+            return self._fence.wait_reason or self._member.ledger_check.wait_reason
+        reasons = (self._gate_reason if self._member is None else self._fence.wait_reason, self._exit_reason)
         return "; ".join(filter(None, reasons)) or None
 
     @property
@@ -168,8 +165,8 @@ class EtcdSupervisor:
         members = await cluster_api.apply_operation(self._gateway, ListMembers())
         return sum(not member.is_learner for member in members) == 1
 
-    def set_loss_reporter(self, loss_reporter: LossReporter) -> None:
-        self._log_check.loss_reporter = loss_reporter
+    def _create_fence(self) -> Fence:
+        return Fence(self._peers, self._directory, self._create_report, self._settings.fence_timeout)
 
     async def run(self) -> None:
         """Keep the member running until this call is cancelled."""
@@ -205,25 +202,29 @@ class EtcdSupervisor:
         """Answer another replica's supervisor. The caller has checked that the peer has the role replica."""
         try:
             return encode_object(await self._create_reply(decode_object(body, Request)))
-        except (UnavailableError, IntegrityError) as error:
+        except (UnavailableError, RefusalError, IntegrityError) as error:
             return encode_object(Reply(error=str(error)))
 
     async def _create_reply(self, request: Request) -> Reply:
-        self._peers.downgrades.record_request(request.member_id, request.instance_id)
         if isinstance(request.operation, GetReport):
+            if request.operation.checks_requester and request.member_id in self._peers.get_peer_urls():
+                # A cold start must survive a link that works in one direction only.
+                is_serving = self._member is not None and self._member.is_serving
+                await self._peers.check_instance(request.member_id, request.instance_id, is_answer_required=is_serving)
             if self._member is not None and not self._member.is_serving:
                 await asyncio.to_thread(self._directory.refresh_summary)
             if not self._is_inspected:
                 raise UnavailableError("the etcd directory is being inspected")
             return Reply(report=self._create_report())
-        if isinstance(request.operation, GetEntryDigest):
-            return Reply(entry_digest=await self._log_check.read_entry_digest(request.operation.log_index))
         member = self._get_voting_member()
         if isinstance(request.operation, GetLedgerState):
             return Reply(ledger_state=await member.ledger_check.read_state(request.operation.revision))
         if isinstance(request.operation, CompareLog):
-            return Reply(is_log_lost=await self._log_check.compare_peer_log(request.operation))
+            return Reply(is_log_lost=False)
         members = await member.voters.apply_request(request.member_id, request.instance_id, request.operation)
+        if isinstance(request.operation, AddLearner):
+            with contextlib.suppress(OSError):
+                await member.save_members()
         return Reply(membership=Membership(members, self._peers.get_peer_urls().get(request.member_id)))
 
     def _create_report(self) -> Report:
@@ -239,108 +240,73 @@ class EtcdSupervisor:
             etcd_version=self._binary.version,
             instance_id=self._peers.instance_id,
             fingerprint=self._fingerprint,
-            commit_index=self._directory.summary.commit_index,
-            was_confirmed=self._directory.marker.ledger_digest is not None,
-            has_waited=self._has_waited and not (self._member is not None and self._member.has_voted),
+            members=self._directory.marker.members,
+            is_learner=self._directory.marker.is_learner,
         )
 
     async def _pass_gate(self) -> dict[str, object]:
         """Wait until etcd may start, prepare the directory, and return the additional options for this start."""
-        unvouched_deadline = time.monotonic() + self._settings.unvouched_start_seconds
+        self._fence = self._create_fence()
         await self._inspect_directory()
-        rejoin = Rejoin(self._peers, self._settings)
-        start_time = time.monotonic()
-        first_report_times: dict[tuple[str, str, LogPosition], float] = {}
+        registration, start_time = LearnerRegistration(self._peers, self._settings), time.monotonic()
         while True:
-            waited_seconds = time.monotonic() - start_time
-            reports = await self._peers.collect_reports() | {self._peers.member_id: self._create_report()}
-            now = time.monotonic()
-            logs = [(key, report.instance_id, report.position) for key, report in reports.items()]
-            first_report_times = {log: first_report_times.get(log, now) for log in logs}
-            report_ages = {key: now - first_time for (key, _, _), first_time in first_report_times.items()}
-            has_quorum = any(report.is_serving for report in reports.values())
-            replica_ids = self._peers.get_peer_urls().keys()
-            self._has_waited = not has_quorum and is_wait_finished(self._peers.member_id, replica_ids, reports)
             try:
-                self._conflicting_ids = await self._log_check.check_common_history(reports)
-                # A peer with another history has neither the newest log nor a cluster that this member may join.
-                reports |= dict.fromkeys(self._conflicting_ids, Report(directory_state=DirectoryState.SUSPECT))
-                if reason := self._describe_unvouched_start(reports):
-                    if time.monotonic() < unvouched_deadline:
-                        start_time = time.monotonic()
-                        raise UnavailableError(reason)
-                    self._has_waited = True
-                await self._log_check.compare_own_log(reports, waited_seconds < self._settings.cold_start_seconds)
-                reports[self._peers.member_id] = self._create_report()
-                outdated_seconds = compute_outdated_seconds(self._peers.member_id, reports, report_ages)
-                return await self._prepare_start(reports, waited_seconds, outdated_seconds, rejoin)
+                return await self._prepare_start(time.monotonic() - start_time, registration)
             except UnavailableError as error:
                 self._set_wait_reason(str(error))
             await asyncio.sleep(self._settings.poll_seconds)
             if self._directory.has_io_error:
                 await self._inspect_directory()
-                if not self._directory.has_io_error:
-                    start_time = time.monotonic()
-                    unvouched_deadline = start_time + self._settings.unvouched_start_seconds
 
     async def _inspect_directory(self) -> None:
         await asyncio.to_thread(self._directory.inspect)
         self._is_inspected = True
-        if self._directory.state is DirectoryState.TRUSTED:
-            await asyncio.to_thread(self._log_check.read_own_entries)
 
-    def _describe_unvouched_start(self, reports: dict[str, Report]) -> str | None:
-        replica_ids = self._peers.get_peer_urls().keys()
-        if not is_unvouched_start(self._peers.member_id, replica_ids, reports):
-            return None
-        return (
-            f"waiting up to {self._settings.unvouched_start_seconds:.0f} s for "
-            f"{', '.join(sorted(replica_ids - reports.keys()))}, whose log may be newer than those that answer"
-        )
-
-    async def _prepare_start(
-        self, reports: dict[str, Report], waited: float, outdated_seconds: float, rejoin: Rejoin
-    ) -> dict[str, object]:
-        member_id, peer_urls = self._peers.member_id, self._peers.get_peer_urls()
-        if self._stall_count:
-            # The stalled process had waited. Members that wait again in turn might never be connected at the same time.
-            self._restriction, total_waited = None, math.inf
-        else:
-            # The wait for the newest log runs during that for a silent replica, which `waited` excludes.
-            delay_seconds = max(waited, outdated_seconds)
-            self._restriction = select_first_peers(member_id, peer_urls, reports, delay_seconds, self._settings)
-            total_waited = delay_seconds if delay_seconds >= self._settings.max_cold_start_seconds else waited
-        match decide_start(member_id, peer_urls, reports, total_waited, self._failure_count, self._settings):
+    async def _prepare_start(self, waited: float, registration: LearnerRegistration) -> dict[str, object]:
+        """Raise UnavailableError, with the reason, if etcd may not start yet."""
+        member_id = self._peers.member_id
+        reports = await self._fence.collect_reports()
+        peer_urls = self._peers.get_peer_urls()
+        action = decide_start(member_id, peer_urls, reports, waited, self._failure_count, self._settings)
+        if action is Action.BOOTSTRAP and self._announced_ids and is_first_start(reports):
+            raise UnavailableError(f"no store is created: one exists at {', '.join(sorted(self._announced_ids))}")
+        if action in (Action.START, Action.BOOTSTRAP):
+            decision = await self._fence.evaluate_gate(reports)
+            if isinstance(decision, Wait):
+                raise UnavailableError(self._fence.wait_reason)
+            if isinstance(decision, Rejoin):
+                action = Action.REJOIN
+        match action:
             case Action.START:
                 return await self._prepare_restart()
-            case Action.BOOTSTRAP if self._announced_ids and is_first_start(reports):
-                raise UnavailableError(f"no store is created: one exists at {', '.join(sorted(self._announced_ids))}")
             case Action.BOOTSTRAP:
                 nonces = collect_founder_nonces(reports)
                 await asyncio.to_thread(self._directory.write_checkpoint, founder_nonces=nonces)
-                cluster = InitialCluster(peer_urls[member_id], peer_urls.values(), is_new=True)
-                return build_cluster_options(cluster, self._chain_id)
+                urls = [encode_peer_url(url) for url in peer_urls.values()]
+                cluster = InitialCluster(encode_peer_url(peer_urls[member_id]), urls, is_new=True)
+                return build_cluster_options(cluster, self._cluster_name)
             case Action.REJOIN:
-                return await self._prepare_rejoin(reports, waited, rejoin)
+                return await self._prepare_rejoin(reports, waited, registration)
             case Action.WAIT:
-                states = {key: reports[key].directory_state if key in reports else "no answer" for key in peer_urls}
-                others = ", ".join(f"{key}: {state}" for key, state in states.items() if key != member_id)
-                reason = f"the directory is {self._describe_directory()}; no quorum ({others})"
+                reason = f"the directory is {self._describe_directory()}; {self._peers.describe_peers(reports)}"
                 if self._announced_ids or not is_first_start(reports):
-                    reason += '; if a majority has lost its disks, see "Lost majority" in the manual'
-                else:
-                    reason += "; a first start needs `volary store init` and `volary store run` at every replica"
-                raise UnavailableError(reason)
+                    raise UnavailableError(f"{reason}; {RESTORE_ADVICE}")
+                raise UnavailableError(
+                    f"{reason}; a first start needs `volary store init` and `volary store run` at every replica"
+                )
 
     async def _prepare_restart(self) -> dict[str, object]:
         await asyncio.to_thread(self._directory.write_checkpoint)
         # If the log is deleted now, etcd fails for lack of peers; with the default state it would create a cluster.
         options: dict[str, object] = {"initial-cluster-state": "existing"}
         if (peer_url := self._peers.get_peer_urls().get(self._peers.member_id)) is not None:
-            options |= build_cluster_options(InitialCluster(peer_url, [peer_url], is_new=False), self._chain_id)
+            url = encode_peer_url(peer_url)
+            options |= build_cluster_options(InitialCluster(url, [url], is_new=False), self._cluster_name)
         return options
 
-    async def _prepare_rejoin(self, reports: dict[str, Report], waited: float, rejoin: Rejoin) -> dict[str, object]:
+    async def _prepare_rejoin(
+        self, reports: dict[str, Report], waited: float, registration: LearnerRegistration
+    ) -> dict[str, object]:
         if required_version := find_required_version(self._binary.version, reports):
             raise UnavailableError(
                 f"{self._binary.path} is etcd {format_version(self._binary.version)}, which cannot join the other "
@@ -353,25 +319,23 @@ class EtcdSupervisor:
             and self._peers.member_id in self._peers.get_peer_urls()
         ):
             raise UnavailableError("it rejoins shortly, unless it is being revoked")
-        await self._log_check.present_own_entries(reports)
-        cluster = await rejoin.register_learner(reports)
+        membership = await registration.register_learner(reports)
         logger.warning("replacing the etcd directory", extra={"directory": self._describe_directory()})
         self.rejoin_count += 1
         self._unfinished_rejoin_count += 1
         self._failure_count = 0
-        await asyncio.to_thread(self._directory.reset)
-        return build_cluster_options(cluster, self._chain_id)
+        await asyncio.to_thread(self._directory.reset, Marker(members=membership.members, is_learner=True))
+        self._fence.admit_learner()
+        urls = {
+            member.peer_url: encode_peer_url(member.peer_url) if member.is_aliased else member.peer_url
+            for member in membership.members
+        }
+        cluster = InitialCluster(urls[membership.requester_url or ""], urls.values(), is_new=False)
+        return build_cluster_options(cluster, self._cluster_name)
 
     async def _run_processes(self, start_options: dict[str, object]) -> ExitCause:
         member = RunningMember(
-            self._gateway,
-            self._directory,
-            self._peers,
-            self._settings,
-            self._create_report,
-            self._log_check,
-            self._restriction,
-            self._conflicting_ids,
+            self._gateway, self._directory, self._peers, self._settings, self._create_report, self._fence
         )
         with create_socket_directory() as socket_directory:
             async with (
@@ -386,8 +350,9 @@ class EtcdSupervisor:
                 self._logged_reasons.clear()
                 cause = await member.supervise(process, proxy.process, self._stall_count)
         if member.has_voted:
-            self._stall_count, self._has_waited = 0, False
-            if cause is ExitCause.REPLACE:
+            self._stall_count = 0
+            # A voter that had lost its quorum was removed as silent, and not ahead of a revocation.
+            if cause is ExitCause.REPLACE and member.seconds_without_quorum < self._settings.silent_member_timeout:
                 self._removal_time = time.monotonic()
         if member.ledger_check.confirmed_digest is not None:
             self._unfinished_rejoin_count = 0
@@ -400,25 +365,19 @@ class EtcdSupervisor:
     async def _run_member(self, start_options: dict[str, object], backoff: Backoff) -> None:
         start_time = time.monotonic()
         self._gateway.open()
-        is_own_directory = False
         try:
             cause = await self._run_processes(start_options)
-            has_served = self._member is not None and self._member.ledger_check.confirmed_digest is not None
         finally:
             self._member, self.pid, self._is_inspected = None, None, False
             await self._gateway.close()
             with contextlib.suppress(OSError, IntegrityError):
                 await asyncio.to_thread(self._directory.write_checkpoint)
-                is_own_directory = True
         if time.monotonic() - start_time > _STABLE_SECONDS:
             self._failure_count = 0
             backoff.reset()
         self._failure_count = count_failures(self._failure_count, cause)
         if cause in (ExitCause.LOG_LOST, ExitCause.LEDGER_DIFFERS):
             await asyncio.to_thread(self._directory.distrust)
-            if has_served and is_own_directory:
-                # It may have acknowledged writes in another history, and the gate reads no distrusted log.
-                await asyncio.to_thread(self._log_check.read_own_entries)
 
     def _describe_directory(self) -> str:
         is_suspect = self._directory.state is DirectoryState.SUSPECT

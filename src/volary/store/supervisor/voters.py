@@ -5,11 +5,13 @@ replica's member. etcd's own check is off (see process.py).
 """
 
 import logging
+import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 
 from volary.protocol.errors import UnavailableError
 from volary.protocol.roster import Member
 from volary.retry import retry_operation
+from volary.store.etcd_proxy.loopback import encode_peer_url
 from volary.store.metadata.gateway import EtcdGateway
 from volary.store.supervisor import cluster_api
 from volary.store.supervisor.decisions import (
@@ -19,6 +21,7 @@ from volary.store.supervisor.decisions import (
     merge_claims,
     select_remaining_replicas,
 )
+from volary.store.supervisor.gate import may_promote_learner, select_silent_member
 from volary.store.supervisor.messages import (
     EtcdMember,
     ListMembers,
@@ -43,23 +46,60 @@ class Voters:
         self._gateway = gateway
         self._peers = peers
         self._create_report = create_report
+        self._silent_since: dict[EtcdMember, float] = {}
 
     async def apply_request(
         self, member_id: str, instance_id: str, operation: MembershipOperation
     ) -> tuple[EtcdMember, ...]:
         """Apply a peer's request. A replaced voter is removed before its successor would raise the majority."""
         if not isinstance(operation, ListMembers):
-            report = await self._peers.fetch_report(member_id)
-            if report is None or report.instance_id != instance_id:
-                server = "no process" if report is None else "another process"
-                raise UnavailableError(f"{server} answers at the url of {member_id}; was this machine replaced?")
-            if isinstance(operation, RemoveMember):
-                await self._check_removal(operation.etcd_id, member_id, report)
+            await self._peers.check_instance(member_id, instance_id, is_answer_required=True)
+        if isinstance(operation, RemoveMember):
+            await self._check_removal(operation.etcd_id, member_id)
         if isinstance(operation, PromoteLearner):
+            await self.check_learner_saved(operation.etcd_id, await cluster_api.list_members(self._gateway))
             for member in await self.list_unlisted_members():
                 if not member.is_learner:
                     await self.remove_if_confirmed(member)
         return await cluster_api.apply_operation(self._gateway, operation)
+
+    async def check_learner_saved(self, etcd_id: int, members: Sequence[EtcdMember]) -> None:
+        """Raise UnavailableError unless the start gate permits the promotion of `etcd_id`."""
+        reports = await self._collect_reports_by_url()
+        learner = next((member for member in members if member.etcd_id == etcd_id), None)
+        if learner is None or not may_promote_learner(learner, members, reports, len(self._peers.get_peer_urls())):
+            raise UnavailableError(f"a majority has not yet saved the learner {etcd_id:x}")
+
+    async def remove_silent_member(self, is_leader: bool, timeout: float) -> None:
+        """Call periodically. The leader removes a member whose supervisor has not answered for `timeout` seconds.
+
+        One that answers delays no cold start, whatever the state of its etcd.
+        """
+        silent_since, self._silent_since = self._silent_since, {}
+        if not is_leader:
+            return
+        start_time = time.monotonic()
+        reports = await self._collect_reports_by_url()
+        peer_urls = self._peers.get_peer_urls().values()
+        for member in await cluster_api.list_members(self._gateway):
+            if member.peer_url in peer_urls and member.peer_url not in reports:
+                self._silent_since[member] = silent_since.get(member, start_time)
+        now = time.monotonic()
+        if silent_urls := {item.peer_url for item, since in self._silent_since.items() if now - since >= timeout}:
+            members = await cluster_api.apply_operation(self._gateway, ListMembers())
+            silent = select_silent_member(silent_urls, members, reports, len(peer_urls))
+            if silent is not None and silent in self._silent_since:
+                logger.warning("removing the etcd member of a silent replica", extra={"url": silent.peer_url})
+                await cluster_api.apply_operation(self._gateway, RemoveMember(silent.etcd_id))
+
+    async def migrate_loopback_urls(self) -> None:
+        """A cluster of release 0.7.0 stores loopback URLs. They are replaced once all its members know the aliases."""
+        members = await cluster_api.list_members(self._gateway)
+        pending = [item for item in members if not item.is_aliased and encode_peer_url(item.peer_url) != item.peer_url]
+        reports = await self._collect_reports_by_url() if pending else {}
+        if all(item.peer_url in reports and reports[item.peer_url].members is not None for item in members):
+            for member in pending:
+                await cluster_api.store_loopback_alias(self._gateway, member)
 
     async def list_unlisted_members(self) -> list[EtcdMember]:
         members = await cluster_api.list_members(self._gateway)
@@ -124,13 +164,15 @@ class Voters:
         logger.info("removing the etcd member of a replica that is being revoked", extra={"url": member.peer_url})
         await retry_operation(attempt_removal, _REMOVAL_TIMEOUT, max_delay=0.2)
 
-    async def _check_removal(self, etcd_id: int, requester_id: str, requester_report: Report) -> None:
+    async def _check_removal(self, etcd_id: int, requester_id: str) -> None:
         """A replica may remove a learner, or its own voter while the others have a quorum without it."""
         members = await cluster_api.list_members(self._gateway)
         for voter in (member for member in members if member.etcd_id == etcd_id and not member.is_learner):
-            if voter.peer_url != self._peers.get_peer_urls().get(requester_id) or requester_report.is_running:
+            reports = await self._collect_reports_by_url()
+            is_stopped = voter.peer_url in reports and not reports[voter.peer_url].is_running
+            if voter.peer_url != self._peers.get_peer_urls().get(requester_id) or not is_stopped:
                 raise UnavailableError(f"{voter.peer_url} is not a stopped member of {requester_id}")
-            if not keeps_quorum(voter, members, await self._collect_reports_by_url()):
+            if not keeps_quorum(voter, members, reports):
                 raise UnavailableError(f"the other voters would have no quorum without {voter.peer_url}")
 
     async def _collect_reports(self) -> dict[str, Report]:

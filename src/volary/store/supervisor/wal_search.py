@@ -7,7 +7,7 @@ import bisect
 import contextlib
 import functools
 from array import array
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 
 from volary.protocol.errors import IntegrityError
@@ -34,10 +34,6 @@ class WalSearch:
         self._directory = directory
         self._load_segment = functools.cache(_Segment)
 
-    def read_entry(self, log_index: int) -> LogEntry | None:
-        """Return None if `log_index` is before all segments, after the last entry, or replaced by a snapshot."""
-        return next(iter(self.read_entries(log_index, log_index)), None)
-
     def read_entries(self, first_index: int, last_index: int) -> list[LogEntry]:
         """Return the consecutive entries of this range that the log has."""
         paths = [path for path in list_segments(self._directory) if get_first_index(path) <= first_index]
@@ -46,15 +42,6 @@ class WalSearch:
         offset, crc = self._load_segment(paths[-1]).find_start(first_index)
         entries = WriteAheadLog(self._directory).read_entries(paths[-1], offset, crc, last_index)
         return [entry for entry in entries if first_index <= entry.log_index <= last_index]
-
-    def find_last_entry(self, is_match: Callable[[LogEntry], bool], excluded_data: bytes = b"") -> LogEntry | None:
-        """Entries that contain `excluded_data` are skipped without being parsed."""
-        for path in reversed(list_segments(self._directory)):
-            segment = self._load_segment(path)
-            for entry in segment.iterate_entries_backward(segment.record_count - 1, excluded_data):
-                if is_match(entry) and self.read_entry(entry.log_index) == entry:
-                    return entry
-        return None
 
 
 class _Segment:
@@ -91,10 +78,10 @@ class _Segment:
         crc = parse_message(self._get_record(record_index - 1))[0].get(2, 0)
         return self._word_offsets[record_index] * _WORD_SIZE, crc
 
-    def iterate_entries_backward(self, last_record_index: int, excluded_data: bytes = b"") -> Iterator[LogEntry]:
+    def iterate_entries_backward(self, last_record_index: int) -> Iterator[LogEntry]:
         for record_index in range(last_record_index, -1, -1):
             record = self._get_record(record_index)
-            if record.startswith(_ENTRY_PREFIX) and not (excluded_data and excluded_data in record):
+            if record.startswith(_ENTRY_PREFIX):
                 with contextlib.suppress(IntegrityError):
                     yield parse_entry(parse_message(record)[1].get(3, b""))
 

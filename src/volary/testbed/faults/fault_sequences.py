@@ -1,9 +1,11 @@
 """Sequences of faults that involve every replica, and damage no more than a minority of the disks at a time."""
 
 import asyncio
+import contextlib
 import os
 import re
-from collections.abc import Iterable
+import shutil
+from collections.abc import AsyncIterator, Iterable
 
 import msgspec
 
@@ -70,7 +72,8 @@ async def _isolate_next_payload(fault: Fault) -> Outcome:
             _corrupt_payload(node, update_id)
             node.start_process()
         probe = fault.probes[others[0].member_id]
-        await probe.wait_for_outcome(update_id)
+        async with _run_without_payloads(holder):
+            await probe.wait_for_outcome(update_id)
         follower = LineFollower(fault.cluster.paths.history)
         await wait_for_effect(lambda: b'"merged"' in b"".join(follower.read_lines()), "a merged update")
         await asyncio.sleep(fault.spec.duration_seconds or 0)
@@ -80,6 +83,20 @@ async def _isolate_next_payload(fault: Fault) -> Outcome:
         for node in (*replicas, fault.node):
             node.start_process()
     return outcome
+
+
+@contextlib.asynccontextmanager
+async def _run_without_payloads(node: Node) -> AsyncIterator[None]:
+    """A cold start waits for every replica, so the holder takes part in it with its payloads moved aside."""
+    path = node.data_directory / "blobs" / BlobKind.UPDATE
+    hidden_path = path.rename(node.data_directory / "hidden")
+    try:
+        node.start_process()
+        yield
+    finally:
+        await node.kill_process()
+        shutil.rmtree(path, ignore_errors=True)
+        hidden_path.rename(path)
 
 
 async def _wait_for_acknowledgement(fault: Fault) -> str:

@@ -1,0 +1,110 @@
+"""Asks the peers for the inputs of the start gate, and turns its decisions into the peer proxy's permit."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable, Mapping
+
+from volary.protocol.errors import UnavailableError
+from volary.store.etcd_proxy.permit import Permit, read_clock
+from volary.store.supervisor.directory import MemberDirectory
+from volary.store.supervisor.gate import Admit, GateDecision, Wait, decide_gate, select_known_urls
+from volary.store.supervisor.messages import EtcdMember, ListMembers, Report
+from volary.store.supervisor.peers import SupervisorPeers
+
+RESTORE_ADVICE = 'if too few of the voters have kept their disks, see "Restore" in the manual'
+
+
+class Fence:
+    """For one etcd process. It permits nothing at first, and again `timeout` seconds after its last renewal."""
+
+    def __init__(
+        self, peers: SupervisorPeers, directory: MemberDirectory, create_report: Callable[[], Report], timeout: float
+    ) -> None:
+        self.wait_reason: str | None = None
+        """Of the last decision: whom the member waits for, and what an operator can do."""
+        self._peers = peers
+        self._directory = directory
+        self._create_report = create_report
+        self._timeout = timeout
+        self._admitted_urls: frozenset[str] | None = frozenset()
+        self._deadline = self._barrier_deadline = self._request_time = 0.0
+        self._reset_count = 0
+
+    @property
+    def is_fenced(self) -> bool:
+        """The member has committed no barrier within the timeout."""
+        return read_clock() >= self._barrier_deadline
+
+    @property
+    def is_open(self) -> bool:
+        return self._admitted_urls is None and read_clock() < self._deadline
+
+    def create_permit(self) -> Permit:
+        urls = self._admitted_urls
+        if not self.is_fenced:
+            urls = select_known_urls(self._directory.summary.etcd_id, self._directory.marker.members or ())
+        fingerprints_by_url = {
+            member.peer_url or "": member.fingerprints
+            for member in self._peers.get_replicas().values()
+            if urls is None or member.peer_url in urls
+        }
+        return Permit(fingerprints_by_url, self._deadline, self._reset_count)
+
+    def reset_connections(self) -> None:
+        self._reset_count += 1
+
+    def record_own_barrier(self, start_time: float) -> None:
+        """The member has applied a barrier that it proposed after `start_time`, a value of `read_clock`."""
+        self._barrier_deadline = max(self._barrier_deadline, start_time + self._timeout)
+        if not self.is_fenced:
+            self._admitted_urls, self.wait_reason = None, None
+            self._deadline = max(self._deadline, self._barrier_deadline)
+
+    def admit_learner(self) -> None:
+        """A new etcd ID has acknowledged nothing."""
+        self._admitted_urls, self.wait_reason = None, None
+        self._deadline = read_clock() + self._timeout
+
+    async def collect_reports(self) -> dict[str, Report]:
+        """Return the reports for `evaluate_gate`, with the own."""
+        self._request_time = read_clock()
+        return await self._peers.collect_reports(checks_requester=True) | {self._peers.member_id: self._create_report()}
+
+    async def evaluate_gate(self, reports: Mapping[str, Report]) -> GateDecision:
+        """An admission lasts from the time at which `collect_reports` requested `reports`."""
+        serving = {key: report for key, report in reports.items() if report.is_serving and key != self._peers.member_id}
+        barriers: dict[str, tuple[EtcdMember, ...]] = {}
+
+        async def request_barrier(peer_id: str) -> None:
+            with contextlib.suppress(UnavailableError):
+                membership = await self._peers.request_operation({peer_id: serving[peer_id]}, ListMembers())
+                barriers[peer_id] = membership.members
+
+        await asyncio.gather(*map(request_barrier, serving))
+        # A replica that its own roster does not list is named by its member ID.
+        urls = {key: key for key in reports} | self._peers.get_peer_urls()
+        decision = decide_gate(
+            urls[self._peers.member_id],
+            self._directory.summary.etcd_id,
+            {urls[key]: report for key, report in reports.items()},
+            {urls[key]: members for key, members in barriers.items()},
+        )
+        if self.is_fenced:
+            self.wait_reason = self._describe_wait(decision, reports, urls)
+            if isinstance(decision, Admit):
+                self._admitted_urls, self._deadline = decision.peer_urls, self._request_time + self._timeout
+        return decision
+
+    def _describe_wait(self, decision: GateDecision, reports: Mapping[str, Report], urls: Mapping[str, str]) -> str:
+        if isinstance(decision, Wait):
+            member_ids = {url: key for key, url in urls.items()}
+            names = sorted(member_ids.get(url, url) for url in decision.peer_urls)
+            refusals = [f"{key} refuses: {text}" for key, text in self._peers.refusals.items() if key in names]
+            reason = (
+                f"waiting for {', '.join(names)}, which may hold the newest log: start or reconnect it. If its disk "
+                'is lost, start it with an empty data_directory; if it cannot return, see "Restore" in the manual'
+            )
+            return "; ".join([*refusals, reason])
+        if any(report.is_serving for report in reports.values()):
+            return "it is catching up with the others"
+        return f"{self._peers.describe_peers(reports)}; {RESTORE_ADVICE}"

@@ -1,0 +1,124 @@
+"""The start gate's decisions, without I/O or clocks. journal/start-gate.md has the argument and the model.
+
+Invariant: a member catches up before it votes. Any minority of the disks may have been reverted unnoticed, so a
+member is *fenced* at each start and after `fence_timeout` without a quorum. It is admitted to its peers only if
+
+- the others have committed a barrier without it, so that a quorum holds every committed entry; or
+- every replica that may hold a committed entry has answered. It then reaches only the newest logs.
+
+No timeout overrides this. To keep a long-absent replica from blocking the second case, it is removed from etcd.
+"""
+
+from collections.abc import Collection, Mapping, Sequence
+from dataclasses import dataclass
+
+from volary.store.supervisor.decisions import get_majority, keeps_quorum
+from volary.store.supervisor.messages import DirectoryState, EtcdMember, Report
+from volary.store.supervisor.wal import LogPosition
+
+
+@dataclass(frozen=True)
+class Admit:
+    peer_urls: frozenset[str] | None = None
+    """The only replicas that etcd may reach until it has committed a barrier. None: all."""
+
+
+@dataclass(frozen=True)
+class Wait:
+    peer_urls: frozenset[str]
+    """The replicas whose answer is missing."""
+
+
+@dataclass(frozen=True)
+class Rejoin:
+    """The cluster has removed this member."""
+
+
+GateDecision = Admit | Wait | Rejoin
+
+
+def decide_gate(
+    own_url: str, etcd_id: int, reports: Mapping[str, Report], barriers: Mapping[str, Sequence[EtcdMember]]
+) -> GateDecision:
+    """Decide for a fenced member. `etcd_id` is 0 before it has a log.
+
+    `reports` includes its own. `barriers` has the members that each serving peer read after a barrier. Both are by
+    peer URL, and were requested after the member was fenced.
+    """
+    member_ids = {member.etcd_id for members in barriers.values() for member in members}
+    if barriers and (not etcd_id or etcd_id in member_ids):
+        return Admit()
+    majority = get_majority(len(reports[own_url].peer_urls))
+    if any(sum(not member.is_learner for member in members) >= majority for members in barriers.values()):
+        return Rejoin()
+    required_urls = collect_required_urls(own_url, reports)
+    # The position in a serving replica's report is not current, so only its barrier counts as an answer.
+    answers = {url for url, report in reports.items() if url == own_url or url in barriers or not report.is_serving}
+    if silent_urls := required_urls - answers:
+        return Wait(silent_urls)
+    # The remaining barriers are of another, smaller cluster, such as that of a founder whose disk was reverted.
+    positions = {url: _get_voter_position(reports[url]) for url in required_urls - barriers.keys()}
+    newest_urls = frozenset(url for url, position in positions.items() if position == max(positions.values()))
+    return Admit() if own_url in newest_urls else Admit(newest_urls)
+
+
+def collect_required_urls(own_url: str, reports: Mapping[str, Report]) -> frozenset[str]:
+    """Return the closure of `own_url` under the saved member lists, since any one list may have been reverted."""
+    required_urls, pending_urls = {own_url}, [own_url]
+    while pending_urls:
+        if (report := reports.get(pending_urls.pop())) is not None:
+            pending_urls += _list_saved_urls(report) - required_urls
+            required_urls.update(pending_urls)
+    return frozenset(required_urls)
+
+
+def _list_saved_urls(report: Report) -> frozenset[str]:
+    """A revoked replica cannot answer. Without a saved list, any replica may be a member."""
+    if report.members is None:
+        return report.peer_urls
+    return report.peer_urls.intersection(member.peer_url for member in report.members)
+
+
+def _get_voter_position(report: Report) -> LogPosition:
+    """A learner's log is part of no quorum, and the learner could not be elected."""
+    is_voter = report.directory_state is DirectoryState.TRUSTED and not report.is_learner
+    return report.position if is_voter else LogPosition()
+
+
+def select_known_urls(etcd_id: int, members: Sequence[EtcdMember]) -> frozenset[str] | None:
+    """Return the only peers of a member that is the sole voter of `members`, or None if it is not.
+
+    Its cluster cannot have grown without it. A message from another peer is of a later cluster, and would corrupt it.
+    """
+    is_sole_voter = [member.etcd_id for member in members if not member.is_learner] == [etcd_id]
+    return frozenset(member.peer_url for member in members) if is_sole_voter else None
+
+
+def may_promote_learner(
+    learner: EtcdMember, members: Sequence[EtcdMember], reports: Mapping[str, Report], replica_count: int
+) -> bool:
+    """Return whether a majority has saved `learner`, so that every later cold start waits for it."""
+    voter_urls = [member.peer_url for member in members if not member.is_learner]
+
+    def has_saved_learner(report: Report) -> bool:
+        has_id = report.members is None or any(member.etcd_id == learner.etcd_id for member in report.members)
+        return report.is_serving and has_id and learner.peer_url in report.peer_urls
+
+    saved_count = sum(url in reports and has_saved_learner(reports[url]) for url in voter_urls)
+    return saved_count >= min(get_majority(replica_count), len(voter_urls))
+
+
+def select_silent_member(
+    silent_urls: Collection[str], members: Sequence[EtcdMember], reports: Mapping[str, Report], replica_count: int
+) -> EtcdMember | None:
+    """Return a member to remove: a learner, or a voter without which etcd's quorum is still a majority of the roster.
+
+    That permits one voter of 3 or of 5.
+    """
+    voter_count = sum(not member.is_learner for member in members)
+    has_spare_voter = get_majority(voter_count - 1) >= get_majority(replica_count)
+    for member in members:
+        is_removable = member.is_learner or (has_spare_voter and keeps_quorum(member, members, reports))
+        if member.peer_url in silent_urls and is_removable:
+            return member
+    return None
