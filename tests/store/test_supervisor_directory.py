@@ -204,6 +204,7 @@ def directory(tmp_path):
         ("rm etcd/member/volary-token-*", "suspect"),
         ("echo > etcd/member/volary-marker", "suspect"),
         ("rm -r etcd/member/wal", "empty"),
+        ("sleep 0.05 && chmod -R g+rw etcd && chown -R $(id -u) etcd && cp -al etcd links", "trusted"),
         ("mv etcd other && mv other etcd && cp -a etcd copy", "trusted"),
     ],
 )

@@ -6,6 +6,7 @@ import resource
 import signal
 import ssl
 import sys
+import tempfile
 
 import aiohttp
 import msgspec
@@ -15,10 +16,11 @@ import pytest
 from tests.support.cluster import find_etcd, wait_until
 from tests.support.etcd import TIMEOUT, TRAINER_ID, DelayProxies, EtcdCluster
 from volary.identity.tls import create_client_context
-from volary.protocol.errors import InputError, UnavailableError
+from volary.protocol.errors import InputError, RefusalError, UnavailableError
 from volary.retry import retry_operation
 from volary.store.config import EtcdConfig
 from volary.store.metadata import gateway
+from volary.store.metadata.etcd import MAX_VALUE_BYTES
 from volary.store.metadata.interface import Transaction
 from volary.store.supervisor import cluster_api, initialize_member, running
 from volary.store.supervisor.binary import find_binary
@@ -166,6 +168,29 @@ async def test_defragmentation_may_outlast_the_stall_timeout(tmp_path, monkeypat
         monkeypatch.undo()
         assert outcome == "finished"
         await replica.put("saved")
+
+
+@pytest.mark.filterwarnings("ignore:Sending a large body:ResourceWarning")
+async def test_request_that_can_never_succeed_is_not_retried(tmp_path):
+    async with EtcdCluster(tmp_path, 1) as cluster:
+        (replica,) = await cluster.start()
+        await replica.put("largest", bytes(MAX_VALUE_BYTES))
+        for size in (MAX_VALUE_BYTES + 1, 2**22):
+            with pytest.raises(RefusalError, match=f"{size} bytes"):
+                await replica.put("key", bytes(size))
+        call = replica.supervisor._gateway.call
+        with pytest.raises(RefusalError, match="gRPC code 3"):
+            await retry_operation(lambda: call("kv/put", {"key": b""}, gateway.Response), TIMEOUT)
+        with pytest.raises(gateway.RevisionRangeError):
+            await retry_operation(lambda: call("kv/range", {"key": b"key", "revision": 99}, gateway.Response), TIMEOUT)
+
+
+async def test_replica_runs_without_a_writable_temporary_directory(tmp_path, monkeypatch):
+    monkeypatch.setattr(tempfile, "tempdir", "/proc")
+    async with EtcdCluster(tmp_path, 2) as cluster:
+        first, second = await cluster.start()
+        await first.put("saved")
+        assert await second.read_keys() == {"saved"}
 
 
 async def test_rejoin_and_failover_at_80_ms_round_trips(tmp_path):

@@ -3,12 +3,15 @@
 import errno
 import os
 import shutil
+from collections import Counter
 
 import pytest
 
+from tests.store.test_supervisor_directory import LogWriter
 from tests.support.cluster import wait_until
 from tests.support.etcd import EtcdCluster
-from volary.store.supervisor.wal import has_checksum, list_segments
+from volary.store.supervisor.directory import MemberDirectory
+from volary.store.supervisor.wal import list_segments, read_checksum
 
 pytestmark = pytest.mark.integration
 
@@ -61,25 +64,52 @@ async def test_running_member_with_a_damaged_wal_rejoins(tmp_path, damage):
         assert [replica.supervisor.rejoin_count for replica in others] == [0, 0]
 
 
-IGNORED_READ_ERROR = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/latent-wal-damage.md")
-
-
-@pytest.mark.parametrize("is_permanent", [False, pytest.param(True, marks=IGNORED_READ_ERROR)])
+@pytest.mark.parametrize("is_permanent", [False, True])
 async def test_member_rejoins_only_after_consecutive_read_errors(tmp_path, monkeypatch, is_permanent):
     read_count = 0
 
-    def read_with_errors(segment, checksum):
+    def read_with_errors(segment, size):
         nonlocal read_count
         if segment.is_relative_to(damaged.directory) and not damaged.supervisor.rejoin_count:
             read_count += 1
             if is_permanent or read_count % 2:
                 raise OSError(errno.EIO, os.strerror(errno.EIO))
-        return has_checksum(segment, checksum)
+        return read_checksum(segment, size)
 
     async with EtcdCluster(tmp_path) as cluster:
         damaged, *_ = await cluster.start()
         await damaged.put("key")
-        monkeypatch.setattr("volary.store.supervisor.directory.has_checksum", read_with_errors)
-        await wait_until(lambda: damaged.supervisor.rejoin_count or read_count >= 4)
+        monkeypatch.setattr("volary.store.supervisor.directory.read_checksum", read_with_errors)
+        await wait_until(lambda: damaged.supervisor.rejoin_count or read_count >= 8)
         assert await damaged.read_keys() == {"key"}
         assert bool(damaged.supervisor.rejoin_count) is is_permanent
+
+
+async def test_members_that_cannot_read_their_logs_at_the_same_time_keep_serving(tmp_path, monkeypatch):
+    def read_with_error(segment, _):
+        read_counts[segment] += 1
+        raise OSError(errno.EIO, os.strerror(errno.EIO))
+
+    read_counts = Counter()
+    async with EtcdCluster(tmp_path) as cluster:
+        first, *_ = await cluster.start()
+        await first.put("before")
+        process_ids = [replica.supervisor.pid for replica in cluster]
+        monkeypatch.setattr("volary.store.supervisor.directory.read_checksum", read_with_error)
+        await wait_until(lambda: len(read_counts) == 3 and min(read_counts.values()) >= 5)
+        await first.wait_for_reason("unreadable")
+        await first.put("after")
+        assert [replica.supervisor.pid for replica in cluster] == process_ids
+
+
+def test_segment_from_before_the_start_is_reread(tmp_path):
+    directory = MemberDirectory(tmp_path)
+    writer = LogWriter(directory.wal_path)
+    writer.append_entry(1, 1)
+    earlier_segment = writer.path
+    writer.start_segment(2)
+    writer.append_entry(1, 2)
+    directory.refresh_summary()
+    assert directory.find_damaged_segment() is None
+    earlier_segment.write_bytes(earlier_segment.read_bytes().replace(b"\xab", b"\xaa"))
+    assert directory.find_damaged_segment() == earlier_segment

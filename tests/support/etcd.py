@@ -25,7 +25,7 @@ from volary.store.config import EtcdConfig, StoreConfig
 from volary.store.metadata.interface import Transaction
 from volary.store.supervisor import EtcdSupervisor, initialize_member
 from volary.store.supervisor.cluster_api import list_members
-from volary.store.supervisor.directory import Marker, MemberDirectory
+from volary.store.supervisor.directory import MemberDirectory
 from volary.store.supervisor.gate import Admit
 from volary.store.supervisor.messages import Request
 from volary.store.supervisor.settings import SupervisorSettings
@@ -50,7 +50,8 @@ def revert_directory(path, backup):
     """A revert of the volume keeps the token's inode and times, so the copied marker is bound to a new token."""
     shutil.rmtree(path)
     backup.rename(path)
-    MemberDirectory(path).write_marker(decode_object((path / "member/volary-marker").read_bytes(), Marker))
+    directory = MemberDirectory(path)
+    directory.write_marker(directory.read_marker())
 
 
 def block_peer_connections(replica, peer):

@@ -4,10 +4,13 @@ from collections.abc import Callable, Sequence
 
 import msgspec
 
-from volary.protocol.errors import UnavailableError
+from volary.protocol.errors import Reason, RefusalError, UnavailableError
 from volary.store.metadata.batches import check_batch, compute_key_ranges
 from volary.store.metadata.gateway import EtcdGateway, Header
 from volary.store.metadata.interface import Entry, ReadResult, RevisionEquals, Transaction, ValueCompare
+
+MAX_VALUE_BYTES = 1_500_000
+"""Of one request. etcd's limit is 1.5 MiB with keys, and from 2 MiB on its error code is that of an overload."""
 
 _COMPARE_RESULTS = {"<": "LESS", ">": "GREATER"}
 
@@ -59,6 +62,8 @@ class EtcdMetadataStore:
 
     async def transact(self, transactions: Sequence[Transaction]) -> list[int | None]:
         check_batch(transactions)
+        if (size := sum(len(value) for item in transactions for _, value in item.puts)) > MAX_VALUE_BYTES:
+            raise RefusalError(Reason.BAD_REQUEST, f"the values have {size} bytes, the limit is {MAX_VALUE_BYTES}")
         self._check_available()
         if not self._is_writable():
             raise UnavailableError("a majority of the replicas has not yet joined this replica's etcd")

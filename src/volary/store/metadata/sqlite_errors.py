@@ -5,18 +5,24 @@ import sqlite3
 SQLITE_ERRORS = (sqlite3.DatabaseError, UnicodeDecodeError)
 """The message of an error may quote a damaged schema, which `sqlite3` then fails to decode."""
 
-_TRANSIENT_CODES = (
-    sqlite3.SQLITE_BUSY,
-    sqlite3.SQLITE_LOCKED,
-    sqlite3.SQLITE_FULL,
-    sqlite3.SQLITE_CANTOPEN,
-    sqlite3.SQLITE_IOERR,
-    sqlite3.SQLITE_PROTOCOL,
+_CORRUPTION_CODES = (
+    sqlite3.SQLITE_CORRUPT,
+    sqlite3.SQLITE_NOTADB,
+    # Our statements are constant and valid, so these result from a damaged schema, index or value.
+    sqlite3.SQLITE_ERROR,
+    sqlite3.SQLITE_CONSTRAINT,
+    sqlite3.SQLITE_MISMATCH,
+    sqlite3.SQLITE_TOOBIG,
 )
 _READ_FAILURE_CODES = (sqlite3.SQLITE_IOERR_READ, sqlite3.SQLITE_IOERR_SHORT_READ, sqlite3.SQLITE_IOERR_CORRUPTFS)
 
 
 def is_database_damaged(error: Exception) -> bool:
-    """OperationalError covers both a full disk and a damaged schema, so only the result code tells them apart."""
-    code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT)
-    return code in _READ_FAILURE_CODES or code & 0xFF not in _TRANSIENT_CODES
+    """OperationalError covers both a full disk and a damaged schema, so only the result code tells them apart.
+
+    An error without a code comes from Python: a failed check or decoding of the content, or else a misuse of the
+    connection, such as a closed one.
+    """
+    if (code := getattr(error, "sqlite_errorcode", None)) is None:
+        return not isinstance(error, sqlite3.ProgrammingError)
+    return code in _READ_FAILURE_CODES or code & 0xFF in _CORRUPTION_CODES

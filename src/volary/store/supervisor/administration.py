@@ -38,7 +38,7 @@ def lock_directory(path: Path) -> Iterator[None]:
 
 
 def _check_owner(directory: MemberDirectory) -> None:
-    """The replica could not read the files that another user creates, and `chown -R` would make them suspect."""
+    """The replica could not read the files that another user creates."""
     if directory.path.exists() and (owner_id := directory.path.stat().st_uid) != os.geteuid():
         raise InputError(
             f"{directory.path} belongs to user ID {owner_id}; run this command as that user, with `runuser -u USER --`"

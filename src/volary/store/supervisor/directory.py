@@ -1,6 +1,7 @@
 """Classifies an etcd data directory as empty, initialized, suspect or trusted.
 
-A marker file records the name, inode and ctime of a token file. No file-level copy or restore preserves all three.
+A marker file records the name, inode and creation time of a token file. No file-level copy or restore preserves all
+three, while `chmod`, `chown` and hard links do. The ctime stands in on a file system without creation times.
 The token is replaced at every checkpoint, so that a restore which skips unchanged files still has to write it.
 Both files are inside `member/`, so that a backup of etcd's files includes them.
 
@@ -23,9 +24,17 @@ from volary.files import create_directory, is_data_lost, list_files, sync_direct
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import IntegrityError
 from volary.store.config import StoreConfig
+from volary.store.supervisor.birth_time import read_birth_time
 from volary.store.supervisor.database import LedgerDigest, LogAnchor, check_database, check_recent_writes
 from volary.store.supervisor.messages import DirectoryState, EtcdMember
-from volary.store.supervisor.wal import LogPosition, WalSummary, WriteAheadLog, has_checksum, list_segments
+from volary.store.supervisor.wal import (
+    LogPosition,
+    SegmentChecksum,
+    WalSummary,
+    WriteAheadLog,
+    list_segments,
+    read_checksum,
+)
 
 _MARKER_NAME = "volary-marker"
 _TOKEN_PREFIX = "volary-token-"
@@ -36,6 +45,7 @@ class Marker(msgspec.Struct, frozen=True, kw_only=True):
     token_name: str = ""
     token_inode: int = 0
     token_ctime_ns: int = 0
+    token_birth_ns: int | None = None
     commit_index: int = 0
     """The WAL has durably reached this index. etcd itself takes a zeroed or truncated record for the end."""
     nonce: str | None = None
@@ -73,15 +83,17 @@ class MemberDirectory:
         self._database_path = self._member_path / "snap" / "db"
         self._marker_path = self._member_path / _MARKER_NAME
         self._log = WriteAheadLog(self.wal_path)
+        self._earlier_checksums: dict[Path, SegmentChecksum] = {}
+        """Of the segments before those that `_log` has read."""
         self._lock = threading.RLock()
 
     def inspect(self) -> DirectoryState:
         """Classify the directory. etcd must not be running."""
         with self._lock:
-            self._log = WriteAheadLog(self.wal_path)
+            self._log, self._earlier_checksums = WriteAheadLog(self.wal_path), {}
             has_log = bool(list_segments(self.wal_path))
             try:
-                marker = self._read_marker()
+                marker = self.read_marker()
                 self._check_token(marker)
                 summary = self._log.read_summary() if has_log else _NO_LOG
                 if summary.commit_index < marker.commit_index:
@@ -105,7 +117,7 @@ class MemberDirectory:
     def read_applied_index(self) -> int:
         """Return the last log index in etcd's database, or raise IntegrityError if the database is damaged."""
         try:
-            digest = self._read_marker().ledger_digest
+            digest = self.read_marker().ledger_digest
         except IntegrityError:
             digest = None
         return check_database(self._database_path, digest)
@@ -140,13 +152,16 @@ class MemberDirectory:
                 raise
 
     def find_damaged_segment(self) -> Path | None:
-        """Reread what has been read of the WAL since the last inspection. etcd reads it only at a start."""
+        """Reread the WAL, which etcd reads only at a start. A segment that is unreadable raises OSError."""
         with self._lock:
             checksums = dict(self._log.checksums)
-        for segment, checksum in checksums.items():
+        for segment in list_segments(self.wal_path):
             with contextlib.suppress(FileNotFoundError):  # etcd purges old segments.
-                if not has_checksum(segment, checksum):
-                    return segment
+                if (checksum := checksums.get(segment) or self._earlier_checksums.get(segment)) is not None:
+                    if read_checksum(segment, checksum.size) != checksum:
+                        return segment
+                elif checksums and segment < min(checksums):
+                    self._earlier_checksums[segment] = read_checksum(segment, segment.stat().st_size)
         return None
 
     def write_checkpoint(self, **changes: object) -> None:
@@ -155,7 +170,7 @@ class MemberDirectory:
         Raise IntegrityError if the directory was replaced or deleted since the last checkpoint or inspection.
         """
         with self._lock:
-            if self._read_marker() != self.marker:
+            if self.read_marker() != self.marker:
                 raise IntegrityError(f"{self._marker_path} was replaced")
             self.refresh_summary()
             marker = replace(self.marker, **changes)
@@ -170,12 +185,16 @@ class MemberDirectory:
             token_path = self._member_path / f"{_TOKEN_PREFIX}{secrets.token_hex(8)}"
             token = _create_token(token_path)
             marker = replace(
-                marker, token_name=token_path.name, token_inode=token.st_ino, token_ctime_ns=token.st_ctime_ns
+                marker,
+                token_name=token_path.name,
+                token_inode=token.st_ino,
+                token_ctime_ns=token.st_ctime_ns,
+                token_birth_ns=read_birth_time(token_path),
             )
             try:
                 write_file_atomically(self._marker_path, encode_object(marker))
             except OSError:
-                if self._marker_path.exists() and self._read_marker() == marker:
+                if self._marker_path.exists() and self.read_marker() == marker:
                     self.marker = marker
                 else:
                     token_path.unlink()
@@ -241,7 +260,7 @@ class MemberDirectory:
         path.rename(previous_path)
         sync_directory(self.path)
 
-    def _read_marker(self) -> Marker:
+    def read_marker(self) -> Marker:
         try:
             return decode_object(self._marker_path.read_bytes(), Marker)
         except OSError as error:
@@ -255,8 +274,9 @@ class MemberDirectory:
             token = token_path.stat()
         except FileNotFoundError as error:
             raise IntegrityError(f"{token_path} is absent") from error
-        if (token.st_ino, token.st_ctime_ns) != (marker.token_inode, marker.token_ctime_ns):
-            raise IntegrityError(f"{token_path} has another inode or ctime: the directory was copied or restored")
+        has_birth_time = marker.token_birth_ns is not None and read_birth_time(token_path) == marker.token_birth_ns
+        if token.st_ino != marker.token_inode or not (has_birth_time or token.st_ctime_ns == marker.token_ctime_ns):
+            raise IntegrityError(f"{token_path} is not the recorded file: the directory was copied or restored")
 
     def _delete_unused_files(self) -> None:
         for path in self._member_path.glob("volary-*"):

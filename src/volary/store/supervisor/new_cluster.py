@@ -49,7 +49,7 @@ async def create_single_member_cluster(
             options["snapshot-count"] = 1
         log.append_own_promotion()
         log.commit_all_entries()
-        with create_socket_directory() as socket_directory:
+        with create_socket_directory(directory.path) as socket_directory:
             for is_forced in ("true", "false"):
                 command = build_command(binary, options | {"force-new-cluster": is_forced})
                 await _check_start(command, socket_directory, EtcdGateway(config.listen_client_url, credentials))

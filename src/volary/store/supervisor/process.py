@@ -2,16 +2,16 @@
 
 import asyncio
 import contextlib
-import ctypes
 import fcntl
 import ipaddress
 import logging
 import os
 import re
-import signal
+import shutil
 import subprocess
+import sys
 import tempfile
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -30,7 +30,8 @@ logger = logging.getLogger(__name__)
 PEER_SOCKET_NAME = "peer:0"
 """In etcd's working directory. etcd requires the form HOST:PORT of a Unix socket's name."""
 
-_PR_SET_PDEATHSIG = 1
+_LAUNCHER = (sys.executable, "-I", "-S", str(Path(__file__).with_name("launcher.py")))
+_SOCKET_DIRECTORY_PREFIX = "volary-etcd-"
 _STOP_TIMEOUT = 2.0
 _MAX_THREAD_COUNT = 4
 _MAX_LINE_BYTES = 2**24
@@ -47,9 +48,18 @@ class InitialCluster:
 
 
 @contextlib.contextmanager
-def create_socket_directory() -> Iterator[Path]:
-    """Yield a private working directory. It is outside `data_directory`, since backup tools cannot copy a socket."""
-    with tempfile.TemporaryDirectory(prefix="volary-etcd-") as name:
+def create_socket_directory(etcd_directory: Path) -> Iterator[Path]:
+    """Yield a private working directory. The caller holds the lock of `etcd_directory`.
+
+    Backup tools cannot copy a socket, so it is in `etcd_directory` only if no temporary directory is writable.
+    """
+    for path in etcd_directory.glob(f"{_SOCKET_DIRECTORY_PREFIX}*"):
+        shutil.rmtree(path)
+    try:
+        directory = tempfile.TemporaryDirectory(prefix=_SOCKET_DIRECTORY_PREFIX)
+    except OSError:
+        directory = tempfile.TemporaryDirectory(prefix=_SOCKET_DIRECTORY_PREFIX, dir=etcd_directory.absolute())
+    with directory as name:
         descriptor = os.open(name, os.O_RDONLY)
         try:
             fcntl.flock(descriptor, fcntl.LOCK_SH)  # systemd-tmpfiles skips a locked directory.
@@ -170,6 +180,8 @@ async def run_process(
     environment |= variables or {}
     environment["GOMAXPROCS"] = str(min(_MAX_THREAD_COUNT, len(os.sched_getaffinity(0))))
     process = await asyncio.create_subprocess_exec(
+        *_LAUNCHER,
+        str(os.getpid()),
         *command,
         stdin=subprocess.PIPE,
         stdout=subprocess.DEVNULL,
@@ -178,7 +190,6 @@ async def run_process(
         pass_fds=inherited_descriptors,
         env=environment,
         limit=_MAX_LINE_BYTES,
-        preexec_fn=_create_parent_death_hook(),
     )
     try:
         yield ChildProcess(process)
@@ -197,15 +208,3 @@ async def _stop_process(process: asyncio.subprocess.Process) -> None:
         with contextlib.suppress(ProcessLookupError):
             process.kill()
         await process.communicate()
-
-
-def _create_parent_death_hook() -> Callable[[], None]:
-    """The symbol is resolved before the fork, where another thread cannot hold the dynamic loader's lock."""
-    prctl = ctypes.CDLL(None).prctl
-    parent_pid = os.getpid()
-
-    def request_signal() -> None:
-        if prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL)) != 0 or os.getppid() != parent_pid:
-            os._exit(1)
-
-    return request_signal

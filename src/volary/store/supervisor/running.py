@@ -8,6 +8,7 @@ import time
 from collections.abc import Awaitable, Callable
 
 from volary.concurrency import cancel_tasks
+from volary.files import is_data_lost
 from volary.protocol.errors import IntegrityError, RefusalError, UnavailableError
 from volary.store.etcd_proxy.permit import read_clock
 from volary.store.metadata.gateway import EtcdGateway
@@ -35,6 +36,8 @@ logger = logging.getLogger(__name__)
 
 _STALL_CHECK_COUNT = 4
 _MAX_STALL_DOUBLING_COUNT = 5
+_MAX_READ_ERROR_COUNT = 4
+"""Consecutive scrubs. By then every other member has had one, and reports an outage that they share."""
 _SCRUB_INTERVAL_FACTORS = (3, 6)
 """Times `checkpoint_seconds`. The interval is random, so that two damaged members do not leave at once."""
 
@@ -58,6 +61,8 @@ class RunningMember:
         """Like `is_voter`, but it stays set after the exit."""
         self.ledger_check = LedgerCheck(gateway, peers)
         self.voters = Voters(gateway, peers, create_report)
+        self.log_damage: str | None = None
+        """Describes a WAL segment that etcd could not read at its next start."""
         self.status: EtcdStatus | None = None
         """None while etcd does not answer."""
         self._gateway = gateway
@@ -69,6 +74,7 @@ class RunningMember:
         self._next_gate_time = 0.0
         self._members_lock = asyncio.Lock()
         self._is_defragmenting = False
+        self._read_error_count = 0
         self._next_comparison_time = 0.0
         self._log_anchor: LogAnchor | None = None
         self._leader_id = 0
@@ -248,15 +254,29 @@ class RunningMember:
         await asyncio.to_thread(self._directory.write_checkpoint)
 
     async def _scrub_log(self) -> ExitCause | None:
-        """Rejoin if earlier WAL records are damaged. etcd runs without them, so it stays while the quorum needs it."""
-        if (segment := await asyncio.to_thread(self._directory.find_damaged_segment)) is None:
+        """Rejoin if the WAL is damaged or stays unreadable, but only while a majority with intact logs serves.
+
+        `log_damage` is reported before the others are counted, so members that find damage together all stay.
+        """
+        try:
+            segment = await asyncio.to_thread(self._directory.find_damaged_segment)
+        except OSError as error:
+            if not is_data_lost(error):
+                raise
+            self._read_error_count += 1
+            self.log_damage = f"its WAL is unreadable: {error}"
+            if self._read_error_count < _MAX_READ_ERROR_COUNT:
+                return None
+        else:
+            self._read_error_count = 0
+            self.log_damage = None if segment is None else f"its WAL segment {segment} is damaged"
+        if self.log_damage is None:
             return None
         message = "a WAL segment is damaged; this member will rejoin once a majority serves without it"
-        logger.error(message, extra={"path": str(segment)})
-        serving_count = sum(report.is_serving for report in (await self._peers.collect_reports()).values())
-        if serving_count < get_majority(len(self._peers.get_peer_urls())):
-            return None
-        return ExitCause.LOG_LOST
+        logger.error(message, extra={"error": self.log_damage})
+        reports = (await self._peers.collect_reports()).values()
+        intact_count = sum(report.is_serving and not report.has_damaged_log for report in reports)
+        return ExitCause.LOG_LOST if intact_count >= get_majority(len(self._peers.get_peer_urls())) else None
 
     async def _remove_unlisted_members(self) -> None:
         """The leader removes the members that the roster does not list. An unlisted leader is removed by the others."""

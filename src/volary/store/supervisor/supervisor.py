@@ -125,9 +125,9 @@ class EtcdSupervisor:
 
     @property
     def wait_reason(self) -> str | None:
-        """Why etcd does not vote, for operators: what prevents its start, and its last error."""
+        """For operators: why etcd does not vote, its last error, or damage that it cannot yet repair."""
         if self._member is not None and self._member.is_voter:
-            return self._fence.wait_reason or self._member.ledger_check.wait_reason
+            return self._fence.wait_reason or self._member.ledger_check.wait_reason or self._member.log_damage
         reasons = (self._gate_reason if self._member is None else self._fence.wait_reason, self._exit_reason)
         return "; ".join(filter(None, reasons)) or None
 
@@ -242,6 +242,7 @@ class EtcdSupervisor:
             fingerprint=self._fingerprint,
             members=self._directory.marker.members,
             is_learner=self._directory.marker.is_learner,
+            has_damaged_log=self._member is not None and self._member.log_damage is not None,
         )
 
     async def _pass_gate(self) -> dict[str, object]:
@@ -337,7 +338,7 @@ class EtcdSupervisor:
         member = RunningMember(
             self._gateway, self._directory, self._peers, self._settings, self._create_report, self._fence
         )
-        with create_socket_directory() as socket_directory:
+        with create_socket_directory(self._directory.path) as socket_directory:
             async with (
                 run_peer_proxy(self._config, self._credentials, socket_directory) as proxy,
                 run_process(

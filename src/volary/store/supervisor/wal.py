@@ -73,12 +73,14 @@ def list_segments(directory: Path) -> list[Path]:
     return sorted(list_files(directory, "*.wal"))
 
 
-def has_checksum(segment: Path, checksum: SegmentChecksum) -> bool:
+def read_checksum(segment: Path, size: int) -> SegmentChecksum:
+    """Read from the medium: the page cache would hide its decay until the next reboot."""
     crc = 0
     with segment.open("rb") as file:
-        for offset in range(0, checksum.size, _CHUNK_SIZE):
-            crc = google_crc32c.extend(crc, file.read(min(_CHUNK_SIZE, checksum.size - offset)))
-    return crc == checksum.crc
+        os.posix_fadvise(file.fileno(), 0, size, os.POSIX_FADV_DONTNEED)
+        for offset in range(0, size, _CHUNK_SIZE):
+            crc = google_crc32c.extend(crc, file.read(min(_CHUNK_SIZE, size - offset)))
+    return SegmentChecksum(size, crc)
 
 
 class WriteAheadLog:

@@ -6,7 +6,6 @@ import errno
 import os
 import shutil
 import subprocess
-import sys
 import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -14,6 +13,7 @@ from pathlib import Path
 from volary.protocol.blobs import BlobKind, verify_blob
 from volary.protocol.errors import IntegrityError, RefusalError, UnavailableError
 from volary.protocol.roster import Role
+from volary.store.supervisor.directory import MemberDirectory
 from volary.testbed.cluster.nodes import Node
 from volary.testbed.faults.fault import Fault, FaultError, wait_for_effect
 from volary.testbed.faults.process_faults import hold_paused
@@ -131,9 +131,9 @@ async def restore_disk(fault: Fault) -> str:
     finally:
         shutil.rmtree(backup, ignore_errors=True)
     if fault.spec.kind is Kind.ROLLED_BACK_DISK:
-        # A block-level rollback preserves inodes and ctimes. This command gives the copy the same appearance.
-        command = (sys.executable, "-P", "-m", "volary", "etcd", "trust", "--yes", node.config_path)
-        await asyncio.to_thread(_run_command, *command)
+        # A block-level rollback preserves the token's inode and times, so the old marker is bound to a new token.
+        directory = MemberDirectory(node.data_directory / "etcd")
+        directory.write_marker(directory.read_marker())
     node.start_process()
     return f"{changed_count} files lost their newer content"
 
