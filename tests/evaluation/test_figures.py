@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from tests.support.evaluation import Combiner
-from volary.evaluation.combination import compute_trimmed_mean
+from volary.evaluation.combination import compute_winsorized_mean
 from volary.evaluation.rollbacks import add_surviving_candidate, apply_rollbacks
 from volary.evaluation.state import decode_state
 from volary.evaluation.tracking import MAX_UNCONFIRMED_FALL
@@ -70,7 +70,7 @@ def test_uneven_refreshes_and_a_liar_raise_no_alarm_and_every_figure_is_within_t
 
 
 def test_figure_follows_a_refresh_at_two_of_five_banks():
-    assert compute_trimmed_mean([0.4, 0.4, 0.9, 0.9, 0.9], [400] * 5, 1) == pytest.approx(0.7, abs=0.04)
+    assert compute_winsorized_mean([0.4, 0.4, 0.9, 0.9, 0.9], [400] * 5, 1) == pytest.approx(0.7)
 
 
 def test_missing_pairs_neither_start_nor_end_an_alarm():

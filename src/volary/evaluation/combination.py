@@ -60,11 +60,19 @@ class RobustMean:
         return _compute_clipped_mean(values[kept], self._weights[kept], self._max_byzantine_count)
 
 
-def compute_trimmed_mean(values: Sequence[float], fraud_counts: Sequence[int], max_byzantine_count: int) -> float:
-    """Return the weighted mean without the f highest and the f lowest values. It is within the honest values' range."""
-    kept = np.argsort(values, kind="stable")[max_byzantine_count : len(values) - max_byzantine_count]
-    weights = compute_weights(np.array(fraud_counts, np.float64)[kept], max_byzantine_count)
-    return float(weights @ np.array(values)[kept])
+def compute_winsorized_mean(values: Sequence[float], fraud_counts: Sequence[int], max_byzantine_count: int) -> float:
+    """Return a weighted mean that lies within the range of the honest values.
+
+    The f highest and the f lowest values are clipped to the next. The f that are farthest from the median for their
+    claimed sampling error are moved towards it, so a liar cannot have both a large weight and an extreme value.
+    """
+    array, counts, ordered = np.array(values), np.array(fraud_counts, np.float64), sorted(values)
+    median = float(np.median(array))
+    distances = np.abs(array - median) * np.sqrt(counts)
+    max_distance = np.sort(distances)[-1 - max_byzantine_count]
+    scales = np.divide(max_distance, distances, out=np.ones_like(distances), where=distances > max_distance)
+    deviations = array.clip(ordered[max_byzantine_count], ordered[-1 - max_byzantine_count]) - median
+    return median + float(compute_weights(counts, max_byzantine_count) @ (scales * deviations))
 
 
 def average_without_outliers(

@@ -16,7 +16,7 @@ from collections.abc import Collection, Mapping
 import msgspec
 from msgspec.structs import replace
 
-from volary.evaluation.combination import RobustMean, average_without_outliers, compute_trimmed_mean
+from volary.evaluation.combination import RobustMean, average_without_outliers, compute_winsorized_mean
 from volary.evaluation.state import EvaluationState
 from volary.protocol.evaluation import Alarm, AlarmKind, EvaluationReport, VersionQuality
 from volary.protocol.roster import get_bank
@@ -106,7 +106,7 @@ def _select_reports(reports: Mapping[str, EvaluationReport], version: int) -> di
 
 def _measure_quality(reports: Collection[EvaluationReport], max_byzantine_count: int, time: float) -> VersionQuality:
     fraud_counts = [report.fraud_count for report in reports]
-    auprc = compute_trimmed_mean([report.auprc for report in reports], fraud_counts, max_byzantine_count)
+    auprc = compute_winsorized_mean([report.auprc for report in reports], fraud_counts, max_byzantine_count)
     max_count = sorted(fraud_counts, reverse=True)[max_byzantine_count]
     splits = {report.split for report in reports}
     return VersionQuality(
