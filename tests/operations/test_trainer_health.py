@@ -14,9 +14,16 @@ from volary.codec.sparse import encode_update
 from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import InputError, RefusalError
 from volary.protocol.monitoring import DiscardReason
+from volary.protocol.roster import Parameters
 from volary.trainer.health import TrainerHealth
 
 pytestmark = pytest.mark.integration
+
+
+@pytest.fixture(autouse=True)
+def disable_silence(monkeypatch):
+    """These clients poll once, however long the test takes."""
+    monkeypatch.setattr("volary.store.monitoring.activity.SILENCE_SECONDS", 3600)
 
 
 def read_trainer_metrics(cluster, member_id):
@@ -72,6 +79,16 @@ def test_rejected_trainer_is_failing_until_an_update_is_merged(cluster, run_vola
     cluster.call(client.submit_update(*cluster.create_update(name, 2, 1)))
     cluster.call(cluster.commit_versions())
     assert list_states(run_volary)[3] == "active"
+
+
+@pytest.mark.parametrize("cluster", [{"parameters": Parameters(3, 0, max_staleness=2, rule="mean")}], indirect=True)
+def test_trainer_that_polls_but_never_submits_becomes_idle_while_others_commit(cluster, run_volary, monkeypatch):
+    client = cluster.call(cluster.connect("bank3/trainer"))
+    cluster.call(cluster.commit_versions(4))
+    for seconds, expected in [(1800, "active"), (-1, "idle")]:
+        monkeypatch.setattr("volary.store.monitoring.activity.MAX_WORK_SECONDS", seconds)
+        cluster.call(client.poll_head(is_starving=False))
+        assert list_states(run_volary) == ["active"] * 3 + [expected]
 
 
 def test_data_problem_of_an_sdk_trainer_shows_without_an_update_or_a_holdout(cluster, run_volary):

@@ -94,7 +94,7 @@ class TrainerState(StrEnum):
     SILENT = "silent"
     """It has not polled or submitted at any replica for 30 s."""
     IDLE = "idle"
-    """It polls, but sends no update although commits have stalled for lack of updates."""
+    """It polls, but has sent no update for a long time, or although commits have stalled for lack of updates."""
     UNKNOWN = "unknown"
     """It may be connected to a replica that has not shared its contacts."""
 

@@ -22,6 +22,8 @@ SILENCE_SECONDS = 30.0
 RECONNECTION_SECONDS = 10.0
 """After an outage, running trainers and the replicas' exchange of contacts need this long."""
 RATE_WINDOW_SECONDS = 60.0
+MAX_WORK_SECONDS = 1800.0
+"""Twice the longest work period. A trainer that has sent nothing for this long, and for S versions, is idle."""
 FAILING_WORK_COUNT = 3
 """Discards and rejections since a trainer's last merged update. Without a known merged update, one suffices."""
 
@@ -65,7 +67,7 @@ class ActivityTracker:
         self._commit_times = commit_times
         self._contacts = contacts
         self._histories: defaultdict[str, _OutcomeHistory] = defaultdict(_OutcomeHistory)
-        self._first_version, self._last_version = 1, 0
+        self._first_version, self._last_version, self._start_time = 1, 0, time.time()
 
     async def follow_chain(self) -> None:
         """Call periodically: a slow trainer's last outcome is older than the chain's recent versions."""
@@ -77,15 +79,21 @@ class ActivityTracker:
         ages, now = self._contacts.get_trainer_ages(), time.time()
         is_known = status.is_current and self._contacts.is_complete and not self._is_reconnecting()
         absent_state = TrainerState.SILENT if is_known else TrainerState.UNKNOWN
+        max_staleness = self._membership.roster.parameters.max_staleness
         pending_trainers = {entry.update.trainer for entry in self._ledger.view.pending.values()}
 
         def summarize_trainer(member_id: str) -> TrainerSummary:
             age, history = ages.get(member_id), self._histories[member_id]
             outcome, report = history.last_outcome, self._contacts.get_trainer_report(member_id)
             is_pending, state = member_id in pending_trainers, TrainerState.ACTIVE
+            version, outcome_time = (
+                (outcome.version, outcome.time) if outcome else (self._first_version, self._start_time)
+            )
+            is_overdue = self._last_version - version > max_staleness and now - outcome_time > MAX_WORK_SECONDS
+            is_awaited = is_starved and (outcome is None or now - outcome.time > MAX_COMMIT_GAP_SECONDS)
             if age is None or age > SILENCE_SECONDS:
                 state = absent_state
-            elif is_starved and not is_pending and (outcome is None or now - outcome.time > MAX_COMMIT_GAP_SECONDS):
+            elif (is_awaited or is_overdue) and not is_pending:
                 state = TrainerState.IDLE
             elif history.is_failing(report.recent_discard_count):
                 state = TrainerState.FAILING
