@@ -223,7 +223,7 @@ def test_best_version_does_not_rest_on_its_most_favourable_reports():
     for version, figures in enumerate([[0.5] * 5, [1.0, 0.53, 0.5, 0.48, 0.46]], 1):
         reports = {f"bank{i}/trainer": EvaluationReport(version, 0, 100, auprc) for i, auprc in enumerate(figures)}
         status = combiner.apply_reports(reports)
-    assert status.versions[1].auprc > status.versions[0].auprc and status.best.version == 1
+    assert status.versions[1].change > 0 and status.best.version == 1
 
 
 def test_long_scoring_is_spread_over_calls_and_gives_the_same_figure(tmp_path, monkeypatch):
