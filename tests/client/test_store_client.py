@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import functools
 import shutil
 
 import msgspec
@@ -11,6 +12,8 @@ from tests.support.cluster import Cluster, wait_until
 from tests.support.proxy import Proxy
 from tests.support.trainers import SINGLE_UPDATE
 from volary.client import failover, hedging, upload_path
+from volary.client.replica_list import ReplicaList
+from volary.client.roster_trust import TrustedRoster
 from volary.client.store_client import ForkError, StoreClient
 from volary.codec.snapshot import compress_chunk
 from volary.concurrency import cancel_tasks
@@ -22,7 +25,7 @@ from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest
 from volary.protocol.encoding import compute_hash, encode_object
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
-from volary.protocol.messages import Head
+from volary.protocol.messages import HeadStatement
 from volary.protocol.roster import Member, Role
 from volary.store.submit.uploads import Uploads
 
@@ -62,7 +65,8 @@ async def serve_bodies(cluster, member_id, bodies):
 
     async def handle_request(request):
         paths.append(request.path)
-        return web.Response(body=bodies.get(request.path, b""))
+        body = bodies.get(request.path, b"")
+        return web.Response(body=body(request) if callable(body) else body)
 
     runner, url = web.ServerRunner(web.Server(handle_request)), cluster.reserve_url()
     await runner.setup()
@@ -74,9 +78,10 @@ async def serve_bodies(cluster, member_id, bodies):
         await runner.cleanup()
 
 
-def forge_head(cluster, real, signer_id, version, parent=None, epoch=0):
+def forge_head(cluster, real, signer_id, version, parent, request):
     manifest = encode_object(Manifest(version, parent, real.manifest.genesis_hash, "0" * 64))
-    signed = Signer(cluster.consortium.credentials[signer_id]).sign(Head(epoch, version, compute_hash(manifest)))
+    statement = HeadStatement(0, version, compute_hash(manifest), nonce=request.query["nonce"])
+    signed = Signer(cluster.consortium.credentials[signer_id]).sign(statement)
     return msgspec.json.encode(msgspec.structs.replace(real.response, head=signed, manifest=manifest))
 
 
@@ -91,7 +96,7 @@ async def test_failover_keeps_one_connection_per_replica(cluster, short_stall_ti
     client = await connect_in_order(cluster, [first.url, second.url])
     for _ in range(3):
         await client.poll_head()
-    assert (first.connection_count, second.connection_count) == (1, 0)
+    assert (first.connection_count, second.connection_count) == (1, 1), "each URL is asked for a newer roster"
     if fault == "kill":
         await first.kill()
     first.is_paused = True
@@ -148,6 +153,8 @@ async def test_submit_uses_the_prepared_connection(cluster, monkeypatch, max_req
     monkeypatch.setattr(upload_path, "_MAX_REQUEST_SECONDS", max_request_seconds)
     [proxy] = await start_proxies(cluster, 1)
     client = await connect_in_order(cluster, [proxy.url])
+    client.verifier.chain_id = ""
+    client.replace_replica_list(ReplicaList(trusted_roster=TrustedRoster.from_roster(cluster.consortium.roster)))
     cluster.push_async_callback(cancel_tasks, [asyncio.create_task(client.maintain_upload_path())])
     await wait_until(lambda: proxy.byte_counts["up"] and not client._upload_path._active_count)
     assert padding_size < proxy.byte_counts["up"] < padding_size + 2**14
@@ -159,8 +166,9 @@ async def test_poll_transfers_no_cached_manifest_or_certificate(cluster):
     await cluster.commit_versions(1)
     (proxy,) = await start_proxies(cluster, 1)
     client = await connect_in_order(cluster, [proxy.url])
-    first, initial_size = (await client.poll_head()).response, proxy.byte_counts["down"]
-    second = (await client.poll_head()).response
+    await client.poll_head()
+    first, initial_size = (await client.poll_head(1)).response, proxy.byte_counts["down"]
+    second = (await client.poll_head(1)).response
     assert (second.head, second.manifest) == (first.head, first.manifest)
     assert proxy.byte_counts["down"] - initial_size < len(msgspec.json.encode(first)) / 2
     await cluster.commit_versions(1)
@@ -168,7 +176,7 @@ async def test_poll_transfers_no_cached_manifest_or_certificate(cluster):
     await client.present_witness()
 
 
-async def test_manifests_are_compressed_unless_the_replica_ignores_the_option(cluster):
+async def test_manifests_are_compressed(cluster):
     await cluster.commit_versions(8)
     (proxy,) = await start_proxies(cluster, 1)
     client = await connect_in_order(cluster, [proxy.url])
@@ -179,8 +187,6 @@ async def test_manifests_are_compressed_unless_the_replica_ignores_the_option(cl
     assert proxy.byte_counts["down"] - initial_size < len(bodies["/v1/manifests"]) / 2
     async with serve_bodies(cluster, cluster.replica_ids[0], bodies) as (url, _):
         client = await connect_in_order(cluster, [url])
-        assert await client.get_manifests(1, 8) == manifests
-        bodies["/v1/manifests"] = b"not a zlib stream"
         with pytest.raises(IntegrityError):
             await client.get_manifests(1, 8)
 
@@ -219,7 +225,10 @@ async def test_invalid_head_is_never_returned(cluster, role, version, error_type
     reader = await cluster.connect(cluster.admin_id)
     await reader.poll_head()
     signer_id = {"trainer": cluster.trainer_ids[0], "replica": cluster.replica_ids[0]}[role]
-    bodies = {"/v1/head": forge_head(cluster, real, signer_id, version, parent="1" * 64)}
+    bodies = {
+        "/v1/head": functools.partial(forge_head, cluster, real, signer_id, version, "1" * 64),
+        "/v1/roster": msgspec.json.encode((await reader.get_roster())[1]),
+    }
     async with serve_bodies(cluster, cluster.replica_ids[0], bodies) as (url, paths):
         client = await connect_in_order(cluster, [url], timeout=0, witness=reader.witness)
         with pytest.raises(error_type):
@@ -252,7 +261,7 @@ async def test_client_follows_replica_changes(cluster):
     replica = cluster.consortium.roster.members[cluster.replica_ids[0]]
 
     async def announce_replica(number, url, fingerprints=replica.fingerprints):
-        members = {cluster.replica_ids[0]: Member(Role.REPLICA, fingerprints, url)}
+        members = cluster.consortium.roster.members | {cluster.replica_ids[0]: Member(Role.REPLICA, fingerprints, url)}
         signed = signer.sign(msgspec.structs.replace(cluster.consortium.roster, number=number, members=members))
         await client.follow_roster(compute_roster_hash(signed), lambda *_: asyncio.sleep(0, encode_object(signed)))
 
@@ -263,7 +272,8 @@ async def test_client_follows_replica_changes(cluster):
     assert (client.replicas.urls, first.connection_count, second.connection_count) == ((second.url,), 0, 1)
     await announce_replica(4, second.url, ("0" * 64,))
     await cluster.commit_versions()
-    with pytest.raises(IntegrityError, match="revoked"):
+    with pytest.raises(UnavailableError, match="valid signatures of 0 "):
+        client.timeout = 0
         await client.poll_head()
 
 

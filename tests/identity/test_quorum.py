@@ -1,11 +1,13 @@
 import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric import ec, utils
 from msgspec.structs import replace
 
 from tests.identity.conftest import TENSORS
 from volary.identity.pem import load_authority
 from volary.identity.provisioning import MemberSpec, provision_consortium, provision_member
 from volary.identity.quorum import verify_model_certificate
-from volary.identity.roster import renew_member
+from volary.identity.roster import renew_member, revoke_members
 from volary.identity.signatures import MissingQuorumError, SignatureError, Signer, Verifier
 from volary.protocol.errors import IntegrityError
 from volary.protocol.quorum import Quorum
@@ -73,6 +75,24 @@ def test_only_valid_signatures_of_listed_replicas_count(consortium, signers):
         verify_statement(consortium, replace(signed, cosignatures=cosignatures))
     valid_signature = Signature(signers[3].certificate, signers[3].sign_body(signed.body))
     assert verify_statement(consortium, replace(signed, cosignatures=(*cosignatures, valid_signature))) == STATEMENT
+
+
+def negate_signature(der):
+    signature = x509.load_der_x509_certificate(der).signature
+    r, s = utils.decode_dss_signature(signature)
+    negated = utils.encode_dss_signature(r, ec.SECP256R1().group_order - s)
+    content = der[4 : -len(signature) - 2] + bytes([len(negated) + 1, 0]) + negated
+    return der[:2] + len(content).to_bytes(2) + content
+
+
+def test_revoked_replica_counts_under_no_encoding_of_its_certificate(consortium, signers):
+    roster = revoke_members(consortium.roster, [REPLICAS[0].member_id])
+    signed = sign_together(*signers[:3])
+    malleated = replace(signed, certificate=negate_signature(signed.certificate))
+    assert create_verifier(consortium).verify(malleated, ModelStatement, Role.REPLICA)[0] == STATEMENT
+    for candidate in (signed, malleated):
+        with pytest.raises(MissingQuorumError, match="2 of the roster's 4 replicas, expected 3"):
+            verify_statement(consortium, candidate, roster)
 
 
 def test_certificate_holds_for_one_type_of_statement(consortium, signers):

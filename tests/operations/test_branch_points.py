@@ -7,8 +7,7 @@ import msgspec
 import pytest
 
 from tests.operations.test_recovery import RestorableStore
-from volary.protocol.encoding import decode_object
-from volary.protocol.messages import Head, ReplicaHealth, TracedHead, Witness
+from volary.protocol.messages import Head, ReplicaHealth, TracedHead
 from volary.store.chain import version_hashes
 from volary.store.commit.rule_adoption import runs_earlier_release
 from volary.store.ledger import branch_points
@@ -38,27 +37,6 @@ def test_restarts_in_both_histories_do_not_move_the_first_lost_version(cluster, 
     run_volary("export admin.toml model --version 2")
 
 
-@pytest.mark.parametrize("is_replica_down", [False, True])
-def test_head_from_release_0_6_0_reveals_the_numbers_that_were_reused_after_the_upgrade(
-    cluster, run_volary, monkeypatch, is_replica_down
-):
-    store = RestorableStore(cluster)
-    with monkeypatch.context() as patch:
-        patch.setattr("volary.store.ledger.transactions.append_branch_point", lambda *_: [])
-        store.commit_versions()
-        store.create_backup()
-        head = decode_object(store.commit_versions(3).head.body, Head)
-    store.restore_backup()
-    with monkeypatch.context() as patch:
-        if is_replica_down:
-            replica, down_health = cluster.replicas[0], ReplicaHealth("down/store", "", "unreachable")
-            patch.setattr(replica.committer, "_list_health", lambda: [replica.get_health(), down_health])
-        commit_with_restarts(store, 1)
-    commit_with_restarts(store, 1)
-    store.halt_store(Witness(cluster.replicas[0].signer.sign(head)))
-    assert "Lost: versions 2 to 4." in run_volary("store recover admin.toml")
-
-
 @pytest.mark.parametrize(
     ("state", "rule_version", "expected"),
     [("ready", None, True), ("starting", 6, True), ("starting", None, False), ("unreachable", None, False)],
@@ -71,41 +49,6 @@ def test_head_from_release_0_6_0_may_descend_from_every_commit_after_a_rolling_u
     points = branch_points.append_branch_point([], 5, has_old_replica=True)
     points = branch_points.append_branch_point(points, 9, has_old_replica=False)
     assert find_divergent_version(points, TracedHead(0, 12, "")) is None
-
-
-@pytest.mark.parametrize(
-    ("is_upgraded_at_once", "is_old_replica_seen"),
-    [
-        (False, False),
-        (True, True),
-        pytest.param(
-            True,
-            False,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a restored backup of 0.6.0"),
-        ),
-    ],
-)
-def test_head_from_a_replica_that_returned_to_release_0_6_0_withdraws_no_surviving_version(
-    cluster, run_volary, monkeypatch, is_upgraded_at_once, is_old_replica_seen
-):
-    store = RestorableStore(cluster)
-    with monkeypatch.context() as patch:
-        if is_upgraded_at_once:
-            patch.setattr("volary.store.ledger.transactions.append_branch_point", lambda *_: [])
-        commit_with_restarts(store, 1)
-    commit_with_restarts(store, 1)
-    with monkeypatch.context() as patch:
-        if is_old_replica_seen:
-            replica = cluster.replicas[0]
-            old_health = msgspec.structs.replace(replica.get_health(), member_id="old/store", rule_version=6)
-            patch.setattr(replica.committer, "_list_health", lambda: [replica.get_health(), old_health])
-        store.commit_versions()
-    store.create_backup()
-    head = decode_object(store.commit_versions(2).head.body, Head)
-    store.restore_backup()
-    store.halt_store(Witness(cluster.replicas[0].signer.sign(head)))
-    assert "Lost: versions 4 to 5." in run_volary("store recover admin.toml")
-    run_volary("export admin.toml model --version 2")
 
 
 @pytest.mark.parametrize("is_clock_random", [False, True])
@@ -179,42 +122,6 @@ def test_reused_number_is_found_after_the_restored_store_restarts_repeatedly(
     run_volary("store recover admin.toml")
     run_volary("export admin.toml model --version 1")
     store.assert_names_no_model(2)
-
-
-@pytest.mark.parametrize(
-    ("has_branch_points", "is_restarted"),
-    [
-        (False, False),
-        (True, False),
-        mark_number_as_reused(False, True, reason="release 0.6.0 records no branch point"),
-        mark_number_as_reused(True, True, reason="the head may descend from every commit after a rolling upgrade"),
-    ],
-)
-def test_head_from_release_0_6_0_reveals_the_numbers_that_were_reused_during_the_upgrade(
-    cluster, run_volary, monkeypatch, has_branch_points, is_restarted
-):
-    """Without `has_branch_points`, release 0.6.0 makes every commit. With it, the backup is from a rolling upgrade."""
-    store = RestorableStore(cluster)
-    with monkeypatch.context() as patch:
-        patch.setattr("volary.store.ledger.transactions.append_branch_point", lambda *_: [])
-        commit_with_restarts(store, 1)
-    if has_branch_points:
-        replica = cluster.replicas[0]
-        old_health = msgspec.structs.replace(replica.get_health(), member_id="old/store", rule_version=6)
-        monkeypatch.setattr(replica.committer, "_list_health", lambda: [replica.get_health(), old_health])
-    else:
-        monkeypatch.setattr("volary.store.ledger.transactions.append_branch_point", lambda *_: [])
-    store.commit_versions()
-    store.create_backup()
-    head = decode_object(store.commit_versions(2).head.body, Head)
-    store.restore_backup()
-    store.commit_versions()
-    if is_restarted:
-        store.restart_replica()
-    store.halt_store(Witness(cluster.replicas[0].signer.sign(head)))
-    run_volary("store recover admin.toml")
-    run_volary("export admin.toml model --version 2")
-    store.assert_names_no_model(3)
 
 
 @pytest.mark.parametrize("is_first_witness", [False, True])

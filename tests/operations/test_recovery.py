@@ -5,7 +5,6 @@ import os
 import re
 import shutil
 import time
-from datetime import timedelta
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
@@ -18,11 +17,10 @@ from msgspec.structs import replace
 from tests.support.cluster import OBSERVER_ID, wait_until
 from volary.client.download import LocalModel, download_version, fetch_genesis, follow_route, plan_route
 from volary.client.store_client import StoreClient
-from volary.configuration import save_config
 from volary.evaluation.state import EvaluationState
 from volary.identity import certificates
 from volary.identity.pem import encode_pem, load_authority, load_certificate, load_private_key
-from volary.identity.roster import compute_roster_hash, renew_member, revoke_members, revoke_old_certificates
+from volary.identity.roster import compute_roster_hash, renew_member, revoke_old_certificates
 from volary.identity.signatures import Signer, sign_object
 from volary.operations.administration import change_roster
 from volary.operations.change_log import ChangeLog
@@ -244,31 +242,6 @@ def test_halted_store_records_which_trainers_have_reconnected(store):
     with pytest.raises(UnavailableError, match=Reason.HALTED):
         store.call(store.connect(trainer, timeout=0, witness=witness).poll_head())
     assert list(store.cluster.replicas[0].contacts.get_trainer_ages()) == [trainer]
-
-
-def test_head_signed_with_a_lost_certificate_halts_the_store(store, run_volary):
-    store.renew_certificate(store.cluster.replica_ids[0])
-    store.restart_replica()
-    witness, roster = store.commit_versions(), store.view.roster
-    store.restore_backup()
-    store.halt_store(witness)
-    run_volary("store recover admin.toml")
-    assert store.view.roster == roster
-    store.commit_versions()
-
-
-@pytest.mark.parametrize("is_issued_later", [False, True])
-def test_unlisted_key_of_a_replica_halts_the_store_only_if_it_is_newer(store, monkeypatch, is_issued_later):
-    monkeypatch.setattr(certificates, "_CLOCK_SKEW_ALLOWANCE", timedelta(days=0 if is_issued_later else 2))
-    key, authority = certificates.create_private_key(), load_authority(store.cluster.consortium.directory)
-    identity = store.cluster.replicas[0].signer.identity
-    certificate = certificates.encode_certificate(certificates.issue_certificate(authority, identity, key.public_key()))
-    witness = Witness(sign_object(Head(0, 9, "0" * 64), certificate, key))
-    if is_issued_later:
-        store.halt_store(witness)
-    else:
-        store.call(store.connect(OBSERVER_ID).present_witness(witness))
-    assert store.view.control.is_halted == is_issued_later
 
 
 @pytest.mark.parametrize("has_new_key", [False, True])
@@ -857,23 +830,6 @@ def read_saved_versions(change_log, client):
     return {signer.member_id: head.version for head, signer in heads}
 
 
-@pytest.mark.parametrize("cluster", [{"replica_count": 3}], indirect=True)
-@pytest.mark.parametrize(("head_timeout", "signer_count"), [(30, 2), (0, 1)])
-def test_head_saved_at_a_revocation_is_signed_by_a_remaining_replica(cluster, monkeypatch, head_timeout, signer_count):
-    monkeypatch.setattr("volary.client.store_client._REPLICA_HEAD_TIMEOUT_SECONDS", head_timeout)
-    store = RestorableStore(cluster)
-    admin = store.connect(cluster.admin_id)
-    roster, _ = store.call(admin.get_roster())
-    for member_id in cluster.replica_ids:
-        for endpoint in admin.replicas.rank_endpoints():
-            endpoint.rank = float(endpoint.url != roster.members[member_id].url)
-        change_log = ChangeLog(cluster.directory / "changes" / member_id)
-        store.call(change_log.save_revoked_evidence(admin, roster, revoke_members(roster, [member_id])))
-        signer_ids = read_saved_versions(change_log, admin).keys()
-        assert len(signer_ids) == signer_count
-        assert signer_ids <= set(cluster.replica_ids) - {member_id}
-
-
 def test_pin_is_restored_with_the_files_of_a_renewal_in_another_directory(store, run_volary):
     run_volary("pin admin.toml 1")
     admin_id = store.cluster.admin_id
@@ -885,22 +841,6 @@ def test_pin_is_restored_with_the_files_of_a_renewal_in_another_directory(store,
     store.restore_backup()
     assert "Restored the lost pin of version 1." in run_volary(f"store recover {config_path}")
     assert store.view.pins == (1,)
-
-
-@pytest.mark.parametrize("cluster", [{"replica_count": 3}], indirect=True)
-def test_pin_saves_the_head_of_each_running_replica(cluster, run_volary, monkeypatch):
-    monkeypatch.setattr("volary.client.store_client._REPLICA_HEAD_TIMEOUT_SECONDS", 30)
-    store = RestorableStore(cluster)
-    change_log, admin = ChangeLog.open_chain(store.admin_credentials, ""), store.connect(cluster.admin_id)
-    save_config(Path("single.toml"), cluster.get_client_config(cluster.admin_id, 0))
-    store.commit_versions()
-    run_volary("pin single.toml 1")
-    assert read_saved_versions(change_log, admin) == dict.fromkeys(cluster.replica_ids, 1)
-    store.commit_versions()
-    store.call(cluster.stop_replica(2))
-    run_volary("pin single.toml 2")
-    assert read_saved_versions(change_log, admin) == dict(zip(cluster.replica_ids, (2, 2, 1), strict=True))
-    assert len(change_log.read_heads(admin.verifier)) == 3
 
 
 def test_pin_saves_a_head_although_every_replica_exceeds_the_head_timeout(store, run_volary, monkeypatch):

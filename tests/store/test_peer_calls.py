@@ -43,7 +43,9 @@ async def open_caller(cluster, chain_id="", **peer_fields):
     signed = Signer(consortium.credentials[cluster.admin_id]).sign(replace(consortium.roster, members=members))
     membership = Membership(cluster.directory / "absent", signed, verifier=None)
     peers = Peers(CALLER_ID, membership, create_client_context(consortium.credentials[CALLER_ID]), chain_id)
-    blobs = ReplicatedBlobs(CALLER_ID, BlobDirectory(cluster.directory / os.urandom(4).hex()), membership, peers)
+    blobs = ReplicatedBlobs(
+        CALLER_ID, BlobDirectory(cluster.directory / os.urandom(4).hex()), membership, peers, lambda _: None
+    )
     try:
         yield peers, blobs
     finally:

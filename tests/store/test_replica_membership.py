@@ -10,7 +10,6 @@ from msgspec.structs import replace
 
 from tests.support.cluster import Cluster, wait_until
 from tests.support.etcd import EtcdCluster, SupervisedReplica, revert_directory
-from volary.aggregation.registry import RULE_VERSION
 from volary.identity.roster import add_members, renew_member, revoke_members, revoke_old_certificates
 from volary.identity.signatures import Signer
 from volary.operations.administration import change_roster
@@ -203,28 +202,6 @@ async def test_change_that_would_end_the_quorum_is_refused(tmp_path):
         await edit_roster(cluster, lambda roster: revoke_members(roster, [cluster.replica_ids[2]]))
         await edit_roster(cluster, lambda roster: add_members(roster, {"new/replica": new_replica}))
         await cluster.commit_versions()
-
-
-async def test_command_refuses_an_addition_that_an_earlier_release_would_accept(tmp_path, monkeypatch):
-    async with Cluster(tmp_path, replica_count=3) as cluster:
-        new_replica = Member(Role.REPLICA, (UNUSED_FINGERPRINT,), cluster.reserve_url(), cluster.reserve_url())
-        add_replica = functools.partial(add_members, members={"new/replica": new_replica})
-        await stop_and_fail_over(cluster, 2)
-        # Release 0.6.0 reports an earlier `rule_version`, and does not check the quorum of an addition.
-        monkeypatch.setattr("volary.store.server.replica.RULE_VERSION", RULE_VERSION - 1)
-        expected = {("ready", RULE_VERSION - 1), ("unreachable", None)}
-        await wait_until(
-            lambda: all(
-                {(health.state, health.rule_version) for health in replica.list_replica_health()} == expected
-                for replica in cluster.replicas.values()
-            )
-        )
-        with monkeypatch.context() as patch:
-            patch.setattr(Voters, "prepare_roster_change", AsyncMock())
-            with pytest.raises(UnavailableError, match="2 of 4 replicas would serve"):
-                await edit_roster(cluster, add_replica, timeout=2)
-        await edit_roster(cluster, lambda roster: revoke_members(roster, [cluster.replica_ids[2]]))
-        assert (await edit_roster(cluster, add_replica)).number == 2
 
 
 @pytest.mark.parametrize(("is_restarted", "is_learner"), [(False, False), (True, False), (True, True)])

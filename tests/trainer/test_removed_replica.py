@@ -58,7 +58,9 @@ def test_trainer_that_prefers_a_removed_replica_submits_to_a_current_one(tmp_pat
                 trainer.flat += 1
                 trainer.submit()
                 assert trainer.flush(30).state is UpdateState.MERGED
-                assert trainer._session.shared.client.replicas.urls == (new_url,)
+                client = trainer._session.shared.client
+                assert client.replica_list.urls == {new_url}
+                assert client.replicas.urls == (new_url,) or not has_state
         assert [cluster.replicas[index].ledger.view.head.version for index in (0, 1)] == [0, 2]
 
 

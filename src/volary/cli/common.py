@@ -58,7 +58,8 @@ def run_as_member(path: Path, timeout: float, operation: Callable[[StoreClient],
 
     def run_operation(client: StoreClient) -> Awaitable[T]:
         if state_directory is not None:
-            client.replace_replica_list(ReplicaList(urls=read_replica_list(state_directory).urls))
+            saved = read_replica_list(state_directory)
+            client.replace_replica_list(ReplicaList(urls=saved.urls, trusted_roster=saved.trusted_roster))
         return operation(client)
 
     return run_with_client(config, timeout, run_operation)

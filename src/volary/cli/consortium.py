@@ -256,6 +256,12 @@ def set_parameters(
     _apply_edit(config, timeout, lambda roster, _: replace(roster, parameters=replace(roster.parameters, **changes)))
 
 
+@commands.command("require-certificates")
+def require_certificates(config: AdminConfigArgument, timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS) -> None:
+    """End an upgrade from 0.7.0: refuse unsigned updates and uncertified commits. It cannot be undone."""
+    _apply_edit(config, timeout, lambda roster, _: replace(roster, requires_certificates=True))
+
+
 @commands.command("set-record-counts")
 def change_record_counts(
     context: typer.Context,

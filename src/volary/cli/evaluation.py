@@ -2,6 +2,7 @@
 
 import time
 
+from volary.client.store_client import StoreClient
 from volary.evaluation.tracking import MIN_BANK_COUNT, MIN_FRAUD_COUNT
 from volary.protocol.errors import VolaryError
 from volary.protocol.messages import Status
@@ -43,12 +44,11 @@ def describe_quality(status: Status) -> dict[str, str]:
     }
 
 
-def find_best_version(status: Status) -> int:
-    if not status.is_current:
-        raise VolaryError(f"{status.replica} may not know the best version: {status.explanation}")
-    if status.evaluation.best is None:
-        raise VolaryError(f"no best version: {_explain_absence(status)}")
-    return status.evaluation.best.version
+async def fetch_best_version(client: StoreClient) -> int:
+    """A quorum confirms the version. One replica's status only explains why there is none."""
+    if (version := (await client.get_state()).best_version) is None:
+        raise VolaryError(f"no best version: {_explain_absence(await client.get_status())}")
+    return version
 
 
 def _explain_absence(status: Status) -> str:

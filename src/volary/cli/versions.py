@@ -18,7 +18,7 @@ from volary.cli.common import (
     run_as_member,
     run_with_client,
 )
-from volary.cli.evaluation import find_best_version
+from volary.cli.evaluation import fetch_best_version
 from volary.client.download import download_version
 from volary.client.progress import show_progress
 from volary.client.store_client import StoreClient
@@ -65,7 +65,7 @@ def export_version(
     if best:
         if version is not None:
             raise InputError("give either --best or --version, not both")
-        version = find_best_version(run_as_member(config, timeout, lambda client: client.get_status()))
+        version = run_as_member(config, timeout, fetch_best_version)
     with show_progress("Downloading") as report_progress:
         manifest, genesis, model = run_as_member(
             config,
@@ -110,7 +110,7 @@ def restore_version(
 
     async def restore(client: StoreClient, change_log: ChangeLog) -> None:
         await change_log.present_saved_heads(client)
-        restored_version = find_best_version(await client.get_status()) if version is None else version
+        restored_version = await fetch_best_version(client) if version is None else version
         new_version = await roll_back(
             client,
             restored_version,
@@ -126,15 +126,15 @@ def reset_evaluation(config: AdminConfigArgument, timeout: TimeoutOption = DEFAU
     """Accept the current model: pin the best version, end the holdout alarms, and choose among later versions only."""
 
     async def pin_and_reset(client: StoreClient, change_log: ChangeLog) -> None:
-        if (best := (await client.get_status()).evaluation.best) is not None:
+        if (best_version := (await client.get_state()).best_version) is not None:
             try:
-                await _save_pin(client, change_log, best.version)
+                await _save_pin(client, change_log, best_version)
             except RefusalError as error:
                 if error.reason is not Reason.NOT_RETAINED:
                     raise
                 typer.echo(f"The best version so far cannot be pinned: {error.message}.")
             else:
-                typer.echo(f"Pinned version {best.version}, the best so far.")
+                typer.echo(f"Pinned version {best_version}, the best so far.")
         await client.reset_evaluation()
 
     _run_with_change_log(config, timeout, pin_and_reset)

@@ -340,6 +340,12 @@ class RollingDownload:
                 self.version = manifest.version
 
 
+async def fetch_ancestor(client: StoreClient, head: VerifiedHead, version: int) -> Manifest:
+    """Return the manifest of `version`, verified by the hashes that lead from `head` to it."""
+    [(_, manifest)] = await _ChainSegment(client, head).get_entries(version, version)
+    return manifest
+
+
 async def fetch_genesis(client: StoreClient, head: VerifiedHead | None = None) -> Genesis:
     """Return the genesis that the signed head names."""
     genesis_hash = (head or await client.poll_head()).manifest.genesis_hash

@@ -4,6 +4,7 @@ from collections.abc import Set
 
 import msgspec
 
+from volary.client.roster_trust import TrustedRoster
 from volary.protocol.roster import Role, Roster
 
 
@@ -14,7 +15,7 @@ class ReplicaList(msgspec.Struct, frozen=True):
     urls: frozenset[str] = frozenset()
     fingerprints: frozenset[str] = frozenset()
     removed_urls: frozenset[str] = frozenset()
-    revoked_fingerprints: frozenset[str] = frozenset()
+    trusted_roster: TrustedRoster | None = None
 
     def apply_roster(self, roster: Roster) -> "ReplicaList":
         if roster.number < self.roster_number:
@@ -22,11 +23,8 @@ class ReplicaList(msgspec.Struct, frozen=True):
         replicas = roster.select_members(Role.REPLICA).values()
         urls = frozenset(member.url for member in replicas if member.url)
         fingerprints = frozenset(fingerprint for member in replicas for fingerprint in member.fingerprints)
-        # After a recovery, `roster` may precede the lost one that listed `self.fingerprints`, and revokes none of them.
-        previous_fingerprints = self.fingerprints if self.roster_number >= 0 else frozenset()
-        revoked_fingerprints = (self.revoked_fingerprints | previous_fingerprints) - fingerprints
         return ReplicaList(
-            roster.number, urls, fingerprints, (self.removed_urls | self.urls) - urls, revoked_fingerprints
+            roster.number, urls, fingerprints, (self.removed_urls | self.urls) - urls, self.trusted_roster
         )
 
     def select_urls(self, configured_urls: Set[str]) -> tuple[Set[str], Set[str]]:

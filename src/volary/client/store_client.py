@@ -1,14 +1,18 @@
-"""The store's HTTP API with failover. Every signature and hash is verified, and heads never go backwards."""
+"""The store's HTTP API with failover.
+
+Invariant: a head, acknowledgement, outcome, snapshot description or state is returned only with a quorum's signatures,
+a blob only with its hash, and heads never go backwards.
+"""
 
 import asyncio
 import contextlib
 import itertools
 import math
 import secrets
-import zlib
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection
 from typing import NoReturn, Self, TypeVar
-from urllib.parse import quote, urlencode
+from urllib.parse import quote
 
 import msgspec
 
@@ -16,20 +20,21 @@ from volary.client.failover import ReplicaSet
 from volary.client.liveness import LivenessCheck
 from volary.client.proxied_upload import ProxiedUpload
 from volary.client.replica_list import ReplicaList
-from volary.client.transport import MAX_RESPONSE_SIZE, MIN_RESUMABLE_SIZE, Request, Transport
+from volary.client.responses import decode_json, decode_manifest_page, encode_query
+from volary.client.roster_trust import FetchBlob, RosterTrust
+from volary.client.transport import MIN_RESUMABLE_SIZE, Request, Transport
 from volary.client.upload_path import UploadPath
 from volary.codec.snapshot import decompress_chunk
 from volary.configuration import ClientConfig
 from volary.identity.certificates import REPLICA_DNS_NAME
 from volary.identity.expiry import ExpiryMonitor
-from volary.identity.malleability import list_issued_fingerprints
-from volary.identity.roster import parse_url
-from volary.identity.signatures import Verifier
+from volary.identity.roster import compute_roster_hash, parse_url
+from volary.identity.signatures import Signer, Verifier
 from volary.identity.tls import create_client_context
 from volary.protocol.attribution import VersionUpdates
 from volary.protocol.blobs import BlobKind, verify_blob
 from volary.protocol.chain import Manifest, Snapshot
-from volary.protocol.encoding import Buffer, compute_hash, decode_object
+from volary.protocol.encoding import Buffer, compute_hash, decode_object, encode_object
 from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError, UnavailableError, VolaryError
 from volary.protocol.evaluation import EvaluationReceipt
 from volary.protocol.messages import (
@@ -39,27 +44,40 @@ from volary.protocol.messages import (
     Head,
     HeadQuery,
     HeadResponse,
+    HeadStatement,
     Loss,
     Outcome,
     Proposal,
+    QuorumQuery,
     RecoveryRequest,
     RollbackRequest,
     SealedBuffer,
     Status,
     SubmitQuery,
+    UpdateState,
     UploadProgress,
     Witness,
 )
-from volary.protocol.roster import Role, Roster, Signed
-from volary.protocol.update import UpdateHeader, compute_update_id
+from volary.protocol.roster import Role, Roster, Signed, decode_roster
+from volary.protocol.statements import (
+    CertifiedSnapshot,
+    ModelCertificate,
+    ModelStatement,
+    OutcomeStatement,
+    StateStatement,
+)
+from volary.protocol.update import UpdateHeader, UpdateStatement, compute_update_id
 from volary.protocol.verification import VerificationReports
 
 T = TypeVar("T")
+Fresh = TypeVar("Fresh", OutcomeStatement, StateStatement)
 
 POLL_SECONDS = 5.0
 """A paused replica hides a new head for this long plus the stall timeout."""
 ROSTER_QUERY_TIMEOUT_SECONDS = 120.0
 """Ends a response that trickles. The slowest link carries the largest consortium's roster in less."""
+FRESHNESS_INTERVAL_SECONDS = 60.0
+"""A poll then needs a quorum's proof that the head is the newest, so a replica cannot hide versions for longer."""
 
 _SLOW_CALL_SECONDS = 5.0
 _REPLICA_HEAD_TIMEOUT_SECONDS = 2.0
@@ -102,11 +120,19 @@ class StoreClient:
         self._witnessed_failure_count = -1
         self._payload_indices = itertools.count()
         self._upload_path: UploadPath | None = None
-        self.replica_list = ReplicaList()
         self.encode_report: Callable[[], str] = str
         """Returns the `HeadQuery.report` of each poll."""
-        self._cached_manifest = self._cached_certificate = b""
-        self._head = self._verify_signed(self.witness.head, Head) if self.witness.head else None
+        self._signer = Signer(config.credentials)
+        self._trust = RosterTrust(self.verifier, self._read_path, lambda: self.replicas.urls)
+        self._replica_list = ReplicaList()
+        self._cached_manifest = b""
+        self._fresh_head_time = -math.inf
+        signed_head = self.witness.head
+        self._head = self.verifier.verify(signed_head, Head, Role.REPLICA)[0] if signed_head else None
+
+    @property
+    def replica_list(self) -> ReplicaList:
+        return msgspec.structs.replace(self._replica_list, trusted_roster=self._trust.trusted)
 
     async def __aenter__(self) -> Self:
         self._transport = self._create_transport()
@@ -158,12 +184,13 @@ class StoreClient:
                 offset,
                 header.nonce,
                 header.rebased_version,
+                self._signer.sign(UpdateStatement(update_id), self.verifier.chain_id).signature.hex(),
             )
-            request = Request("PUT", f"/v1/updates/{update_id}?{_encode_query(query)}", memoryview(payload)[offset:])
+            request = Request("PUT", f"/v1/updates/{update_id}?{encode_query(query)}", memoryview(payload)[offset:])
             request.server_fingerprints = self.replica_list.fingerprints
             request.progress_path = f"/v1/uploads/{update_id}" if size - offset >= MIN_RESUMABLE_SIZE else None
             request.on_progress = lambda body: proxied_upload.record_offset(
-                url, _decode_json(body, UploadProgress).offset
+                url, decode_json(body, UploadProgress).offset
             )
             return await (self._upload_path or self._transport).send_request(url, request, stall_timeout)
 
@@ -171,9 +198,11 @@ class StoreClient:
             nonlocal held_size
             offset = size if next(attempt_numbers) and size >= MIN_RESUMABLE_SIZE else 0
             await self._present_witness_if_due(url, stall_timeout)
+            if self.verifier.chain_id is None:  # The signature covers it.
+                await self._trust.fetch_roster(url)
             for _ in range(3):
                 try:
-                    return self._accept_acknowledgement(await upload(url, stall_timeout, offset), update_id)
+                    return await self._accept_acknowledgement(await upload(url, stall_timeout, offset), header, url)
                 except RefusalError as error:
                     if error.reason is not Reason.OFFSET_MISMATCH:
                         raise
@@ -186,7 +215,17 @@ class StoreClient:
         )
 
     async def get_outcome(self, update_id: str) -> Outcome:
-        return await self._call_json(Request("GET", f"/v1/updates/{quote(update_id, safe='')}"), Outcome)
+        async def attempt(url: str, _: float) -> Outcome:
+            statement = await self._read_fresh_statement(
+                url, f"/v1/updates/{quote(update_id, safe='')}", OutcomeStatement
+            )
+            return _check_update_id(statement.outcome, update_id)
+
+        return await self.replicas.call_any(attempt, self.timeout)
+
+    async def get_state(self) -> StateStatement:
+        """Return the pins, the best version and the roster's hash, as a quorum confirms them after this call began."""
+        return await self.replicas.call_any(lambda url, _: self._read_state(url), self.timeout)
 
     async def poll_head(
         self,
@@ -204,24 +243,36 @@ class StoreClient:
         attempt_numbers = itertools.count()
 
         async def attempt(url: str, stall_timeout: float) -> VerifiedHead | ForkError:
-            manifest, certificate = self._cached_manifest, self._cached_certificate
-            hashes = compute_hash(manifest), compute_hash(certificate)
-            wait_seconds = 0.0 if next(attempt_numbers) else timeout
-            query = HeadQuery(after, wait_seconds, is_starving, update_id, *hashes, report=self.encode_report())
-            request = Request("GET", f"/v1/head?{_encode_query(query)}", wait_seconds=query.timeout)
+            manifest, cached_head, start_time = self._cached_manifest, self.witness.head, time.monotonic()
+            needs_nonce = after < 0 or start_time - self._fresh_head_time > FRESHNESS_INTERVAL_SECONDS
+            query = HeadQuery(
+                after,
+                0.0 if next(attempt_numbers) else timeout,
+                is_starving,
+                update_id,
+                cached_manifest=compute_hash(manifest),
+                report=self.encode_report(),
+                needs_quorum=True,
+                nonce=secrets.token_hex(16) if needs_nonce else "",
+                cached_head=compute_hash(cached_head.body) if cached_head else None,
+            )
+            request = Request("GET", f"/v1/head?{encode_query(query)}", wait_seconds=query.timeout)
             request.server_fingerprints = server_fingerprints
             await self._present_witness_if_due(url, stall_timeout)
             body = await self._transport.send_request(url, request, stall_timeout)
-            response = _restore_cached_fields(_decode_json(body, HeadResponse), manifest, certificate)
-            self._cached_manifest, self._cached_certificate = response.manifest, response.head.certificate
+            response = decode_json(body, HeadResponse)
+            response = msgspec.structs.replace(response, manifest=response.manifest or manifest)
             try:
-                return self._accept_head(response)
+                head = self._accept_head(await self._verify_head_response(response, query, cached_head, url))
             except ForkError as error:
                 await self._report_fork(url, stall_timeout)
                 return error
             except UnavailableError:
                 await self._send_witness(url, stall_timeout)
                 raise
+            self._cached_manifest = response.manifest
+            self._fresh_head_time = start_time if needs_nonce else self._fresh_head_time
+            return head
 
         result = await self.replicas.call_any(attempt, self.timeout)
         if isinstance(result, ForkError):
@@ -231,17 +282,17 @@ class StoreClient:
     async def fetch_replica_heads(self, roster: Roster, min_version: int) -> list[Signed]:
         """Return the head of each replica of `roster` that answers in time, having waited briefly for `min_version`."""
         replicas = roster.select_members(Role.REPLICA).values()
-        query = HeadQuery(min_version - 1, _REPLICA_HEAD_TIMEOUT_SECONDS / 2)
+        query = HeadQuery(min_version - 1, _REPLICA_HEAD_TIMEOUT_SECONDS / 2, needs_quorum=True)
         heads: list[Signed] = []
 
         async def fetch_head(url: str) -> None:
-            request = Request("GET", f"/v1/head?{_encode_query(query)}", wait_seconds=query.timeout)
+            request = Request("GET", f"/v1/head?{encode_query(query)}", wait_seconds=query.timeout)
             request.server_fingerprints = [fingerprint for member in replicas for fingerprint in member.fingerprints]
             with contextlib.suppress(VolaryError, TimeoutError):
                 async with asyncio.timeout(_REPLICA_HEAD_TIMEOUT_SECONDS):
                     body = await self._transport.send_request(url, request, self.replicas.get_stall_timeout())
-                signed = _decode_json(body, HeadResponse).head
-                self._verify_signed(signed, Head)
+                signed = decode_json(body, HeadResponse).head
+                await self._trust.verify_statement(signed, Head, url)
                 heads.append(signed)
 
         urls = {*self.replicas.urls, *(member.url for member in replicas if member.url)}
@@ -291,22 +342,52 @@ class StoreClient:
 
     async def get_snapshot(self, version: int, is_withdrawn: bool = False) -> Snapshot:
         """Return the newest snapshot from which `version` can be rebuilt."""
-        query = "?is_withdrawn=true" if is_withdrawn else ""
-        return await self._call_json(Request("GET", f"/v1/snapshots/{version}{query}"), Snapshot)
+        path = f"/v1/snapshots/{version}?needs_quorum=true{'&is_withdrawn=true' if is_withdrawn else ''}"
+
+        async def attempt(url: str, _: float) -> Snapshot:
+            response = decode_json(await self._read_path(url, path), CertifiedSnapshot)
+            statement = await self._trust.verify_statement(response.statement, ModelStatement, url)
+            snapshot = response.snapshot
+            if (statement.version, statement.model_hash) != (snapshot.version, snapshot.model_hash):
+                raise IntegrityError(f"the certificate is not that of the snapshot of version {snapshot.version}")
+            if snapshot.version > version:
+                raise IntegrityError(f"the snapshot has version {snapshot.version}, expected at most {version}")
+            return snapshot
+
+        return await self.replicas.call_any(attempt, self.timeout)
+
+    async def certify_model(self, manifest: Manifest, model_hash: str) -> ModelCertificate:
+        """Return a quorum's statement that the version of `manifest` has the parameters with `model_hash`."""
+        epoch, manifest_hash = (await self.poll_head()).head.epoch, compute_hash(encode_object(manifest))
+        statement = ModelStatement(epoch, manifest.genesis_hash, manifest.version, manifest_hash, model_hash)
+        request = Request("POST", "/v1/model-certificates", msgspec.json.encode(statement))
+
+        async def attempt(url: str, stall_timeout: float) -> ModelCertificate:
+            await self._trust.fetch_roster(url)
+            signed = decode_json(await self._transport.send_request(url, request, stall_timeout), Signed)
+            if await self._trust.verify_statement(signed, ModelStatement, url) != statement:
+                raise IntegrityError(f"the certificate is not that of the model of version {manifest.version}")
+            if self._trust.signed_roster is None:
+                raise UnavailableError("the replica's roster is older than one that this client has seen")
+            return ModelCertificate(signed, self._trust.signed_roster)
+
+        return await self.replicas.call_any(attempt, self.timeout)
 
     async def get_roster(self) -> tuple[Roster, Signed]:
-        """Return the current roster, verified to be signed by an admin, and its signed form."""
-        signed = await self._call_json(Request("GET", "/v1/roster"), Signed)
-        return self.verifier.verify(signed, Roster, Role.ADMIN)[0], signed
+        """Return one replica's roster, verified to be signed by an admin, and its signed form.
 
-    async def follow_roster(
-        self, roster_hash: str, fetch_blob: Callable[[BlobKind, str], Awaitable[bytes]] | None = None
-    ) -> None:
+        It needs no quorum certificate, so that an admin can remove a new replica that never started.
+        """
+        return await self.replicas.call_any(lambda url, _: self._trust.fetch_roster(url), self.timeout)
+
+    async def follow_roster(self, roster_hash: str, fetch_blob: FetchBlob | None = None) -> None:
         """Add and remove replicas as the roster `roster_hash` does. A long-running client calls it after each poll."""
         if roster_hash == self._roster_hash:
             return
-        signed = decode_object(await (fetch_blob or self.get_blob)(BlobKind.CHAIN, roster_hash), Signed)
-        roster = self.verifier.verify(signed, Roster, Role.ADMIN)[0]
+        fetch_blob, signed = fetch_blob or self.get_blob, self._trust.signed_roster
+        if signed is None or compute_roster_hash(signed) != roster_hash:
+            signed = decode_object(await fetch_blob(BlobKind.CHAIN, roster_hash), Signed)
+        roster = await self._trust.adopt_roster(signed, fetch_blob)
         self._roster_hash = roster_hash
         if self.roster is not None and roster.number < min(self.roster.number, self.replica_list.roster_number):
             return
@@ -314,7 +395,7 @@ class StoreClient:
         self.replace_replica_list(self.replica_list.apply_roster(roster))
 
     def replace_replica_list(self, replica_list: ReplicaList) -> None:
-        self.replica_list = replica_list
+        self._replica_list, self._trust.trusted = replica_list, replica_list.trusted_roster
         self.replicas.replace_urls(*replica_list.select_urls(self._configured_urls))
 
     async def confirm_roster(self) -> None:
@@ -326,14 +407,8 @@ class StoreClient:
         endpoints = iter(self.replicas.rank_endpoints())
 
         async def follow_replica(url: str) -> None:
-            async def read_path(path: str) -> bytes:
-                return await self._transport.send_request(url, Request("GET", path), self.replicas.get_stall_timeout())
-
-            async def fetch_blob(kind: BlobKind, name: str) -> bytes:
-                verify_blob(kind, name, data := await read_path(f"/v1/blobs/{kind}/{quote(name, safe='')}"))
-                return data
-
-            await self.follow_roster(_decode_json(await read_path("/v1/head"), HeadResponse).roster_hash, fetch_blob)
+            response = decode_json(await self._read_path(url, "/v1/head"), HeadResponse)
+            await self.follow_roster(response.roster_hash, self._trust.create_blob_reader(url))
 
         async def query_next_replica() -> None:
             for endpoint in endpoints:
@@ -344,19 +419,47 @@ class StoreClient:
         await asyncio.gather(*(query_next_replica() for _ in range(len(self.replicas.urls) // 2 + 1)))
 
     async def put_roster(self, signed: Signed) -> None:
-        await self._call(Request("PUT", "/v1/roster", msgspec.json.encode(signed), _SLOW_CALL_SECONDS))
+        request = Request("PUT", "/v1/roster", msgspec.json.encode(signed), _SLOW_CALL_SECONDS)
+        if self._trust.trusted is None:
+            await self.get_roster()
+        if self._trust.trusted is not None and self._trust.trusted.quorum.threshold == 1:
+            await self._call(request)  # That replica is the quorum, and one that it adds has not started yet.
+        else:
+            await self._apply_change(request, lambda state: self._is_roster_ancestor(signed, state.roster_hash))
+
+    async def is_roster_committed(self, signed: Signed) -> bool:
+        return await self._is_roster_ancestor(signed, (await self.get_state()).roster_hash)
+
+    async def _is_roster_ancestor(self, signed: Signed, roster_hash: str | None) -> bool:
+        """Return whether `signed` is the roster `roster_hash` or precedes it."""
+        number, expected_hash = decode_object(signed.body, Roster).number, compute_roster_hash(signed)
+        while roster_hash not in (None, expected_hash):
+            roster = decode_roster(await self.get_blob(BlobKind.CHAIN, roster_hash or ""))
+            roster_hash = roster.parent if roster.number > number else None
+        return roster_hash is not None
 
     async def pin_version(self, version: int) -> None:
-        await self._call(Request("PUT", f"/v1/pins/{version}", wait_seconds=_SLOW_CALL_SECONDS))
+        async def is_pinned(state: StateStatement) -> bool:
+            return version in (0, *state.pins)
+
+        await self._apply_change(Request("PUT", f"/v1/pins/{version}", wait_seconds=_SLOW_CALL_SECONDS), is_pinned)
 
     async def unpin_version(self, version: int) -> None:
-        await self._call(Request("DELETE", f"/v1/pins/{version}"))
+        async def is_unpinned(state: StateStatement) -> bool:
+            return version not in state.pins
+
+        await self._apply_change(Request("DELETE", f"/v1/pins/{version}"), is_unpinned)
 
     async def send_evaluation_report(self, report: Signed) -> EvaluationReceipt:
         return await self._call_json(Request("POST", "/v1/evaluation", msgspec.json.encode(report)), EvaluationReceipt)
 
     async def reset_evaluation(self) -> None:
-        await self._call(Request("DELETE", "/v1/evaluation"))
+        head_version = (await self.poll_head()).head.version
+
+        async def is_reset(state: StateStatement) -> bool:
+            return state.evaluation_reset_version >= head_version
+
+        await self._apply_change(Request("DELETE", "/v1/evaluation"), is_reset)
 
     async def request_seal(self) -> SealedBuffer:
         return await self._call_json(Request("POST", "/v1/seal"), SealedBuffer)
@@ -382,7 +485,7 @@ class StoreClient:
         """Raise RefusalError `bad_request` if the store is not halted. A replica of release 0.6.0 returns None."""
         body = msgspec.json.encode(RecoveryRequest(secrets.token_hex(16)))
         response = await self._call(Request("POST", "/v1/recover", body, _SLOW_CALL_SECONDS))
-        return _decode_json(response, Loss) if response else None
+        return decode_json(response, Loss) if response else None
 
     async def restore_roster(self, signed: Signed) -> None:
         """Like `put_roster`, for a lost roster: the store may be halted, and may lack this admin's certificate."""
@@ -390,11 +493,11 @@ class StoreClient:
 
     async def get_status(self) -> Status:
         """Return the status of a replica that has a quorum and has caught up, if any such replica answers."""
-        return (await self._query_status("/v1/status", lambda body: _decode_json(body, Status)))[0]
+        return (await self._query_status("/v1/status", lambda body: decode_json(body, Status)))[0]
 
     async def get_dashboard(self) -> bytes:
         """Return the JSON document behind the dashboard. The replica is chosen as in `get_status`."""
-        return (await self._query_status("/v1/dashboard", _decode_dashboard_status))[1]
+        return (await self._query_status("/v1/dashboard", lambda body: decode_json(body, _StatusDocument).status))[1]
 
     async def present_witness(self, witness: Witness | None = None) -> None:
         """Send `witness`, by default this client's own. The store halts if it has lost the head or the update."""
@@ -405,6 +508,29 @@ class StoreClient:
             lambda url, stall_timeout: self._transport.send_request(url, request, stall_timeout), self.timeout
         )
 
+    async def _read_path(self, url: str, path: str) -> bytes:
+        return await self._transport.send_request(url, Request("GET", path), self.replicas.get_stall_timeout())
+
+    async def _read_fresh_statement(self, url: str, path: str, body_type: type[Fresh]) -> Fresh:
+        query = QuorumQuery(needs_quorum=True, nonce=secrets.token_hex(16))
+        signed = decode_json(await self._read_path(url, f"{path}?{encode_query(query)}"), Signed)
+        statement = await self._trust.verify_statement(signed, body_type, url)
+        _check_nonce(statement.nonce, query.nonce)
+        return statement
+
+    async def _read_state(self, url: str) -> StateStatement:
+        return await self._read_fresh_statement(url, "/v1/state", StateStatement)
+
+    async def _apply_change(self, request: Request, is_applied: Callable[[StateStatement], Awaitable[bool]]) -> None:
+        """Send an admin's idempotent `request` to one replica after another, until a quorum confirms its effect."""
+
+        async def attempt(url: str, stall_timeout: float) -> None:
+            await self._transport.send_request(url, request, stall_timeout)
+            if not await is_applied(await self._read_state(url)):
+                raise UnavailableError(f"a quorum of the replicas does not confirm {request.method} {request.path}")
+
+        await self.replicas.call_any(attempt, self.timeout)
+
     async def _query_status(self, path: str, decode_status: Callable[[bytes], Status]) -> tuple[Status, bytes]:
         async def attempt(url: str, stall_timeout: float) -> tuple[Status, bytes]:
             body = await self._transport.send_request(url, Request("GET", path, wait_seconds=1.0), stall_timeout)
@@ -413,13 +539,13 @@ class StoreClient:
         return await self.replicas.call_preferred(attempt, lambda result: _rank_status(result[0]), self.timeout)
 
     async def _call_json(self, request: Request, response_type: type[T]) -> T:
-        return _decode_json(await self._call(request), response_type)
+        return decode_json(await self._call(request), response_type)
 
     async def _get_manifest_page(self, first: int, last: int, parent_hash: str | None) -> list[bytes]:
         request = Request("GET", f"/v1/manifests?first={first}&last={last}&is_compressed=true")
 
         async def attempt(url: str, stall_timeout: float) -> list[bytes]:
-            page = _decode_manifest_page(await self._transport.send_request(url, request, stall_timeout))
+            page = decode_manifest_page(await self._transport.send_request(url, request, stall_timeout))
             if not 0 < len(page) <= last - first + 1:
                 raise RefusalError(Reason.NOT_FOUND, f"received {len(page)} manifests for versions {first} to {last}")
             version, expected_parent = first, parent_hash
@@ -456,37 +582,59 @@ class StoreClient:
             if error.reason is not Reason.HALTED:
                 raise
 
-    def _verify_signed(self, signed: Signed, body_type: type[T]) -> T:
-        body, _ = self.verifier.verify(signed, body_type, Role.REPLICA)
-        revoked_fingerprints = self.replica_list.revoked_fingerprints
-        if revoked_fingerprints and revoked_fingerprints & list_issued_fingerprints(signed.certificate):
-            raise IntegrityError(f"{body_type.__name__} is signed with a revoked replica certificate")
-        return body
-
-    def _accept_acknowledgement(self, body: bytes, update_id: str) -> Acknowledgement:
-        signed = _decode_json(body, Signed)
-        acknowledgement = self._verify_signed(signed, Acknowledgement)
-        if acknowledgement.update_id != update_id:
-            raise IntegrityError(f"acknowledgement names update {acknowledgement.update_id}, expected {update_id}")
+    async def _accept_acknowledgement(self, body: bytes, header: UpdateHeader, url: str) -> Acknowledgement:
+        signed = decode_json(body, Signed)
+        acknowledgement = await self._trust.verify_statement(signed, Acknowledgement, url)
+        fields = compute_update_id(header), header.trainer, header.sequence, header.base_version
+        if acknowledgement != (expected := Acknowledgement(acknowledgement.epoch, *fields)):
+            raise IntegrityError(f"received {acknowledgement}, expected {expected}")
         self.witness = Witness(self.witness.head, signed)
         return acknowledgement
 
-    def _accept_head(self, response: HeadResponse) -> VerifiedHead:
-        seen = self._head
-        is_unchanged = self.witness.head is not None and response.head.body == self.witness.head.body
-        head = seen if seen is not None and is_unchanged else self._verify_signed(response.head, Head)
+    async def _verify_head_response(
+        self, response: HeadResponse, query: HeadQuery, cached_head: Signed | None, url: str
+    ) -> VerifiedHead:
+        """The result's `outcome` is final only if a quorum has signed it."""
+        signed, outcome = response.head, response.outcome
+        if cached_head is not None and signed.body == cached_head.body:
+            signed, statement = cached_head, decode_object(cached_head.body, HeadStatement)
+        else:
+            statement = await self._trust.verify_statement(signed, HeadStatement, url)
+        if query.nonce:
+            _check_nonce(statement.nonce, query.nonce)
         manifest = decode_object(response.manifest, Manifest)
-        if compute_hash(response.manifest) != head.hash or manifest.version != head.version:
-            raise IntegrityError(f"manifest does not match the signed head of version {head.version}")
-        if seen is not None:
-            _check_successor(seen, head, manifest)
-            if head.epoch > seen.epoch:
+        if compute_hash(response.manifest) != statement.hash or manifest.version != statement.version:
+            raise IntegrityError(f"manifest does not match the signed head of version {statement.version}")
+        if response.signed_outcome is not None:
+            outcome = (await self._trust.verify_statement(response.signed_outcome, OutcomeStatement, url)).outcome
+            _check_update_id(outcome, query.update_id)
+        elif outcome is not None and outcome.state not in (UpdateState.PENDING, UpdateState.UNKNOWN):
+            outcome = None
+        response = msgspec.structs.replace(
+            response, head=signed, outcome=outcome, rollback_version=statement.rollback_version
+        )
+        return VerifiedHead(Head(statement.epoch, statement.version, statement.hash), manifest, response)
+
+    def _accept_head(self, verified: VerifiedHead) -> VerifiedHead:
+        if (seen := self._head) is not None:
+            _check_successor(seen, verified.head, verified.manifest)
+            if verified.head.epoch > seen.epoch:
                 # The recovery may have lost the newest rosters.
-                self.replica_list = msgspec.structs.replace(self.replica_list, roster_number=-1)
+                self._replica_list = msgspec.structs.replace(self._replica_list, roster_number=-1)
                 self._roster_hash = None
-        if not is_unchanged:
-            self._head, self.witness = head, Witness(response.head, self.witness.acknowledgement)
-        return VerifiedHead(head, manifest, response)
+        self._head, self.witness = verified.head, Witness(verified.response.head, self.witness.acknowledgement)
+        return verified
+
+
+def _check_nonce(nonce: str, expected: str) -> None:
+    if nonce != expected:
+        raise IntegrityError(f"the certificate has nonce {nonce!r}, expected {expected}")
+
+
+def _check_update_id(outcome: Outcome, expected: str | None) -> Outcome:
+    if outcome.update_id != expected:
+        raise IntegrityError(f"the outcome is that of update {outcome.update_id}, expected {expected}")
+    return outcome
 
 
 def _check_replica_url(url: str) -> str:
@@ -502,26 +650,6 @@ def _check_replica_url(url: str) -> str:
     return url
 
 
-def _restore_cached_fields(response: HeadResponse, manifest: bytes, certificate: bytes) -> HeadResponse:
-    head = msgspec.structs.replace(response.head, certificate=response.head.certificate or certificate)
-    return msgspec.structs.replace(response, head=head, manifest=response.manifest or manifest)
-
-
-def _decode_manifest_page(body: bytes) -> list[bytes]:
-    if body.startswith(b"["):  # A replica of 0.5.0 or earlier ignores `is_compressed`.
-        return _decode_json(body, list[bytes])
-    try:
-        return decode_object(zlib.decompressobj().decompress(body, MAX_RESPONSE_SIZE), list[bytes])
-    except zlib.error as error:
-        raise IntegrityError(f"invalid page of manifests: {error}") from error
-
-
-def _decode_dashboard_status(body: bytes) -> Status:
-    if (status := _decode_json(body, _StatusDocument).status).health is None:
-        raise IntegrityError(f"{status.replica} runs a release before 0.6.0, whose dashboard data lacks the trainers")
-    return status
-
-
 def _rank_status(status: Status) -> float:
     return 0.0 if status.is_current else status.age_seconds or math.inf
 
@@ -535,15 +663,3 @@ def _check_successor(seen: Head, head: Head, manifest: Manifest) -> None:
     stated_hash = {head.version: head.hash, head.version - 1: manifest.parent}.get(seen.version, seen.hash)
     if head.epoch == seen.epoch and stated_hash != seen.hash:
         raise ForkError(f"version {seen.version} has hash {stated_hash} at the store, but had hash {seen.hash}")
-
-
-def _encode_query(query: msgspec.Struct) -> str:
-    fields = msgspec.to_builtins(query).items()
-    return urlencode([(key, str(value).lower()) for key, value in fields])
-
-
-def _decode_json(body: bytes, response_type: type[T]) -> T:
-    try:
-        return msgspec.json.decode(body, type=response_type)
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-        raise IntegrityError(f"invalid response body: {error}") from error

@@ -79,7 +79,7 @@ def provision_consortium(
             raise InputError(f"member ID {spec.member_id} occurs twice")
         credentials[spec.member_id], roster_members[spec.member_id] = provision_member(directory, authority, spec)
     trainer_count = sum(spec.role == Role.TRAINER for spec in members)
-    roster = Roster(0, None, parameters or derive_parameters(trainer_count), roster_members)
+    roster = Roster(0, None, parameters or derive_parameters(trainer_count), roster_members, requires_certificates=True)
     check_roster(roster)
     admin_id = next(iter(roster.select_members(Role.ADMIN)))
     genesis_directory = directory / "genesis"

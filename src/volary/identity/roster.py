@@ -73,6 +73,8 @@ def validate_roster_change(
 def check_roster(roster: Roster, parent: Roster | None = None) -> None:
     """Raise InputError unless the members and parameters of `roster` are valid, and valid after `parent`."""
     check_parameters(roster.parameters)
+    if parent is not None and parent.requires_certificates and not roster.requires_certificates:
+        raise InputError("requires_certificates cannot be unset; a command of release 0.7.0 drops it")
     for member_id, member in roster.members.items():
         _check_member(member_id, member)
     for role in (Role.ADMIN, Role.REPLICA):

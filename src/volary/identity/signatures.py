@@ -29,6 +29,7 @@ from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import InputError, IntegrityError
 from volary.protocol.quorum import Quorum
 from volary.protocol.roster import Epoch, Role, Signature, Signed
+from volary.protocol.update import UpdateStatement
 
 T = TypeVar("T")
 
@@ -134,6 +135,12 @@ class Verifier:
                 self.verify_signature(signed, signature, quorum.role)
                 return member_id
         return None
+
+    def verify_update(self, update_id: str, trainer: str, signature: Signature) -> None:
+        """Raise IntegrityError unless `trainer` has signed the update."""
+        unsigned = Signed(encode_object(UpdateStatement(update_id)), b"", b"", self.chain_id or "")
+        if (signer_id := self.verify_signature(unsigned, signature, Role.TRAINER).member_id) != trainer:
+            raise SignatureError(f"update {update_id} of {trainer} is signed by {signer_id}")
 
     def verify_signature(self, signed: Signed, signature: Signature, role: Role) -> Identity:
         """Return the signer if `signature` covers the body and `chain_id` of `signed`, or raise IntegrityError."""

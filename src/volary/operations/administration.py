@@ -1,6 +1,5 @@
 """Roster changes on a running store."""
 
-import asyncio
 from collections.abc import Callable
 from pathlib import Path
 
@@ -16,14 +15,9 @@ from volary.identity.signatures import Signer
 from volary.operations.change_log import ChangeLog
 from volary.operations.lost_revocations import cancel_lost_revocations
 from volary.operations.node_files import PUBLIC_FILE_MODE
-from volary.protocol.blobs import BlobKind
-from volary.protocol.errors import InputError, Reason, RefusalError, UnavailableError
-from volary.protocol.roster import Role, Roster, decode_roster
+from volary.protocol.errors import InputError, Reason, RefusalError
+from volary.protocol.roster import Roster
 from volary.retry import Backoff
-from volary.store.commit.rule_adoption import runs_earlier_release
-
-_FAILURE_DETECTION_SECONDS = 2.5
-"""Above the sum of the replicas' heartbeat interval and timeout, after which status shows a failed replica."""
 
 
 async def change_roster(
@@ -38,7 +32,6 @@ async def change_roster(
         roster = replace(edit(current), number=current.number + 1, parent=compute_roster_hash(signed))
         check_roster(roster, current)
         _check_own_certificate(roster, signer)
-        await _check_addition_quorum(client, current, roster)
         signed = signer.sign(roster, signed.chain_id)
         # The command may be interrupted once the store has accepted `roster`. The evidence is saved only before the
         # first attempt: a silent replica delays that, and every attempt would lose against frequent roster changes.
@@ -51,7 +44,7 @@ async def change_roster(
             if error.reason is not Reason.ROSTER_CONFLICT:
                 raise
             # A request that was repeated after a lost response conflicts with the successors of its own roster.
-            if await _fetch_roster_hash(client, roster.number) != compute_roster_hash(signed):
+            if not await client.is_roster_committed(signed):
                 if backoff.is_expired:
                     raise
                 await backoff.wait()
@@ -72,33 +65,6 @@ def _check_own_certificate(roster: Roster, signer: Signer) -> None:
             f"this would revoke the certificate of {member_id} that the command uses; "
             "install the renewed certificate and its key first"
         )
-
-
-async def _check_addition_quorum(client: StoreClient, parent: Roster, roster: Roster) -> None:
-    """Raise UnavailableError if `roster` adds a replica and would end the quorum, which release 0.6.0 accepts."""
-    parent_count, replica_count = (len(item.select_members(Role.REPLICA)) for item in (parent, roster))
-    if not 1 < parent_count < replica_count:
-        return
-    if not any(map(runs_earlier_release, (await client.get_status()).replicas)):
-        return
-    await asyncio.sleep(_FAILURE_DETECTION_SECONDS)
-    replicas = (await client.get_status()).replicas
-    absent_ids = [health.member_id for health in replicas if health.state in ("unreachable", "starting", "no_quorum")]
-    serving_count = parent_count - len(absent_ids)
-    if 2 * serving_count <= replica_count:
-        raise UnavailableError(
-            f"after this change {serving_count} of {replica_count} replicas would serve, which is no majority; "
-            f"start or revoke {', '.join(absent_ids)} first"
-        )
-
-
-async def _fetch_roster_hash(client: StoreClient, number: int) -> str | None:
-    """Return the hash of the store's roster `number`, or None if it has none yet."""
-    roster, signed = await client.get_roster()
-    roster_hash = compute_roster_hash(signed)
-    while roster.number > number and roster.parent is not None:
-        roster_hash, roster = roster.parent, decode_roster(await client.get_blob(BlobKind.CHAIN, roster.parent))
-    return roster_hash if roster.number == number else None
 
 
 def extend_certificate_file(authority_directory: Path, path: Path, validity_days: int) -> x509.Certificate:

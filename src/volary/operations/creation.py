@@ -66,7 +66,7 @@ def create_consortium(
         members = {
             spec.member_id: spec.create_member(compute_fingerprint(certificates[spec.member_id])) for _, spec in specs
         }
-        roster = Roster(0, None, parameters, members)
+        roster = Roster(0, None, parameters, members, requires_certificates=True)
         check_roster(roster)
         _write_genesis(staging, directory.resolve().name, model, roster, certificates[DEFAULT_ADMIN_ID])
         write_file_atomically(staging / AUTHORITY_KEY_NAME, encode_pem(authority.private_key))

@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Callable
 
-from volary.aggregator.recomputation import fetch_manifest
+from volary.client.download import fetch_ancestor
 from volary.client.store_client import POLL_SECONDS, StoreClient, VerifiedHead
 from volary.protocol.errors import IntegrityError, UnavailableError
 from volary.protocol.health import MAX_COMMIT_GAP_SECONDS
@@ -29,12 +29,12 @@ async def commit_rollback(
         save_version(version)
     try:
         async with asyncio.timeout(MAX_COMMIT_GAP_SECONDS):
-            while (await client.poll_head(version - 1, POLL_SECONDS)).head.version < version:
+            while (head := await client.poll_head(version - 1, POLL_SECONDS)).head.version < version:
                 continue
     except (TimeoutError, UnavailableError) as error:
         message = f"the rollback is accepted as version {version}, which commits once a majority of the replicas is up"
         raise UnavailableError(message) from error
-    rollback = (await fetch_manifest(client, version)).rollback
+    rollback = (await fetch_ancestor(client, head, version)).rollback if version > request.head_version else None
     if rollback is None or rollback.version != request.version:
         raise IntegrityError(f"version {version} does not restore version {request.version}")
     return version

@@ -120,6 +120,7 @@ def _create_first_roster(current: Roster, port_offset: int) -> Roster:
         member_id: replace(member, url=shift_port(member.url), peer_url=shift_port(member.peer_url))
         for member_id, member in replicas.items()
     }
-    roster = replace(current, number=0, parent=None, members=current.members | moved, epoch=UNSET)
+    members = current.members | moved
+    roster = replace(current, number=0, parent=None, members=members, requires_certificates=True, epoch=UNSET)
     check_roster(roster)
     return roster

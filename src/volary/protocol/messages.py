@@ -41,6 +41,14 @@ class SubmitQuery(msgspec.Struct, frozen=True):
     offset: Count = 0
     nonce: Nonce = ""
     rebased_version: Count = 0
+    signature: Annotated[str, msgspec.Meta(pattern=r"\A([0-9a-f]{2}){0,80}\Z")] = ""
+    """The trainer's on the `UpdateStatement`, in hexadecimal. With it, the acknowledgement is a quorum certificate."""
+
+
+class QuorumQuery(msgspec.Struct, frozen=True, omit_defaults=True):
+    needs_quorum: bool = False
+    """Asks for a quorum certificate. A client of release 0.7.0 takes one replica's word."""
+    nonce: Nonce = ""
 
 
 class UploadProgress(msgspec.Struct, frozen=True):
@@ -123,9 +131,16 @@ class HeadQuery(msgspec.Struct, frozen=True, omit_defaults=True):
     cached_certificate: Hash | None = None
     report: str = ""
     """A `TrainerReport` as JSON. Empty: it has the default values."""
+    needs_quorum: bool = False
+    """As in `QuorumQuery`; likewise `nonce`."""
+    nonce: Nonce = ""
+    cached_head: Hash | None = None
+    """The head has no signatures if its body has this hash."""
 
 
 class HeadResponse(msgspec.Struct, frozen=True):
+    """A quorum vouches for `head`, `manifest`, `rollback_version` and `signed_outcome`. The other fields are hints."""
+
     head: Signed
     manifest: bytes
     roster_hash: str
@@ -145,6 +160,8 @@ class HeadResponse(msgspec.Struct, frozen=True):
     """The newest version that is a rollback, or 0. Work on an earlier base must be discarded."""
     lost_versions: VersionRanges = ()
     """Their numbers name no model, so a reader passes through them without using one."""
+    signed_outcome: Signed | None = None
+    """With `needs_quorum`: the `OutcomeStatement` of a final `outcome`."""
 
 
 class Witness(msgspec.Struct, frozen=True):

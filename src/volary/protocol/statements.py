@@ -6,6 +6,7 @@ A statement that can become false has a client's nonce, which proves that it was
 
 import msgspec
 
+from volary.protocol.chain import Snapshot
 from volary.protocol.encoding import Count, Hash
 from volary.protocol.messages import Outcome
 from volary.protocol.roster import Signed
@@ -47,6 +48,12 @@ class StateStatement(msgspec.Struct, frozen=True, tag=True):
     pins: tuple[int, ...]
     best_version: int | None
     evaluation_reset_version: int
+
+
+class CertifiedSnapshot(msgspec.Struct, frozen=True):
+    snapshot: Snapshot
+    statement: Signed
+    """Its `ModelStatement`."""
 
 
 class ModelCertificate(msgspec.Struct, frozen=True):

@@ -5,6 +5,7 @@ from typing import Annotated, TypeAlias
 import msgspec
 
 from volary.protocol.encoding import Buffer, Count, Hash, PositiveCount, compute_hash, decode_object, encode_object
+from volary.protocol.roster import Signature
 
 Nonce: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\A([0-9a-f]{32})?\Z")]
 
@@ -22,6 +23,18 @@ class UpdateHeader(msgspec.Struct, frozen=True, array_like=True):
     """Random. Without it, whoever can guess the payload can find the trainer from the update's ID."""
     rebased_version: Count = 0
     """The version that the work was last moved onto. A lower value than `base_version` stands for `base_version`."""
+
+
+class UpdateStatement(msgspec.Struct, frozen=True, tag=True):
+    """What a trainer signs. The ID covers the header, and with it the payload."""
+
+    update_id: Hash
+
+
+class _SignedHeader(UpdateHeader, frozen=True, array_like=True):
+    """The signature is not part of the ID. A reader of `UpdateHeader` skips it."""
+
+    signature: Signature | None = None
 
 
 class BufferEntry(msgspec.Struct, frozen=True, array_like=True):
@@ -44,13 +57,23 @@ def compute_update_id(header: UpdateHeader) -> str:
     return compute_hash(_encode_header(header))
 
 
-def encode_envelope(header: UpdateHeader, payload: Buffer) -> bytes:
-    encoded_header = _encode_header(header)
+def encode_envelope(header: UpdateHeader, payload: Buffer, signature: Signature | None = None) -> bytes:
+    fields = msgspec.structs.astuple(header)
+    encoded_header = encode_object([*fields, signature]) if signature else _encode_header(header)
     return b"".join((len(encoded_header).to_bytes(_LENGTH_SIZE, "little"), encoded_header, payload))
 
 
 def decode_envelope(envelope: Buffer) -> tuple[UpdateHeader, memoryview]:
     """Split an envelope without copying the payload and without checking its hash."""
+    header_data, payload = _split_envelope(envelope)
+    return decode_object(header_data, UpdateHeader), payload
+
+
+def read_envelope_signature(envelope: Buffer) -> Signature | None:
+    return decode_object(_split_envelope(envelope)[0], _SignedHeader).signature
+
+
+def _split_envelope(envelope: Buffer) -> tuple[memoryview, memoryview]:
     view = memoryview(envelope)
     header_end = _LENGTH_SIZE + int.from_bytes(view[:_LENGTH_SIZE], "little")
-    return decode_object(view[_LENGTH_SIZE:header_end], UpdateHeader), view[header_end:]
+    return view[_LENGTH_SIZE:header_end], view[header_end:]

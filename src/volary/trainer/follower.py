@@ -37,7 +37,7 @@ ROSTER_CONFIRMATION_SECONDS = 540.0
 _STARVATION_HEAD_AGE_SECONDS = 8.0
 _CATCH_UP_SECONDS = 15.0
 """A route of several blobs that takes longer than this at `downlink_bytes_per_second` is a catch-up."""
-_POLL_RESPONSE_SIZE = 2200
+_POLL_RESPONSE_SIZE = 4000
 _MAX_POLL_INTERVAL_SECONDS = 10.0
 _MIN_HISTORY_SECONDS = 40.0
 """A model that downloads faster at `downlink_bytes_per_second` needs no history."""

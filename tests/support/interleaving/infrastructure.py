@@ -215,6 +215,9 @@ class NullSignatures:
     def verify(self, signed, body_type, role):
         return decode_object(signed.body, body_type), self.identity
 
+    def verify_quorum(self, signed, body_type, quorum):
+        return decode_object(signed.body, body_type)
+
 
 class InlineStepProcess:
     """Runs the real step. A `salt` changes its result, as faulty hardware would: the chain must still not fork."""

@@ -54,7 +54,7 @@ class SimulatedReplica:
         self.process = Process()
         self.running_actions = set()
         peers = ScheduledPeers(member_id, schedule.network, schedule.disks, schedule.is_running)
-        self.blobs = blobs = ReplicatedBlobs(member_id, disk, Membership(list(schedule.disks)), peers)
+        self.blobs = blobs = ReplicatedBlobs(member_id, disk, Membership(list(schedule.disks)), peers, lambda _: None)
         self.ledger = ledger = Ledger(schedule.metadata, self._load_roster)
         index_path = Path(member_id, schedule.rng.choice(["index", "other index"]))
         self.chain = chain = ChainIndex(index_path, compute_hash(GENESIS), ledger, blobs, peers)
@@ -76,7 +76,9 @@ class SimulatedReplica:
         self.repair = PayloadRepair(ledger, self.outcomes, blobs)
         self.collector = PayloadCollector(RETAINED_PAYLOAD_VERSIONS, ledger, chain, self.outcomes, blobs)
         step_process = InlineStepProcess(disk, schedule.step_results, member_id.encode() * schedule.has_faulty_steps)
-        self.committer = Committer(ledger, chain, blobs, self.repair, pacing, step_process, self._list_health)
+        self.committer = Committer(
+            ledger, chain, blobs, self.repair, pacing, step_process, self._list_health, None, None
+        )
 
     def _list_health(self):
         return [ReplicaHealth(self.member_id, "", "repairing", rule_version=RULE_VERSION)]

@@ -51,7 +51,7 @@ def _get_connection(request: web.Request) -> Connection:
     return cast(Connection, request.transport.get_protocol())
 
 
-def _get_peer_certificate(request: web.Request) -> bytes:
+def get_peer_certificate(request: web.Request) -> bytes:
     certificate: bytes | None = request.get_extra_info("ssl_object").getpeercert(binary_form=True)
     if certificate is None:
         raise RefusalError(Reason.CERTIFICATE_REQUIRED, "present a certificate of the consortium")
@@ -101,7 +101,7 @@ class AccessControl:
         self._contacts = contacts
 
     def get_identity(self, request: web.Request) -> Identity:
-        return _get_connection(request).caller or read_identity(_get_peer_certificate(request))
+        return _get_connection(request).caller or read_identity(get_peer_certificate(request))
 
     def guard_route(self, route: Route) -> web.RouteDef:
         async def handle_if_allowed(request: web.Request) -> web.StreamResponse:
@@ -158,7 +158,7 @@ class AccessControl:
             raise UnavailableError(f"this replica serves another model than that of chain_id {chain_id[:128]!r}")
 
     async def _authenticate_caller(self, request: web.Request, connection: Connection) -> Identity:
-        certificate = _get_peer_certificate(request)
+        certificate = get_peer_certificate(request)
         try:
             caller, fingerprint = read_identity(certificate), read_fingerprint(certificate)
         except IntegrityError as error:

@@ -1,5 +1,7 @@
 """The head poll, and the check of a client's witness against the head."""
 
+import asyncio
+import contextlib
 from dataclasses import dataclass
 
 import msgspec
@@ -8,12 +10,15 @@ from aiohttp import web
 from volary.identity.certificates import Identity
 from volary.protocol.attribution import get_attribution_scope
 from volary.protocol.encoding import compute_hash
+from volary.protocol.errors import UnavailableError
 from volary.protocol.messages import (
     HeadQuery,
     HeadResponse,
+    Outcome,
     Witness,
 )
-from volary.protocol.roster import Role
+from volary.protocol.roster import Role, Signed
+from volary.protocol.statements import OutcomeStatement
 from volary.store.api.messages import (
     create_empty_response,
     create_json_response,
@@ -23,9 +28,10 @@ from volary.store.api.messages import (
 from volary.store.api.routes import ANY_ROLE, Route
 from volary.store.chain.outcomes import Outcomes, WitnessChecker
 from volary.store.commit.pacing import Pacing
-from volary.store.commit.publisher import Publisher
+from volary.store.commit.publisher import Publication, Publisher
 from volary.store.ledger.transactions import Ledger
 from volary.store.monitoring.contacts import Contacts
+from volary.store.quorum.certifier import Certifier, retry_if_refuted
 from volary.store.retention.archive import Archive
 from volary.store.retention.snapshots import Snapshots
 
@@ -33,6 +39,7 @@ from volary.store.retention.snapshots import Snapshots
 @dataclass(kw_only=True)
 class HeadApi:
     publisher: Publisher
+    certifier: Certifier
     ledger: Ledger
     pacing: Pacing
     snapshots: Snapshots
@@ -40,7 +47,6 @@ class HeadApi:
     outcomes: Outcomes
     witnesses: WitnessChecker
     contacts: Contacts
-    own_certificate: bytes
 
     def list_routes(self) -> list[Route]:
         return [
@@ -53,11 +59,21 @@ class HeadApi:
         if query.is_starving is not None:  # A command that uses a trainer's certificate never sets it.
             self.contacts.record_trainer(caller.member_id, query.report)
         publication = await self.publisher.wait_for_head(query)
-        view = self.ledger.view
         outcome = self.outcomes.get_cached_outcome(query.update_id) if query.update_id else None
-        certificate = _omit_if_cached(publication.signed_head.certificate, query.cached_certificate)
+        outcome = outcome and get_attribution_scope(caller.member_id, caller.role).redact_outcome(outcome)
+        signed_outcome = None
+        if not query.needs_quorum:
+            certificate = _omit_if_cached(publication.signed_head.certificate, query.cached_certificate)
+            signed_head = msgspec.structs.replace(publication.signed_head, certificate=certificate)
+        elif outcome is None or outcome.version is None:
+            publication, signed_head = await self._certify_head(publication, query)
+        else:
+            (publication, signed_head), signed_outcome = await asyncio.gather(
+                self._certify_head(publication, query), self._certify_outcome(outcome)
+            )
+        view = self.ledger.view
         response = HeadResponse(
-            head=msgspec.structs.replace(publication.signed_head, certificate=certificate),
+            head=signed_head,
             manifest=_omit_if_cached(publication.manifest, query.cached_manifest),
             roster_hash=view.roster_hash,
             parameters=view.parameters,
@@ -68,13 +84,34 @@ class HeadApi:
             rollback_version=view.control.get_rollback_version(publication.head.version),
             lost_versions=view.get_lost_versions(),
             last_sequence=view.get_last_sequence(caller.member_id),
-            outcome=outcome and get_attribution_scope(caller.member_id, caller.role).redact_outcome(outcome),
+            outcome=outcome,
+            signed_outcome=signed_outcome,
         )
         return create_json_response(response)
 
+    async def _certify_head(self, publication: Publication, query: HeadQuery) -> tuple[Publication, Signed]:
+        """With a nonce, the result is a later publication if a version commits meanwhile."""
+        if not query.nonce:
+            if compute_hash(publication.signed_head.body) == query.cached_head:
+                return publication, msgspec.structs.replace(publication.signed_head, certificate=b"", signature=b"")
+            return publication, await self.certifier.certify_once(publication.statement)
+        publications = [publication]
+
+        async def certify_newest_head() -> tuple[Publication, Signed]:
+            newest = publications.pop() if publications else await self.publisher.wait_for_head(HeadQuery())
+            return newest, await self.certifier.certify(msgspec.structs.replace(newest.statement, nonce=query.nonce))
+
+        return await retry_if_refuted(certify_newest_head)
+
+    async def _certify_outcome(self, outcome: Outcome) -> Signed | None:
+        """Without a certificate, the client asks the outcome endpoint."""
+        with contextlib.suppress(UnavailableError):
+            return await self.certifier.certify(OutcomeStatement(self.ledger.view.control.epoch, outcome))
+        return None
+
     async def _check_witness(self, request: web.Request, caller: Identity) -> web.Response:
         try:
-            await self.witnesses.check_witness(await read_message(request, Witness), self.own_certificate, caller)
+            await self.witnesses.check_witness(await read_message(request, Witness))
         finally:
             # A trainer gets no further while the store is halted, and the admin needs to see who has reconnected.
             if caller.role is Role.TRAINER and self.ledger.view.control.is_halted:

@@ -2,6 +2,7 @@
 
 import asyncio
 import zlib
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
@@ -12,14 +13,17 @@ from volary.codec.snapshot import compress_chunk
 from volary.identity.certificates import Identity
 from volary.protocol.attribution import OPERATOR_ROLES, get_attribution_scope, is_public_chain_blob
 from volary.protocol.blobs import BlobKind
-from volary.protocol.chain import Manifest, VersionRecord
+from volary.protocol.chain import Manifest, Snapshot, VersionRecord
 from volary.protocol.encoding import Count, decode_object, encode_object
 from volary.protocol.errors import Reason, RefusalError
 from volary.protocol.messages import (
     MAX_MANIFESTS_PER_REQUEST,
+    QuorumQuery,
 )
 from volary.protocol.roster import Role, Signed
+from volary.protocol.statements import CertifiedSnapshot, ModelStatement
 from volary.protocol.verification import VERIFIER_ROLES
+from volary.store.api.certificates import certify_model
 from volary.store.api.downloads import DownloadPacer
 from volary.store.api.messages import (
     BlobPath,
@@ -32,6 +36,7 @@ from volary.store.chain.index import ChainIndex
 from volary.store.ledger.transactions import Ledger
 from volary.store.monitoring.metrics import Metrics
 from volary.store.peers.replication import BlobMissingError, BlobUnreadableError, ReplicatedBlobs
+from volary.store.quorum.certifier import Certifier
 from volary.store.retention.archive import Archive
 from volary.store.submit.uploads import RateLimiter
 
@@ -59,6 +64,8 @@ class ObjectApi:
     chain: ChainIndex
     blobs: ReplicatedBlobs
     archive: Archive
+    certifier: Certifier
+    describe_model: Callable[[Snapshot], ModelStatement]
     downloads: DownloadPacer
     metrics: Metrics
     _manifest_limiter: RateLimiter = field(default_factory=lambda: RateLimiter("manifests"), init=False)
@@ -133,7 +140,12 @@ class ObjectApi:
                 raise RefusalError(Reason.NOT_RETAINED, f"version {version} is not a pin whose number was withdrawn")
         else:
             self.ledger.view.check_not_lost(version)
-        return create_json_response(await self.archive.find_base_snapshot(version))
+        snapshot = await self.archive.find_base_snapshot(version)
+        if not parse_fields(request.query, QuorumQuery).needs_quorum:
+            return create_json_response(snapshot)
+        await self.chain.catch_up()
+        statement = await certify_model(self.certifier, self.describe_model(snapshot))
+        return create_json_response(CertifiedSnapshot(snapshot, statement))
 
     async def _get_roster(self, request: web.Request, caller: Identity) -> web.Response:
         view = await self.ledger.refresh()

@@ -9,7 +9,7 @@ import msgspec
 from aiohttp import web
 
 from volary.identity.certificates import Identity
-from volary.protocol.blobs import BlobKind, verify_blob
+from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import Count, Hash, decode_object, encode_object
 from volary.protocol.errors import IntegrityError, Reason, RefusalError
 from volary.protocol.messages import ReplicaHealth
@@ -108,7 +108,7 @@ class PeerApi:
         try:
             blobs = decode_object(await request.content.read(), list[Blob])
             for blob in blobs:
-                verify_blob(blob.kind, blob.name, blob.data)
+                self.blobs.verify_peer_blob(blob)
         except IntegrityError as error:
             raise RefusalError(Reason.BAD_REQUEST, str(error)) from error
         # The reserve is for etcd and for the commits that let retention free space.

@@ -11,14 +11,18 @@ from volary.identity.certificates import Identity
 from volary.identity.signatures import Signer
 from volary.protocol.attribution import get_attribution_scope
 from volary.protocol.encoding import Hash
-from volary.protocol.errors import Reason, RefusalError, UnavailableError
+from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from volary.protocol.messages import (
     MAX_WARM_UP_BYTES,
+    Outcome,
+    QuorumQuery,
     SubmitQuery,
     UploadProgress,
 )
-from volary.protocol.roster import Role
+from volary.protocol.roster import Role, Signature, Signed
+from volary.protocol.statements import OutcomeStatement
 from volary.protocol.update import UpdateHeader
+from volary.store.api.access import get_peer_certificate
 from volary.store.api.messages import (
     create_empty_response,
     create_json_response,
@@ -27,8 +31,11 @@ from volary.store.api.messages import (
 from volary.store.api.routes import ANY_ROLE, Route
 from volary.store.chain.outcomes import Outcomes
 from volary.store.ledger.membership import Membership
+from volary.store.ledger.transactions import Ledger
 from volary.store.monitoring.contacts import Contacts
 from volary.store.monitoring.metrics import Metrics
+from volary.store.quorum.certifier import Certifier, retry_if_refuted
+from volary.store.submit.signatures import UpdateSignatures
 from volary.store.submit.submission import Submissions
 from volary.store.submit.uploads import RateLimiter, Uploads
 
@@ -47,7 +54,10 @@ class UpdateApi:
     outcomes: Outcomes
     membership: Membership
     check_free_space: Callable[[], None]
+    ledger: Ledger
     signer: Signer
+    certifier: Certifier
+    update_signatures: UpdateSignatures
     metrics: Metrics
     contacts: Contacts
     is_slow: Callable[[], bool]
@@ -84,16 +94,24 @@ class UpdateApi:
         header = UpdateHeader(
             trainer, query.sequence, query.base_version, query.payload_hash, query.nonce, query.rebased_version
         )
+        signature = (
+            Signature(get_peer_certificate(request), bytes.fromhex(query.signature)) if query.signature else None
+        )
         try:
-            acknowledgement = await self.submissions.submit_update(update_id, header, query, receive_payload)
+            self.update_signatures.verify_signature(update_id, trainer, signature)
+        except IntegrityError as error:
+            raise RefusalError(Reason.SIGNATURE_INVALID, str(error)) from error
+        try:
+            acknowledgement = await self.submissions.submit_update(update_id, header, query, receive_payload, signature)
         except RefusalError as error:
             # A client waits at a busy replica, which is right only if the others are no faster.
             if error.reason is Reason.RATE_LIMITED and self.is_slow():
                 raise UnavailableError(f"this replica is slower than the others: {error.message}") from error
             raise
+        signed = await self.certifier.certify(acknowledgement) if signature else self.signer.sign(acknowledgement)
         if receive_time is not None:
             self.metrics.acknowledgement_seconds.observe(time.monotonic() - receive_time)
-        return create_json_response(self.signer.sign(acknowledgement))
+        return create_json_response(signed)
 
     async def _discard_body(self, request: web.Request, caller: Identity) -> web.Response:
         await request.clone(client_max_size=MAX_WARM_UP_BYTES + 1).read()
@@ -101,8 +119,14 @@ class UpdateApi:
 
     async def _get_outcome(self, request: web.Request, caller: Identity) -> web.Response:
         update_id = parse_fields(request.match_info, _UpdatePath).update_id
-        outcome = await self.outcomes.find_outcome(update_id)
-        return create_json_response(get_attribution_scope(caller.member_id, caller.role).redact_outcome(outcome))
+        query, scope = parse_fields(request.query, QuorumQuery), get_attribution_scope(caller.member_id, caller.role)
+
+        async def read_outcome() -> Outcome | Signed:
+            outcome = scope.redact_outcome(await self.outcomes.find_outcome(update_id))
+            statement = OutcomeStatement(self.ledger.view.control.epoch, outcome, query.nonce)
+            return await self.certifier.certify(statement) if query.needs_quorum else outcome
+
+        return create_json_response(await retry_if_refuted(read_outcome))
 
     async def _get_upload_progress(self, request: web.Request, caller: Identity) -> web.Response:
         update_id = parse_fields(request.match_info, _UpdatePath).update_id

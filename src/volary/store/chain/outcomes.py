@@ -6,9 +6,7 @@ import logging
 
 from msgspec.structs import replace
 
-from volary.identity.certificates import Identity, is_renewal_of, read_fingerprint
-from volary.identity.signatures import Verifier
-from volary.protocol.blobs import BlobKind
+from volary.identity.signatures import MissingQuorumError, Verifier
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from volary.protocol.messages import (
     Acknowledgement,
@@ -20,17 +18,16 @@ from volary.protocol.messages import (
     VersionHashes,
     Witness,
 )
-from volary.protocol.roster import Role, Roster, Signed, decode_roster
+from volary.protocol.quorum import Quorum
+from volary.protocol.roster import Role, Signed
 from volary.protocol.version_ranges import format_ranges, merge_ranges
 from volary.store.chain.index import ChainIndex
 from volary.store.chain.version_hashes import DivergenceBounds, compute_divergence_bounds, sample_replica_hashes
 from volary.store.ledger.branch_points import find_divergent_version
 from volary.store.ledger.transactions import Ledger
 from volary.store.ledger.view import InboxEntry, LedgerView
-from volary.store.peers.replication import BlobDestroyedError, ReplicatedBlobs
+from volary.store.peers.replication import ReplicatedBlobs
 
-MAX_REVOKED_SIGNER_VERSION_COUNT = 1024
-"""A head whose signer was revoked after a recovery withdraws at most this many numbers after that recovery."""
 _CATCH_UP_TIMEOUT = 2.0
 """A peer presents its log for only a few seconds. An incomplete index must not prevent the halt."""
 
@@ -86,59 +83,26 @@ class WitnessChecker:
         self._outcomes = outcomes
         self._verifier = verifier
 
-    async def check_witness(
-        self, witness: Witness, own_certificate: bytes | None = None, caller: Identity | None = None
-    ) -> None:
-        """With `own_certificate`, this replica's, a signature under a lost renewal of it counts too."""
+    async def check_witness(self, witness: Witness) -> None:
+        """Only a quorum certificate under the current roster is evidence of a loss."""
         try:
             if (signed := witness.head) is not None:
-                head, signer = self._verifier.verify(signed, TracedHead, Role.REPLICA)
-                if not self._is_known_head(head):
-                    if self._is_trusted_signer(signer, signed, own_certificate):
-                        await self._check_head(head, max(head.roster_number, witness.roster_number))
-                    elif caller is not None:
-                        await self._check_revoked_signer_head(head, signed, caller)
+                head, _ = self._verifier.verify(signed, TracedHead, Role.REPLICA)
+                if not self._is_known_head(head) and self._has_quorum(signed, Head):
+                    await self._check_head(head, max(head.roster_number, witness.roster_number))
             if (signed := witness.acknowledgement) is not None:
-                acknowledgement, signer = self._verifier.verify(signed, Acknowledgement, Role.REPLICA)
-                if not self._is_known_update(acknowledgement) and self._is_trusted_signer(
-                    signer, signed, own_certificate
-                ):
+                acknowledgement, _ = self._verifier.verify(signed, Acknowledgement, Role.REPLICA)
+                if not self._is_known_update(acknowledgement) and self._has_quorum(signed, Acknowledgement):
                     await self._check_acknowledgement(acknowledgement, witness.roster_number)
         except IntegrityError as error:
             raise RefusalError(Reason.SIGNATURE_INVALID, str(error)) from error
         self._ledger.view.check_writable()
 
-    def _is_trusted_signer(self, signer: Identity, signed: Signed, own_certificate: bytes | None) -> bool:
-        """A revoked key must not be able to halt the store."""
-        roster = self._ledger.view.roster
-        if _is_listed_replica(roster, signed):
+    def _has_quorum(self, signed: Signed, body_type: type[Head | Acknowledgement]) -> bool:
+        with contextlib.suppress(MissingQuorumError):
+            self._verifier.verify_quorum(signed, body_type, Quorum.from_roster(self._ledger.view.roster))
             return True
-        if own_certificate is None or signer.member_id not in roster.select_members(Role.REPLICA):
-            return False
-        return is_renewal_of(signed.certificate, own_certificate)
-
-    async def _check_revoked_signer_head(self, head: TracedHead, signed: Signed, caller: Identity) -> None:
-        """Accept a late witness of a recovered loss, although its signer was revoked after that recovery.
-
-        The revoked key may have forged it. So it withdraws only the first numbers after the recovery, and counts only
-        from an admin of that time, or a trainer of that time that has submitted nothing since.
-        """
-        view, loss = self._ledger.view, self._get_loss(head.epoch)
-        if head.epoch >= view.control.epoch or not loss.recovery_roster_hash:
-            return
-        if not 0 <= head.version - loss.recovery_version < MAX_REVOKED_SIGNER_VERSION_COUNT:
-            return
-        entry = view.inbox.get(caller.member_id)
-        if caller.role not in (Role.TRAINER, Role.ADMIN) or (
-            entry and entry.update.base_version >= loss.recovery_version
-        ):
-            return
-        try:
-            roster = decode_roster(await self._blobs.read_blob(BlobKind.CHAIN, loss.recovery_roster_hash))
-        except BlobDestroyedError:
-            return
-        if caller.member_id in roster.select_members(caller.role) and _is_listed_replica(roster, signed):
-            await self._check_head(head, roster_number=0, first_lost_version=loss.recovery_version)
+        return False
 
     def _is_known_head(self, head: Head) -> bool:
         view = self._ledger.view
@@ -269,11 +233,6 @@ class WitnessChecker:
             if await self._ledger.replace_control(replace(control, epoch=control.epoch + 1, is_halted=False), loss):
                 return loss
             view = self._ledger.view
-
-
-def _is_listed_replica(roster: Roster, signed: Signed) -> bool:
-    fingerprint = read_fingerprint(signed.certificate)
-    return any(fingerprint in member.fingerprints for member in roster.select_members(Role.REPLICA).values())
 
 
 def _extend_loss(loss: Loss, first_version: int, last_version: int) -> Loss:

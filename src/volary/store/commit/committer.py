@@ -1,39 +1,54 @@
 """The seal and commit procedures.
 
 Invariant: a replica commits only a version that its own step process computed from the current seal, and only after
-the manifest, record and delta are on a majority. A remote proposal can prompt that work but never supplies bytes.
+the manifest, record and delta are on a majority. If the roster requires it, a quorum has computed it too.
 """
 
+import contextlib
 import logging
 import secrets
 import time
 from collections import Counter
 from collections.abc import Callable, Sequence
 
+import msgspec
+
 from volary.aggregation.registry import RULE_VERSION
 from volary.aggregation.step import StepResult
 from volary.aggregator.recomputation import list_entries
-from volary.concurrency import Batcher, map_concurrently
+from volary.concurrency import Batcher, Notifier, map_concurrently
 from volary.protocol.admission import list_required_updates
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest, Seal, VersionRecord
 from volary.protocol.encoding import compute_hash, decode_object
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
 from volary.protocol.messages import Proposal, ReplicaHealth, SealedBuffer
+from volary.protocol.quorum import Quorum
 from volary.protocol.roster import decode_roster
+from volary.protocol.statements import StepStatement
 from volary.store.blobs.directory import Blob
 from volary.store.chain.index import ChainIndex
 from volary.store.commit.pacing import Pacing
-from volary.store.commit.rule_adoption import check_rule_adopted, runs_earlier_release
+from volary.store.commit.rule_adoption import check_rule_adopted
 from volary.store.commit.step_process import StepProcess
 from volary.store.ledger.transactions import Ledger
+from volary.store.ledger.view import StepCertificate
 from volary.store.peers.replication import BlobDestroyedError, BlobMissingError, ReplicatedBlobs
+from volary.store.quorum.certifier import Certifier
+from volary.store.quorum.chain_verifier import ChainVerifier
 from volary.store.submit.payload_repair import PayloadRepair
 
+_SEAL_POLL_SECONDS = 0.1
 _MAX_STEP_ATTEMPTS = 5
 """An attempt can find corrupt blobs in each of the step's four rounds of reads."""
 
 logger = logging.getLogger(__name__)
+
+
+def _list_blobs(result: StepResult) -> list[Blob]:
+    """The manifest comes last."""
+    parts = [(BlobKind.DELTA, result.delta), (BlobKind.CHAIN, result.record), (BlobKind.CHAIN, result.manifest)]
+    return [Blob(kind, compute_hash(data), memoryview(data)) for kind, data in parts]
 
 
 class Committer:
@@ -46,7 +61,11 @@ class Committer:
         pacing: Pacing,
         step_process: StepProcess,
         list_health: Callable[[], Sequence[ReplicaHealth]],
+        chain_verifier: ChainVerifier,
+        certifier: Certifier,
     ) -> None:
+        self._chain_verifier = chain_verifier
+        self._certifier = certifier
         self._ledger = ledger
         self._chain = chain
         self._blobs = blobs
@@ -55,6 +74,8 @@ class Committer:
         self._step_process = step_process
         self._list_health = list_health
         self._commits = Batcher(self._commit_batch, concurrency=1, max_batch_size=2**31)
+        self._steps = Batcher(self._compute_batch, concurrency=1, max_batch_size=2**31)
+        self._step_ended = Notifier()
         self._computed: tuple[SealedBuffer, StepResult] | None = None
         self.refused_proposals: Counter[str] = Counter()
 
@@ -77,36 +98,62 @@ class Committer:
 
     async def close(self) -> None:
         await self._commits.close()
+        await self._steps.close()
         await self._step_process.close()
 
     async def commit_sealed_buffer(self, seal: Seal) -> None:
         """Compute and commit the version of `seal` if it is the current one. Cancelling the call stops no step."""
         await self._commits.enqueue(seal)
 
-    async def _commit_batch(self, seals: list[Seal]) -> list[None]:
+    async def compute_sealed_buffer(self, seal: Seal) -> None:
+        """Like `commit_sealed_buffer`, but only so that this replica can sign another one's result."""
+        await self._steps.enqueue(seal)
+
+    async def wait_for_step(self, version: int) -> str | None:
+        """Return the manifest hash of `version` once this replica has computed it, or None if it is not sealed."""
+        while (buffer := self._ledger.view.get_sealed_buffer()) and buffer.seal.version == version:
+            if self._computed is not None and self._computed[0] == buffer:
+                await self._chain_verifier.verify_buffer(buffer)
+                return compute_hash(self._computed[1].manifest)
+            await self._step_ended.wait(_SEAL_POLL_SECONDS)
+        return None
+
+    async def _compute_batch(self, seals: list[Seal]) -> list[None]:
         buffer = self._ledger.view.get_sealed_buffer()
         if buffer is not None and buffer.seal in seals:
-            await self._commit_buffer(buffer)
+            await self._compute_version(buffer)
+            self._step_ended.notify_all()
         return [None] * len(seals)
 
-    async def _commit_buffer(self, buffer: SealedBuffer) -> None:
-        seal, start_time = buffer.seal, time.monotonic()
-        result = await self._compute_version(buffer)
-        if result is None or self._ledger.view.head.version >= seal.version:
-            return
-        step_seconds = time.monotonic() - start_time
-        parts = [(BlobKind.DELTA, result.delta), (BlobKind.CHAIN, result.record), (BlobKind.CHAIN, result.manifest)]
-        blobs = [Blob(kind, compute_hash(data), memoryview(data)) for kind, data in parts]
+    async def _commit_batch(self, seals: list[Seal]) -> list[None]:
+        if (seal := self._ledger.view.seal) in seals:
+            start_time = time.monotonic()
+            await self.compute_sealed_buffer(seal)
+            if self._computed is not None and self._computed[0] == self._ledger.view.get_sealed_buffer():
+                await self._commit_result(*self._computed, time.monotonic() - start_time)
+        return [None] * len(seals)
+
+    async def _commit_result(self, buffer: SealedBuffer, result: StepResult, step_seconds: float) -> None:
+        seal, blobs = buffer.seal, _list_blobs(result)
+        manifest_hash = blobs[-1].name
+        certificate = await self._certify_step(seal, manifest_hash)
         await map_concurrently(self._blobs.store_on_majority, blobs, len(blobs))
-        has_old_replica = any(map(runs_earlier_release, self._list_health()))
-        if await self._ledger.commit_version(seal, blobs[-1].name, has_old_replica):
-            fields = {"version": seal.version, "hash": blobs[-1].name, "update_count": len(buffer.entries)}
+        if await self._ledger.commit_version(seal, manifest_hash, certificate):
+            fields = {"version": seal.version, "hash": manifest_hash, "update_count": len(buffer.entries)}
             logger.info("committed", extra={**fields, "step_seconds": step_seconds, "seal_time": seal.time})
 
-    async def _compute_version(self, buffer: SealedBuffer) -> StepResult | None:
-        """Return None if the seal had to be amended."""
+    async def _certify_step(self, seal: Seal, manifest_hash: str) -> StepCertificate | msgspec.UnsetType:
+        view = self._ledger.view
+        if not view.roster.requires_certificates:
+            return msgspec.UNSET
+        roster_hash, statement = view.roster_hash, StepStatement(view.control.epoch, seal.version, manifest_hash)
+        signed = await self._certifier.certify(statement, quorum=Quorum.from_roster(view.roster))
+        return StepCertificate(signed, roster_hash)
+
+    async def _compute_version(self, buffer: SealedBuffer) -> None:
+        """Set `_computed`, unless the seal had to be amended."""
         if self._computed is not None and self._computed[0] == buffer:
-            return self._computed[1]
+            return
         view = self._ledger.view
         is_current = buffer.seal.roster_hash == view.roster_hash
         roster = view.roster if is_current else decode_roster(await self._read_chain_blob(buffer.seal.roster_hash))
@@ -114,13 +161,16 @@ class Committer:
         for _ in range(_MAX_STEP_ATTEMPTS):
             if missing_ids := await self._repair.fetch_payloads(update_ids):
                 await self._exclude_payloads(buffer.seal, missing_ids, len(update_ids))
-                return None
+                return
             start_time = time.monotonic()
             response = await self._step_process.run_step(buffer)
             logger.info("step ended", extra={"version": buffer.seal.version, "seconds": time.monotonic() - start_time})
             if response.result is not None:
+                # The replica that commits then only asks whether this one has the delta, instead of sending it.
+                with contextlib.suppress(RefusalError):
+                    await self._blobs.store_locally(*_list_blobs(response.result))
                 self._computed = (buffer, response.result)
-                return response.result
+                return
             for kind, name in response.missing_blobs:
                 if kind is BlobKind.UPDATE:
                     # A local read drops a corrupt payload from the index, and the next attempt fetches it.
@@ -134,7 +184,7 @@ class Committer:
                     # No rollback can replace a seal during a recovery, and a step without updates reads no delta.
                     if await self._ledger.discard_sealed_buffer(buffer.seal):
                         logger.error("discarded a buffer: its parent's delta is lost", extra={"delta": name})
-                    return None
+                    return
         raise UnavailableError(f"the inputs of version {buffer.seal.version} cannot be kept on the local disk")
 
     async def _restore_input(self, buffer: SealedBuffer, kind: BlobKind, name: str) -> None:

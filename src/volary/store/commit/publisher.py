@@ -9,10 +9,12 @@ import math
 import time
 from dataclasses import dataclass
 
+import msgspec
+
 from volary.concurrency import RETRYABLE_ERRORS, Notifier
 from volary.identity.signatures import Signer
 from volary.protocol.errors import UnavailableError
-from volary.protocol.messages import Head, HeadQuery
+from volary.protocol.messages import Head, HeadQuery, TracedHead
 from volary.protocol.roster import Signed
 from volary.store.chain.index import ChainIndex
 from volary.store.chain.version_hashes import sample_head_hashes
@@ -31,7 +33,9 @@ _RETRY_INTERVAL = 0.1
 @dataclass(frozen=True)
 class Publication:
     head: Head
+    statement: TracedHead
     signed_head: Signed
+    """With this replica's signature only."""
     manifest: bytes
 
 
@@ -79,9 +83,11 @@ class Publisher:
             await self._chain.catch_up()
             version_hashes = sample_head_hashes(self._chain, head.version, points)
             traced_head = create_traced_head(head, points, roster_number, version_hashes)
+            rollback_version = self._ledger.view.control.get_rollback_version(head.version)
+            traced_head = msgspec.structs.replace(traced_head, rollback_version=rollback_version)
             [manifest] = self._chain.get_manifests(head.version, head.version)
             self._observe_merges(self.publication.head.version if self.publication else 0)
-            self.publication = Publication(head, self._signer.sign(traced_head), manifest)
+            self.publication = Publication(head, traced_head, self._signer.sign(traced_head), manifest)
             self._lag_start_time = math.inf
         self._publication_time = view_time
 

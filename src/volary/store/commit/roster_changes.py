@@ -18,6 +18,9 @@ from volary.store.ledger.transactions import Ledger
 from volary.store.peers.replication import ReplicatedBlobs
 from volary.store.supervisor import EtcdSupervisor
 
+_SIGNING_RULE = 8
+"""A replica with an earlier rule version would commit a version without a certificate, which no other then signs."""
+
 logger = logging.getLogger(__name__)
 
 
@@ -103,6 +106,11 @@ class RosterChanges:
             raise RefusalError(Reason.ROSTER_INVALID, str(error)) from error
         if roster.is_epoch_start:
             raise RefusalError(Reason.ROSTER_INVALID, "only `volary store restore` can start an epoch")
+        if roster.requires_certificates and not self._ledger.view.roster.requires_certificates:
+            replicas = self._list_health()
+            if names := ", ".join(item.member_id for item in replicas if (item.rule_version or 0) < _SIGNING_RULE):
+                message = f"requires_certificates needs release 0.8.0 at every replica; upgrade or start {names}"
+                raise RefusalError(Reason.ROSTER_INVALID, message)
         if roster.parameters.rule not in RULE_NAMES:
             raise RefusalError(Reason.ROSTER_INVALID, f"rule {roster.parameters.rule!r} is not in {RULE_NAMES}")
         if self._embedded_replica_id and list(roster.select_members(Role.REPLICA)) != [self._embedded_replica_id]:

@@ -14,6 +14,7 @@ from volary.store.peers.latency import select_slow_replicas
 SEAL_STAGGER_SECONDS = 0.3
 STEP_STAGGER_SECONDS = 3.0
 """Per rank among the ready replicas that are not slow. A failed one leaves the ranking after one missed heartbeat."""
+SPARE_SIGNER_DELAY_SECONDS = 3.0
 FOREIGN_RULE_TIMEOUT = 20.0
 """During an upgrade, how long a step of a later rule version is left to the replicas that run it."""
 
@@ -41,11 +42,22 @@ class CommitScheduler:
             return
         if view.can_seal() and self._is_due("seal", SEAL_STAGGER_SECONDS):
             await self._committer.seal_buffer()
-        if view.is_sealed and not view.control.is_halted and self._is_due("step", STEP_STAGGER_SECONDS):
+        if not view.is_sealed or view.control.is_halted:
+            return
+        is_due = self._is_due("step", STEP_STAGGER_SECONDS)
+        if not is_due and view.seal.rule_version == RULE_VERSION and self._is_needed_as_signer():
+            await self._committer.compute_sealed_buffer(view.seal)
+        if is_due:
             if view.seal.rule_version == RULE_VERSION:
                 await self._committer.commit_sealed_buffer(view.seal)
             elif view.seal.rule_version < RULE_VERSION or self._is_overdue():
                 await self._ledger.replace_rule_version(view.seal, RULE_VERSION)
+
+    def _is_needed_as_signer(self) -> bool:
+        """The first ranks of a quorum start together. The others join if the commit is late."""
+        is_late = time.monotonic() - self._opportunity_time >= SPARE_SIGNER_DELAY_SECONDS
+        is_in_quorum = self._get_rank() <= len(self._list_health()) // 2
+        return bool(self._ledger.view.roster.requires_certificates) and (is_in_quorum or is_late)
 
     def _is_overdue(self) -> bool:
         return time.monotonic() - self._opportunity_time >= FOREIGN_RULE_TIMEOUT
@@ -55,8 +67,9 @@ class CommitScheduler:
         version = view.head.version + 1
         if self._opportunity != (opportunity := (action, version, view.seal.rule_version)):
             self._opportunity, self._opportunity_time = opportunity, time.monotonic()
+        return time.monotonic() - self._opportunity_time >= self._get_rank() * stagger_seconds
+
+    def _get_rank(self) -> int:
         replicas = self._list_health()
-        ranking = rank_replicas(replicas, version)
-        own_id = replicas[0].member_id
-        rank = ranking.index(own_id) if own_id in ranking else len(ranking)
-        return time.monotonic() - self._opportunity_time >= rank * stagger_seconds
+        ranking = rank_replicas(replicas, self._ledger.view.head.version + 1)
+        return ranking.index(own_id) if (own_id := replicas[0].member_id) in ranking else len(ranking)

@@ -8,6 +8,7 @@ from volary.identity.roster import parse_url
 from volary.identity.signatures import Verifier
 from volary.protocol.encoding import compute_hash, encode_object
 from volary.protocol.errors import InputError
+from volary.protocol.quorum import Quorum
 from volary.protocol.roster import Member, Role, Signed, decode_roster
 from volary.store.ledger.roster_files import load_roster, save_roster
 
@@ -44,10 +45,11 @@ class Membership:
         self.hash = compute_hash(data)
         self.roster = decode_roster(data)
         self.replicas: dict[str, Member] = self.roster.select_members(Role.REPLICA)
+        self.quorum = Quorum.from_roster(self.roster)
 
     @property
     def majority_size(self) -> int:
-        return len(self.replicas) // 2 + 1
+        return self.quorum.threshold
 
     def has_certificate(self, member_id: str, role: Role, fingerprint: str) -> bool:
         member = self.roster.members.get(member_id)

@@ -19,7 +19,7 @@ from volary.protocol.errors import Reason, RefusalError, UnavailableError
 from volary.protocol.messages import Loss
 from volary.protocol.roster import Role, Roster, Signed
 from volary.protocol.update import UpdateHeader
-from volary.store.ledger.branch_points import append_branch_point, clear_listing_flags
+from volary.store.ledger.branch_points import append_branch_point
 from volary.store.ledger.view import (
     BRANCH_POINTS_KEY,
     CONTROL_KEY,
@@ -42,6 +42,7 @@ from volary.store.ledger.view import (
     InboxValue,
     LedgerHead,
     LedgerView,
+    StepCertificate,
     VoterRemoval,
     encode_versioned,
     require_version_at_least,
@@ -277,15 +278,14 @@ class Ledger:
             seal, (SEAL_KEY, encode_versioned(amended)), *self._create_rule_version_puts(amended)
         )
 
-    async def commit_version(self, seal: Seal, manifest_hash: str, has_old_replica: bool = False) -> bool:
-        """The commit point. The manifest, record and delta are already on a majority.
-
-        `has_old_replica` is true if a replica is known to run release 0.6.0 or earlier.
-        """
-        puts = [(HEAD_KEY, encode_versioned(LedgerHead(seal.version, manifest_hash, seal.cut)))]
-        points = clear_listing_flags(self.view.branch_points) if has_old_replica else list(self.view.branch_points)
+    async def commit_version(
+        self, seal: Seal, manifest_hash: str, certificate: StepCertificate | msgspec.UnsetType = msgspec.UNSET
+    ) -> bool:
+        """The commit point. The manifest, record and delta are already on a majority."""
+        puts = [(HEAD_KEY, encode_versioned(LedgerHead(seal.version, manifest_hash, seal.cut, certificate)))]
+        points = list(self.view.branch_points)
         if (reconnection_time := self.reconnection_time) != self._recorded_reconnection_time:
-            points = append_branch_point(points, seal.version, has_old_replica)
+            points = append_branch_point(points, seal.version, False)
         if tuple(points) != self.view.branch_points:
             puts.append((BRANCH_POINTS_KEY, encode_object(points)))
         if is_committed := await self._write_if_sealed(seal, *puts):

@@ -50,10 +50,17 @@ _VERSION_SIZE = 8
 T = TypeVar("T")
 
 
+class StepCertificate(msgspec.Struct, frozen=True):
+    statement: Signed
+    """A `StepStatement`, signed by the quorum of the roster `roster_hash`."""
+    roster_hash: str
+
+
 class LedgerHead(msgspec.Struct, frozen=True):
     version: int
     hash: str
     cut: int
+    certificate: StepCertificate | msgspec.UnsetType = msgspec.UNSET
 
 
 class VoterRemoval(msgspec.Struct, frozen=True):

@@ -6,9 +6,10 @@ import errno
 import functools
 import random
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from volary.concurrency import Batcher, cancel_tasks, map_concurrently, retrieve_exception
+from volary.identity.signatures import SignatureError
 from volary.protocol.blobs import BlobKind, verify_blob
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
@@ -37,7 +38,16 @@ class BlobUnreadableError(BlobMissingError):
 
 
 class ReplicatedBlobs:
-    def __init__(self, member_id: str, directory: BlobDirectory, membership: Membership, peers: Peers) -> None:
+    def __init__(
+        self,
+        member_id: str,
+        directory: BlobDirectory,
+        membership: Membership,
+        peers: Peers,
+        verify_origin: Callable[[Blob], None],
+    ) -> None:
+        """`verify_origin` raises SignatureError for an update that its trainer has not signed."""
+        self._verify_origin = verify_origin
         self.directory = directory
         self._member_id = member_id
         self._membership = membership
@@ -53,6 +63,12 @@ class ReplicatedBlobs:
         await cancel_tasks(self._reads.values())
         await self._file_writes.close()
         await self._log_writes.close()
+
+    def verify_peer_blob(self, blob: Blob) -> None:
+        """Raise IntegrityError unless `blob` may be stored. No other check precedes the step's use of an update."""
+        verify_blob(blob.kind, blob.name, blob.data)
+        if blob.kind is BlobKind.UPDATE:
+            self._verify_origin(blob)
 
     def _enqueue_write(self, blob: Blob) -> asyncio.Future[bool]:
         return (self._log_writes if blob.kind is BlobKind.UPDATE else self._file_writes).enqueue(blob)
@@ -138,7 +154,7 @@ class ReplicatedBlobs:
                 received = list(zip(batch, decode_object(body or b"", list[bytes | None]), strict=False))
                 blobs = [Blob(kind, name, memoryview(data)) for name, data in received if data is not None]
                 for blob in blobs:
-                    verify_blob(kind, blob.name, blob.data)
+                    self.verify_peer_blob(blob)
             except (UnavailableError, IntegrityError):
                 names += batch
                 return
@@ -182,8 +198,9 @@ class ReplicatedBlobs:
             with contextlib.suppress(UnavailableError, IntegrityError):
                 data = await self._peers.fetch_resource(peer, f"/v1/peer/blobs/{kind}/{name}")
                 if data is not None:
-                    verify_blob(kind, name, data)
-                    return data
+                    with contextlib.suppress(SignatureError):  # A forged update counts as a missing one.
+                        self.verify_peer_blob(Blob(kind, name, memoryview(data)))
+                        return data
                 missing_count += 1
         if missing_count > len(self._peers.list_peers()):
             await self.check_absent(kind, name)

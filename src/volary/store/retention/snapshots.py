@@ -5,7 +5,7 @@ import contextlib
 import dataclasses
 import logging
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from pathlib import Path
 
 import msgspec
@@ -63,8 +63,16 @@ class Snapshots:
     """A snapshot's file is named `<version>.<manifest hash>.<hash of the file>`, so damage and forks are detected."""
 
     def __init__(
-        self, directory: Path, layout: Layout, chain: ChainIndex, blobs: ReplicatedBlobs, peers: Peers
+        self,
+        directory: Path,
+        layout: Layout,
+        chain: ChainIndex,
+        blobs: ReplicatedBlobs,
+        peers: Peers,
+        is_refuted: Callable[[Snapshot], Awaitable[bool]],
     ) -> None:
+        """`is_refuted` asks the other replicas about a peer's description, which no hash in the chain covers."""
+        self._is_refuted = is_refuted
         self._directory = directory
         self._layout = layout
         self._chain = chain
@@ -223,18 +231,25 @@ class Snapshots:
         """Return the description of the snapshot at exactly `version`, from this replica or any other."""
         if version in self.by_version:
             return self.by_version[version]
-        body = await self._peers.fetch_from_any(self._get_peer_path(version))
-        return msgspec.json.decode(body, type=Snapshot) if body else None
+        snapshots = await self._fetch_descriptions(self._get_peer_path(version))
+        return await self._select_credible([snapshot for snapshot in snapshots if snapshot.version == version])
 
     async def find_peer_snapshot(self, max_version: int) -> Snapshot | None:
         """Return the newest intact snapshot up to `max_version` at any peer, whatever that peer's settings."""
 
         snapshots = await self._fetch_descriptions(f"{self._get_peer_path(max_version)}?is_newest=true")
-        return max(snapshots, key=lambda snapshot: snapshot.version, default=None)
+        return await self._select_credible([snapshot for snapshot in snapshots if snapshot.version <= max_version])
+
+    async def _select_credible(self, snapshots: list[Snapshot]) -> Snapshot | None:
+        """Return the newest one that no other replica refutes."""
+        for snapshot in sorted(set(snapshots), key=lambda snapshot: -snapshot.version):
+            if snapshot == self.by_version.get(snapshot.version) or not await self._is_refuted(snapshot):
+                return snapshot
+        return None
 
     async def _fetch_descriptions(self, path: str) -> list[Snapshot]:
         async def fetch_description(peer: str) -> Snapshot | None:
-            with contextlib.suppress(UnavailableError):
+            with contextlib.suppress(UnavailableError, msgspec.DecodeError):
                 if body := await self._peers.fetch_resource(peer, path):
                     return msgspec.json.decode(body, type=Snapshot)
             return None

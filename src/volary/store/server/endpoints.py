@@ -6,6 +6,7 @@ from volary.protocol.errors import Reason, RefusalError
 from volary.store.api.access import AccessControl
 from volary.store.api.administration import AdministrationApi
 from volary.store.api.aggregators import AggregatorApi
+from volary.store.api.certificates import CertificateApi
 from volary.store.api.downloads import DownloadPacer
 from volary.store.api.evaluations import EvaluationApi
 from volary.store.api.heads import HeadApi
@@ -47,7 +48,10 @@ def _create_route_groups(replica: Replica, metrics: Metrics) -> list[RouteGroup]
             outcomes=replica.outcomes,
             membership=replica.membership,
             check_free_space=check_free_space,
+            ledger=replica.ledger,
             signer=replica.signer,
+            certifier=replica.certifier,
+            update_signatures=replica.update_signatures,
             contacts=replica.contacts,
             metrics=metrics,
             is_slow=lambda: replica.member_id in select_slow_replicas(replica.list_replica_health()),
@@ -55,6 +59,7 @@ def _create_route_groups(replica: Replica, metrics: Metrics) -> list[RouteGroup]
         ),
         HeadApi(
             publisher=replica.publisher,
+            certifier=replica.certifier,
             ledger=replica.ledger,
             pacing=replica.pacing,
             contacts=replica.contacts,
@@ -62,16 +67,18 @@ def _create_route_groups(replica: Replica, metrics: Metrics) -> list[RouteGroup]
             archive=replica.archive,
             outcomes=replica.outcomes,
             witnesses=replica.witnesses,
-            own_certificate=replica.signer.certificate,
         ),
         ObjectApi(
             ledger=replica.ledger,
             chain=replica.chain,
             blobs=replica.blobs,
             archive=replica.archive,
+            certifier=replica.certifier,
+            describe_model=replica.confirmations.describe_model,
             downloads=DownloadPacer(replica.config.download_bytes_per_second),
             metrics=metrics,
         ),
+        CertificateApi(ledger=replica.ledger, certifier=replica.certifier, confirmations=replica.confirmations),
         AdministrationApi(
             ledger=replica.ledger,
             readmissions=Readmissions(replica.ledger, replica.committer, replica.verifier),

@@ -9,7 +9,8 @@ from volary.identity.pem import load_certificate
 from volary.identity.signatures import Signer, Verifier
 from volary.identity.tls import create_client_context
 from volary.protocol.blobs import BlobKind
-from volary.protocol.encoding import compute_hash, encode_object
+from volary.protocol.chain import Snapshot
+from volary.protocol.encoding import compute_hash, decode_object, encode_object
 from volary.protocol.errors import InputError, UnavailableError
 from volary.protocol.messages import ReplicaHealth
 from volary.protocol.roster import Roster, decode_roster
@@ -33,6 +34,10 @@ from volary.store.monitoring.evaluation import Evaluations
 from volary.store.monitoring.status import StatusReporter
 from volary.store.peers.calls import Peers
 from volary.store.peers.replication import BlobDestroyedError, ReplicatedBlobs
+from volary.store.quorum.certifier import Certifier
+from volary.store.quorum.chain_verifier import ChainVerifier
+from volary.store.quorum.confirmation import Confirmations
+from volary.store.quorum.model_hashes import ModelHashes
 from volary.store.recovery.rewind import HeadRewinder
 from volary.store.retention.archive import Archive
 from volary.store.retention.chain_repair import ChainRepair
@@ -45,6 +50,7 @@ from volary.store.retention.snapshots import Snapshots
 from volary.store.retention.thinning import delete_redundant_snapshots
 from volary.store.server.ballast import Ballast
 from volary.store.submit.payload_repair import PayloadRepair
+from volary.store.submit.signatures import UpdateSignatures
 from volary.store.submit.submission import Submissions
 from volary.store.submit.uploads import Uploads
 from volary.store.supervisor import EtcdSupervisor
@@ -88,7 +94,13 @@ class Replica:
         # After the supervisor: if it refuses the configuration, no HTTP session is left open.
         context = create_client_context(config.credentials)
         self.peers: Peers = Peers(self.member_id, self.membership, context, self.signer.chain_id)
-        self.blobs = ReplicatedBlobs(self.member_id, directory, self.membership, self.peers)
+        self.blobs = ReplicatedBlobs(
+            self.member_id,
+            directory,
+            self.membership,
+            self.peers,
+            lambda blob: self.update_signatures.verify_blob(blob),
+        )
         self._metadata = self.supervisor.metadata if self.supervisor else SqliteMetadataStore(root / SQLITE_FILE_NAME)
         self.ledger = Ledger(self._metadata, self._load_roster)
         genesis_hash = compute_hash(self.genesis_data)
@@ -100,6 +112,18 @@ class Replica:
     def _create_services(self, layout: Layout) -> None:
         config, ledger, chain, blobs = self.config, self.ledger, self.chain, self.blobs
         self.outcomes = Outcomes(ledger, chain)
+        initial_roster = decode_object(read_initial_roster(config.genesis_directory).body, Roster)
+        self.chain_verifier = ChainVerifier(
+            config.data_directory / "verified_head", initial_roster, self.verifier, ledger, chain, blobs
+        )
+        self.update_signatures: UpdateSignatures = UpdateSignatures(self.verifier, chain, self._requires_certificates)
+        self.certifier = Certifier(
+            self.signer,
+            self.verifier,
+            self.membership,
+            self.peers,
+            lambda bodies: self.confirmations.answer_statements(bodies),
+        )
         self.witnesses = WitnessChecker(ledger, chain, blobs, self.outcomes, self.verifier)
         self.submissions = Submissions(layout, ledger, self.outcomes, blobs)
         self.uploads = Uploads()
@@ -114,7 +138,9 @@ class Replica:
         )
         self.pacing = Pacing(ledger)
         self.publisher = Publisher(self.signer, ledger, chain, self.pacing)
-        self.snapshots = Snapshots(config.data_directory / "snapshots", layout, chain, blobs, self.peers)
+        self.snapshots = Snapshots(
+            config.data_directory / "snapshots", layout, chain, blobs, self.peers, self._is_snapshot_refuted
+        )
         expiry = ExpiryBoundary(config.data_directory / "expiry", self.peers)
         self.archive = Archive(config.retention, ledger, chain, blobs, self.snapshots, expiry, self.peers)
         self.evaluations = Evaluations(ledger, self.archive, self.peers, self.list_replica_health)
@@ -128,7 +154,26 @@ class Replica:
         self.collector = PayloadCollector(config.retention.update_versions, ledger, chain, self.outcomes, blobs)
         self.step_process = StepProcess(blobs.directory, config.step_thread_count)
         self.committer = Committer(
-            ledger, chain, blobs, self.repair, self.pacing, self.step_process, self.list_replica_health
+            ledger,
+            chain,
+            blobs,
+            self.repair,
+            self.pacing,
+            self.step_process,
+            self.list_replica_health,
+            self.chain_verifier,
+            self.certifier,
+        )
+        self.confirmations: Confirmations = Confirmations(
+            signer=self.signer,
+            genesis_hash=compute_hash(self.genesis_data),
+            ledger=ledger,
+            chain=chain,
+            outcomes=self.outcomes,
+            payloads=blobs.directory.payloads,
+            chain_verifier=self.chain_verifier,
+            model_hashes=ModelHashes(self.snapshots, self.archive),
+            wait_for_step=self.committer.wait_for_step,
         )
         self.scheduler = CommitScheduler(ledger, self.committer, self.list_replica_health)
 
@@ -155,9 +200,17 @@ class Replica:
         )
 
     async def close(self) -> None:
-        for part in (self.submissions, self.committer, self.chain, self.ledger, self.blobs, self.peers, self._metadata):
+        services = self.submissions, self.committer, self.certifier, self.confirmations.model_hashes
+        for part in (*services, self.chain, self.ledger, self.blobs, self.peers, self._metadata):
             await part.close()
         self.blobs.directory.packs.close()
+
+    def _requires_certificates(self) -> bool:
+        """Any replica can put an older roster into the ledger, so the verified head counts too."""
+        return bool(self.membership.roster.requires_certificates) or self.chain_verifier.head.requires_certificates
+
+    async def _is_snapshot_refuted(self, snapshot: Snapshot) -> bool:
+        return await self.certifier.is_refuted(self.confirmations.describe_model(snapshot))
 
     async def _load_roster(self, roster_hash: str) -> Roster:
         try:

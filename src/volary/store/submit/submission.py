@@ -7,6 +7,7 @@ inbox only after its payload is on a majority. A refusal that is not transient i
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable
+from typing import NamedTuple
 
 from volary.codec.layout import Layout
 from volary.codec.sparse import get_max_payload_size, validate_payload
@@ -15,6 +16,7 @@ from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import Reason, RefusalError
 from volary.protocol.messages import Acknowledgement, SubmitQuery
+from volary.protocol.roster import Signature
 from volary.protocol.update import UpdateHeader, compute_update_id, encode_envelope
 from volary.store.blobs.directory import Blob
 from volary.store.chain.outcomes import Outcomes
@@ -28,6 +30,11 @@ RESPONSE_SECONDS = 1.0
 """A busy replica answers within this time, or the client would take it for dead and upload again elsewhere."""
 
 logger = logging.getLogger(__name__)
+
+
+class _Upload(NamedTuple):
+    payload: bytes
+    signature: Signature | None
 
 
 class Submissions:
@@ -51,8 +58,12 @@ class Submissions:
         header: UpdateHeader,
         query: SubmitQuery,
         receive_payload: Callable[[], Awaitable[bytes]],
+        signature: Signature | None = None,
     ) -> Acknowledgement:
-        """`receive_payload` is called only if the update is admitted and this replica needs its bytes."""
+        """`receive_payload` is called only if the update is admitted and this replica needs its bytes.
+
+        The caller has verified `signature`.
+        """
         if compute_update_id(header) != update_id:
             raise RefusalError(Reason.ID_MISMATCH, f"{update_id} is not the ID of this update of {header.trainer}")
         if query.payload_size > self._max_payload_size:
@@ -63,8 +74,8 @@ class Submissions:
         if task is None:
             self._limiter.check_capacity()
         if task is None and await self._needs_payload(update_id, header, is_retry=query.offset > 0):
-            payload = await receive_payload()
-            task = self._find_save(update_id, header.trainer) or self._start_save(update_id, header, payload)
+            upload = _Upload(await receive_payload(), signature)
+            task = self._find_save(update_id, header.trainer) or self._start_save(update_id, header, upload)
         if task is not None:
             await self._wait_for_save(update_id, header, task)
         logger.info("acknowledged", extra={"update_id": update_id, "trainer": header.trainer})
@@ -82,10 +93,10 @@ class Submissions:
             raise RefusalError(Reason.RATE_LIMITED, f"update {saving_id} of {trainer} is still being saved")
         return task
 
-    def _start_save(self, update_id: str, header: UpdateHeader, payload: bytes) -> asyncio.Task[None]:
+    def _start_save(self, update_id: str, header: UpdateHeader, upload: _Upload) -> asyncio.Task[None]:
         """The task outlives its request, or a trainer could leave unreferenced payloads by disconnecting."""
         logger.info("received", extra={"update_id": update_id})
-        task = asyncio.create_task(self._save_update(update_id, header, payload))
+        task = asyncio.create_task(self._save_update(update_id, header, upload))
         task.add_done_callback(lambda _: retrieve_exception(self._saves.pop(header.trainer)[1]))
         self._saves[header.trainer] = (update_id, task)
         return task
@@ -110,18 +121,18 @@ class Submissions:
                 Reason.RATE_LIMITED, f"the roster changed while update {update_id} was saved; send again"
             )
 
-    async def _save_update(self, update_id: str, header: UpdateHeader, payload: bytes) -> None:
+    async def _save_update(self, update_id: str, header: UpdateHeader, upload: _Upload) -> None:
         fingerprints = self._get_fingerprints(header.trainer)
         async with self._limiter.reserve_slot():
             if not await self._needs_payload(update_id, header, is_retry=False):
                 return
-            roster_hash = await self._store_payload(update_id, header, payload)
+            roster_hash = await self._store_payload(update_id, header, upload)
         while not await self._add_update(update_id, header, roster_hash, fingerprints):
             if await self._recheck(update_id, header):
                 break
             if self._ledger.view.roster_hash != roster_hash:
                 # A roster in between may have refused the update, and its payload may have been collected then.
-                roster_hash = await self._store_payload(update_id, header, payload)
+                roster_hash = await self._store_payload(update_id, header, upload)
         self._saved_count += 1
 
     def _get_fingerprints(self, trainer: str) -> set[str]:
@@ -145,18 +156,18 @@ class Submissions:
             return True
         raise refusal
 
-    async def _store_payload(self, update_id: str, header: UpdateHeader, payload: bytes) -> str:
+    async def _store_payload(self, update_id: str, header: UpdateHeader, upload: _Upload) -> str:
         """Return the hash of the roster that was current before the first byte was written."""
         roster_hash = self._ledger.view.roster_hash
-        if len(payload) <= INLINE_VALIDATION_BYTES:
-            envelope = self._validate_and_wrap(header, payload)
+        if len(upload.payload) <= INLINE_VALIDATION_BYTES:
+            envelope = self._validate_and_wrap(header, upload)
         else:
-            envelope = await asyncio.to_thread(self._validate_and_wrap, header, payload)
+            envelope = await asyncio.to_thread(self._validate_and_wrap, header, upload)
         await self._blobs.store_on_majority(Blob(BlobKind.UPDATE, update_id, memoryview(envelope)))
         return roster_hash
 
-    def _validate_and_wrap(self, header: UpdateHeader, payload: bytes) -> bytes:
-        if compute_hash(payload) != header.payload_hash:
+    def _validate_and_wrap(self, header: UpdateHeader, upload: _Upload) -> bytes:
+        if compute_hash(upload.payload) != header.payload_hash:
             raise RefusalError(Reason.ID_MISMATCH, f"the body does not have payload_hash {header.payload_hash}")
-        validate_payload(self._layout, payload)
-        return encode_envelope(header, payload)
+        validate_payload(self._layout, upload.payload)
+        return encode_envelope(header, upload.payload, upload.signature)

@@ -24,7 +24,7 @@ from volary.logs import configure_logging
 from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import RefusalError, UnavailableError
 from volary.protocol.messages import Head, SubmitQuery, Witness
-from volary.protocol.update import UpdateHeader, compute_update_id
+from volary.protocol.update import UpdateHeader, UpdateStatement, compute_update_id
 from volary.testbed.checking.history import AckEvent, HistoryWriter, RefusalEvent, SubmitEvent
 from volary.testbed.faults.behaviors import log_effect
 from volary.testbed.scenario.faults import Kind
@@ -43,8 +43,9 @@ def run_dishonest_trainer(kind: str, config_path: str, history_path: str, seed: 
     asyncio.run(_DishonestTrainer(Kind(kind), config, HistoryWriter(Path(history_path)), int(seed)).run())
 
 
-def _format_path(update_id: str, header: UpdateHeader, payload: bytes) -> str:
-    query = SubmitQuery(header.sequence, header.base_version, header.payload_hash, len(payload))
+def _format_path(signer: Signer, update_id: str, header: UpdateHeader, payload: bytes) -> str:
+    signature = signer.sign(UpdateStatement(update_id)).signature.hex()
+    query = SubmitQuery(header.sequence, header.base_version, header.payload_hash, len(payload), signature=signature)
     return f"/v1/updates/{update_id}?{urlencode(msgspec.structs.asdict(query))}"
 
 
@@ -96,7 +97,7 @@ class _DishonestTrainer:
         async def send_request(url: str) -> None:
             try:
                 await self._transport.send_request(
-                    url, Request("PUT", _format_path(update_id, header, payload), payload)
+                    url, Request("PUT", _format_path(self._signer, update_id, header, payload), payload)
                 )
             except RefusalError as error:
                 self._history.record_event(RefusalEvent(self._member_id, update_id, error.reason))
@@ -150,7 +151,7 @@ class _DishonestTrainer:
                 _, writer = await asyncio.open_connection(
                     host, port, ssl=self._context, server_hostname=REPLICA_DNS_NAME
                 )
-                request_line = f"PUT {_format_path(update_id, header, payload)} HTTP/1.1"
+                request_line = f"PUT {_format_path(self._signer, update_id, header, payload)} HTTP/1.1"
                 writer.write(f"{request_line}\r\nHost: {host}\r\nContent-Length: {len(payload)}\r\n\r\n".encode())
                 writer.write(payload[: len(payload) // 2])
                 await writer.drain()

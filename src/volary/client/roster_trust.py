@@ -1,0 +1,128 @@
+"""Accepts a statement only from a quorum of the roster that this client trusts, and follows that roster.
+
+Invariant: the trusted roster is signed by an admin. It is replaced only by one with a higher number whose signer it
+lists as an admin, directly or through the rosters in between, or by the authority's first roster of an epoch. So no
+replica and no revoked admin can replace it.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable, Collection
+from typing import TypeAlias, TypeVar
+
+import msgspec
+
+from volary.client.responses import decode_json
+from volary.identity.certificates import read_fingerprint
+from volary.identity.roster import validate_roster_change
+from volary.identity.signatures import MissingQuorumError, SignatureError, Verifier
+from volary.protocol.blobs import BlobKind, verify_blob
+from volary.protocol.encoding import decode_object
+from volary.protocol.errors import RefusalError, UnavailableError, VolaryError
+from volary.protocol.quorum import Quorum
+from volary.protocol.roster import Role, Roster, Signed
+
+T = TypeVar("T")
+
+FetchBlob: TypeAlias = Callable[[BlobKind, str], Awaitable[bytes]]
+
+
+class TrustedRoster(msgspec.Struct, frozen=True):
+    """The part of a roster that decides what a client accepts. A trainer saves it."""
+
+    number: int
+    quorum: Quorum
+    admin_fingerprints: frozenset[str]
+
+    @classmethod
+    def from_roster(cls, roster: Roster) -> "TrustedRoster":
+        admins = roster.select_members(Role.ADMIN).values()
+        fingerprints = frozenset(fingerprint for member in admins for fingerprint in member.fingerprints)
+        return cls(roster.number, Quorum.from_roster(roster), fingerprints)
+
+
+class RosterTrust:
+    def __init__(
+        self,
+        verifier: Verifier,
+        read_path: Callable[[str, str], Awaitable[bytes]],
+        list_urls: Callable[[], Collection[str]],
+    ) -> None:
+        """`read_path(url, path)` sends one GET request to one replica."""
+        self.trusted: TrustedRoster | None = None
+        self.signed_roster: Signed | None = None
+        """Of `trusted`, unless that was loaded from a file."""
+        self._verifier = verifier
+        self._read_path = read_path
+        self._list_urls = list_urls
+
+    async def verify_statement(self, signed: Signed, body_type: type[T], url: str) -> T:
+        """Return the body of the quorum certificate `signed`. The replica at `url` sent it, and may have a new roster.
+
+        Too few signatures are an UnavailableError: that replica may be behind, or run release 0.7.0.
+        """
+        if self.trusted is not None:
+            with contextlib.suppress(MissingQuorumError):
+                return self._verifier.verify_quorum(signed, body_type, self.trusted.quorum)
+        else:
+            self._verifier.verify(signed, body_type, Role.REPLICA)
+        await self.fetch_roster(url)
+        assert self.trusted is not None
+        try:
+            return self._verifier.verify_quorum(signed, body_type, self.trusted.quorum)
+        except MissingQuorumError as error:
+            raise UnavailableError(f"{error}; upgrade the replicas before their clients") from error
+
+    async def fetch_roster(self, url: str) -> tuple[Roster, Signed]:
+        """Return the current roster of the replica at `url`, and trust it if it is newer."""
+        signed = decode_json(await self._read_path(url, "/v1/roster"), Signed)
+        roster, _ = self._verifier.verify(signed, Roster, Role.ADMIN)
+        if self.trusted is None and Quorum.from_roster(roster).threshold == 1:
+            # A store that has grown once had a roster under which this replica alone was a quorum.
+            await asyncio.gather(*map(self._try_other_replica, set(self._list_urls()) - {url}))
+        return await self.adopt_roster(signed, self.create_blob_reader(url)), signed
+
+    async def _try_other_replica(self, url: str) -> None:
+        with contextlib.suppress(VolaryError):
+            signed = decode_json(await self._read_path(url, "/v1/roster"), Signed)
+            await self.adopt_roster(signed, self.create_blob_reader(url))
+
+    def create_blob_reader(self, url: str) -> FetchBlob:
+        async def fetch_blob(kind: BlobKind, name: str) -> bytes:
+            verify_blob(kind, name, data := await self._read_path(url, f"/v1/blobs/{kind}/{name}"))
+            return data
+
+        return fetch_blob
+
+    async def adopt_roster(self, signed: Signed, fetch_blob: FetchBlob) -> Roster:
+        """Return the body of `signed`, and trust it unless it is older. Raise IntegrityError if it is unauthorized."""
+        roster, _ = self._verifier.verify(signed, Roster, Role.ADMIN)
+        if self.trusted is not None and roster.number > self.trusted.number:
+            await self._verify_succession(self.trusted, signed, roster, fetch_blob)
+        candidate = TrustedRoster.from_roster(roster)
+        if self.trusted is None or candidate.number > self.trusted.number or candidate == self.trusted:
+            self.trusted, self.signed_roster = candidate, signed
+        return roster
+
+    async def _verify_succession(
+        self, trusted: TrustedRoster, signed: Signed, roster: Roster, fetch_blob: FetchBlob
+    ) -> None:
+        while (fingerprint := read_fingerprint(signed.certificate)) not in trusted.admin_fingerprints:
+            if roster.is_epoch_start:
+                self._verify_epoch_start(signed)
+                return
+            error = SignatureError(f"roster {roster.number} is not signed by an admin of the roster before it")
+            if roster.parent is None or roster.number <= trusted.number + 1:
+                raise error
+            signed = decode_object(await fetch_blob(BlobKind.CHAIN, roster.parent), Signed)
+            parent, _ = self._verifier.verify(signed, Roster, Role.ADMIN)
+            is_authorized = fingerprint in TrustedRoster.from_roster(parent).admin_fingerprints
+            if not is_authorized or parent.number >= roster.number:
+                raise error
+            roster = parent
+
+    def _verify_epoch_start(self, signed: Signed) -> None:
+        try:
+            validate_roster_change(None, None, signed, self._verifier)
+        except RefusalError as error:
+            raise SignatureError(error.message) from error

@@ -1,0 +1,1 @@
+"""Quorum certificates: what this replica signs, and the collection of the other replicas' signatures."""

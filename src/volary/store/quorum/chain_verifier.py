@@ -1,0 +1,156 @@
+"""Decides which part of the ledger's chain this replica vouches for. Any replica can write to the ledger.
+
+Invariant: within an epoch, each verified head descends from the previous one, also across a restart. From the first
+roster that `requires_certificates`, it has a quorum's signatures on its step, and its roster never gets older.
+Its signers had verified its parent, so the certificate covers every ancestor.
+"""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+
+from volary.files import read_file_if_readable, write_file_atomically
+from volary.identity.signatures import Verifier
+from volary.protocol.blobs import BlobKind
+from volary.protocol.chain import Manifest
+from volary.protocol.encoding import compute_hash, decode_object, encode_object
+from volary.protocol.errors import IntegrityError, UnavailableError
+from volary.protocol.messages import SealedBuffer
+from volary.protocol.participation import find_seal_errors
+from volary.protocol.quorum import Quorum
+from volary.protocol.roster import Role, Roster, Signed
+from volary.protocol.statements import StepStatement
+from volary.store.chain.index import ChainIndex
+from volary.store.ledger.transactions import Ledger
+from volary.store.ledger.view import LedgerHead
+from volary.store.peers.replication import ReplicatedBlobs
+
+_HASH_LENGTH = 64
+
+logger = logging.getLogger(__name__)
+
+
+class VerifiedHead(msgspec.Struct, frozen=True):
+    epoch: int = 0
+    version: int = -1
+    hash: str = ""
+    roster_number: int = 0
+    requires_certificates: bool = False
+
+
+def _load_head(path: Path) -> VerifiedHead | None:
+    data = read_file_if_readable(path) or b""
+    content, checksum = data[:-_HASH_LENGTH], data[-_HASH_LENGTH:]
+    return decode_object(content, VerifiedHead) if checksum == compute_hash(content).encode() else None
+
+
+@contextlib.contextmanager
+def _report_invalid_ledger(subject: str) -> Iterator[None]:
+    """To a client this is an outage: the replica signs nothing that depends on `subject`."""
+    try:
+        yield
+    except IntegrityError as error:
+        raise UnavailableError(f"the ledger's {subject} is invalid: {error}") from error
+
+
+class ChainVerifier:
+    def __init__(
+        self,
+        path: Path,
+        initial_roster: Roster,
+        verifier: Verifier,
+        ledger: Ledger,
+        chain: ChainIndex,
+        blobs: ReplicatedBlobs,
+    ) -> None:
+        self._path = path
+        self._verifier = verifier
+        self._ledger = ledger
+        self._chain = chain
+        self._blobs = blobs
+        self._lock = asyncio.Lock()
+        self._last_roster: tuple[str, Roster] | None = None
+        self.head = _load_head(path) or VerifiedHead(requires_certificates=bool(initial_roster.requires_certificates))
+
+    def get_verified_hash(self, version: int) -> str | None:
+        """Return the hash of `version`, or None unless it is the verified head or an ancestor."""
+        is_covered = version <= self.head.version and self._chain.get_hash(self.head.version) == self.head.hash
+        return self._chain.get_hash(version) if is_covered else None
+
+    async def verify_head(self) -> None:
+        """Index and verify the head of the ledger's view, or raise UnavailableError."""
+        async with self._lock:
+            view, previous = self._ledger.view, self.head
+            head, epoch, is_exempt = view.head, view.control.epoch, view.is_skipping_versions
+            await self._chain.catch_up()
+            if (previous.epoch, previous.hash) == (epoch, head.hash):
+                return
+            if epoch != previous.epoch:
+                previous = VerifiedHead(epoch, requires_certificates=previous.requires_certificates)
+            with _report_invalid_ledger(f"head, version {head.version},"):
+                self.head = await self._verify_successor(previous, head, is_exempt)
+            content = encode_object(self.head)
+            try:
+                await asyncio.to_thread(write_file_atomically, self._path, content + compute_hash(content).encode())
+            except OSError as error:  # The commits that let retention free a full disk need this replica's signature.
+                logger.warning("cannot save the verified head", extra={"path": self._path, "error": str(error)})
+
+    async def _verify_successor(self, previous: VerifiedHead, head: LedgerHead, is_exempt: bool) -> VerifiedHead:
+        if self._chain.get_hash(head.version) != head.hash:
+            raise IntegrityError(f"the chain has no version with hash {head.hash}")
+        if previous.hash and (head.version < previous.version or self.get_verified_hash(previous.version) is None):
+            raise IntegrityError(f"it does not descend from version {previous.version}, which this replica verified")
+        seal = self._get_manifest(head.version).seal
+        if (seal is None) != (head.version == 0):
+            raise IntegrityError("exactly version 0 must lack a seal")
+        verified = msgspec.structs.replace(previous, version=head.version, hash=head.hash)
+        if seal is None or is_exempt:
+            return verified
+        if not (certificate := head.certificate):
+            if previous.requires_certificates:
+                raise IntegrityError("it has no quorum certificate")
+            return verified
+        roster = await self._load_roster(certificate.roster_hash, previous.roster_number)
+        statement = self._verifier.verify_quorum(certificate.statement, StepStatement, Quorum.from_roster(roster))
+        if (statement.version, statement.hash) != (head.version, head.hash):
+            raise IntegrityError(f"its certificate is for version {statement.version} with hash {statement.hash}")
+        return msgspec.structs.replace(verified, roster_number=roster.number, requires_certificates=True)
+
+    async def verify_buffer(self, buffer: SealedBuffer) -> None:
+        """Raise UnavailableError unless this replica may sign the result of the step on `buffer`."""
+        await self.verify_head()
+        seal = buffer.seal
+        if self.head.hash != buffer.parent_hash:
+            raise UnavailableError(f"the parent of version {seal.version} is no longer the head")
+        with _report_invalid_ledger(f"seal of version {seal.version}"):
+            roster = await self._load_roster(seal.roster_hash, self.head.roster_number)
+            if self._ledger.view.get_sealed_buffer() != buffer:
+                raise UnavailableError(f"the seal of version {seal.version} is no longer current")
+            can_merge = buffer.entries and not (seal.rollback or seal.is_discarded)
+            started_ids = self._ledger.view.list_started_trainers(seal.cut) if can_merge else ()
+            for error in find_seal_errors(seal, roster, started_ids):
+                raise IntegrityError(error)
+            if seal.version != self.head.version + 1:
+                raise IntegrityError(f"its parent is version {self.head.version}")
+            if seal.rollback and seal.rollback.record_hash != self._get_manifest(seal.rollback.version).record_hash:
+                raise IntegrityError(f"its rule state is not that of version {seal.rollback.version}")
+            for update_id, outcome in self._chain.get_outcomes(entry.update_id for entry in buffer.entries).items():
+                if outcome.version != seal.version:
+                    raise IntegrityError(f"update {update_id} already has an outcome in version {outcome.version}")
+
+    def _get_manifest(self, version: int) -> Manifest:
+        for data in self._chain.get_manifests(version, version):
+            return decode_object(data, Manifest)
+        raise IntegrityError(f"version {version} is not in the chain")
+
+    async def _load_roster(self, roster_hash: str, min_number: int) -> Roster:
+        if self._last_roster is None or self._last_roster[0] != roster_hash:
+            signed = decode_object(await self._blobs.read_blob(BlobKind.CHAIN, roster_hash), Signed)
+            self._last_roster = roster_hash, self._verifier.verify(signed, Roster, Role.ADMIN)[0]
+        if (roster := self._last_roster[1]).number < min_number:
+            raise IntegrityError(f"it names roster {roster.number}, but an earlier version has roster {min_number}")
+        return roster

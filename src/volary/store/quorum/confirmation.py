@@ -1,0 +1,165 @@
+"""Signs statements for any replica that asks, this one included.
+
+Invariant: a statement is signed only if this replica's own ledger and blobs confirm it, after a read from the
+ledger's quorum that began after the request. What it says of the chain must be part of the verified chain.
+"""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import dataclass
+
+import msgspec
+
+from volary.concurrency import RETRYABLE_ERRORS
+from volary.identity.signatures import Signer
+from volary.protocol.chain import Snapshot
+from volary.protocol.encoding import decode_object, encode_object
+from volary.protocol.errors import IntegrityError, UnavailableError
+from volary.protocol.messages import Acknowledgement, HeadStatement, Outcome, UpdateState
+from volary.protocol.statements import ModelStatement, OutcomeStatement, StateStatement, StepStatement
+from volary.store.blobs.payload_log import PayloadLog
+from volary.store.chain.index import ChainIndex
+from volary.store.chain.outcomes import Outcomes
+from volary.store.ledger.transactions import Ledger
+from volary.store.ledger.view import LedgerView
+from volary.store.quorum.chain_verifier import ChainVerifier
+from volary.store.quorum.model_hashes import ModelHashes
+from volary.store.quorum.verdicts import Answers, Statement, Verdict
+
+_HOLD_SECONDS = 1.0
+"""How long a request waits for a step or a model. It is below the stall timeout of a call between replicas."""
+
+logger = logging.getLogger(__name__)
+
+
+def describe_state(view: LedgerView, nonce: str) -> StateStatement:
+    best = view.evaluation.get_status().best
+    best_version, reset_version = best.version if best else None, view.evaluation.reset_version
+    return StateStatement(view.control.epoch, nonce, view.roster_hash, view.pins, best_version, reset_version)
+
+
+def _to_verdict(is_true: bool) -> Verdict:
+    return Verdict.CONFIRMED if is_true else Verdict.REFUTED
+
+
+def _decode_statement(body: bytes) -> Statement:
+    """Decoding skips unknown fields, which a signature must not cover."""
+    statement: Statement = decode_object(body, Statement)  # type: ignore[arg-type]
+    if encode_object(statement) != body:
+        raise IntegrityError(f"the {type(statement).__name__} is not in canonical form")
+    return statement
+
+
+@dataclass(kw_only=True)
+class Confirmations:
+    signer: Signer
+    genesis_hash: str
+    ledger: Ledger
+    chain: ChainIndex
+    outcomes: Outcomes
+    payloads: PayloadLog
+    chain_verifier: ChainVerifier
+    model_hashes: ModelHashes
+    wait_for_step: Callable[[int], Awaitable[str | None]]
+    """Returns the manifest hash that this replica has computed for a sealed version, or None if it is not sealed."""
+
+    async def answer_statements(self, bodies: Sequence[bytes]) -> Answers:
+        """Raise IntegrityError if a body is no statement."""
+        statements = list(map(_decode_statement, bodies))
+        await self.ledger.refresh(barrier=False)
+        # An acknowledgement need not wait while a new version is indexed.
+        if not all(self._is_pending(statement) for statement in statements):
+            try:
+                await self.chain_verifier.verify_head()
+            except RETRYABLE_ERRORS as error:
+                logger.warning("cannot sign: %s", error)
+                raise
+        if any(isinstance(statement, StepStatement | ModelStatement) for statement in statements):
+            verdicts = await asyncio.gather(*map(self._wait_for_verdict, statements))
+        else:
+            verdicts = [await self._check_statement(statement) for statement in statements]
+        answers: list[bytes | Verdict] = [
+            self.signer.sign_body(body) if verdict is Verdict.CONFIRMED else verdict
+            for body, verdict in zip(bodies, verdicts, strict=True)
+        ]
+        return Answers(self.signer.certificate, answers)
+
+    def describe_model(self, snapshot: Snapshot) -> ModelStatement:
+        if (manifest_hash := self.chain.get_hash(snapshot.version)) is None:
+            raise UnavailableError(f"version {snapshot.version} is not indexed")
+        epoch = self.ledger.view.control.epoch
+        return ModelStatement(epoch, self.genesis_hash, snapshot.version, manifest_hash, snapshot.model_hash)
+
+    def _is_pending(self, statement: Statement) -> bool:
+        return isinstance(statement, Acknowledgement) and statement.update_id in self.ledger.view.pending
+
+    async def _wait_for_verdict(self, statement: Statement) -> Verdict:
+        try:
+            async with asyncio.timeout(_HOLD_SECONDS):
+                return await self._check_statement(statement)
+        except TimeoutError:
+            return Verdict.PENDING
+        except RETRYABLE_ERRORS:
+            return Verdict.UNKNOWN
+
+    async def _check_statement(self, statement: Statement) -> Verdict:
+        if statement.epoch != self.ledger.view.control.epoch:
+            return Verdict.REFUTED
+        match statement:
+            case HeadStatement():
+                return self._check_head(statement)
+            case Acknowledgement():
+                return self._check_acknowledgement(statement)
+            case OutcomeStatement():
+                return self._check_outcome(statement.outcome)
+            case StateStatement():
+                return _to_verdict(statement == describe_state(self.ledger.view, statement.nonce))
+            case StepStatement():
+                own_hash = await self.wait_for_step(statement.version)
+                return self._check_version(statement) if own_hash is None else _to_verdict(own_hash == statement.hash)
+            case ModelStatement():
+                return await self._check_model(statement)
+
+    def _check_version(self, statement: HeadStatement | StepStatement | ModelStatement) -> Verdict:
+        if self.chain_verifier.head.version < statement.version <= self.ledger.view.head.version:
+            return Verdict.PENDING
+        return _to_verdict(self.chain_verifier.get_verified_hash(statement.version) == statement.hash)
+
+    def _check_head(self, head: HeadStatement) -> Verdict:
+        is_outdated = bool(head.nonce) and head.version < self.chain_verifier.head.version
+        if is_outdated or head.rollback_version != self.ledger.view.control.get_rollback_version(head.version):
+            return Verdict.REFUTED
+        return self._check_version(head)
+
+    def _check_acknowledgement(self, acknowledgement: Acknowledgement) -> Verdict:
+        """The update's ID covers `sequence` and `base_version`, which the chain's index does not hold."""
+        update_id = acknowledgement.update_id
+        if entry := self.ledger.view.pending.get(update_id):
+            fields = entry.update.trainer, entry.sequence, entry.update.base_version
+            if acknowledgement != Acknowledgement(acknowledgement.epoch, update_id, *fields):
+                return Verdict.REFUTED
+            return Verdict.CONFIRMED if self.payloads.find_location(update_id) else Verdict.PENDING
+        outcome = self._find_verified_outcome(update_id)
+        return Verdict.PENDING if outcome is None else _to_verdict(outcome.trainer == acknowledgement.trainer)
+
+    def _check_outcome(self, outcome: Outcome) -> Verdict:
+        if (own := self._find_verified_outcome(outcome.update_id)) is None:
+            return Verdict.PENDING
+        if own.state is UpdateState.PENDING:
+            own = msgspec.structs.replace(own, is_payload_missing=outcome.is_payload_missing)
+        return _to_verdict(outcome in (own, Outcome(own.update_id, own.state, version=own.version)))
+
+    def _find_verified_outcome(self, update_id: str) -> Outcome | None:
+        """Return None if the answer depends on a version that is not verified yet."""
+        outcome = self.outcomes.get_cached_outcome(update_id)
+        version = self.ledger.view.head.version if outcome.state is UpdateState.UNKNOWN else outcome.version
+        return outcome if version is None or self.chain_verifier.get_verified_hash(version) else None
+
+    async def _check_model(self, statement: ModelStatement) -> Verdict:
+        if statement.genesis_hash != self.genesis_hash:
+            return Verdict.REFUTED
+        if (verdict := self._check_version(statement)) is not Verdict.CONFIRMED:
+            return verdict
+        model_hash = await self.model_hashes.compute_model_hash(statement.version, statement.hash)
+        return _to_verdict(model_hash == statement.model_hash)

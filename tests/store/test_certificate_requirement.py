@@ -1,0 +1,82 @@
+"""The roster of an upgraded consortium, and the rosters that a client trusts."""
+
+from urllib.parse import urlencode
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from tests.support.cluster import Cluster, wait_until
+from tests.support.trainers import change_roster
+from volary.client.transport import Request
+from volary.identity import provisioning
+from volary.protocol.errors import Reason, RefusalError
+from volary.protocol.messages import SubmitQuery, UpdateState
+from volary.protocol.roster import Roster, Signed
+from volary.protocol.update import compute_update_id
+
+pytestmark = pytest.mark.integration
+
+
+@pytest.fixture
+async def cluster(tmp_path, monkeypatch):
+    """Its first roster is one that release 0.7.0 wrote."""
+    monkeypatch.setattr(provisioning, "Roster", lambda *fields, requires_certificates: Roster(*fields))
+    async with Cluster(tmp_path, replica_count=3) as cluster:
+        yield cluster
+
+
+async def submit_unsigned_update(cluster, trainer, base_version):
+    header, payload = cluster.create_update(trainer, 1, base_version)
+    query = SubmitQuery(1, base_version, header.payload_hash, len(payload), rebased_version=base_version)
+    path = f"/v1/updates/{compute_update_id(header)}?{urlencode(msgspec.structs.asdict(query))}"
+    body = await (await cluster.connect(trainer))._call(Request("PUT", path, payload))
+    assert msgspec.json.decode(body, type=Signed).cosignatures == ()
+    return compute_update_id(header)
+
+
+def require_certificates(cluster):
+    return change_roster(cluster, lambda roster: replace(roster, requires_certificates=True))
+
+
+async def wait_for_heartbeats(cluster):
+    replicas = cluster.replicas.values()
+    await wait_until(lambda: all(item.state == "ready" for each in replicas for item in each.list_replica_health()))
+
+
+async def test_unsigned_update_is_merged_if_it_precedes_the_requirement_and_refused_after_it(cluster):
+    update_id = await submit_unsigned_update(cluster, cluster.trainer_ids[3], 0)
+    await wait_until(
+        lambda: all(item.confirmations.payloads.find_location(update_id) for item in cluster.replicas.values())
+    )
+    await wait_for_heartbeats(cluster)
+    await require_certificates(cluster)
+    await cluster.commit_versions()
+    assert (await (await cluster.connect(cluster.admin_id)).get_outcome(update_id)).state is UpdateState.MERGED
+    for replica in cluster.replicas.values():
+        assert (await replica.ledger.refresh()).head.certificate
+    with pytest.raises(RefusalError, match="has no signature") as error:
+        await submit_unsigned_update(cluster, cluster.trainer_ids[3], 1)
+    assert error.value.reason is Reason.SIGNATURE_INVALID
+
+
+async def test_chain_continues_from_versions_without_a_certificate(cluster):
+    await cluster.commit_versions(2)
+    assert not cluster.replicas[0].ledger.view.head.certificate
+    await wait_for_heartbeats(cluster)
+    await require_certificates(cluster)
+    await cluster.stop_replica(2)
+    assert (await cluster.commit_versions(2)).head.version == 4
+    assert (await cluster.replicas[0].ledger.refresh()).head.certificate
+
+
+async def test_requirement_needs_every_replica_and_cannot_be_unset(cluster):
+    await cluster.stop_replica(2)
+    await wait_until(lambda: all(len(item.peers.list_reachable_peers()) == 1 for item in cluster.replicas.values()))
+    with pytest.raises(RefusalError, match=f"upgrade or start {cluster.replica_ids[2]}"):
+        await require_certificates(cluster)
+    await cluster.start_replicas(2)
+    await wait_for_heartbeats(cluster)
+    await require_certificates(cluster)
+    with pytest.raises(RefusalError, match="cannot be unset"):
+        await change_roster(cluster, lambda roster: replace(roster, requires_certificates=msgspec.UNSET))

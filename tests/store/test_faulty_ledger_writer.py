@@ -1,0 +1,172 @@
+"""One replica of three writes to the ledger as it likes. It can stop the store, but no client gets a forged version."""
+
+import asyncio
+import dataclasses
+
+import pytest
+from msgspec.structs import replace
+
+from tests.support.cluster import Cluster, wait_until
+from tests.support.faulty_replica import FaultyReplica
+from volary.identity.signatures import Signer
+from volary.protocol.blobs import BlobKind
+from volary.protocol.chain import Manifest, Rollback
+from volary.protocol.encoding import compute_hash, decode_object, encode_object
+from volary.protocol.errors import UnavailableError
+from volary.protocol.messages import UpdateState
+from volary.protocol.roster import Signature
+from volary.protocol.statements import StepStatement
+from volary.protocol.update import UpdateStatement, compute_update_id, encode_envelope
+from volary.store.blobs.directory import Blob
+from volary.store.ledger.view import CUT_AT_OWN_REVISION, LedgerHead, StepCertificate
+from volary.store.submit import payload_repair
+
+pytestmark = pytest.mark.integration
+
+
+@pytest.fixture
+async def cluster(tmp_path):
+    async with Cluster(tmp_path, replica_count=3) as cluster:
+        cluster.head = await cluster.commit_versions()
+        for replica in cluster.replicas.values():
+            await replica.ledger.refresh()
+            await replica.chain_verifier.verify_head()
+        yield cluster
+
+
+@pytest.fixture
+def liar(cluster, monkeypatch):
+    return FaultyReplica(cluster.replicas[0], monkeypatch)
+
+
+async def store_chain_blob(liar, value):
+    data = encode_object(value)
+    await liar.replica.blobs.store_on_majority(Blob(BlobKind.CHAIN, compute_hash(data), memoryview(data)))
+    return compute_hash(data)
+
+
+async def assert_no_head_is_signed(cluster, cause):
+    for index in (1, 2):
+        await cluster.replicas[index].ledger.refresh()
+        with pytest.raises(UnavailableError, match=cause):
+            await cluster.replicas[index].chain_verifier.verify_head()
+    with pytest.raises(UnavailableError):
+        await (await cluster.connect(cluster.admin_id, timeout=0)).poll_head()
+
+
+@pytest.mark.parametrize("signer", ["nobody", "the replica", "another trainer", "the trainer, for another update"])
+async def test_forged_updates_are_not_merged(cluster, liar, monkeypatch, signer):
+    monkeypatch.setattr(payload_repair, "REUPLOAD_GRACE_SECONDS", 0.5)
+    liar.replace_method("scheduler._is_due", lambda *_: False)
+    updates = []
+    for trainer in cluster.trainer_ids[:3]:
+        header, payload = cluster.create_update(trainer, 2, 1)
+        updates.append((update_id := compute_update_id(header), header))
+        signer_id = {"the replica": cluster.replica_ids[0], "another trainer": cluster.trainer_ids[3]}.get(signer)
+        statement = UpdateStatement(update_id if signer_id else "0" * 64)
+        signed = Signer(cluster.consortium.credentials[signer_id or trainer]).sign(statement)
+        signature = None if signer == "nobody" else Signature(signed.certificate, signed.signature)
+        blob = Blob(BlobKind.UPDATE, update_id, memoryview(encode_envelope(header, payload, signature)))
+        with pytest.raises(UnavailableError):
+            await liar.replica.blobs.store_on_majority(blob)
+        await liar.replica.blobs.store_locally(blob)
+    await liar.write_ledger(updates=updates)
+    admin = await cluster.connect(cluster.admin_id, 1)
+    await wait_until(lambda: cluster.replicas[1].ledger.view.head.version == 2)
+    outcomes = [await admin.get_outcome(update_id) for update_id, _ in updates]
+    assert {(outcome.state, outcome.reason) for outcome in outcomes} == {(UpdateState.REJECTED, "payload_unavailable")}
+
+
+async def test_wrong_step_result_gets_no_certificate(cluster, liar):
+    run_step, errors = liar.replica.step_process.run_step, []
+
+    async def run_wrong_step(buffer):
+        result = (response := await run_step(buffer)).result
+        manifest = encode_object(replace(decode_object(result.manifest, Manifest), lookahead=1000.0))
+        return replace(response, result=dataclasses.replace(result, manifest=manifest))
+
+    async def refuse_commit(seal, manifest_hash, certificate):
+        errors.append(manifest_hash)
+        raise UnavailableError("the test keeps this commit out of the ledger")
+
+    liar.replace_method("step_process.run_step", run_wrong_step)
+    liar.replace_method("ledger.commit_version", refuse_commit)
+    liar.replace_method("scheduler._get_rank", lambda: 0)
+    head = await cluster.commit_versions()
+    await wait_until(lambda: liar.replica.committer._computed[0].seal.version == 2)
+    wrong_hash = compute_hash(liar.replica.committer._computed[1].manifest)
+    assert head.head.hash != wrong_hash
+    await liar.replica.certifier.certify(statement := StepStatement(0, 2, wrong_hash))
+    assert statement in liar.refusals
+
+
+@pytest.mark.parametrize(
+    ("certificate", "cause"),
+    [
+        ("none", "no quorum certificate"),
+        ("own", "valid signatures of 1 "),
+        ("parent's", "its certificate is for version 1"),
+        ("own roster", "expected admin"),
+    ],
+)
+async def test_forged_commit_is_not_signed(cluster, liar, certificate, cause):
+    view, parent = liar.replica.ledger.view, cluster.head
+    seal = replace(parent.manifest.seal, version=2)
+    manifest_hash = await store_chain_blob(
+        liar, replace(parent.manifest, version=2, parent=parent.head.hash, seal=seal)
+    )
+    own_roster = replace(view.roster, members={liar.replica.member_id: view.roster.members[liar.replica.member_id]})
+    statement = liar.sign_alone(StepStatement(0, 2, manifest_hash))
+    certificates = {
+        "none": [],
+        "own": [StepCertificate(statement, view.roster_hash)],
+        "parent's": [view.head.certificate],
+        "own roster": [StepCertificate(statement, await store_chain_blob(liar, liar.replica.signer.sign(own_roster)))],
+    }[certificate]
+    await liar.write_ledger(head=LedgerHead(2, manifest_hash, view.head.cut, *certificates), seal=seal)
+    await assert_no_head_is_signed(cluster, cause)
+
+
+async def test_earlier_head_is_not_signed_again_after_a_restart(cluster, liar):
+    head, seal = liar.replica.ledger.view.head, liar.replica.ledger.view.seal
+    await cluster.commit_versions()
+    for index in (1, 2):
+        await cluster.replicas[index].ledger.refresh()
+        await cluster.replicas[index].chain_verifier.verify_head()
+    await cluster.stop_replica(2)
+    await cluster.start_replicas(2)
+    await liar.write_ledger(head=head, seal=seal)
+    await assert_no_head_is_signed(cluster, "does not descend from version 2")
+
+
+@pytest.mark.parametrize(
+    ("lie", "cause"),
+    [
+        ("rule", "rule is mean"),
+        ("f", "max_byzantine_count is 1"),
+        ("rule state", "rule state is not that of version 0"),
+        ("replay", "already has an outcome in version 1"),
+    ],
+)
+async def test_invalid_seal_is_not_signed(cluster, liar, lie, cause):
+    liar.replace_method("scheduler._is_due", lambda *_: False)
+    manifest = cluster.head.manifest
+    changes = {
+        "rule": {"rule": "mean"},
+        "f": {"max_byzantine_count": 1},
+        "rule state": {"rollback": Rollback(0, manifest.record_hash, "0" * 64, cluster.admin_id)},
+        "replay": {},
+    }[lie]
+    headers = [cluster.create_update(trainer)[0] for trainer in cluster.trainer_ids[:3] if lie == "replay"]
+    await liar.write_ledger(
+        seal=replace(manifest.seal, version=2, cut=CUT_AT_OWN_REVISION, **changes),
+        updates=[(compute_update_id(header), header) for header in headers],
+    )
+    for index in (1, 2):
+        replica = cluster.replicas[index]
+        await replica.committer.compute_sealed_buffer((await replica.ledger.refresh()).seal)
+        with pytest.raises(UnavailableError, match=cause):
+            await asyncio.wait_for(replica.committer.wait_for_step(2), 60)
+    statement = StepStatement(0, 2, compute_hash(replica.committer._computed[1].manifest))
+    await liar.replica.certifier.certify(statement)
+    assert statement in liar.refusals

@@ -1,0 +1,227 @@
+"""One replica of three lies to its clients and peers. Each test first connects a client to that replica only."""
+
+import asyncio
+import dataclasses
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from tests.support.cluster import Cluster, wait_until
+from tests.support.faulty_replica import FaultyReplica
+from volary.client import store_client
+from volary.client.download import download_version
+from volary.codec.snapshot import describe_snapshot
+from volary.identity.quorum import verify_model_certificate
+from volary.identity.roster import compute_roster_hash
+from volary.identity.signatures import Signer, Verifier
+from volary.protocol.encoding import compute_hash, decode_object, encode_object
+from volary.protocol.errors import IntegrityError, UnavailableError
+from volary.protocol.messages import Acknowledgement, HeadStatement, Outcome, UpdateState, Witness
+from volary.protocol.statements import ModelStatement, OutcomeStatement, StateStatement
+from volary.protocol.update import compute_update_id
+from volary.store.quorum.verdicts import Answers, Verdict
+
+pytestmark = pytest.mark.integration
+
+TOO_FEW_SIGNATURES = "valid signatures of 1 of the roster's 3 replicas"
+
+
+@pytest.fixture
+async def cluster(tmp_path):
+    async with Cluster(tmp_path, replica_count=3) as cluster:
+        cluster.head = await cluster.commit_versions()
+        await wait_until(lambda: all(item.publisher.publication.head.version for item in cluster.replicas.values()))
+        yield cluster
+
+
+@pytest.fixture
+def liar(cluster, monkeypatch):
+    return FaultyReplica(cluster.replicas[0], monkeypatch)
+
+
+def return_value(value):
+    return lambda *_: asyncio.sleep(0, value)
+
+
+async def connect_to_liar(cluster, member_id):
+    return await cluster.connect(member_id, 0, timeout=0)
+
+
+async def connect_to_liar_first(cluster, member_id):
+    client = await cluster.connect(member_id)
+    for endpoint in client.replicas.rank_endpoints():
+        endpoint.rank = cluster.urls.index(endpoint.url)
+    return client
+
+
+def assert_refused(liar, statement_type):
+    assert any(isinstance(statement, statement_type) for statement in liar.refusals)
+
+
+@pytest.mark.parametrize("lie", ["later version", "other manifest", "rollback", "later epoch"])
+async def test_forged_head_is_not_accepted(cluster, liar, lie):
+    true = liar.replica.publisher.publication
+    manifest = replace(cluster.head.manifest, delta_hash="0" * 64, version=2 if lie == "later version" else 1)
+    data = encode_object(manifest) if lie in ("later version", "other manifest") else true.manifest
+    fields = {"rollback_version": int(lie == "rollback"), "epoch": int(lie == "later epoch")}
+    statement = replace(true.statement, version=manifest.version, hash=compute_hash(data), **fields)
+    forged = dataclasses.replace(true, statement=statement, manifest=data)
+    liar.replace_method("publisher.wait_for_head", return_value(forged))
+    with pytest.raises(UnavailableError, match=TOO_FEW_SIGNATURES):
+        await (await connect_to_liar(cluster, cluster.admin_id)).poll_head()
+    assert_refused(liar, HeadStatement)
+    assert (await (await connect_to_liar_first(cluster, cluster.admin_id)).poll_head()).head == cluster.head.head
+
+
+@pytest.mark.parametrize("replays_certificate", [False, True])
+async def test_outdated_head_fails_a_first_read_and_a_later_poll(cluster, liar, monkeypatch, replays_certificate):
+    reader, outdated = await connect_to_liar(cluster, cluster.admin_id), liar.replica.publisher.publication
+    certificate = (await reader.poll_head()).response.head
+    await cluster.commit_versions()
+    liar.replace_method("publisher.wait_for_head", return_value(outdated))
+    if replays_certificate:
+        liar.replace_method("certifier.certify", return_value(certificate))
+    monkeypatch.setattr(store_client, "FRESHNESS_INTERVAL_SECONDS", 0)
+    error_type, message = (IntegrityError, "nonce") if replays_certificate else (UnavailableError, TOO_FEW_SIGNATURES)
+    for client, after in ((await connect_to_liar(cluster, cluster.admin_id), -1), (reader, 1)):
+        with pytest.raises(error_type, match=message):
+            await client.poll_head(after)
+
+
+@pytest.mark.parametrize("reuses_certificate", [False, True])
+async def test_forged_snapshot_is_not_exported(cluster, liar, reuses_certificate):
+    admin = await cluster.connect(cluster.admin_id, 1)
+    *_, expected = await download_version(admin, 1)
+    if reuses_certificate:
+        statement = liar.replica.confirmations.describe_model(describe_snapshot(1, expected))
+        liar.replace_method("certifier.certify_once", return_value(await liar.replica.certifier.certify(statement)))
+    await liar.replica.snapshots.store_model(1, np.full_like(expected, 1000))
+    liar.replace_method("snapshots.replace_outvoted_snapshots", return_value(None))
+    liar.replace_method("archive.find_base_snapshot", return_value(describe_snapshot(1, np.full_like(expected, 1000))))
+    client = await cluster.connect(cluster.admin_id, 0, timeout=3)
+    with pytest.raises((IntegrityError, UnavailableError), match=f"{TOO_FEW_SIGNATURES}|not that of the snapshot"):
+        await download_version(client, 1)
+    *_, model = await download_version(await connect_to_liar_first(cluster, cluster.admin_id), 1)
+    assert np.array_equal(model, expected)
+
+
+async def test_honest_replica_copies_no_forged_snapshot(cluster, liar):
+    forged = describe_snapshot(1, np.full(cluster.layout.size, 1000, np.float32))
+    liar.replace_method("snapshots.replace_outvoted_snapshots", return_value(None))
+    await liar.replica.snapshots.store_model(1, np.full(cluster.layout.size, 1000, np.float32))
+    assert await liar.replica.snapshots.find_intact_snapshot(1) == forged
+    snapshots = cluster.replicas[1].snapshots
+    assert await snapshots.find_snapshot(1) is None
+    assert (await snapshots.find_peer_snapshot(1)).version == 0
+
+
+async def test_only_the_true_model_gets_a_certificate(cluster, liar):
+    client = await cluster.connect(cluster.trainer_ids[0], 0, timeout=3)
+    manifest, _, model = await download_version(client)
+    model_hash = describe_snapshot(1, model).model_hash
+    certificate = await client.certify_model(manifest, model_hash)
+    verifier = Verifier(cluster.configs[0].credentials.authority_certificate)
+    statement, _ = verify_model_certificate(verifier, decode_object(encode_object(certificate), type(certificate)))
+    assert statement == ModelStatement(0, manifest.genesis_hash, 1, cluster.head.head.hash, model_hash)
+    with pytest.raises(UnavailableError, match=TOO_FEW_SIGNATURES):
+        await client.certify_model(manifest, "0" * 64)
+    assert_refused(liar, ModelStatement)
+
+
+async def test_dropped_update_is_not_acknowledged(cluster, liar):
+    header, payload = cluster.create_update(trainer := cluster.trainer_ids[3], 1, 1)
+    update_id = compute_update_id(header)
+    liar.replace_method("submissions.submit_update", return_value(Acknowledgement(0, update_id, trainer, 1, 1)))
+    client = await connect_to_liar(cluster, trainer)
+    with pytest.raises(UnavailableError, match=TOO_FEW_SIGNATURES):
+        await client.submit_update(header, payload)
+    assert client.witness.acknowledgement is None
+    assert_refused(liar, Acknowledgement)
+    await (await connect_to_liar_first(cluster, trainer)).submit_update(header, payload)
+    assert update_id in (await cluster.replicas[1].ledger.refresh()).pending
+
+
+async def test_update_without_a_stored_payload_is_not_acknowledged(cluster, liar):
+    header, payload = cluster.create_update(trainer := cluster.trainer_ids[3], 1, 1)
+    liar.replace_method("blobs.store_on_majority", return_value(None))
+    with pytest.raises(UnavailableError, match=TOO_FEW_SIGNATURES):
+        await (await connect_to_liar(cluster, trainer)).submit_update(header, payload)
+    assert compute_update_id(header) in (await cluster.replicas[1].ledger.refresh()).pending
+
+
+@pytest.mark.parametrize("lie", ["merged", "weight", "pending", "unknown"])
+async def test_false_outcome_is_not_accepted(cluster, liar, lie):
+    trainer = cluster.trainer_ids[0]
+    update_id = "1" * 64 if lie == "merged" else compute_update_id(cluster.create_update(trainer)[0])
+    outcome = {
+        "merged": Outcome(update_id, UpdateState.MERGED, trainer, 1, 1.0),
+        "weight": replace(await liar.replica.outcomes.find_outcome(update_id), weight=0.125),
+        "pending": Outcome(update_id, UpdateState.PENDING, trainer),
+        "unknown": Outcome(update_id, UpdateState.UNKNOWN),
+    }[lie]
+    liar.replace_method("outcomes.find_outcome", return_value(outcome))
+    liar.replace_method("outcomes.get_cached_outcome", lambda _: outcome)
+    client = await connect_to_liar(cluster, trainer)
+    with pytest.raises(UnavailableError, match=TOO_FEW_SIGNATURES):
+        await client.get_outcome(update_id)
+    assert_refused(liar, OutcomeStatement)
+    if outcome.version is not None:
+        with pytest.raises(UnavailableError, match=TOO_FEW_SIGNATURES):
+            await client.poll_head(update_id=update_id)
+        outcome_statement, certify = OutcomeStatement(0, outcome), liar.replica.certifier.certify
+        liar.replace_method(
+            "certifier.certify", lambda item, *_: asyncio.sleep(0) if item == outcome_statement else certify(item)
+        )
+        assert (await client.poll_head(update_id=update_id)).response.outcome is None
+
+
+@pytest.mark.parametrize("change", ["pin", "unpin", "reset", "roster"])
+async def test_admin_change_that_a_replica_drops_is_made_at_another(cluster, liar, change):
+    roster, signed = await (honest_admin := await cluster.connect(cluster.admin_id, 1)).get_roster()
+    roster = replace(roster, number=1, parent=compute_roster_hash(signed))
+    signed = Signer(cluster.consortium.credentials[cluster.admin_id]).sign(roster)
+    if change == "unpin":
+        await honest_admin.pin_version(1)
+    method, apply_change, field, expected = {
+        "pin": ("archive.pin_version", lambda client: client.pin_version(1), "pins", (1,)),
+        "unpin": ("archive.unpin_version", lambda client: client.unpin_version(1), "pins", ()),
+        "reset": ("evaluations.reset_state", lambda client: client.reset_evaluation(), "evaluation_reset_version", 1),
+        "roster": (
+            "roster_changes.change_roster",
+            lambda client: client.put_roster(signed),
+            "roster_hash",
+            compute_roster_hash(signed),
+        ),
+    }[change]
+    liar.replace_method(method, lambda *_, **__: asyncio.sleep(0))
+    with pytest.raises(UnavailableError, match="does not confirm"):
+        await apply_change(await connect_to_liar(cluster, cluster.admin_id))
+    await apply_change(await connect_to_liar_first(cluster, cluster.admin_id))
+    assert getattr(await honest_admin.get_state(), field) == expected
+
+
+@pytest.mark.parametrize("lie", [{"best_version": 1}, {"pins": (1,)}])
+async def test_false_state_is_not_accepted(cluster, liar, lie):
+    certify = liar.replica.certifier.certify
+    liar.replace_method("certifier.certify", lambda statement: certify(replace(statement, **lie)))
+    with pytest.raises(UnavailableError, match=TOO_FEW_SIGNATURES):
+        await (await connect_to_liar(cluster, cluster.admin_id)).get_state()
+    assert_refused(liar, StateStatement)
+
+
+async def test_statements_of_one_replica_do_not_halt_the_store(cluster, liar):
+    head = liar.sign_alone(HeadStatement(0, 10**9, "0" * 64))
+    acknowledgement = liar.sign_alone(Acknowledgement(0, "0" * 64, cluster.trainer_ids[0], 9, 1))
+    await (await cluster.connect(cluster.replica_ids[0], 1)).present_witness(Witness(head, acknowledgement))
+    assert (await cluster.commit_versions()).head.version == 2
+
+
+@pytest.mark.parametrize("answer", [Verdict.REFUTED, Verdict.PENDING, b"no signature", None])
+async def test_replica_that_withholds_its_signatures_stops_nothing(cluster, liar, answer):
+    async def withhold_signatures(bodies):
+        return Answers(liar.replica.signer.certificate, [answer] * len(bodies)) if answer else await asyncio.Future()
+
+    liar.replace_method("confirmations.answer_statements", withhold_signatures)
+    assert (await cluster.commit_versions(2)).head.version == 3
+    assert (await download_version(await cluster.connect(cluster.admin_id, 1)))[0].version == 3
