@@ -1,0 +1,1 @@
+"""Connects existing training frameworks to a consortium. Each module imports only its own framework."""

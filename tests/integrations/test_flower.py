@@ -1,0 +1,67 @@
+"""The client follows Flower's PyTorch quickstart. Flower's pins conflict with this project's lock file."""
+
+import numpy as np
+import pytest
+import safetensors.numpy
+import torch
+
+from tests.support.cluster import run_cluster
+from tests.support.trainers import SINGLE_UPDATE, create_trainer_config
+from volary import InputError
+from volary.integrations.flower import run_client, save_initial_model
+
+pytestmark = pytest.mark.integration
+
+
+class Client:
+    def __init__(self):
+        self.network, self.configs = torch.nn.Sequential(torch.nn.BatchNorm1d(4), torch.nn.Linear(4, 1)), []
+
+    def get_parameters(self, config):
+        return [tensor.cpu().numpy() for tensor in self.network.state_dict().values()]
+
+    def compute_loss(self, parameters=None):
+        if parameters is not None:
+            self.network.load_state_dict(
+                dict(zip(self.network.state_dict(), map(torch.tensor, parameters), strict=True))
+            )
+        features = 0.1 * torch.randn(256, 4)
+        return torch.nn.functional.mse_loss(self.network(features), 10 * features.sum(1, keepdim=True))
+
+    def fit(self, parameters, config):
+        self.configs.append(config)
+        optimizer = torch.optim.SGD(self.network.train().parameters(), 0.03)
+        for step in range(20):
+            optimizer.zero_grad()
+            self.compute_loss(None if step else parameters).backward()
+            optimizer.step()
+        return self.get_parameters({}), 256, {}
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    torch.manual_seed(0)
+    save_initial_model(Client().get_parameters({}), path := tmp_path / "initial.safetensors")
+    with run_cluster(tmp_path, parameters=SINGLE_UPDATE, tensors=safetensors.numpy.load_file(path)) as cluster:
+        yield cluster
+
+
+def test_client_trains_a_model_that_another_client_receives(cluster):
+    client, weights = Client(), []
+    options = {"create_fit_config": lambda number: {"round": number}}
+    options["on_outcome"] = lambda outcome, _: weights.append(outcome.weight)
+    trained = run_client(create_trainer_config(cluster), client, 5, **options)
+    assert weights == [1] * 5 and client.configs == [{"round": number} for number in range(1, 6)]
+    received = run_client(create_trainer_config(cluster, 1), other := Client(), 0)
+    assert (trained[4], received[4]) == (100, 0)  # num_batches_tracked
+    np.testing.assert_equal(received[:4] + received[5:], trained[:4] + trained[5:])
+    other.network.eval()
+    assert np.allclose(received[3], 0.01, rtol=0.3) and other.compute_loss(received) < 0.1
+
+
+def test_wrong_arrays_are_refused(cluster):
+    (client := Client()).fit = lambda parameters, _: (parameters[1:], 1, {})
+    with pytest.raises(InputError, match="fit returned arrays of shapes"):
+        run_client(create_trainer_config(cluster), client, 1)
+    with pytest.raises(InputError, match="define get_parameters"):
+        run_client(create_trainer_config(cluster), client, 1, initial_arrays=[])

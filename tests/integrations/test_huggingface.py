@@ -1,0 +1,41 @@
+import importlib
+
+import numpy as np
+import pytest
+
+from tests.support.frameworks import compute_error, read_head_weight, run_store
+from tests.support.trainers import roll_back
+
+pytestmark = [pytest.mark.integration, pytest.mark.filterwarnings("ignore")]
+
+
+@pytest.fixture
+def loop():
+    pytest.importorskip("transformers")
+    return importlib.import_module("tests.support.huggingface_loop")
+
+
+@pytest.fixture
+def cluster(tmp_path, loop):
+    with run_store(tmp_path, loop.Regression()) as cluster:
+        yield cluster
+
+
+def test_training_improves_the_global_model_and_resuming_keeps_a_rollback(cluster, loop):
+    weight = loop.train_model(cluster, 95, gradient_accumulation_steps=2)
+    assert compute_error(weight) < 0.1 and np.array_equal(weight, read_head_weight(cluster))
+    cluster.call(roll_back(cluster, 0))
+    loop.train_model(cluster, 97, str(cluster.directory / "output/checkpoint-95"))
+    assert 0.7 < compute_error(read_head_weight(cluster)) < 1.1
+
+
+@pytest.mark.parametrize("is_stopped_early", [False, True])
+def test_best_model_stays_loaded_and_is_never_sent(cluster, loop, is_stopped_early):
+    """The first checkpoint has the highest loss, which counts as the best."""
+    options = {"eval_strategy": "steps", "eval_steps": 5, "save_steps": 5, "greater_is_better": True}
+    callbacks = [loop.transformers.EarlyStoppingCallback(17)] if is_stopped_early else []
+    weight = loop.train_model(cluster, 100, None, callbacks, load_best_model_at_end=True, **options)
+    assert compute_error(weight) > 0.7
+    error = compute_error(read_head_weight(cluster))
+    loop.train_model(cluster, 1, learning_rate=1e-6)
+    assert compute_error(read_head_weight(cluster)) < error + 0.02 < 0.3
