@@ -5,6 +5,52 @@ Nobody in a consortium knew whether the model was good. With shuffled labels at 
 to 0.29, none of 35 [local alarms](holdout-alarm.md) fired, and trainers saved degraded versions as "last good". A
 trigger backdoor took recall on its fraud to 0 without moving AUPRC.
 
+## Pairs with the best version
+The store used to keep each trainer's AUPRC at an anchor version, and published the anchor's figure plus the mean change. Every refresh, rollback and
+withdrawal then needed a correction of those baselines, and the corrections interacted, as the bug files on refreshes show. `rollback 55` with best version 164 erased
+all figures, and a model of 0.895 was then shown as 0.854. The baselines were also one etcd value of 52 to 70 bytes per trainer. Holdouts that move with time
+would have made the rare case the normal one.
+
+Now a trainer scores the best version again on each new holdout, and reports both. The store keeps nothing about a trainer: the state is under 32 KB for any roster,
+and `tracking.py` has 196 lines instead of 404. The sections after this one describe the earlier design, whose means and trigger search remain.
+
+| If too few trainers hold the best version | Verdict |
+|---|---|
+| Assume that nothing has changed, as before | A ruined version can become the standard |
+| Every trainer that lacks it downloads it | 200 MB for each restart without state and each skipped version |
+| The store asks for the download, and decides nothing meanwhile | Chosen. Health shows `not_compared` |
+
+A trainer learns of a new best version one or two reports late. It therefore keeps up to three undecided versions, and the combining replica
+pairs reports of one holdout from its memory. The cost is disk for up to ten models instead of four, and up to three more scorings after a refresh, as before.
+
+**Method.** Simulated: 100 banks, f = 10, `payments` and `issuers`, rule version 7, fixed holdouts. Each trainer's AUPRC was recorded once, and replayed through each design.
+Seeds 2451 to 2458 were tuned on: 16 honest runs, 16 with a fall of 3 points and 16 with shuffled labels. Liars are *extreme* (the benchmark's, with huge holdouts),
+report steady *gains* with their true counts, or report a *fall* of 8 points. The shortfall is the true best AUPRC minus that of the chosen version, in points.
+
+| The best version moves if | Mean (worst) shortfall: honest | Extreme | Gains | Alarms for shuffled labels under gains, of 16 |
+|---|---|---|---|---|
+| Earlier design | 0.31 (2.2) | 0.18 (1.3) | 0.34 (3.1) | 7 |
+| The mean gains, and loses under half a point without f reports | 0.24 (2.3) | 0.14 (1.0) | 0.46 (3.1) | 2 |
+| It gains without f reports | 0.55 (2.4) | 1.18 (5.1) | 0.17 (1.1) | 5 |
+| The same, also tried without outliers | 0.54 (2.2) | 0.43 (2.2) | 0.18 (1.0) | 5 |
+| **The same, with half a point to spend over all steps** | 0.31 (2.2) | 0.38 (2.3) | 0.35 (3.1) | 3 |
+| With one point | 0.24 (2.3) | 0.23 (2.3) | 0.73 (3.4) | 2 |
+
+We expected the earlier tolerance to carry over. Without an anchor it applies at every step, so liars can walk the best version down without limit. One stored number bounds the sum.
+In the honest runs the alarm's limit was its confirmation without the f least favourable reports. Requiring half a point there instead of one took the alarms for a fall of 3 points
+from 8 to 13 of 16 (with one point to spend), with no false alarm. A threshold of 1.7 points gave 15, but was not adopted: liars can already turn a fall of 1.4 into an alarm.
+
+| Mean of the absolute AUPRCs | Error from the true weighted mean: honest | Extreme liars | Its standard deviation over time, with them | Two of five banks fall from 0.9 to 0.4 |
+|---|---|---|---|---|
+| f highest and lowest clipped | 2.5 | 11.9 | 12.2 | 0.70 |
+| f highest and lowest omitted | 3.5 | 7.4 | 7.1 | 0.73 |
+| f outliers omitted, the rest clipped | 4.7 | 3.4 | 1.8 | 0.78 |
+| **Clipped, and f outliers moved towards the median** | 3.4 | 3.6 | 2.3 | 0.70 |
+
+The mean that serves for changes gives 0.9 in the last case. No mean stops liars who claim ordinary counts: they moved each one by 5 to 8 points.
+So the published curve is noisier than the chained one was. Its standard deviation around the test set's was 0.7 points, with or without liars, and is now 1 to 7. That is the price of
+figures that are measurements, and the reason why no decision uses them.
+
 ## Combining reports
 Simulations of 100 banks with f = 10 and rule version 5. The figures are the 95th percentile of the error of a change,
 in points, between versions whose test AUPRC differs by under 2 points. Liars report the largest fall and 1,000 times

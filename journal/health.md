@@ -70,3 +70,23 @@ contacts 79 KB, and a change of the filter takes 9 to 81 ms including layout.
 | `disk_full` | Refuses submits |
 | `lagging` | Cannot index the newest version, and refuses head polls |
 | `unreachable` | Does not answer the replica that reports |
+
+## Unknown activity, lost work and data problems
+
+Three more ways to a green line were found on real processes. A replica that returned during a stall could not yet tell which trainers ran, so it reported no problem
+for 9 s. A trainer that discarded all of its work kept polling, and so was active. A trainer whose data refresh failed trained on deleted records.
+
+Unknown activity is now a warning of its own. The cost is a yellow line for up to 10 s after an outage, if any trainer has not reconnected.
+
+| How a trainer tells the store | Verdict |
+|---|---|
+| In its update or its holdout report | Such a trainer may send neither |
+| A request of its own | After a replica's restart, a connected trainer would look healthy until its next request |
+| In the head poll | Chosen. The contact and the report arrive together, and replicas copy them together. A healthy trainer adds no byte |
+
+The report holds codes and counts only, since an error's text can name a path or a value. Rejections come from the chain, so a poisoner cannot hide them.
+One discard or rejection is normal, so a trainer is `failing` after three in a row, or after one if it has no known merge. A rollback drops everybody's work, and does not count.
+
+A trainer whose loop hangs was `idle` only during a stall. It now also is after 30 minutes and S versions without an outcome.
+
+With 5,000 trainers, assessing the activity takes 13 ms of CPU time, against 6 ms before.

@@ -1,4 +1,4 @@
-# Three faults of the evaluation after a data refresh (open)
+# Three faults of the evaluation after a data refresh
 
 **Found by** an independent tester of the [level's fix](refresh-kept-the-old-level.md) (a model), on real processes. The causes are from the code.
 
@@ -12,3 +12,6 @@
 The first and third change no alarm and no best version.
 
 **Tests.** Those marked `LEVEL_LIMIT` in `tests/evaluation/test_refresh_level.py` are expected to fail.
+
+**Resolved** by [pairs with the best version](../federated-evaluation.md#pairs-with-the-best-version), which removed the baselines, the clamp and the shifts.
+The cases are now in `tests/evaluation/test_figures.py`.

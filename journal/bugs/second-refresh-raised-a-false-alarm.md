@@ -20,9 +20,12 @@ half of them), a late bank and missing reports. A third start with few frauds.
 | False alarm | 21, now 0 | 23, now 13 |
 | No active alarm after a fall of 6 points | 10, now 0 | 9, now 5 |
 
-## Still open
+## Open at that time
 
 If banks differ widely in AUPRC, a liar can move their mean during a true gain, and so cause a clamp. If honest banks then base new holdouts on
 a version from before it, an alarm can be false or missed. Shifting by the whole clamp prevents that, but one bank's true large gain gives the same
 reports. One of the 13 false alarms is in a sequence that had none before, although the fix cut its error of scale from 25 to 20 points.
 `volary reset-evaluation` ends a false alarm. The test file has this case as an expected failure.
+
+**Resolved** by [pairs with the best version](../federated-evaluation.md#pairs-with-the-best-version), which removed the baselines, the clamp and the shifts.
+The cases are now in `tests/evaluation/test_figures.py`.

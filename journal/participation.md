@@ -1,0 +1,33 @@
+# K and f follow the trainers that take part
+
+## Problem
+K and f followed the roster. Five trainers were running with K = 4. Enrolling 16 more, which had not started, raised K to 8, and nothing
+committed for the 62 s that were observed (real processes). Enrolling 300 banks took 300 commands and 348 s, and raised K to 480 at once.
+
+## Options
+These were decided by argument, not by measurement.
+
+| Rule | Verdict |
+|---|---|
+| Leave K and f to the admin | Commits continue, but f silently stops covering the trainers |
+| Count the trainers that were connected lately | Not in the chain, so no audit can check it, and a replica could claim any number |
+| Count the trainers of the last N versions | Auditable. But whoever delays honest trainers for N versions lowers f, while all attackers stay |
+| Hold back the new trainers' updates until the new K are pending | The only rule whose f always covers a tenth of all enrolled trainers. But the first bank of 300 would wait weeks for an outcome |
+| **Count the roster's trainers that have ever had an update acknowledged** | Chosen. The count only rises, and an audit finds it in the records |
+
+The roster keeps the K and f for all of its trainers as a ceiling, and the earlier values as a `minimum`. A roster without a `minimum` means what it always did,
+so stored rosters and the test bed's fixed parameters are unchanged. An earlier plan took the floor from the previous seal and needed no new field. It could not tell
+an admin's `set -f` from an enrolment, and would have delayed that too.
+
+The count must include the buffer itself, or 1,195 trainers that start together would be merged under f = 1. A seal normally cuts the inbox at its own revision, which can hold
+updates that the sealing replica has not seen. While f is below the ceiling, it cuts at the revision that it has counted. A test sends 17 first updates between the count and the seal.
+
+## What it does not give
+- If the compromised tenth of the enrolled trainers starts first, it is more than a tenth of those that have started. `consortium set -f` applies the full f at once.
+- Trainers that send one update and stop still count. K is 40% of them, so commits stop if more than 60% stay away, as with any crash.
+
+## Results
+Real processes on two loaded cores, one run: one command enrolled 1,200 trainers of 300 banks in 22 s, with one roster. The five running trainers kept committing 58 versions a minute
+with K = 4, and the audit passed.
+
+The limit of 10,000 members is twice the goal for scale. It is not a measured capacity: a roster of 40,000 stalled, and none between the two was run.
