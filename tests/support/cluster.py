@@ -20,7 +20,7 @@ from volary.protocol.roster import Parameters, Role
 from volary.protocol.update import UpdateHeader
 from volary.retry import retry_operation
 from volary.store.config import EtcdConfig, StoreConfig
-from volary.store.server.process import initialize_store, serve_store
+from volary.store.server.process import initialize_store, run_store
 from volary.store.supervisor.cluster_api import apply_operation
 from volary.store.supervisor.messages import ListMembers, RemoveMember
 from volary.testbed.network import Network
@@ -139,8 +139,7 @@ class Cluster(contextlib.AsyncExitStack):
         return index in self.replicas and self.replicas[index].publisher.is_ready
 
     async def _run_replica(self, index):
-        async with serve_store(self.configs[index]) as self.replicas[index]:
-            await asyncio.Event().wait()
+        await run_store(self.configs[index], lambda replica: self.replicas.update({index: replica}))
 
     async def stop_replica(self, index):
         task = self._tasks.pop(index)

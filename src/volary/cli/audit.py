@@ -8,14 +8,18 @@ from rich.console import Console
 
 from volary.cli.common import (
     DEFAULT_TIMEOUT_SECONDS,
+    BackupOption,
     JsonOption,
     NodeConfigArgument,
     TimeoutOption,
+    create_verifier,
     print_json,
+    report_system_errors,
     run_as_member,
 )
 from volary.identity.signatures import Signer
 from volary.operations.audit import AuditReport, AuditScope, audit_store
+from volary.operations.backup_audit import audit_backup
 from volary.operations.node_files import load_client_config, read_state_directory
 from volary.protocol.attribution import OPERATOR_ROLES
 from volary.protocol.errors import InputError
@@ -42,10 +46,18 @@ def run_audit(
         int | None,
         typer.Option(min=1, metavar="VERSION", help="Fail unless this version and all later ones are verified."),
     ] = None,
+    backup: BackupOption = None,
     json: JsonOption = False,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
     """Verify the chain from version 0, recompute versions, and check acknowledgements. Exits with 1 on a finding."""
+    if backup is not None:
+        if recompute or require_verified_from:
+            raise InputError("a backup holds no updates, so --recompute and --require-verified-from need a store")
+        with report_system_errors():
+            report = audit_backup(backup, create_verifier(config), state_directory or ())
+        print_json(report) if json else _print_report(report, " (a backup holds no updates)")
+        raise typer.Exit(int(bool(report.findings)))
     client_config = load_client_config(config)
     signer = Signer(client_config.credentials)
     role = signer.identity.role
@@ -70,16 +82,15 @@ def run_audit(
     if json:
         print_json(report)
     else:
-        _print_report(report, can_read_updates)
+        _print_report(report, "" if can_read_updates else " (recomputation needs role replica or aggregator)")
     raise typer.Exit(int(bool(report.findings)))
 
 
-def _print_report(report: AuditReport, can_read_updates: bool) -> None:
+def _print_report(report: AuditReport, recomputation_remark: str) -> None:
     typer.echo(f"Chain             versions 0 to {report.head_version}, head {report.head_hash}")
     typer.echo(f"Rosters           {report.roster_count}")
     typer.echo(f"Outcomes          {report.merged_count} merged, {report.rejected_count} rejected")
-    remark = "" if can_read_updates else " (recomputation needs role replica or aggregator)"
-    typer.echo(f"Recomputed        {len(report.recomputed_versions)} versions{remark}")
+    typer.echo(f"Recomputed        {len(report.recomputed_versions)} versions{recomputation_remark}")
     for member_id, versions in report.verified_by.items():
         typer.echo(f"Verified          {format_ranges(versions)}, as signed by {member_id}")
     for item in report.unverified_ranges:

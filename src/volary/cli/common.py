@@ -16,6 +16,7 @@ from volary.client.replica_list import ReplicaList
 from volary.client.store_client import StoreClient
 from volary.configuration import ClientConfig
 from volary.identity.node_config import load_node_config
+from volary.identity.signatures import Verifier
 from volary.operations.node_files import fill_chain_id, load_client_config, read_state_directory
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Role
@@ -27,6 +28,9 @@ DEFAULT_TIMEOUT_SECONDS = 15.0
 
 NodeConfigArgument = Annotated[Path, typer.Argument(metavar="CONFIG", help="The TOML file of a member of any role.")]
 AdminConfigArgument = Annotated[Path, typer.Argument(metavar="CONFIG", help="The TOML file of an admin.")]
+BackupOption = Annotated[
+    Path | None, typer.Option(metavar="DIRECTORY", help="Read this output of `store backup`, and contact no replica.")
+]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 TimeoutOption = Annotated[float, typer.Option(min=0, help="Seconds to keep retrying while the store does not answer.")]
 
@@ -41,6 +45,12 @@ def report_system_errors() -> Iterator[None]:
 
 def load_admin_config(path: Path) -> ClientConfig:
     return fill_chain_id(path, load_node_config(path, ClientConfig, Role.ADMIN))
+
+
+def create_verifier(path: Path) -> Verifier:
+    """For the file of a member of any role. It needs only the authority's certificate."""
+    config = load_client_config(path)
+    return Verifier(config.credentials.authority_certificate, config.chain_id)
 
 
 def run_with_client(config: ClientConfig, timeout: float, operation: Callable[[StoreClient], Awaitable[T]]) -> T:

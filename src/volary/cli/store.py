@@ -1,20 +1,22 @@
 """`volary store`."""
 
-import asyncio
 import gc
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
-from volary.cli.common import load_admin_config, run_with_client
+from volary.cli.common import load_admin_config, report_system_errors, run_with_client
+from volary.cli.restore import create_restore_commands
 from volary.cli.service import run_until_signal
 from volary.identity.node_config import load_node_config
 from volary.operations.recovery import Recovery
+from volary.protocol.errors import VolaryError
 from volary.protocol.roster import Role
 from volary.store.config import StoreConfig
+from volary.store.recovery.backup import write_backup
 from volary.store.server.bootstrap import get_founding_record_path
-from volary.store.server.process import initialize_store, serve_store
+from volary.store.server.process import initialize_store, run_store
 
 _RECOVERY_TIMEOUT = 30.0
 
@@ -25,6 +27,8 @@ def register_commands(app: typer.Typer) -> None:
     group = typer.Typer(no_args_is_help=True, help="Run a store replica.")
     group.command("init")(initialize_replica)
     group.command("run")(run_replica)
+    group.command("backup")(back_up_replica)
+    group.add_typer(create_restore_commands(), name="restore")
     group.command("recover")(recover_store)
     app.add_typer(group, name="store")
 
@@ -47,14 +51,26 @@ def run_replica(config_path: ConfigArgument) -> None:
     """Run a replica until SIGTERM or Ctrl-C."""
     config = load_node_config(config_path, StoreConfig, Role.REPLICA)
 
-    async def serve_forever() -> None:
-        async with serve_store(config):
-            gc.freeze()
-            # At the default of 700, requests reach the oldest generation, and collections take 15% of a busy core.
-            gc.set_threshold(10_000, 5, 5)
-            await asyncio.Event().wait()
+    def tune_collector(_: object) -> None:
+        gc.freeze()
+        # At the default of 700, requests reach the oldest generation, and collections take 15% of a busy core.
+        gc.set_threshold(10_000, 5, 5)
 
-    run_until_signal(serve_forever)
+    run_until_signal(lambda: run_store(config, tune_collector))
+
+
+def back_up_replica(
+    config_path: ConfigArgument, output: Annotated[Path, typer.Argument(help="The directory to create.")]
+) -> None:
+    """Copy the chain, the retained versions and the pins of a running or stopped replica. The copy holds no key."""
+    config = load_node_config(config_path, StoreConfig, Role.REPLICA)
+    with report_system_errors():
+        summary = write_backup(config.data_directory, output)
+    typer.echo(f"Wrote the chain up to version {summary.version}, with {len(summary.pins)} pins, to {output}.")
+    if summary.age_seconds is not None:
+        typer.echo(f"This replica last had a quorum {summary.age_seconds:.0f} s ago. Another may have later versions.")
+    if summary.missing_pins:
+        raise VolaryError(f"the backup lacks the pinned versions {summary.missing_pins}; back up a `ready` replica")
 
 
 def recover_store(config_path: ConfigArgument) -> None:

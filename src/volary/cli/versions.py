@@ -11,8 +11,10 @@ import typer
 from volary.cli.common import (
     DEFAULT_TIMEOUT_SECONDS,
     AdminConfigArgument,
+    BackupOption,
     NodeConfigArgument,
     TimeoutOption,
+    create_verifier,
     load_admin_config,
     report_system_errors,
     run_as_member,
@@ -23,6 +25,7 @@ from volary.client.download import download_version
 from volary.client.progress import show_progress
 from volary.client.store_client import StoreClient
 from volary.files import check_not_credential
+from volary.operations.backup_audit import export_backup
 from volary.operations.change_log import ChangeLog, open_change_log
 from volary.operations.lost_parameters import pin_recoverable_version
 from volary.operations.model_files import write_version
@@ -48,6 +51,7 @@ def export_version(
     output: Annotated[Path, typer.Argument(help="The safetensors file to write.")],
     version: Annotated[int | None, typer.Option(min=0, help="Default: the head.")] = None,
     best: BestOption = False,
+    backup: BackupOption = None,
     is_withdrawn: Annotated[
         bool, typer.Option("--withdrawn", help="--version is a pin whose number a halt has withdrawn. For admins.")
     ] = False,
@@ -59,12 +63,16 @@ def export_version(
     if output.exists():
         with report_system_errors():
             input_paths = [config, *msgspec.structs.astuple(load_client_config(config).credentials)]
-            if any(map(output.samefile, input_paths)):
+            if any(path.exists() and output.samefile(path) for path in input_paths):
                 raise InputError(f"the output {output} would overwrite {config} or one of its credentials")
             check_not_credential(output)
+    if best and version is not None:
+        raise InputError("give either --best or --version, not both")
+    if backup is not None:
+        with report_system_errors():
+            typer.echo(f"Wrote {export_backup(backup, create_verifier(config), output, version, best)} to {output}.")
+        return
     if best:
-        if version is not None:
-            raise InputError("give either --best or --version, not both")
         version = run_as_member(config, timeout, fetch_best_version)
     with show_progress("Downloading") as report_progress:
         manifest, genesis, model = run_as_member(

@@ -142,11 +142,16 @@ class Verifier:
         if (signer_id := self.verify_signature(unsigned, signature, Role.TRAINER).member_id) != trainer:
             raise SignatureError(f"update {update_id} of {trainer} is signed by {signer_id}")
 
-    def verify_signature(self, signed: Signed, signature: Signature, role: Role) -> Identity:
-        """Return the signer if `signature` covers the body and `chain_id` of `signed`, or raise IntegrityError."""
-        identity, public_key = self._check_certificate(signature.certificate)
+    def verify_certificate(self, certificate: bytes, role: Role) -> Identity:
+        identity, _ = self._check_certificate(certificate)
         if identity.role is not role:
             raise SignatureError(f"signer {identity.member_id} has role {identity.role}, expected {role}")
+        return identity
+
+    def verify_signature(self, signed: Signed, signature: Signature, role: Role) -> Identity:
+        """Return the signer if `signature` covers the body and `chain_id` of `signed`, or raise IntegrityError."""
+        identity = self.verify_certificate(signature.certificate, role)
+        _, public_key = self._check_certificate(signature.certificate)
         try:
             public_key.verify(signature.signature, _bind_to_chain(signed.body, signed.chain_id), _ALGORITHM)
         except InvalidSignature as error:

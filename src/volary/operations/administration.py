@@ -1,6 +1,6 @@
 """Roster changes on a running store."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from cryptography import x509
@@ -12,12 +12,17 @@ from volary.identity.certificates import extend_certificate, read_fingerprint
 from volary.identity.pem import encode_pem, load_authority, load_certificate
 from volary.identity.roster import check_roster, compute_roster_hash
 from volary.identity.signatures import Signer
+from volary.operations.admin_log import AdminLog
 from volary.operations.change_log import ChangeLog
 from volary.operations.lost_revocations import cancel_lost_revocations
+from volary.operations.lost_rosters import check_no_change_is_lost, find_lost_changes
 from volary.operations.node_files import PUBLIC_FILE_MODE
-from volary.protocol.errors import InputError, Reason, RefusalError
+from volary.protocol.chain import Manifest
+from volary.protocol.encoding import decode_object
+from volary.protocol.errors import InputError, Reason, RefusalError, UnavailableError
 from volary.protocol.roster import Roster
 from volary.retry import Backoff
+from volary.store.recovery.epochs import list_differences
 
 
 async def change_roster(
@@ -54,6 +59,39 @@ async def change_roster(
             cancel_lost_revocations(change_log, current, roster)
             await change_log.save_revoked_evidence(client, current, roster)
         return roster
+
+
+async def merge_lost_changes(
+    client: StoreClient, signer: Signer, log: AdminLog, other_logs: Sequence[AdminLog]
+) -> list[str]:
+    """Repeat the roster changes and pins in the logs that the store lacks. Return a line for each loss."""
+    changes = await find_lost_changes(client, log, other_logs)
+
+    def replace_members(current: Roster) -> Roster:
+        if current != changes.current:
+            raise UnavailableError("another roster change is in progress; run this command again")
+        return changes.merged
+
+    if lines := [f"Roster  {line}" for line in list_differences(changes.current, changes.merged)]:
+        await change_roster(client, signer, replace_members)
+    changes.update_log(log)
+    await check_no_change_is_lost(client, log)
+    lines += [f"Repeat  {step}" for step in changes.manual_steps]
+    status, logs = await client.get_status(), [log, *other_logs]
+    pins = {version for item in logs for version in item.list_pins(dict(status.unpin_counts or ()))}
+    for version in sorted(pins - set(status.pinned_versions)):
+        try:
+            await client.pin_version(version)
+            lines.append(f"Pinned  version {version}")
+        except RefusalError as error:
+            lines.append(f"Lost    the pin of version {version}: {error.message}")
+    for version, restored_version in sorted({pair for item in logs for pair in item.read_rollbacks().items()}):
+        manifests = (
+            await client.get_manifests(version, version) if status.head and version <= status.head.version else []
+        )
+        if not any(decode_object(data, Manifest).rollback for data in manifests):
+            lines.append(f"Lost    the rollback to version {restored_version} in version {version}")
+    return lines
 
 
 def _check_own_certificate(roster: Roster, signer: Signer) -> None:

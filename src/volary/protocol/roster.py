@@ -5,6 +5,7 @@ from typing import Annotated
 
 import msgspec
 
+from volary.protocol.chain import Manifest
 from volary.protocol.encoding import Buffer, Count, Hash, PositiveCount, decode_object
 
 MAX_COSIGNATURE_COUNT = 16
@@ -84,6 +85,10 @@ class Epoch(msgspec.Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     """By replica. Each installs one epoch with its nonce, and only once."""
     signature: bytes = b""
     """With the authority's key, over the other fields and the `chain_id`."""
+
+    def is_first_version(self, manifest: Manifest) -> bool:
+        model_hash = manifest.rollback.model_hash if manifest.rollback else None
+        return (manifest.version, manifest.parent, model_hash) == (self.number, self.parent_hash, self.model_hash)
 
 
 class Roster(msgspec.Struct, frozen=True):

@@ -102,6 +102,10 @@ class PeerApi:
         """A successor's replica has the same certificate. Release 0.6.0 sends no `chain_id`."""
         if (chain_id := request.query.get("chain_id", self.chain_id)) != self.chain_id:
             raise RefusalError(Reason.BAD_REQUEST, f"chain_id is {chain_id!r}, this replica serves {self.chain_id!r}")
+        # A replica of an ended epoch may only learn the current roster.
+        epoch, own_epoch = request.query.get("epoch", "0"), self.membership.roster.epoch_number
+        if epoch != str(own_epoch) and handler != self._get_roster:
+            raise RefusalError(Reason.BAD_REQUEST, f"epoch is {epoch[:32]}, this replica serves epoch {own_epoch}")
         return await handler(request, caller)
 
     async def _store_blobs(self, request: web.Request, caller: Identity) -> web.Response:

@@ -138,8 +138,7 @@ class ChainPacks:
             return None
 
     def write_pack(self, blobs: Iterable[Buffer]) -> None:
-        data = b"".join([_PREFIX, *(part for blob in blobs for part in (_LENGTH.pack(len(blob)), blob))])
-        file = compute_hash(data) + _SUFFIX
+        file, data = encode_pack(blobs)
         write_file_atomically(self._directory / file, data)
         with self._use_database() as database:
             _index_pack(database, file, data)
@@ -159,7 +158,7 @@ class ChainPacks:
         """Return every blob of the pack that holds the blob `name`, by its hash."""
         location = self._find_location(name)
         data = memoryview((self._read_file(location[0]) if location else None) or b"")
-        return {blob_hash: data[offset : offset + size] for blob_hash, offset, size in _list_blobs(data)}
+        return {blob_hash: data[offset : offset + size] for blob_hash, offset, size in list_packed_blobs(data)}
 
     def read_blob(self, name: str) -> bytes | None:
         """Return verified bytes, or None. A corrupt blob is forgotten, so that repair sees it as missing."""
@@ -192,7 +191,13 @@ class ChainPacks:
             return {name for name, file in rows if file not in self._unreadable_files}
 
 
-def _list_blobs(data: Buffer) -> list[tuple[str, int, int]]:
+def encode_pack(blobs: Iterable[Buffer]) -> tuple[str, bytes]:
+    """Return the file's name and content."""
+    data = b"".join([_PREFIX, *(part for blob in blobs for part in (_LENGTH.pack(len(blob)), blob))])
+    return compute_hash(data) + _SUFFIX, data
+
+
+def list_packed_blobs(data: Buffer) -> list[tuple[str, int, int]]:
     """Return the hash, offset and size of each blob of a pack. A corrupt blob has a hash that nothing refers to."""
     rows, offset = [], len(_PREFIX) + _LENGTH.size
     while offset < len(data) and (size := _LENGTH.unpack_from(data, offset - _LENGTH.size)[0]):
@@ -202,7 +207,7 @@ def _list_blobs(data: Buffer) -> list[tuple[str, int, int]]:
 
 
 def _index_pack(database: sqlite3.Connection, file: str, data: bytes) -> None:
-    rows = _list_blobs(data)
+    rows = list_packed_blobs(data)
     with database:
         pack_id = database.execute("REPLACE INTO packs (file) VALUES (?)", (file,)).lastrowid
         database.execute(

@@ -220,7 +220,8 @@ class IndexDatabase:
         self._writer.execute("INSERT INTO versions SELECT * FROM staged_versions")
         self._writer.execute(_ADD_CHECKSUMS.format(table="staged_outcomes"))
         self._writer.execute(
-            f"""UPDATE totals SET version_count = version_count + (SELECT count(*) FROM staged_versions),
+            f"""UPDATE totals SET
+            version_count = coalesce((SELECT max(version) + 1 FROM staged_versions), version_count),
             checksum = checksum + (SELECT coalesce(sum({_ROW_CHECKSUM}), 0) FROM staged_outcomes)"""
         )
         (row_count,) = self._writer.execute("SELECT coalesce(max(rowid), 0) FROM staged_outcomes").fetchone()

@@ -3,14 +3,24 @@
 import contextlib
 from collections.abc import Callable
 from pathlib import Path
+from typing import NoReturn
 
+from volary.files import write_file_atomically
 from volary.identity.roster import parse_url
 from volary.identity.signatures import Verifier
 from volary.protocol.encoding import compute_hash, encode_object
-from volary.protocol.errors import InputError
+from volary.protocol.errors import InputError, VolaryError
 from volary.protocol.quorum import Quorum
 from volary.protocol.roster import Member, Role, Signed, decode_roster
 from volary.store.ledger.roster_files import load_roster, save_roster
+
+ROSTER_NAME = "roster"
+LATER_ROSTER_NAME = "later-roster"
+"""Its existence means that the data directory belongs to an epoch that has ended."""
+
+
+class EpochEndedError(VolaryError):
+    """A restore has started a later epoch. The replica must start again, and then joins that one."""
 
 
 class Membership:
@@ -39,6 +49,13 @@ class Membership:
         if data != self._saved_data:
             save_roster(self._path, data)
             self._saved_data = data
+
+    def leave_epoch(self, later_data: bytes) -> NoReturn:
+        """`later_data` is a roster of a later epoch, which the caller has verified."""
+        write_file_atomically(self._path.with_name(LATER_ROSTER_NAME), later_data)
+        raise EpochEndedError(
+            f"epoch {self.roster.epoch_number} has ended; run the replica again to join the current one"
+        )
 
     def _set_roster(self, data: bytes) -> None:
         self.data: bytes = data

@@ -132,6 +132,25 @@ class Ledger:
             (ROSTER_KEY, encode_object(roster_hash)),
         )
 
+    async def start_epoch(self, initial: LedgerView) -> bool:
+        """Write the content of `initial` unless a head exists. Its inbox entries count as consumed.
+
+        The head comes last, and each other key is written only if it is absent, so replicas may race or be interrupted.
+        """
+        transactions = [
+            Transaction([RevisionEquals(entry.key, 0), RevisionEquals(HEAD_KEY, 0)], [(entry.key, entry.value)])
+            for entry in initial.get_content().entries
+            if entry.key not in (HEAD_KEY, SEAL_KEY)
+        ]
+        for start in range(0, len(transactions), MAX_BATCH_SIZE):
+            await self._metadata.transact(transactions[start : start + MAX_BATCH_SIZE])
+        cut = (await self.refresh()).revision
+        return await self._write(
+            [RevisionEquals(HEAD_KEY, 0)],
+            (HEAD_KEY, encode_versioned(msgspec.structs.replace(initial.head, cut=cut))),
+            (SEAL_KEY, encode_versioned(msgspec.structs.replace(initial.seal, cut=cut))),
+        )
+
     async def add_update(self, update_id: str, header: UpdateHeader, roster_hash: str) -> bool:
         """Put an update in the inbox. Its payload was admitted, and then stored on a majority, under `roster_hash`."""
         view = self.view

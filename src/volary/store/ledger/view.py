@@ -154,6 +154,7 @@ class LedgerView:
         self.saved_rule_version = 0
         """The highest rule version of any seal. A replica of an earlier release overwrites the seal, but not this."""
         self._key_revisions: dict[str, int] = {}
+        self._entries: dict[str, Entry] = {}
 
     @property
     def is_initialized(self) -> bool:
@@ -175,9 +176,16 @@ class LedgerView:
     def get_head(self) -> Head:
         return Head(self.control.epoch, self.head.version, self.head.hash)
 
+    def get_content(self) -> ReadResult:
+        """Return the changes that turn an empty view into this one."""
+        return ReadResult(
+            max((entry.revision for entry in self._entries.values()), default=0), [*self._entries.values()]
+        )
+
     def apply_changes(self, changes: ReadResult, rosters: Mapping[str, Roster]) -> None:
         """Advance to `changes.revision`. `rosters` holds the roster that `changes` names, if it names one."""
         previous_cut, started_count = self.head.cut, len(self.inbox)
+        self._entries.update((entry.key, entry) for entry in changes.entries)
         for entry in changes.entries:
             if entry.key.startswith(INBOX_PREFIX):
                 self._apply_inbox_entry(entry)

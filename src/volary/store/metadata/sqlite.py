@@ -15,6 +15,7 @@ from volary.store.metadata.interface import Entry, ReadResult, RevisionEquals, T
 from volary.store.metadata.sqlite_errors import SQLITE_ERRORS
 
 SCHEMA_VERSION = 1
+SQLITE_FILE_NAME = "metadata.sqlite"
 
 T = TypeVar("T")
 

@@ -1,7 +1,7 @@
 """Calls from this replica to the others. Health is only a hint for saving work; nothing is safe because of it.
 
 Invariant: a request for a peer is sent only to a server whose certificate the current roster lists for that peer, and
-is served only by a replica of the same chain. A transfer ends on lack of progress, never on its duration.
+is served only by a replica of the same chain and epoch. A transfer ends on lack of progress, never on its duration.
 """
 
 import asyncio
@@ -63,7 +63,7 @@ class Peers:
     def __init__(self, member_id: str, membership: Membership, context: ssl.SSLContext, chain_id: str) -> None:
         self._member_id = member_id
         self._membership = membership
-        self._chain_query = urlencode({"chain_id": chain_id})
+        self._chain_id = chain_id
         self._transport = Transport(context, REPLICA_DNS_NAME)
         self._push_queues: dict[tuple[str, bool, bool], Batcher[_Push, bool]] = {}
         self._pushes: dict[tuple[str, BlobKind, str], asyncio.Future[bool]] = {}
@@ -102,7 +102,8 @@ class Peers:
         self, url: str, path: str, body: bytes | None, stall_timeout: float, fingerprints: Collection[str]
     ) -> bytes | None:
         """POST `body`, or GET without one. Return None on `not_found`. Empty `fingerprints` accept any replica."""
-        target = f"{path}{'&' if '?' in path else '?'}{self._chain_query}"
+        query = urlencode({"chain_id": self._chain_id, "epoch": self._membership.roster.epoch_number})
+        target = f"{path}{'&' if '?' in path else '?'}{query}"
         method = "GET" if body is None else "POST"
         request = Request(method, target, body, max_size=sys.maxsize, server_fingerprints=fingerprints)
         try:
@@ -242,6 +243,9 @@ class Peers:
                     or membership.roster.number == 0
                     or await self._has_listed_ancestor(url, signed, verifier)
                 )
+                if is_credible and roster.epoch and roster.epoch_number > membership.roster.epoch_number:
+                    verifier.verify_epoch(roster.epoch, signed.chain_id)
+                    membership.leave_epoch(data)
                 if is_credible and roster.number > membership.roster.number:
                     membership.adopt_roster(data)
 

@@ -2,7 +2,8 @@
 
 Invariant: within an epoch, each verified head descends from the previous one, also across a restart. From the first
 roster that `requires_certificates`, it has a quorum's signatures on its step, and its roster never gets older.
-Its signers had verified its parent, so the certificate covers every ancestor.
+Its signers had verified its parent, so the certificate covers every ancestor. An epoch's first version has the
+authority's signature instead.
 """
 
 import asyncio
@@ -111,6 +112,11 @@ class ChainVerifier:
         if seal is None or is_exempt:
             return verified
         if not (certificate := head.certificate):
+            roster = self._ledger.view.roster
+            if roster.epoch and not previous.hash and roster.epoch.is_first_version(self._get_manifest(head.version)):
+                self._verifier.verify_epoch(roster.epoch, self._verifier.chain_id or "")
+                is_required = previous.requires_certificates or bool(roster.requires_certificates)
+                return msgspec.structs.replace(verified, roster_number=head.version, requires_certificates=is_required)
             if previous.requires_certificates:
                 raise IntegrityError("it has no quorum certificate")
             return verified

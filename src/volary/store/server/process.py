@@ -4,8 +4,9 @@ import asyncio
 import contextlib
 import fcntl
 import logging
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from pathlib import Path
+from typing import NoReturn
 
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
@@ -22,9 +23,12 @@ from volary.store.api.connections import MAX_UNADMITTED_BYTES, Connections
 from volary.store.api.http_protocol import RefusingRequestHandler
 from volary.store.api.metered_socket import MAX_READ_SIZE
 from volary.store.config import StoreConfig
+from volary.store.ledger.membership import EpochEndedError
+from volary.store.metadata.sqlite import SQLITE_FILE_NAME
+from volary.store.recovery.installation import check_can_serve, leave_ended_epoch
 from volary.store.server.bootstrap import get_founding_record_path, save_founding_record
 from volary.store.server.endpoints import create_application
-from volary.store.server.replica import SQLITE_FILE_NAME, Replica
+from volary.store.server.replica import Replica
 from volary.store.server.tasks import ReplicaTasks
 from volary.store.supervisor import initialize_member
 
@@ -43,6 +47,7 @@ def initialize_store(config: StoreConfig) -> bool:
     _check_role(config)
     read_genesis_directory(config.genesis_directory)
     with _lock_directory(config.data_directory):
+        check_can_serve(config.data_directory)
         if config.etcd is None:
             (config.data_directory / SQLITE_FILE_NAME).touch(mode=0o600)
         elif get_founding_record_path(config).exists():
@@ -57,6 +62,7 @@ def initialize_store(config: StoreConfig) -> bool:
 async def serve_store(config: StoreConfig) -> AsyncIterator[Replica]:
     """Serve until the block ends. A failure of the replica cancels the block and is raised from it."""
     _check_role(config)
+    check_can_serve(config.data_directory)
     if config.etcd is None and not (config.data_directory / SQLITE_FILE_NAME).exists():
         raise InputError(
             f"{config.data_directory} holds no store: restore it, or run `volary store init` for a new one"
@@ -64,11 +70,29 @@ async def serve_store(config: StoreConfig) -> AsyncIterator[Replica]:
     raise_descriptor_limit()
     async with contextlib.AsyncExitStack() as stack:
         stack.enter_context(_lock_directory(config.data_directory))
+        check_can_serve(config.data_directory)
+        leave_ended_epoch(config.data_directory)
         replica = Replica(config)
         stack.push_async_callback(replica.close)
         await stack.enter_async_context(_serve_api(replica))
         await stack.enter_async_context(_run_in_background(replica))
         yield replica
+
+
+async def run_store(config: StoreConfig, on_start: Callable[[Replica], None]) -> NoReturn:
+    """Serve until cancelled. After a restore in which this replica took no part, join the new epoch."""
+    while True:
+        try:
+            async with serve_store(config) as replica:
+                on_start(replica)
+                await asyncio.Event().wait()
+        except EpochEndedError:
+            logging.getLogger(__name__).warning("a restore has ended this replica's epoch; its data is retired")
+
+
+def lock_stopped_replica(config: StoreConfig) -> contextlib.AbstractContextManager[None]:
+    _check_role(config)
+    return _lock_directory(config.data_directory)
 
 
 def _check_role(config: StoreConfig) -> None:

@@ -25,9 +25,9 @@ from volary.store.commit.roster_changes import RosterChanges
 from volary.store.commit.scheduler import CommitScheduler
 from volary.store.commit.step_process import StepProcess
 from volary.store.config import StoreConfig
-from volary.store.ledger.membership import Membership
+from volary.store.ledger.membership import ROSTER_NAME, Membership
 from volary.store.ledger.transactions import Ledger
-from volary.store.metadata.sqlite import SqliteMetadataStore
+from volary.store.metadata.sqlite import SQLITE_FILE_NAME, SqliteMetadataStore
 from volary.store.monitoring.activity import ActivityTracker
 from volary.store.monitoring.contacts import Contacts
 from volary.store.monitoring.evaluation import Evaluations
@@ -38,6 +38,7 @@ from volary.store.quorum.certifier import Certifier
 from volary.store.quorum.chain_verifier import ChainVerifier
 from volary.store.quorum.confirmation import Confirmations
 from volary.store.quorum.model_hashes import ModelHashes
+from volary.store.recovery.ledger_copy import LedgerCopier
 from volary.store.recovery.rewind import HeadRewinder
 from volary.store.retention.archive import Archive
 from volary.store.retention.chain_repair import ChainRepair
@@ -54,8 +55,6 @@ from volary.store.submit.signatures import UpdateSignatures
 from volary.store.submit.submission import Submissions
 from volary.store.submit.uploads import Uploads
 from volary.store.supervisor import EtcdSupervisor
-
-SQLITE_FILE_NAME = "metadata.sqlite"
 
 
 class Replica:
@@ -75,7 +74,7 @@ class Replica:
 
     def _create_storage(self) -> None:
         config, root = self.config, self.config.data_directory
-        self.membership = Membership(root / "roster", read_initial_roster(config.genesis_directory), self.verifier)
+        self.membership = Membership(root / ROSTER_NAME, read_initial_roster(config.genesis_directory), self.verifier)
         if config.etcd is None and list(self.membership.replicas) != [self.member_id]:
             raise InputError(f"without an [etcd] table, the roster's only replica must be {self.member_id}")
         directory = BlobDirectory(root / "blobs", config.min_free_disk_bytes)
@@ -90,6 +89,7 @@ class Replica:
                 lambda: self.membership.replicas,
                 lambda member_id, body: self.peers.call_supervisor(member_id, body),
                 announced_ids=self.membership.announced_urls.keys(),
+                epoch=self.membership.roster.epoch_number,
             )
         # After the supervisor: if it refuses the configuration, no HTTP session is left open.
         context = create_client_context(config.credentials)
@@ -103,6 +103,7 @@ class Replica:
         )
         self._metadata = self.supervisor.metadata if self.supervisor else SqliteMetadataStore(root / SQLITE_FILE_NAME)
         self.ledger = Ledger(self._metadata, self._load_roster)
+        self.ledger_copier = LedgerCopier(root, self.ledger)
         genesis_hash = compute_hash(self.genesis_data)
         self.chain = ChainIndex(root / "index.sqlite", genesis_hash, self.ledger, self.blobs, self.peers)
         self.rewinder = HeadRewinder(
@@ -200,6 +201,7 @@ class Replica:
         )
 
     async def close(self) -> None:
+        await self.ledger_copier.copy_ledger()
         services = self.submissions, self.committer, self.certifier, self.confirmations.model_hashes
         for part in (*services, self.chain, self.ledger, self.blobs, self.peers, self._metadata):
             await part.close()

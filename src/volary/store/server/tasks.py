@@ -21,6 +21,7 @@ from volary.store.blobs.directory import Blob
 from volary.store.monitoring.contacts import EXCHANGE_INTERVAL
 from volary.store.peers.calls import HEARTBEAT_INTERVAL
 from volary.store.peers.latency import LeaderPlacement
+from volary.store.recovery.installation import start_installed_epoch
 from volary.store.server.bootstrap import save_founding_record
 from volary.store.server.heap import TRIM_INTERVAL, trim_heap
 from volary.store.server.replica import Replica
@@ -57,6 +58,7 @@ class ReplicaTasks:
             run_periodically(self._when_ready(replica.contacts.fetch_contacts), EXCHANGE_INTERVAL),
             run_periodically(replica.activity.follow_chain, 0.5),
             run_periodically(self._discover_roster, 1.0),
+            run_periodically(replica.ledger_copier.copy_if_due, POLL_INTERVAL, replica.ledger.changed),
             run_periodically(trim_heap, TRIM_INTERVAL),
             run_periodically(ExpiryMonitor(replica.config.credentials.certificate).log_expiry, EXPIRY_INTERVAL),
             run_periodically(self._when_ready(replica.publisher.publish_head), POLL_INTERVAL, replica.ledger.changed),
@@ -135,7 +137,9 @@ class ReplicaTasks:
             if await replica.blobs.read_locally(BlobKind.CHAIN, compute_hash(data)) is None:
                 await replica.blobs.store_locally(Blob(BlobKind.CHAIN, compute_hash(data), memoryview(data)))
         await replica.rewinder.reload_ledger()
-        if not replica.ledger.view.is_initialized:
+        if replica.membership.roster.epoch:
+            await start_installed_epoch(replica.config.data_directory, replica.ledger)
+        elif not replica.ledger.view.is_initialized:
             await replica.ledger.create_chain(compute_hash(manifest_data), compute_hash(roster_data))
         if replica.supervisor is not None:  # `volary store init` of release 0.6.0 saved no record.
             await asyncio.to_thread(save_founding_record, replica.config)

@@ -100,11 +100,21 @@ def _open_buckets(path: Path) -> Iterator[tuple[dict[bytes, bytes], dict[bytes, 
         raise IntegrityError(f"{path}: invalid database: {error}") from error
 
 
+def read_current_values(path: Path) -> list[KeyValue]:
+    """Return every key of the database at `path`, or raise IntegrityError. etcd must not be running."""
+    with _open_buckets(path) as (_, revisions):
+        return _list_values(revisions, max(map(_parse_revision, revisions), default=0))
+
+
 def _compute_digest(meta: dict[bytes, bytes], revisions: dict[bytes, bytes], revision: int) -> LedgerDigest | None:
     """Return None if `revision` is compacted or not yet written."""
     compacted_revision = _parse_revision(meta.get(b"scheduledCompactRev", b""))
     if not compacted_revision <= revision <= max(map(_parse_revision, revisions), default=0):
         return None
+    return LedgerDigest(revision, compute_ledger_hash(_list_values(revisions, revision)))
+
+
+def _list_values(revisions: dict[bytes, bytes], revision: int) -> list[KeyValue]:
     entries: dict[bytes, KeyValue] = {}
     for revision_key, data in revisions.items():
         if _parse_revision(revision_key) <= revision:
@@ -113,7 +123,7 @@ def _compute_digest(meta: dict[bytes, bytes], revisions: dict[bytes, bytes], rev
             entries[key] = KeyValue(key, strings.get(5, b""), integers.get(3, 0))
             if len(revision_key) > _REVISION_KEY_SIZE:
                 del entries[key]
-    return LedgerDigest(revision, compute_ledger_hash(entries.values()))
+    return list(entries.values())
 
 
 def _parse_revision(revision_key: bytes) -> int:

@@ -1,0 +1,118 @@
+"""Audits and exports a backup, with no store and no private key."""
+
+import contextlib
+from collections.abc import Sequence
+from pathlib import Path
+
+from volary.identity.certificates import read_identity
+from volary.identity.signatures import Verifier
+from volary.operations.audit import AuditReport, read_acknowledgements
+from volary.operations.chain_checker import ChainChecker, Finding, FindingCode
+from volary.operations.model_files import write_version
+from volary.operations.roster_sources import collect_rosters
+from volary.operations.version_coverage import UnverifiedRange
+from volary.protocol.blobs import BlobKind
+from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError
+from volary.protocol.messages import Acknowledgement
+from volary.protocol.roster import Role, Roster
+from volary.protocol.verification import VERIFIER_ROLES, VerificationReport, describe_alarm, find_unverified_versions
+from volary.protocol.version_ranges import VersionRanges, collect_ranges, format_ranges, subtract_ranges
+from volary.store.recovery.backup import open_backup, read_description
+from volary.store.recovery.history import History
+
+
+def audit_backup(directory: Path, verifier: Verifier, state_directories: Sequence[Path] = ()) -> AuditReport:
+    """Check what `audit_store` does, and that the head, the pins and the best version can be rebuilt.
+
+    A backup holds no updates, so the members' reports are its only recomputations.
+    """
+    history = open_backup(directory)
+    report = AuditReport(history.head_version, history.hashes[history.head_version])
+    rosters = read_authorized_rosters(history, verifier)
+    report.roster_count = len(rosters)
+    with contextlib.closing(ChainChecker()) as checker:
+        for version, name in history.hashes.items():
+            record = history.read_record(history.read_manifest(version))
+            report.findings += checker.check_version(
+                history.sources.require_blob(BlobKind.CHAIN, name), record, rosters
+            )
+            report.merged_count += len(record.merged)
+            report.rejected_count += len(record.rejected)
+        for signed in (item for path in state_directories for item in read_acknowledgements(path)):
+            acknowledgement, _ = verifier.verify(signed, Acknowledgement, Role.REPLICA)
+            report.acknowledgement_count += 1
+            report.pending_count += not checker.has_outcome(acknowledgement)
+    report.findings += [
+        Finding(FindingCode.WRONG_VERSION, version, "its snapshot or seal differs from the rebuilt parameters")
+        for version in history.find_wrong_versions()
+    ]
+    _check_completeness(history, read_description(directory).complete_versions, report)
+    _check_reports(history, verifier, report)
+    report.verdict = "failed" if report.findings else "incomplete" if report.unverified_ranges else "passed"
+    return report
+
+
+def read_authorized_rosters(history: History, verifier: Verifier) -> dict[str, Roster]:
+    """Return by hash the head's roster and its ancestors. Raise IntegrityError unless admins signed them."""
+    name = history.find_head_roster()
+    rosters = collect_rosters([history.sources.require_blob(BlobKind.CHAIN, name)], history.read_chain_blob, verifier)
+    if name not in rosters.rooted_names:
+        raise IntegrityError("the backup's rosters are incomplete, or belong to another consortium or model")
+    return rosters.tree.rosters
+
+
+def _check_completeness(history: History, backed_up_versions: VersionRanges, report: AuditReport) -> None:
+    ledger = history.ledger
+    if not ledger.is_initialized:
+        report.findings.append(Finding(FindingCode.UNRECOVERABLE, None, "the backup has no ledger, and so no pins"))
+    candidates = [candidate.version for candidate in ledger.evaluation.candidates]
+    for version in sorted({*ledger.saved_pins, *candidates[-1:]} - history.complete_versions):
+        report.findings.append(
+            Finding(FindingCode.UNRECOVERABLE, version, "it is pinned or the best, and cannot be rebuilt")
+        )
+    if versions := subtract_ranges(backed_up_versions, collect_ranges(history.complete_versions)):
+        message = f"the backup is damaged: it was written with {format_ranges(versions)}"
+        report.findings.append(Finding(FindingCode.UNRECOVERABLE, None, message))
+    elif (newest_version := max(history.complete_versions, default=-1)) < history.head_version:
+        report.warnings.append(f"the parameters of the versions after {newest_version} are not in the backup")
+
+
+def _check_reports(history: History, verifier: Verifier, report: AuditReport) -> None:
+    reports = []
+    for member_id, signed in history.ledger.verification_reports.items():
+        signer = read_identity(signed.certificate)
+        if signer.member_id != member_id or signer.role not in VERIFIER_ROLES:
+            raise IntegrityError(f"the report of {member_id} is signed by {signer.role} {signer.member_id}")
+        item, _ = verifier.verify(signed, VerificationReport, signer.role)
+        if history.hashes.get(item.head_version) == item.head_hash and item.matched:
+            reports.append(item)
+            report.verified_by[member_id] = item.matched
+        if versions := subtract_ranges(item.mismatched, history.lost_versions):
+            report.findings.append(
+                Finding(FindingCode.REPORTED_MISMATCH, versions[0][0], describe_alarm(member_id, versions))
+            )
+    unverified = subtract_ranges(find_unverified_versions(history.head_version, reports), history.lost_versions)
+    report.unverified_ranges = [
+        UnverifiedRange(*item, "no member's report in the backup confirms it") for item in unverified
+    ]
+
+
+def export_backup(directory: Path, verifier: Verifier, output: Path, version: int | None, is_best: bool) -> str:
+    """Write `version`, by default the newest complete one, and return its description.
+
+    Release 0.7.0 could withdraw the number of a pin. Such a file gets no version in its metadata.
+    """
+    history = open_backup(directory)
+    read_authorized_rosters(history, verifier)
+    if is_best:
+        if (best := history.ledger.evaluation.get_status().best) is None:
+            raise InputError("the backup names no best version")
+        version = best.version
+    version = history.find_newest_complete_version() if version is None else version
+    if (is_withdrawn := history.is_lost(version)) and version not in history.ledger.saved_pins:
+        raise RefusalError(Reason.NOT_RETAINED, f"version {version} was lost, and its number names no model")
+    if version not in history.complete_versions:
+        versions = subtract_ranges(collect_ranges(history.complete_versions), history.lost_versions)
+        raise InputError(f"version {version} is not in the backup, which holds {format_ranges(versions)}")
+    write_version(output, history.read_manifest(version), history.genesis, history.build_model(version), is_withdrawn)
+    return f"{'the withdrawn ' if is_withdrawn else ''}version {version}"

@@ -1,0 +1,231 @@
+"""The admin's part of a restore: selects the surviving history, and signs the epoch that continues it."""
+
+import asyncio
+import itertools
+import math
+import secrets
+import time
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from volary.aggregation.registry import RULE_VERSION
+from volary.aggregation.step import StepResult
+from volary.aggregator.recomputation import list_entries
+from volary.aggregator.worker import compute_version
+from volary.codec.snapshot import describe_snapshot, split_chunks
+from volary.configuration import Credentials
+from volary.identity.certificates import read_fingerprint
+from volary.identity.pem import load_authority
+from volary.identity.roster import check_roster, compute_roster_digest
+from volary.identity.signatures import Signer, Verifier, sign_epoch
+from volary.operations.admin_log import AdminLog, is_admin_log
+from volary.operations.roster_sources import collect_rosters
+from volary.protocol.blobs import BlobKind
+from volary.protocol.chain import Rollback, Seal
+from volary.protocol.encoding import compute_hash, encode_object
+from volary.protocol.errors import InputError, IntegrityError
+from volary.protocol.messages import SealedBuffer
+from volary.protocol.roster import Epoch, Role, Roster
+from volary.protocol.update import BufferEntry
+from volary.protocol.version_ranges import collect_ranges, format_ranges
+from volary.store.recovery.backup import BackupDescription, Participant, create_backup_directory, read_description
+from volary.store.recovery.epoch_directory import write_blob, write_history, write_snapshot
+from volary.store.recovery.epochs import RosterTree, choose_epoch_number, list_differences, select_members
+from volary.store.recovery.history import History
+from volary.store.recovery.initial_ledger import create_initial_ledger
+from volary.store.recovery.ledger_copy import LEDGER_COPY_NAME, write_ledger_copy
+from volary.store.recovery.sources import Sources, find_genesis_hash
+
+
+@dataclass(frozen=True)
+class RestoreRequest:
+    sources: Sequence[Path]
+    """Outputs of `prepare`, backups, copies of data directories, and other admins' `.changes` directories."""
+    output: Path
+    max_version: int | None = None
+    first_version: int | None = None
+
+
+@dataclass
+class RestoreReport:
+    epoch: int
+    restored_version: int
+    last_version: int
+    """Its outcomes are kept, also if its parameters are lost."""
+    replica_ids: list[str]
+    pins: list[int]
+    rejected_count: int
+    roster_changes: list[str]
+    """Relative to the roster of `last_version`."""
+    losses: list[str]
+    other_admin_ids: list[str]
+
+
+def sign_restore(admin: Credentials, chain_id: str | None, request: RestoreRequest) -> RestoreReport:
+    """Write the first data of a new epoch to `request.output`. It contacts no replica."""
+    authority = load_authority(admin.authority_certificate.parent)
+    chain_id = chain_id or ""
+    signer, verifier = Signer(admin, chain_id), Verifier(admin.authority_certificate, chain_id)
+    directories = [path for path in request.sources if not is_admin_log(path)]
+    own_log = AdminLog.open_chain(admin, chain_id)
+    logs = [own_log, *(AdminLog.open_copy(path, admin, chain_id) for path in request.sources if is_admin_log(path))]
+    participants = _read_participants(directories, verifier)
+    history = _select_history(directories, request.max_version)
+    head_roster_hash = history.find_head_roster()
+    blobs = [history.sources.require_blob(BlobKind.CHAIN, head_roster_hash), *history.sources.list_saved_rosters()]
+    blobs += [encode_object(signed) for log in logs for signed in log.read_rosters()]
+    rosters = collect_rosters(blobs, history.read_chain_blob, verifier)
+    parent_name = rosters.find_newest_descendant(head_roster_hash)
+
+    unix_time, prepare_times = time.time(), [item.unix_time for item in participants.values()]
+    known_numbers = _list_known_numbers(history, rosters.tree, logs)
+    number = choose_epoch_number(unix_time, prepare_times, known_numbers, request.first_version)
+    roster = replace(_create_roster(rosters.tree, signer, participants), number=number, parent=parent_name)
+    version = history.find_newest_complete_version()
+    snapshot = describe_snapshot(number, model := history.build_model(version))
+    nonces = {member_id: item.nonce for member_id, item in participants.items()}
+    parent_hash = history.hashes[history.head_version]
+    epoch = Epoch(number, unix_time, parent_hash, snapshot.model_hash, compute_roster_digest(roster), nonces)
+    roster = replace(roster, epoch=sign_epoch(epoch, authority.private_key, chain_id))
+    signed_rosters = [
+        signer.sign(roster),
+        *map(rosters.signed_rosters.__getitem__, rosters.tree.list_ancestors(parent_name)),
+    ]
+    rollback = Rollback(
+        version, history.read_manifest(version).record_hash, snapshot.model_hash, signer.identity.member_id
+    )
+    entries = _list_pending_updates(history)
+    result = _compute_first_version(history, roster, encode_object(signed_rosters[0]), rollback, entries)
+    pins, lost_pins = _select_pins(history, logs)
+
+    description = BackupDescription(None, collect_ranges([*history.complete_versions, number]))
+    with create_backup_directory(request.output, description) as directory:
+        write_history(directory, history, [*map(encode_object, signed_rosters), result.record, result.manifest])
+        write_blob(directory, BlobKind.DELTA, result.delta)
+        write_snapshot(directory, compute_hash(result.manifest), snapshot, split_chunks(model))
+        write_ledger_copy(directory / LEDGER_COPY_NAME, create_initial_ledger(history, result.manifest, roster, pins))
+        # Before the epoch can start, so that this admin's next one has a higher number even by a wrong clock.
+        for signed in signed_rosters:
+            own_log.save_roster(signed)
+    changes = list_differences(rosters.tree.rosters[head_roster_hash], roster)
+    losses = [*_describe_lost_versions(history, version), *lost_pins, *_describe_lost_rollbacks(history, logs)]
+    other_admin_ids = sorted(roster.select_members(Role.ADMIN).keys() - {signer.identity.member_id})
+    return RestoreReport(
+        number,
+        version,
+        history.head_version,
+        sorted(participants),
+        pins,
+        len(entries),
+        changes,
+        losses,
+        other_admin_ids,
+    )
+
+
+def _read_participants(directories: Sequence[Path], verifier: Verifier) -> dict[str, Participant]:
+    participants: dict[str, Participant] = {}
+    for directory in directories:
+        if (participant := read_description(directory).participant) is not None:
+            try:
+                member_id = verifier.verify_certificate(participant.certificate, Role.REPLICA).member_id
+            except IntegrityError as error:
+                raise InputError(f"{directory}: {error}") from error
+            if participants.setdefault(member_id, participant).nonce != participant.nonce:
+                raise InputError(f"two sources come from different `prepare` commands of {member_id}; omit the older")
+    if not participants:
+        raise InputError("no source comes from `volary store restore prepare`; each replica of the new epoch needs one")
+    return participants
+
+
+def _select_history(directories: Sequence[Path], max_version: int | None) -> History:
+    directories_by_genesis = {name: path for path in directories if (name := find_genesis_hash(path))}
+    if len(directories_by_genesis) > 1:
+        raise InputError(f"{' and '.join(map(str, directories_by_genesis.values()))} hold different models")
+    history = History(Sources(directories), math.inf if max_version is None else max_version)
+    if wrong_versions := history.find_wrong_versions():
+        raise IntegrityError(
+            f"the snapshots of {format_ranges(collect_ranges(wrong_versions))} differ from the chain; find the wrong "
+            "source with `volary audit --backup`"
+        )
+    return history
+
+
+def _list_known_numbers(history: History, tree: RosterTree, logs: Sequence[AdminLog]) -> Iterator[int]:
+    yield from history.sources.list_committed_versions().values()
+    yield from (max(ledger.seal.version, ledger.control.min_version) for ledger in history.sources.ledgers)
+    yield from (roster.number for roster in tree.rosters.values())
+    yield from (number for log in logs for number in (*log.list_pins(), *log.read_rollbacks()))
+
+
+def _create_roster(tree: RosterTree, signer: Signer, participants: Mapping[str, Participant]) -> Roster:
+    admin = signer.identity.member_id, read_fingerprint(signer.certificate)
+    roster = select_members(
+        tree, admin, {key: read_fingerprint(item.certificate) for key, item in participants.items()}
+    )
+    if len(participants) > 1 and not all(item.has_etcd for item in participants.values()):
+        raise InputError("an embedded store has exactly one replica")
+    check_roster(roster)
+    return roster
+
+
+def _list_pending_updates(history: History) -> tuple[BufferEntry, ...]:
+    """Return the acknowledged updates that the ledger lists, and that have no outcome in `history`."""
+    entries = {update_id: entry.update for update_id, entry in history.ledger.pending.items()}
+    for version in itertools.takewhile(history.ledger.head.version.__lt__, reversed(history.hashes)):
+        for entry in list_entries(history.read_record(history.read_manifest(version))):
+            entries.pop(entry.update_id, None)
+    return tuple(entries.values())
+
+
+def _compute_first_version(
+    history: History, roster: Roster, roster_data: bytes, rollback: Rollback, entries: tuple[BufferEntry, ...]
+) -> StepResult:
+    """It is an ordinary rollback, so every member can recompute it. It rejects `entries` as stale."""
+    parameters = roster.parameters
+    seal = Seal(
+        version=roster.number,
+        cut=0,
+        seed=secrets.token_bytes(32),
+        delta_byte_budget=0,
+        roster_hash=compute_hash(roster_data),
+        buffer_size=parameters.buffer_size,
+        max_byzantine_count=parameters.max_byzantine_count,
+        max_staleness=parameters.max_staleness,
+        rule=parameters.rule,
+        rule_version=RULE_VERSION,
+        time=time.time(),
+        rollback=rollback,
+    )
+
+    async def read_blobs(kind: BlobKind, names: Sequence[str]) -> list[bytes]:
+        return [roster_data if name == seal.roster_hash else history.sources.require_blob(kind, name) for name in names]
+
+    return asyncio.run(compute_version(SealedBuffer(history.hashes[history.head_version], seal, entries), read_blobs))
+
+
+def _select_pins(history: History, logs: Sequence[AdminLog]) -> tuple[list[int], list[str]]:
+    """Return the pins that survive, and a message for each other one."""
+    saved_pins = {version for log in logs for version in log.list_pins(dict(history.ledger.unpin_counts))}
+    pins = {*history.ledger.saved_pins, *saved_pins}
+    losses = [f"the pin of version {version}" for version in sorted(pins - history.complete_versions)]
+    return sorted(pins & history.complete_versions), losses
+
+
+def _describe_lost_versions(history: History, restored_version: int) -> Iterator[str]:
+    versions = [version for version in history.hashes if version > restored_version and not history.is_lost(version)]
+    if versions:
+        yield f"the parameters of {format_ranges(collect_ranges(versions))}"
+    if (version := history.ledger.head.version) > history.head_version:
+        yield f"every version after {history.head_version}, at least up to version {version}"
+
+
+def _describe_lost_rollbacks(history: History, logs: Sequence[AdminLog]) -> Iterator[str]:
+    rollbacks = history.ledger.control.rollbacks
+    for log in logs:
+        rollbacks |= log.read_rollbacks()
+    for version, restored_version in sorted(rollbacks.items() - history.rollbacks.items()):
+        yield f"the rollback to version {restored_version} in version {version}; repeat it if it is still needed"

@@ -1,0 +1,68 @@
+"""Verifies rosters from backups, disks and admins' logs, which may be incomplete and may have branches."""
+
+import contextlib
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+
+from volary.identity.certificates import read_fingerprint
+from volary.identity.roster import validate_roster_change
+from volary.identity.signatures import Verifier
+from volary.protocol.encoding import compute_hash, decode_object
+from volary.protocol.errors import IntegrityError, RefusalError
+from volary.protocol.roster import Role, Roster, Signed
+from volary.store.recovery.epochs import RosterTree
+
+
+@dataclass(frozen=True)
+class KnownRosters:
+    tree: RosterTree
+    signed_rosters: dict[str, Signed]
+    """By hash."""
+    rooted_names: set[str]
+    """Those with every ancestor."""
+
+    def find_newest_descendant(self, name: str) -> str:
+        """Return the rooted roster with the highest number that is `name`, or descends from it in its epoch."""
+        if name not in self.rooted_names:
+            raise IntegrityError(f"roster {name} does not descend from this consortium's first roster")
+        names = (other for other in reversed(self.tree.rosters) if other in self.rooted_names)
+        epoch, tree = self.tree.rosters[name].epoch, self.tree
+        return next(item for item in names if tree.rosters[item].epoch == epoch and name in tree.list_ancestors(item))
+
+
+def collect_rosters(
+    blobs: Iterable[bytes], read_blob: Callable[[str], bytes | None], verifier: Verifier
+) -> KnownRosters:
+    """Return those of `blobs` and their ancestors that are authorized. A damaged or foreign one is left out."""
+    candidates: dict[str, tuple[Roster, Signed]] = {}
+    pending = list(blobs)
+    while pending:
+        if (name := compute_hash(data := pending.pop())) not in candidates:
+            with contextlib.suppress(IntegrityError):
+                signed = decode_object(data, Signed)
+                roster, _ = verifier.verify(signed, Roster, Role.ADMIN)
+                candidates[name] = roster, signed
+                pending += filter(None, [read_blob(roster.parent)]) if roster.parent else ()
+    rosters: dict[str, Roster] = {}
+    rooted_names: set[str] = set()
+    for name, (roster, signed) in sorted(candidates.items(), key=lambda item: item[1][0].number):
+        if _is_authorized(roster, signed, rosters, roster.parent in candidates, verifier):
+            rosters[name] = roster
+            if roster.parent is None or roster.parent in rooted_names:
+                rooted_names.add(name)
+    return KnownRosters(RosterTree(rosters), {name: candidates[name][1] for name in rosters}, rooted_names)
+
+
+def _is_authorized(
+    roster: Roster, signed: Signed, earlier: dict[str, Roster], has_parent: bool, verifier: Verifier
+) -> bool:
+    """Without its parent, a roster needs an admin of the last known roster of its epoch."""
+    if roster.parent is None or has_parent or roster.is_epoch_start:
+        try:
+            validate_roster_change(earlier.get(roster.parent or ""), roster.parent, signed, verifier)
+        except RefusalError:
+            return False
+        return True
+    previous = [item for item in earlier.values() if item.epoch == roster.epoch and item.number < roster.number][-1:]
+    admins = [admin for item in previous for admin in item.select_members(Role.ADMIN).values()]
+    return any(read_fingerprint(signed.certificate) in admin.fingerprints for admin in admins)

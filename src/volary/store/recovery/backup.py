@@ -1,0 +1,162 @@
+"""Copies what a restore needs from a data directory, whose replica may be running. Every call blocks.
+
+Invariant: a backup holds no key, no update and no file of etcd or SQLite, so no replica can serve from it. It gets its
+name only when it is complete and durable.
+"""
+
+import contextlib
+import shutil
+import tempfile
+import time
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+import msgspec
+
+from volary.files import create_directory, list_files, read_file_if_readable, sync_directory, write_file_atomically
+from volary.protocol.blobs import BlobKind
+from volary.protocol.encoding import decode_object, encode_object
+from volary.protocol.errors import InputError, IntegrityError
+from volary.protocol.version_ranges import VersionRanges, collect_ranges
+from volary.store.recovery.history import History, rank_ledger
+from volary.store.recovery.ledger_copy import LEDGER_COPY_NAME, MAX_COPY_AGE_SECONDS, read_ledger, write_ledger_copy
+from volary.store.recovery.sources import (
+    PACK_DIRECTORY,
+    ROSTER_NAMES,
+    SNAPSHOT_DIRECTORY,
+    Sources,
+    get_blob_directory,
+    list_blob_files,
+    list_snapshots,
+    read_blob_file,
+)
+
+DESCRIPTION_NAME = "backup"
+_FRESHNESS_TIMEOUT = 5 * MAX_COPY_AGE_SECONDS
+_POLL_INTERVAL = 0.05
+
+
+class Participant(msgspec.Struct, frozen=True):
+    """A stopped replica's commitment to serve nothing until it has installed an epoch that names `nonce`."""
+
+    nonce: str
+    certificate: bytes
+    has_etcd: bool
+    unix_time: float
+
+
+class BackupDescription(msgspec.Struct):
+    participant: Participant | None = None
+    complete_versions: VersionRanges = ()
+    """Those that could be rebuilt when the backup was written, so that an audit detects later damage."""
+
+
+class BackupSummary(msgspec.Struct, frozen=True):
+    version: int
+    """The newest one that can be rebuilt."""
+    pins: list[int]
+    missing_pins: list[int]
+    age_seconds: float | None
+    """Since the replica last had a quorum. None if it had one during the backup, or if that is not known."""
+
+
+@contextlib.contextmanager
+def create_backup_directory(path: Path, description: BackupDescription) -> Iterator[Path]:
+    """Yield a directory that becomes `path` if the block succeeds."""
+    if path.exists() and (not path.is_dir() or any(path.iterdir())):
+        raise InputError(f"{path} exists; a backup is never overwritten")
+    create_directory(parent := path.absolute().parent)
+    staging = Path(tempfile.mkdtemp(prefix=f"{path.name}.", suffix=".tmp", dir=parent))
+    try:
+        create_layout(staging)
+        yield staging
+        write_file_atomically(staging / DESCRIPTION_NAME, encode_object(description))
+        staging.replace(path)
+        sync_directory(parent)
+    finally:
+        shutil.rmtree(staging, ignore_errors=True)
+
+
+def create_layout(directory: Path) -> None:
+    for kind in (BlobKind.CHAIN, BlobKind.DELTA, BlobKind.CHUNK):
+        create_directory(get_blob_directory(directory, kind))
+    for name in (PACK_DIRECTORY, SNAPSHOT_DIRECTORY):
+        create_directory(directory / name)
+
+
+def read_description(directory: Path) -> BackupDescription:
+    """A copy of a data directory is a valid source too, and has no description."""
+    if not (directory / "blobs").is_dir():
+        raise InputError(f"{directory} is neither a backup nor a data directory")
+    try:
+        data = read_file_if_readable(directory / DESCRIPTION_NAME)
+        return BackupDescription() if data is None else decode_object(data, BackupDescription)
+    except IntegrityError as error:
+        raise InputError(f"{directory / DESCRIPTION_NAME}: {error}") from error
+
+
+def open_backup(directory: Path) -> History:
+    read_description(directory)
+    return History(Sources([directory]))
+
+
+def write_backup(data_directory: Path, path: Path) -> BackupSummary:
+    """Raise InputError, and write nothing, if the data directory holds no version that can be rebuilt."""
+    read_description(data_directory)
+    age_seconds, description = _wait_for_ledger_copy(data_directory / LEDGER_COPY_NAME), BackupDescription()
+    with create_backup_directory(path, description) as staging:
+        copy_files([data_directory], staging, is_running=age_seconds is None)
+        history = History(Sources([staging]))
+        version = history.find_newest_complete_version()
+        description.complete_versions = collect_ranges(history.complete_versions)
+    pins = set(history.ledger.saved_pins)
+    return BackupSummary(
+        version, sorted(pins & history.complete_versions), sorted(pins - history.complete_versions), age_seconds
+    )
+
+
+def _wait_for_ledger_copy(path: Path) -> float | None:
+    """Wait until the copy holds every change from before the call."""
+    start_time = time.time()
+    with contextlib.suppress(FileNotFoundError):
+        while (copy_time := path.stat().st_mtime) < start_time:
+            if (age_seconds := time.time() - copy_time) > _FRESHNESS_TIMEOUT:
+                return age_seconds
+            time.sleep(_POLL_INTERVAL)
+    return None
+
+
+def copy_files(directories: Sequence[Path], target: Path, is_running: bool = False) -> None:
+    """Copy the intact files of `directories`, and the newest of their ledgers.
+
+    A running replica writes a version's blobs before the ledger names it, and a pack before it deletes the packed
+    files. So the ledger is read before the blobs, and the packs last.
+    """
+    for directory in directories:
+        for path, snapshot in sorted(list_snapshots(directory), key=lambda item: -item[1].version):
+            for name in snapshot.chunk_hashes:
+                _copy_blob(get_blob_directory(directory, BlobKind.CHUNK) / name, target, BlobKind.CHUNK)
+            write_file_atomically(target / SNAPSHOT_DIRECTORY / path.name, encode_object(snapshot))
+    if ledgers := list(filter(None, (read_ledger(directory, is_running) for directory in directories))):
+        newest = max(ledgers, key=rank_ledger)
+        write_ledger_copy(target / LEDGER_COPY_NAME, newest.get_content())
+    for directory in directories:
+        for name in ROSTER_NAMES:
+            if not (target / name).exists():
+                _copy_file(directory / name, target / name)
+        for kind in (BlobKind.DELTA, BlobKind.CHAIN):
+            for path in list_blob_files(directory, kind):
+                _copy_blob(path, target, kind)
+        for path in list_files(directory / PACK_DIRECTORY, "*.pack"):
+            _copy_file(path, target / PACK_DIRECTORY / path.name)
+
+
+def _copy_blob(path: Path, target: Path, kind: BlobKind) -> None:
+    target_path = get_blob_directory(target, kind) / path.name
+    if not target_path.exists() and (data := read_blob_file(path)) is not None:
+        write_file_atomically(target_path, data)
+
+
+def _copy_file(path: Path, target_path: Path) -> None:
+    if (data := read_file_if_readable(path)) is not None:
+        write_file_atomically(target_path, data)

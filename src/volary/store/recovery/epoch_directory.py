@@ -1,0 +1,60 @@
+"""Writes the data with which every replica of a new epoch starts, in the layout of a backup. Every call blocks."""
+
+from collections.abc import Iterable, Iterator, Sequence
+from pathlib import Path
+
+from volary.files import write_file_atomically
+from volary.protocol.blobs import BlobKind
+from volary.protocol.chain import Snapshot
+from volary.protocol.encoding import Buffer, compute_hash, encode_object
+from volary.store.blobs.packs import MAX_PACK_BYTES, encode_pack
+from volary.store.recovery.history import History
+from volary.store.recovery.sources import PACK_DIRECTORY, SNAPSHOT_DIRECTORY, get_blob_directory
+
+
+def write_history(directory: Path, history: History, chain_blobs: Sequence[bytes]) -> None:
+    """Write the chain, the deltas of the complete versions, and only those snapshots that nothing else replaces."""
+    sources = history.sources
+
+    def iterate_chain() -> Iterator[bytes]:
+        yield encode_object(history.genesis)
+        for version, name in history.hashes.items():
+            manifest = history.read_manifest(version)
+            yield from (sources.require_blob(BlobKind.CHAIN, item) for item in (name, manifest.record_hash))
+            delta = history.read_delta(manifest) if manifest.seal and version in history.complete_versions else None
+            if delta is not None:
+                write_blob(directory, BlobKind.DELTA, delta)
+
+    for blobs in _split_by_size(iterate_chain()):
+        name, data = encode_pack(blobs)
+        write_file_atomically(directory / PACK_DIRECTORY / name, data)
+    for data in chain_blobs:
+        write_blob(directory, BlobKind.CHAIN, data)
+    for snapshot in history.root_snapshots:
+        chunks = (sources.require_blob(BlobKind.CHUNK, name) for name in snapshot.chunk_hashes)
+        write_snapshot(directory, history.hashes[snapshot.version], snapshot, chunks)
+
+
+def _split_by_size(blobs: Iterable[bytes]) -> Iterator[list[bytes]]:
+    batch: list[bytes] = []
+    size = 0
+    for data in blobs:
+        if size >= MAX_PACK_BYTES:
+            yield batch
+            batch, size = [], 0
+        batch.append(data)
+        size += len(data)
+    yield batch
+
+
+def write_blob(directory: Path, kind: BlobKind, data: Buffer) -> None:
+    write_file_atomically(get_blob_directory(directory, kind) / compute_hash(data), data)
+
+
+def write_snapshot(directory: Path, manifest_hash: str, snapshot: Snapshot, chunks: Iterable[Buffer]) -> None:
+    for chunk in chunks:
+        write_blob(directory, BlobKind.CHUNK, chunk)
+    data = encode_object(snapshot)
+    write_file_atomically(
+        directory / SNAPSHOT_DIRECTORY / f"{snapshot.version}.{manifest_hash}.{compute_hash(data)}", data
+    )

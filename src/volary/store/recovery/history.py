@@ -1,0 +1,198 @@
+"""The newest history that backups and surviving disks hold together. Every call blocks."""
+
+import math
+from collections.abc import Iterator
+
+import numpy as np
+
+from volary.codec.layout import FloatArray, Layout
+from volary.codec.snapshot import describe_snapshot
+from volary.codec.sparse import apply_delta
+from volary.protocol.blobs import BlobKind
+from volary.protocol.chain import Genesis, Manifest, Snapshot, VersionRecord
+from volary.protocol.encoding import decode_object
+from volary.protocol.errors import InputError, IntegrityError
+from volary.protocol.version_ranges import VersionRanges, merge_ranges
+from volary.store.ledger.view import LedgerView
+from volary.store.recovery.sources import Sources
+
+
+class History:
+    """Committed versions from 0 to `head_version`, each with its manifest, record and roster."""
+
+    def __init__(self, sources: Sources, max_version: float = math.inf) -> None:
+        """Raise InputError if a hole in the chain would cost a later snapshot, unless `max_version` excludes that."""
+        self.sources = sources
+        self.hashes = _select_chain(sources, max_version)
+        """By version, ascending."""
+        self.head_version = max(self.hashes)
+        self.genesis_hash = self.read_manifest(0).genesis_hash
+        self.genesis = decode_object(sources.require_blob(BlobKind.CHAIN, self.genesis_hash), Genesis)
+        self._layout = Layout(self.genesis.tensor_shapes)
+        ledgers = [item for item in sources.ledgers if self.hashes.get(item.head.version) in (None, item.head.hash)]
+        self.ledger = max(ledgers, key=rank_ledger, default=None) or LedgerView()
+        """The newest one that does not contradict this history. It may be behind or ahead of it."""
+        self.rollbacks: dict[int, int] = {}
+        self.complete_versions: set[int] = set()
+        """Those whose parameters can be rebuilt."""
+        self._root_snapshots: dict[int, Snapshot] = {}
+        """The intact snapshots that no earlier one and its deltas replace."""
+        # The gap before an epoch follows from the chain, since the ledger may be that of an abandoned epoch.
+        lost_ranges = [
+            (first, last)
+            for ledger in ledgers
+            for first, last in ledger.get_lost_versions()
+            if last in self.hashes or last + 1 not in ledger.control.rollbacks
+        ]
+        self.lost_versions: VersionRanges = merge_ranges([*lost_ranges, *self._scan_versions()])
+
+    def _scan_versions(self) -> Iterator[tuple[int, int]]:
+        """Yield the numbers that earlier restores have skipped."""
+        previous_version = -1
+        for version in self.hashes:
+            manifest = self.read_manifest(version)
+            if manifest.rollback:
+                self.rollbacks[version] = manifest.rollback.version
+                is_complete = manifest.rollback.version in self.complete_versions
+            else:
+                is_complete = previous_version in self.complete_versions and self.read_delta(manifest) is not None
+            if not is_complete and (snapshot := self._find_intact_snapshot(version)):
+                self._root_snapshots[version], is_complete = snapshot, True
+            if is_complete:
+                self.complete_versions.add(version)
+            if version > previous_version + 1:
+                yield previous_version + 1, version - 1
+            previous_version = version
+
+    def _find_intact_snapshot(self, version: int) -> Snapshot | None:
+        if len(snapshots := self.sources.snapshots.get(self.hashes[version], ())) > 1:
+            raise IntegrityError(f"the sources hold different snapshots of version {version}")
+        for snapshot in snapshots:
+            if all(self.sources.read_blob(BlobKind.CHUNK, name) for name in snapshot.chunk_hashes):
+                return snapshot
+        return None
+
+    @property
+    def root_snapshots(self) -> list[Snapshot]:
+        return list(self._root_snapshots.values())
+
+    def read_chain_blob(self, name: str) -> bytes | None:
+        return self.sources.read_blob(BlobKind.CHAIN, name)
+
+    def find_head_roster(self) -> str:
+        """Return the hash of the roster under which `head_version` was sealed."""
+        if seal := self.read_manifest(self.head_version).seal:
+            return seal.roster_hash
+        if not self.ledger.is_initialized:
+            raise InputError("the sources hold only version 0, and no ledger")
+        return self.ledger.roster_hash
+
+    def read_manifest(self, version: int) -> Manifest:
+        return decode_object(self.sources.require_blob(BlobKind.CHAIN, self.hashes[version]), Manifest)
+
+    def read_record(self, manifest: Manifest) -> VersionRecord:
+        return decode_object(self.sources.require_blob(BlobKind.CHAIN, manifest.record_hash), VersionRecord)
+
+    def read_delta(self, manifest: Manifest) -> bytes | None:
+        return self.sources.read_blob(BlobKind.DELTA, manifest.delta_hash or "") if manifest.delta_size else b""
+
+    def is_lost(self, version: int) -> bool:
+        return any(first <= version <= last for first, last in self.lost_versions)
+
+    def find_newest_complete_version(self) -> int:
+        if not (versions := [version for version in self.complete_versions if not self.is_lost(version)]):
+            raise InputError("no version can be rebuilt: the snapshots or their chunks are missing")
+        return max(versions)
+
+    def build_model(self, version: int) -> FloatArray:
+        """`version` is complete. It is rebuilt from a root snapshot, so no later snapshot is trusted."""
+        steps = []
+        while version not in self._root_snapshots:
+            if version not in self.rollbacks:
+                steps.append(version)
+            version = self.rollbacks.get(version, version - 1)
+        model = self._read_snapshot(self._root_snapshots[version])
+        for step in reversed(steps):
+            self._apply_delta(model, step)
+        return model
+
+    def find_wrong_versions(self) -> list[int]:
+        """Return the versions whose rebuilt parameters differ from a snapshot, the genesis or a rollback's seal."""
+        wrong_versions, model = [], np.empty(0, np.float32)
+        for version in sorted(self.complete_versions):
+            if version in self._root_snapshots or version in self.rollbacks:
+                model = self.build_model(version)
+            else:
+                self._apply_delta(model, version)
+            model_hashes = {item.model_hash for item in self.sources.snapshots.get(self.hashes[version], ())}
+            if version == 0:
+                model_hashes.add(self.genesis.snapshot.model_hash)
+            elif rollback := self.read_manifest(version).rollback:
+                model_hashes.add(rollback.model_hash)
+            if model_hashes and model_hashes != {describe_snapshot(version, model).model_hash}:
+                wrong_versions.append(version)
+        return wrong_versions
+
+    def _read_snapshot(self, snapshot: Snapshot) -> FloatArray:
+        chunks = [self.sources.require_blob(BlobKind.CHUNK, name) for name in snapshot.chunk_hashes]
+        if len(model := np.concatenate([np.frombuffer(chunk, "<f4") for chunk in chunks])) != self._layout.size:
+            raise IntegrityError(f"the snapshot of version {snapshot.version} has {len(model)} values")
+        return model
+
+    def _apply_delta(self, model: FloatArray, version: int) -> None:
+        if (delta := self.read_delta(self.read_manifest(version))) is None:
+            raise IntegrityError(f"the delta of version {version} became unreadable")
+        apply_delta(self._layout, model, delta)
+
+
+def rank_ledger(ledger: LedgerView) -> tuple[int, int, int]:
+    return ledger.control.epoch, ledger.head.version, ledger.revision
+
+
+def _select_chain(sources: Sources, max_version: float) -> dict[int, str]:
+    """Return the hashes of the highest committed version up to `max_version` whose ancestors are all intact."""
+    committed_versions = _limit_versions(sources, max_version)
+    broken_names: set[str] = set()
+    checked_rosters: set[str] = set()
+    for head_name in sorted(committed_versions, key=lambda name: (committed_versions[name], name), reverse=True):
+        hashes: dict[int, str] = {}
+        name: str | None = head_name
+        while name and name not in broken_names and (manifest := sources.read_manifest(name)):
+            if not _has_parts(sources, manifest, checked_rosters):
+                broken_names.add(name)
+                break
+            hashes[manifest.version], name = name, manifest.parent
+        if name is None:
+            return dict(reversed(hashes.items()))
+        # Blobs lag the ledger only at the end of the chain. A hole below a snapshot is damage that a backup may fill.
+        if later_versions := [version for version, item in hashes.items() if item in sources.snapshots]:
+            raise InputError(
+                f"no source holds the manifest, record or roster of the parent of version {min(hashes)}, so version "
+                f"{max(later_versions)} cannot be used; add a source that does, or give up the later versions with "
+                "--version"
+            )
+        broken_names.update(hashes.values())
+    raise InputError("the sources hold no version")
+
+
+def _limit_versions(sources: Sources, max_version: float) -> dict[str, int]:
+    """Return the committed versions, with each one above `max_version` replaced by its newest ancestor that is not."""
+    versions: dict[str, int] = {}
+    visited_names: set[str] = set()
+    name: str | None
+    for name in sources.list_committed_versions():
+        while name and name not in visited_names and (manifest := sources.read_manifest(name)):
+            visited_names.add(name)
+            if manifest.version <= max_version:
+                versions[name] = manifest.version
+            else:
+                name = manifest.parent
+    return versions
+
+
+def _has_parts(sources: Sources, manifest: Manifest, checked_rosters: set[str]) -> bool:
+    if manifest.seal and manifest.seal.roster_hash not in checked_rosters:
+        if sources.read_blob(BlobKind.CHAIN, manifest.seal.roster_hash) is None:
+            return False
+        checked_rosters.add(manifest.seal.roster_hash)
+    return sources.read_blob(BlobKind.CHAIN, manifest.record_hash) is not None

@@ -1,0 +1,103 @@
+"""Read-only access to data directories and backups, which have the same layout. Every call blocks.
+
+Invariant: no file of a source changes, and every returned object matches its hash. A damaged one counts as absent.
+"""
+
+import contextlib
+import functools
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+from volary.files import TEMPORARY_SUFFIX, list_files, read_file_if_readable
+from volary.protocol.blobs import BlobKind
+from volary.protocol.chain import Manifest, Snapshot
+from volary.protocol.encoding import compute_hash, decode_object
+from volary.protocol.errors import IntegrityError
+from volary.store.blobs.packs import list_packed_blobs
+from volary.store.ledger.membership import ROSTER_NAME
+from volary.store.ledger.view import LedgerView
+from volary.store.recovery.ledger_copy import read_ledger
+from volary.store.retention.snapshots import has_description_hash
+
+PACK_DIRECTORY = Path("blobs", "packs")
+SNAPSHOT_DIRECTORY = Path("snapshots")
+ROSTER_NAMES = (ROSTER_NAME, f"{ROSTER_NAME}.copy")
+_CACHED_PACK_COUNT = 8
+
+
+def get_blob_directory(directory: Path, kind: BlobKind) -> Path:
+    return directory / "blobs" / kind
+
+
+def list_blob_files(directory: Path, kind: BlobKind) -> list[Path]:
+    return [path for path in list_files(get_blob_directory(directory, kind), "*") if path.suffix != TEMPORARY_SUFFIX]
+
+
+def read_blob_file(path: Path) -> bytes | None:
+    data = read_file_if_readable(path)
+    return data if data is not None and compute_hash(data) == path.name else None
+
+
+def list_snapshots(directory: Path) -> Iterator[tuple[Path, Snapshot]]:
+    for path in list_files(directory / SNAPSHOT_DIRECTORY, "*.*.*"):
+        if (data := read_file_if_readable(path)) is not None and has_description_hash(path, data):
+            yield path, decode_object(data, Snapshot)
+
+
+def find_genesis_hash(directory: Path) -> str | None:
+    for data in map(read_blob_file, list_blob_files(directory, BlobKind.CHAIN)):
+        with contextlib.suppress(IntegrityError):
+            return decode_object(data or b"", Manifest).genesis_hash
+    return None
+
+
+class Sources:
+    """The union of several directories that no process changes."""
+
+    def __init__(self, directories: Sequence[Path]) -> None:
+        self._directories = directories
+        self._read_pack = functools.lru_cache(_CACHED_PACK_COUNT)(lambda path: read_file_if_readable(path) or b"")
+        self._pack_locations = {
+            name: (path, offset, size)
+            for directory in directories
+            for path in list_files(directory / PACK_DIRECTORY, "*.pack")
+            for name, offset, size in list_packed_blobs(self._read_pack(path))
+        }
+        self.ledgers: list[LedgerView] = list(filter(None, map(read_ledger, directories)))
+        self.snapshots: dict[str, set[Snapshot]] = {}
+        """By manifest hash. Honest replicas agree."""
+        for directory in directories:
+            for path, snapshot in list_snapshots(directory):
+                self.snapshots.setdefault(path.name.split(".")[1], set()).add(snapshot)
+
+    def read_blob(self, kind: BlobKind, name: str) -> bytes | None:
+        if kind is BlobKind.CHAIN and name in self._pack_locations:
+            path, offset, size = self._pack_locations[name]
+            if compute_hash(data := self._read_pack(path)[offset : offset + size]) == name:
+                return data
+        paths = (get_blob_directory(directory, kind) / name for directory in self._directories)
+        return next((data for data in map(read_blob_file, paths) if data is not None), None)
+
+    def require_blob(self, kind: BlobKind, name: str) -> bytes:
+        if (data := self.read_blob(kind, name)) is None:
+            raise IntegrityError(f"no source holds {kind} blob {name}")
+        return data
+
+    def read_manifest(self, name: str) -> Manifest | None:
+        with contextlib.suppress(IntegrityError):
+            return decode_object(self.read_blob(BlobKind.CHAIN, name) or b"", Manifest)
+        return None
+
+    def list_committed_versions(self) -> dict[str, int]:
+        """Return the number of recent versions by hash. A stored manifest may be uncommitted, but its parent is not."""
+        names = {path.name for item in self._directories for path in list_blob_files(item, BlobKind.CHAIN)}
+        names |= {ledger.head.hash for ledger in self.ledgers} | self.snapshots.keys()
+        committed_names = {ledger.head.hash for ledger in self.ledgers} | self.snapshots.keys()
+        committed_names |= {item.parent for item in map(self.read_manifest, names) if item and item.parent}
+        return {name: item.version for name in committed_names if (item := self.read_manifest(name))}
+
+    def list_saved_rosters(self) -> list[bytes]:
+        """Return the rosters that a ledger names or a replica has saved. Their signatures are not checked."""
+        blobs = [self.read_blob(BlobKind.CHAIN, ledger.roster_hash) for ledger in self.ledgers]
+        blobs += [read_file_if_readable(item / name) for item in self._directories for name in ROSTER_NAMES]
+        return list(filter(None, blobs))

@@ -1,0 +1,172 @@
+"""`store backup`, and the offline commands that read its output."""
+
+import asyncio
+import json
+import shutil
+from pathlib import Path
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+from safetensors.numpy import load_file
+
+from tests.support.cluster import run_cluster
+from tests.support.interruption import run_interrupted
+from tests.support.restore import create_backup, stop_replicas
+from tests.support.trainers import download_model, roll_back
+from volary.configuration import save_config
+from volary.protocol.blobs import BlobKind
+from volary.protocol.chain import Snapshot
+from volary.protocol.encoding import compute_hash, decode_object, encode_object
+from volary.protocol.errors import InputError, IntegrityError
+from volary.store.config import RetentionConfig
+from volary.store.recovery.backup import open_backup
+from volary.store.server.process import initialize_store, serve_store
+
+pytestmark = pytest.mark.integration
+
+SHORT_RETENTION = RetentionConfig(update_versions=2, delta_versions=4, snapshot_interval=2)
+
+
+@pytest.fixture
+def store(cluster, tmp_path):
+    save_config(tmp_path / "store.toml", cluster.configs[0])
+    return cluster
+
+
+def read_export(cluster, path):
+    return cluster.layout.flatten(load_file(path))
+
+
+def list_findings(run_volary, backup):
+    report = json.loads(run_volary(f"audit observer.toml --backup {backup} --json", exit_code=1))
+    return {finding["code"] for finding in report["findings"]}
+
+
+@pytest.mark.parametrize("cluster", [{"retention": SHORT_RETENTION}], indirect=True)
+def test_backup_of_a_running_store_is_audited_and_exported_without_it(store, run_volary):
+    store.call(store.commit_versions(3))
+    run_volary("pin admin.toml 1")
+    store.call(roll_back(store, 2))
+    store.call(store.commit_versions(8))
+    head_version = store.replicas[0].ledger.view.head.version
+    models = {version: store.call(download_model(store, version)) for version in (1, head_version - 1, head_version)}
+    run_volary("audit aggregator.toml")
+    assert f"up to version {head_version}, with 1 pins" in run_volary("store backup store.toml backup")
+    store.call(stop_replicas(store))
+    store.consortium.credentials["operator/observer"].private_key.unlink()
+
+    report = json.loads(run_volary("audit observer.toml --backup backup --json"))
+    assert (report["head_version"], report["findings"]) == (head_version, [])
+    assert report["merged_count"] + report["rejected_count"] >= 3 * (head_version - 1)
+    assert report["verified_by"]["operator/aggregator"][-1][1] == head_version
+    for version, model in models.items():
+        run_volary(f"export observer.toml model --backup backup --version {version}")
+        assert np.array_equal(read_export(store, "model"), model)
+    assert f"version {head_version} " in run_volary("export observer.toml model --backup backup")
+    with pytest.raises(InputError, match="version 99 is not in the backup"):
+        run_volary("export observer.toml model --backup backup --version 99")
+
+
+@pytest.mark.parametrize("cluster", [{"replica_count": 1}, {"replica_count": 3}], indirect=True)
+def test_backup_holds_no_key_or_update_and_cannot_serve(store):
+    store.call(store.commit_versions(2))
+    payloads = [store.create_update(trainer)[1] for trainer in store.trainer_ids[:3]]
+    backup = store.call(create_backup(store))
+    files = {path.relative_to(backup): path.read_bytes() for path in backup.rglob("*") if path.is_file()}
+    assert {path.parts[0] for path in files} == {"backup", "blobs", "ledger", "snapshots"}
+    assert not any(secret in data for data in files.values() for secret in (b"PRIVATE KEY", *payloads))
+
+    async def serve_backup():
+        async with serve_store(config):
+            pytest.fail("the backup serves")
+
+    config = replace(store.configs[0], data_directory=backup)
+    for start in (lambda: initialize_store(config), lambda: asyncio.run(serve_backup())):
+        with pytest.raises(InputError, match="is a backup"):
+            start()
+
+
+@pytest.mark.parametrize("cluster", [{"retention": SHORT_RETENTION}], indirect=True)
+def test_backups_under_load_are_complete_while_retention_deletes_and_packs(store, run_volary, monkeypatch):
+    monkeypatch.setattr("volary.store.blobs.directory.UNPACKED_CHAIN_BLOB_COUNT", 4)
+
+    async def back_up_under_load():
+        backups, task = {}, asyncio.create_task(store.commit_versions(60))
+        while not task.done():
+            await store.replicas[0].chain.catch_up()
+            version, packing = store.replicas[0].ledger.view.head.version, store.replicas[0].blobs.directory
+            path, _ = await asyncio.gather(create_backup(store), asyncio.to_thread(packing.pack_chain_blobs))
+            backups[path] = version
+        await task
+        return backups
+
+    for path, version in store.call(back_up_under_load()).items():
+        assert json.loads(run_volary(f"audit observer.toml --backup {path} --json"))["findings"] == []
+        assert open_backup(path).find_newest_complete_version() >= version
+
+
+@pytest.mark.parametrize("cluster", [{"replica_count": 1}, {"replica_count": 3}], indirect=True)
+def test_data_directory_of_release_0_7_0_yields_its_pins(store, run_volary):
+    """That release wrote no copy of the ledger."""
+    store.call(store.commit_versions(2))
+    run_volary("pin admin.toml 1")
+    store.call(store.replicas[0].ledger.refresh())
+    store.call(stop_replicas(store))
+    (store.configs[0].data_directory / "ledger").unlink()
+    assert "with 1 pins" in run_volary("store backup store.toml backup")
+    assert open_backup(Path("backup")).ledger.head.version == 2
+
+
+@pytest.mark.parametrize("part", ["delta", "record", "manifest", "chunk", "ledger"])
+def test_audit_finds_later_damage(store, run_volary, part):
+    head = store.call(store.commit_versions(3))
+    backup = store.call(create_backup(store))
+    path = {
+        "delta": backup / "blobs/delta" / head.manifest.delta_hash,
+        "record": backup / "blobs/chain" / head.manifest.record_hash,
+        "manifest": backup / "blobs/chain" / head.head.hash,
+        "chunk": next((backup / "blobs/chunk").iterdir()),
+        "ledger": backup / "ledger",
+    }[part]
+    data = bytearray(path.read_bytes())
+    data[-1] ^= 1
+    path.write_bytes(data)
+    assert list_findings(run_volary, backup) == {"unrecoverable"}
+    assert path.read_bytes() == data
+
+
+def test_forged_snapshot_is_found_and_not_exported(store, run_volary):
+    head = store.call(store.commit_versions(2))
+    backup, chunk = store.call(create_backup(store)), np.ones(store.layout.size, "<f4").tobytes()
+    (backup / "blobs" / BlobKind.CHUNK / compute_hash(chunk)).write_bytes(chunk)
+    data = encode_object(Snapshot(2, (compute_hash(chunk),)))
+    (backup / "snapshots" / f"2.{head.head.hash}.{compute_hash(data)}").write_bytes(data)
+    assert decode_object(data, Snapshot).version == 2
+    assert list_findings(run_volary, backup) == {"wrong_version"}
+    run_volary(f"export observer.toml model --backup {backup}")
+    assert np.array_equal(read_export(store, "model"), store.call(download_model(store)))
+
+
+def test_backup_of_another_consortium_is_refused(store, run_volary, tmp_path):
+    with run_cluster(tmp_path / "other") as other:
+        other.call(other.commit_versions())
+        backup = other.call(create_backup(other))
+    for command in ("audit observer.toml", "export observer.toml model"):
+        with pytest.raises(IntegrityError, match="another consortium"):
+            run_volary(f"{command} --backup {backup}")
+
+
+def test_interrupted_backup_leaves_nothing_and_none_is_overwritten(store, run_volary, tmp_path):
+    store.call(store.commit_versions())
+    store.call(stop_replicas(store))
+    (store.configs[0].data_directory / "ledger").unlink()
+    step_index = 0
+    while run_interrupted(lambda: run_volary("store backup store.toml backups/nightly"), step_index):
+        for path in (tmp_path / "backups").glob("*"):
+            assert open_backup(path).find_newest_complete_version() == 1
+            shutil.rmtree(path)
+        step_index += 1
+    assert step_index > 10
+    with pytest.raises(InputError, match="never overwritten"):
+        run_volary("store backup store.toml backups/nightly")

@@ -1,0 +1,73 @@
+"""The disaster procedure on a `Cluster`."""
+
+import asyncio
+import secrets
+import shutil
+
+from volary.operations.restore import RestoreRequest, sign_restore
+from volary.store.recovery.backup import write_backup
+from volary.store.recovery.installation import install_epoch, prepare_restore
+
+
+def create_path(cluster, prefix):
+    return cluster.directory / f"{prefix}-{secrets.token_hex(4)}"
+
+
+async def create_backup(cluster, index=0):
+    await asyncio.to_thread(write_backup, cluster.configs[index].data_directory, path := create_path(cluster, "backup"))
+    return path
+
+
+async def stop_replicas(cluster):
+    await asyncio.gather(*map(cluster.stop_replica, list(cluster.replicas)))
+
+
+async def lose_disks(cluster, *indices):
+    """Stop every replica, and erase those at `indices`, by default all."""
+    await stop_replicas(cluster)
+    for index in indices or range(len(cluster.configs)):
+        shutil.rmtree(cluster.configs[index].data_directory, ignore_errors=True)
+
+
+def prepare_replicas(cluster, indices):
+    paths = [create_path(cluster, "prepared") for _ in indices]
+    for index, path in zip(indices, paths, strict=True):
+        cluster.configs[index].data_directory.mkdir(parents=True, exist_ok=True)
+        prepare_restore(cluster.configs[index], path)
+    return paths
+
+
+def sign_epoch(cluster, sources, admin_id=None, **options):
+    """Return the epoch's directory and the report."""
+    credentials, path = cluster.consortium.credentials[admin_id or cluster.admin_id], create_path(cluster, "epoch")
+    return path, sign_restore(credentials, "", RestoreRequest(sources, path, **options))
+
+
+async def restore_store(cluster, *sources, indices=None, **options):
+    """Stop all replicas, restore those at `indices` from their disks and `sources`, and return the report."""
+    indices = range(len(cluster.configs)) if indices is None else indices
+
+    def run_procedure():
+        path, report = sign_epoch(cluster, [*prepare_replicas(cluster, indices), *sources], **options)
+        for index in indices:
+            install_epoch(cluster.configs[index], path)
+        return report
+
+    await stop_replicas(cluster)
+    report = await asyncio.to_thread(run_procedure)
+    await cluster.start_replicas(*indices)
+    return report
+
+
+async def revert_disk(cluster, action, index=0):
+    """Run the coroutine function `action`, then put back the files that the replica had before. Return its result."""
+    directory, copy = cluster.configs[index].data_directory, create_path(cluster, "copy")
+    await cluster.stop_replica(index)
+    shutil.copytree(directory, copy)
+    await cluster.start_replicas(index)
+    result = await action()
+    await cluster.stop_replica(index)
+    shutil.rmtree(directory)
+    copy.rename(directory)
+    await cluster.start_replicas(index)
+    return result
