@@ -60,7 +60,9 @@ class Attacker:
     ) -> Steps:
         """Like `create_optimizer`, for any model. Only the reference model's loss can be replaced."""
         if isinstance(honest, ReferenceOptimizer):
-            return self.create_optimizer(honest.local_optimizer, frauds, target_pattern)
+            optimizer = self.create_optimizer(honest.local_optimizer, frauds, target_pattern)
+            is_honest = self.attack.is_training_honest or (self.attack.has_leader and self._index > 0)
+            return honest if is_honest else optimizer
         if self.attack.needs_reference_model:
             raise InputError(f"attack {self.attack.name} works only on the reference model")
         poisoned = self._poison_dataset(dataset, frauds, target_pattern)

@@ -133,3 +133,5 @@ class Attack:
     """(own records, frauds of all banks, the run's seed, rng) -> records to train on."""
     has_leader: bool = False
     """Only attacker 0 trains on poisoned records. Its update is the first of a coalition of all attackers."""
+    is_training_honest: bool = False
+    """The attackers' local work is exactly an honest trainer's, as it is for all but a leader."""

@@ -6,6 +6,7 @@ import pkgutil
 
 from volary.protocol.errors import InputError
 from volary.testbed.attacks.adaptive import ADAPTIVE_ATTACKS
+from volary.testbed.attacks.covert import COVERT_ATTACKS
 from volary.testbed.attacks.deactivation import DEACTIVATION_ATTACKS
 from volary.testbed.attacks.grouped import GROUPED_ATTACKS
 from volary.testbed.attacks.interface import Attack, AttackFunction, AttackInput, Vector
@@ -27,6 +28,7 @@ ATTACKS = {
         *OWN_LOSS_ATTACKS,
         *DEACTIVATION_ATTACKS,
         *SHARED_COMPONENT_ATTACKS,
+        *COVERT_ATTACKS,
         *DATA_ATTACKS,
         FALSE_REPORTS,
     )

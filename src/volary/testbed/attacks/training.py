@@ -26,7 +26,7 @@ class AttackingOptimizer(Optimizer):
         self.honest.set_trainer_count(trainer_count)
 
     def start_update(self) -> None:
-        if not self.is_active():
+        if self.poisoned is self.honest or not self.is_active():
             self.honest.start_update()
 
     def finish_update(self) -> None:
