@@ -52,7 +52,7 @@ def compute_copy_factors(comparison: Comparison, spent_shares: Table, byzantine_
     Updates that share only a component keep their weight in a small group. A larger group loses more than it gains.
     """
     distances, voters, update_count = 1 - comparison.cosines, comparison.voters, len(spent_shares)
-    nearest_distances = _find_nearest_distances(comparison, distances, byzantine_count)
+    nearest_distances = find_nearest_distances(comparison, distances, byzantine_count)
     # An update with little noise is close to all others, and no group of attackers is a third of the buffer.
     group_distances = np.minimum(nearest_distances, np.sort(distances)[:, len(voters) // 3, None])
 
@@ -66,7 +66,7 @@ def compute_copy_factors(comparison: Comparison, spent_shares: Table, byzantine_
     return factors
 
 
-def _find_nearest_distances(comparison: Comparison, distances: Table, byzantine_count: int) -> Table:
+def find_nearest_distances(comparison: Comparison, distances: Table, byzantine_count: int) -> Table:
     """Return for each [update, voter] the median distance to the nearest other update, or 0 if both are the same.
 
     Trainers of one bank are more alike than others, so their pairs may have a smaller distance of their own. A median

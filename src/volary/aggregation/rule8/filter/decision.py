@@ -1,13 +1,25 @@
-"""Turns the summaries of a buffer's updates into their bounds and weights."""
+"""Turns the summaries of a buffer's updates into their bounds and weights.
+
+The summaries are each tensor's norm and peak, and then the sketches of the bounded updates. The state has the format
+of rule version 7, whose field `direction_penalty` now holds the conflict penalty.
+"""
 
 from typing import NamedTuple
 
-from volary.aggregation import filtering
-from volary.aggregation.arrivals import Arrivals
-from volary.aggregation.bounds import Bounds
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from volary.aggregation.arrivals import Arrivals, measure_arrivals
+from volary.aggregation.bounds import Bounds, compute_boosts, compute_bounds, skip_bounds
+from volary.aggregation.evidence import score_responses
 from volary.aggregation.interface import RuleInput
 from volary.aggregation.kernels import Table
-from volary.aggregation.state import decode_state
+from volary.aggregation.response import add_reference, measure_responses
+from volary.aggregation.rule8.filter.conflict import MAX_PENALTY, compute_cohesion_factors, record_conflicts
+from volary.aggregation.rule8.filter.similarity import compare_balanced_updates, compute_statistics, count_copies
+from volary.aggregation.state import RuleState, decode_state, encode_histories, read_histories
+from volary.aggregation.trust import Weighting, compute_trusts, compute_votes, compute_weights
 from volary.protocol.encoding import encode_object
 
 
@@ -26,6 +38,58 @@ def filter_updates(
     inputs: RuleInput, encoded_state: bytes, record_weights: Table, is_filtering: bool = True
 ) -> FilterResult:
     """`encoded_state` is the parent's `FilterResult.state`, the state of an earlier rule version, or empty."""
-    state = decode_state(encoded_state, len(inputs.roster_trainers), inputs.seal.max_byzantine_count)
-    arrivals, bounds, weights, reasons, state = filtering.filter_updates(inputs, state, record_weights, is_filtering)
-    return FilterResult(arrivals, bounds, weights, reasons, state.elapsed_rounds, encode_object(state))
+    batch, byzantine_count = inputs.batch, inputs.seal.max_byzantine_count
+    state = decode_state(encoded_state, len(inputs.roster_trainers), byzantine_count)
+    histories = read_histories(state, inputs.trainers)
+    arrivals = measure_arrivals(state, histories["clock"], inputs.byzantine_count)
+    boosts = compute_boosts(arrivals, record_weights)
+    if is_filtering:
+        bounds = compute_bounds(batch, arrivals.masses, boosts, byzantine_count, state.typical_values)
+        weighting, state = _weight_updates(inputs, state, histories, arrivals, bounds, boosts, record_weights)
+    else:
+        bounds, weighting = skip_bounds(batch, boosts), Weighting(np.ones(batch.update_count), {})
+    histories["clock"] = arrivals.clock
+    state = replace(
+        state,
+        clock=arrivals.clock,
+        round_length=arrivals.round_length,
+        elapsed_rounds=state.elapsed_rounds + arrivals.round_share,
+        trainer_rows=encode_histories(state, histories, inputs.roster_trainers),
+        typical_values=bounds.typical_values or state.typical_values,
+    )
+    return FilterResult(arrivals, bounds, *weighting, state.elapsed_rounds, encode_object(state))
+
+
+def _weight_updates(
+    inputs: RuleInput,
+    state: RuleState,
+    histories: NDArray[np.void],
+    arrivals: Arrivals,
+    bounds: Bounds,
+    boosts: Table,
+    record_weights: Table,
+) -> tuple[Weighting, RuleState]:
+    """Add this buffer's evidence to `histories` in place, and to the returned state."""
+    byzantine_count = inputs.seal.max_byzantine_count
+    comparison = compare_balanced_updates(inputs, bounds, boosts * arrivals.masses)
+    norms = bounds.relative_norms / boosts
+    spent_shares = norms / arrivals.masses
+    trusts = compute_trusts(histories, state.elapsed_rounds)
+    group_factors = 1 / np.maximum(count_copies(comparison, trusts * spent_shares, byzantine_count), 1.0)
+    if inputs.missing_count:  # Attackers may set every typical value, so nobody is scored.
+        return compute_weights(trusts, group_factors, byzantine_count), state
+
+    votes = compute_votes(trusts, norms, byzantine_count)
+    statistics = compute_statistics(comparison, votes, trusts * spent_shares, byzantine_count)
+    record_conflicts(histories, statistics, trusts, norms)
+
+    responses, has_response = measure_responses(comparison, state.references, histories, arrivals)
+    stale_shares = inputs.staleness * arrivals.round_share / arrivals.intervals
+    scores = score_responses(responses, has_response, stale_shares, votes, np.zeros_like(votes)) * spent_shares
+    histories["response_penalty"] = np.clip(histories["response_penalty"] + scores, 0.0, MAX_PENALTY)
+
+    group_factors = np.minimum(group_factors, compute_cohesion_factors(statistics, byzantine_count))
+    weighting = compute_weights(compute_trusts(histories, state.elapsed_rounds), group_factors, byzantine_count)
+    merged_votes = weighting.weights * norms * record_weights
+    references = add_reference(comparison, state.references, histories, arrivals, merged_votes)
+    return weighting, replace(state, references=references)

@@ -1,0 +1,43 @@
+"""The conflict penalty: other banks' updates validate each update (journal/conflict-penalty.md).
+
+A model that attackers have moved away from the honest minimum stays there only while the honest updates oppose theirs.
+Conflict is that opposition times the update's cohesion with a minority. A lone bank with unusual data has no
+cohesion, and banks that meet a new fraud pattern together are not opposed.
+
+Invariant: a trainer keeps its weight only while its mean conflict is below TOLERATED_CONFLICT.
+"""
+
+import math
+
+import numpy as np
+from numpy.typing import NDArray
+
+from volary.aggregation.kernels import Table
+from volary.aggregation.rule8.filter.similarity import TOLERATED_GAP_RATIO, Statistics
+
+TOLERATED_CONFLICT = 1.3
+CONFLICT_GAIN = 0.7
+MAX_COHESION_FACTOR = 4.0
+MAX_SCORE = 1.0
+"""A penalty of 1 is free, so no single buffer lowers a trainer's trust."""
+MAX_PENALTY = 4.0
+MIN_RECOVERY_SHARE = 0.05
+"""An update that is not merged provokes no opposition, so a negative score counts with its trust, but at least this."""
+
+
+def record_conflicts(histories: NDArray[np.void], statistics: Statistics, trusts: Table, norms: Table) -> None:
+    """Change `histories` in place. Scores count by `norms`, or negligible updates could erase a penalty for free."""
+    cohesion_factors = np.clip(TOLERATED_GAP_RATIO * statistics.cohesions, 1.0, MAX_COHESION_FACTOR)
+    scores = CONFLICT_GAIN * (statistics.oppositions * cohesion_factors - TOLERATED_CONFLICT)
+    scores = np.clip(np.clip(scores, -2 * MAX_SCORE, 2 * MAX_SCORE) * norms, -MAX_SCORE, MAX_SCORE)
+    scores *= np.where(scores < 0, np.maximum(trusts, MIN_RECOVERY_SHARE), 1.0)
+    histories["direction_penalty"] = np.clip(histories["direction_penalty"] + scores, 0.0, MAX_PENALTY)
+
+
+def compute_cohesion_factors(statistics: Statistics, byzantine_count: int) -> Table:
+    """Return factors of the weights with which a cohesive minority gains nothing by exceeding the tolerance.
+
+    It keeps what f unrelated updates add up to, so honest banks with one new pattern can always teach it.
+    """
+    excesses = np.maximum(statistics.cohesions, 1.0)
+    return np.asarray(np.maximum(1 / (excesses * excesses), 1 / math.sqrt(max(byzantine_count, 1))))

@@ -1,0 +1,47 @@
+"""Gives each trainer a veto over the entries of lookup tables that few updates change (journal/table-veto.md).
+
+Attackers can be the majority of those updates, for example in the rows of one bank's card products.
+
+Invariant: in such an entry, the largest increase and the largest decrease count in full, and all other updates together
+count at most as much as half a typical peak. Sums below that bound, which are nearly all honest ones, stay exact.
+"""
+
+import numpy as np
+
+from volary.aggregation.bounds import Bounds
+from volary.aggregation.interface import RuleInput
+from volary.aggregation.kernels import Table
+from volary.aggregation.spectrum import is_lookup_table
+from volary.codec.layout import FloatArray
+
+REMAINDER_PEAK_SHARE = 0.5
+GROUP_SIZE = 40
+"""In updates. A larger buffer's bound grows in proportion, as its honest sums do."""
+
+_MAX_MAGNITUDE = 2.0**64
+"""Keeps the product of a value and its coefficient finite in float32."""
+
+
+def bound_rare_entries(
+    inputs: RuleInput, bounds: Bounds, votes: Table, masses: Table, divisor: float, mean: FloatArray
+) -> None:
+    """Change in place those entries of `mean` that at most 2f updates, and at most half of them, change.
+
+    `mean` is the sum of the bounded updates, each times its vote over its mass, divided by `divisor`.
+    """
+    batch, byzantine_count = inputs.batch, inputs.seal.max_byzantine_count
+    is_table = np.array([is_lookup_table(shape) for _, shape in batch.layout.tensor_shapes]) & ~batch.layout.is_state
+    if byzantine_count <= 1 or not is_table.any() or bounds.limits.ndim == 0:
+        return
+    limits = np.minimum(bounds.limits, _MAX_MAGNITUDE)
+    coefficients = is_table * bounds.scales * (votes / masses / divisor)[:, None]
+    max_contributor_count = min(2 * byzantine_count, (int(np.count_nonzero(votes)) + inputs.missing_count) // 2)
+    extremes = mean.copy()
+    batch.replace_rare_entries(coefficients, limits, max_contributor_count, extremes)
+
+    group_count = max(1.0, batch.update_count / GROUP_SIZE)
+    for index in np.flatnonzero(is_table):
+        part, scales = batch.layout.slices[index], bounds.scales[:, index]
+        peak = np.min(limits[:, index] * scales / masses, where=scales > 0, initial=_MAX_MAGNITUDE)
+        bound = np.float32(REMAINDER_PEAK_SHARE * group_count * peak / divisor)
+        mean[part] = extremes[part] + np.clip(mean[part] - extremes[part], -bound, bound)

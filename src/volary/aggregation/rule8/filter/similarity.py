@@ -1,0 +1,86 @@
+"""The cosines of a buffer's updates, and the statistics that the filter takes from them."""
+
+import dataclasses
+from typing import NamedTuple
+
+import numpy as np
+
+from volary.aggregation.arithmetic import compute_trimmed_mean, compute_weighted_quantile, divide_or_zero, sum_in_order
+from volary.aggregation.bounds import Bounds
+from volary.aggregation.evidence import TRIMMED_SHARE
+from volary.aggregation.interface import RuleInput
+from volary.aggregation.kernels import Table
+from volary.aggregation.similarity import COPY_DISTANCE_SHARE, Comparison, compare_updates, find_nearest_distances
+
+FULL_TENSOR_SIZE = 2000
+"""Tensors of at least this size count equally in a cosine, and smaller ones in proportion to their size."""
+MIN_COSINE_SCALE = 0.01
+"""About the standard error of a sketched cosine."""
+MAX_EXPECTED_AGREEMENT = 0.45
+"""In spreads. However well the other updates agree, one that is orthogonal to them has at most this opposition."""
+COHESION_PEER_SHARE = 2 / 3
+"""Of f. The other attackers may be in an update's own bank."""
+TOLERATED_GAP_RATIO = 2.0
+GAP_RATIO_NOISE = 4.0
+"""Over f, this is tolerated too, since a gap between few cosines is noisy."""
+
+
+class Statistics(NamedTuple):
+    oppositions: Table
+    """How far each update's agreement with other banks is below the typical one, in typical magnitudes of a cosine."""
+    cohesions: Table
+    """How much more than is tolerated each update resembles a group of at most f updates of other banks."""
+
+
+def compare_balanced_updates(inputs: RuleInput, bounds: Bounds, budgets: Table) -> Comparison:
+    """Divide each tensor by its norm bound, so that no tensor with a small norm can hide an attack.
+
+    `budgets` are the multiples of those bounds that the updates may spend.
+    """
+    batch = inputs.batch
+    norm_bounds = (bounds.scales * np.sqrt(batch.statistics.squared_norms) / budgets[:, None]).max(axis=0)
+    factors = divide_or_zero(np.sqrt(np.minimum(np.diff(batch.layout.offsets) / FULL_TENSOR_SIZE, 1.0)), norm_bounds)
+    balanced_bounds = bounds._replace(scales=bounds.scales * factors)
+    return compare_updates(dataclasses.replace(inputs, parent_delta=b""), balanced_bounds)
+
+
+def compute_statistics(comparison: Comparison, votes: Table, trusted_shares: Table, byzantine_count: int) -> Statistics:
+    """Any `byzantine_count` updates hold less than half of the `votes`.
+
+    An update counts as another's peer with its trusted share, so a negligible or rejected copy cannot frame its author.
+    """
+    cosines, pair_votes = comparison.cosines, comparison.is_other_bank * votes[comparison.voters]
+    agreements = compute_trimmed_mean(cosines, pair_votes, TRIMMED_SHARE)
+    spread = _find_scale(compute_trimmed_mean(np.abs(cosines), pair_votes, TRIMMED_SHARE), votes)
+    expected = min(compute_weighted_quantile(agreements, votes, 0.5), MAX_EXPECTED_AGREEMENT * spread)
+
+    gaps = _compute_gaps(comparison, agreements, trusted_shares, byzantine_count)
+    tolerated_ratio = TOLERATED_GAP_RATIO + GAP_RATIO_NOISE / max(byzantine_count, 1)
+    return Statistics((expected - agreements) / spread, gaps / (tolerated_ratio * _find_scale(gaps, votes)))
+
+
+def _find_scale(values: Table, votes: Table) -> float:
+    return max(compute_weighted_quantile(values, votes, 0.5), MIN_COSINE_SCALE)
+
+
+def _compute_gaps(comparison: Comparison, agreements: Table, trusted_shares: Table, byzantine_count: int) -> Table:
+    """Return the mean of each update's largest cosines, minus the largest one that f attackers cannot supply.
+
+    A direction that over f updates share therefore leaves no gap.
+    """
+    voters = comparison.voters
+    rank = round(byzantine_count * len(voters) / len(agreements))
+    if not 2 <= rank < len(voters):
+        return np.zeros(len(agreements))
+    peer_shares = comparison.is_other_bank * np.minimum(trusted_shares[voters], 1.0)
+    ordered = np.sort((comparison.cosines - agreements[:, None]) * peer_shares)[:, ::-1]
+    peer_count = round(COHESION_PEER_SHARE * rank)
+    return np.asarray(sum_in_order(ordered[:, :peer_count]) / peer_count - ordered[:, rank])
+
+
+def count_copies(comparison: Comparison, trusted_shares: Table, byzantine_count: int) -> Table:
+    """Return the norm budgets that each update and its near copies spend together."""
+    distances, voters = 1 - comparison.cosines, comparison.voters
+    max_distances = COPY_DISTANCE_SHARE * find_nearest_distances(comparison, distances, byzantine_count)
+    copy_shares = np.clip(divide_or_zero(max_distances - distances, max_distances), 0.0, 1.0)
+    return trusted_shares + sum_in_order(copy_shares * trusted_shares[voters]) * (len(trusted_shares) / len(voters))
