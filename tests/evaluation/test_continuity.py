@@ -208,6 +208,15 @@ def test_refresh_before_every_version_raises_no_alarm_and_hides_no_gain(consorti
     assert (status.alarms, status.best.version, consortium.download_count) == ((), consortium.version - 3, 0)
 
 
+def test_rollback_of_a_gain_after_a_refresh_raises_no_alarm(consortium):
+    consortium.evaluate_versions(BETTER, 3)
+    consortium.refresh_holdouts(is_restarted=False)
+    consortium.evaluate_versions(BETTER)
+    consortium.roll_back(consortium.best.version)
+    status = consortium.evaluate_versions(GOOD, 6)
+    assert (status.alarms, status.best.version, status.versions[-1].change) == ((), consortium.best.version, 0)
+
+
 def test_trainers_that_lose_their_state_and_their_holdouts_download_the_best_and_find_the_fall(consortium):
     for bank in consortium.banks:
         shutil.rmtree(bank.directory / evaluation.BEST_DIRECTORY_NAME)

@@ -5,6 +5,7 @@ touch the model, and then restores the parameters exactly.
 """
 
 import asyncio
+import contextlib
 import functools
 import logging
 import math
@@ -16,7 +17,8 @@ from typing import Literal
 import msgspec
 import numpy as np
 
-from volary.client.download import download_version
+from volary.client.download import LocalModel, fetch_genesis, follow_route, plan_route
+from volary.client.relay import Relay
 from volary.codec.layout import FloatArray, Layout
 from volary.evaluation.defence import TriggerDefence
 from volary.evaluation.evaluator import Evaluator, is_evaluation_due
@@ -25,6 +27,7 @@ from volary.evaluation.tracking import has_local_fall
 from volary.evaluation.versions import ModelVersion
 from volary.files import write_file_atomically
 from volary.identity.signatures import Signer
+from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest
 from volary.protocol.errors import IntegrityError, RefusalError, UnavailableError, VolaryError
 from volary.protocol.evaluation import EvaluationReceipt, EvaluationReport, HoldoutSplit
@@ -197,12 +200,12 @@ class HoldoutReporter:
         self._budget.set_capacity(max(self._durations))
         return True
 
-    async def send_reports(self, shared: SharedState) -> None:
+    async def send_reports(self, shared: SharedState, relay: Relay | None) -> None:
         """A report that cannot be delivered is dropped: the next one replaces it."""
         self._signer = Signer(self._config.credentials)  # The files may be replaced for the next start.
         async with asyncio.TaskGroup() as group:
             group.create_task(self._send_queued_reports(shared))
-            group.create_task(self._download_best_versions(shared))
+            group.create_task(self._download_best_versions(shared, relay))
 
     async def _send_queued_reports(self, shared: SharedState) -> None:
         while True:
@@ -217,7 +220,7 @@ class HoldoutReporter:
             await asyncio.to_thread(self._publish_status, report)
             await asyncio.to_thread(self.save_best_version)
 
-    async def _download_best_versions(self, shared: SharedState) -> None:
+    async def _download_best_versions(self, shared: SharedState, relay: Relay | None) -> None:
         """Each receipt allows one attempt. Reports continue meanwhile."""
         receipt = None
         while True:
@@ -226,11 +229,23 @@ class HoldoutReporter:
             if (version := self.find_missing_version()) is not None:
                 logger.info("downloading the best version, to compare later ones with it", extra={"version": version})
                 try:
-                    await asyncio.to_thread(
-                        self.add_best_version, version, (await download_version(shared.client, version))[2]
-                    )
+                    await self._download_version(shared, relay, version)
                 except (VolaryError, OSError) as error:
                     logger.warning("cannot download the best version, %d: %s", version, error)
+
+    async def _download_version(self, shared: SharedState, relay: Relay | None, version: int) -> None:
+        """It stops once faster banks have supplied the pairs, so a slow link does not finish it for nothing."""
+
+        async def fetch_blob(kind: BlobKind, name: str, size: int) -> bytes:
+            return await (relay.fetch_blob(kind, name, size) if relay else shared.client.get_blob(kind, name))
+
+        model = LocalModel(await fetch_genesis(shared.client, head := shared.head))
+        route = await plan_route(shared.client, model, head, version)
+        async with contextlib.aclosing(follow_route(model, route, fetch_blob)) as transferred_sizes:
+            async for _ in transferred_sizes:
+                if self.find_missing_version() != version:
+                    return
+        await asyncio.to_thread(self.add_best_version, version, model.values)
 
     def find_missing_version(self) -> int | None:
         """Return the best version if the store asks for it, and this trainer cannot score it."""

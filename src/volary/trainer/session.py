@@ -150,7 +150,7 @@ class Session:
                 group.create_task(follow_roster(shared, relay, roster_confirmed := asyncio.Event()))
                 group.create_task(follow_starvation(shared))
                 group.create_task(self._follower.run())
-                group.create_task(self._reporter.send_reports(shared))
+                group.create_task(self._reporter.send_reports(shared, relay))
                 await roster_confirmed.wait()
                 sender = UpdateSender(shared, relay, self.model.layout, self._has_custom_encoder)
                 group.create_task(sender.run())
