@@ -124,3 +124,28 @@ async def test_every_replica_learns_of_a_problem_and_of_its_end(tmp_path):
 
         await wait_until(lambda: poll_and_compare(0, "no_records"))
         await wait_until(lambda: poll_and_compare(1, None))
+
+
+def test_sdk_trainer_that_discards_all_of_its_work_is_failing(cluster, run_volary):
+    with RecordedTrainer(cluster, 3) as trainer:
+        trainer.synchronize()
+        trainer.flat += np.random.default_rng(0).normal(0, 1e-3, len(trainer.flat)).astype(np.float32)
+        trainer.synchronize(discard_work=True)
+        poll_until(lambda: list_states(run_volary)[3] == "failing")
+        assert "bank3/trainer (requested)" in run_volary("status admin.toml")
+
+
+async def test_replica_that_returns_during_a_stall_is_never_healthy(tmp_path):
+    async with Cluster(tmp_path, replica_count=3) as cluster:
+        await cluster.commit_versions()
+        await cluster.stop_replica(0)
+        await cluster.start_replicas(0)
+        reporter, severities = cluster.replicas[0].status_reporter, set()
+
+        def has_assessed_trainers():
+            status = reporter.get_status()
+            severities.add(status.health.severity)
+            return status.activity is not None
+
+        await wait_until(has_assessed_trainers)
+        assert "healthy" not in severities
