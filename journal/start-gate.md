@@ -8,16 +8,121 @@ etcd lost it in 12 of 12 trials, and in 19 of 24 when all three members were sta
 `test_without_the_gate_an_old_disk_loses_an_acknowledged_write` reproduces the loss, and the test after it runs the
 same schedule with the gate.
 
-The rule chosen: an etcd member ID votes only with a log that holds all that this ID acknowledged. Any other directory
-returns under a new ID, as a learner. The decisions are pure functions in `store/supervisor/decisions.py`.
+The rule: **a replica catches up before it votes, and no timeout overrides that.** The decisions are pure functions in
+`store/supervisor/gate.py`. A directory that is known to be copied or damaged returns under a new ID, as a learner.
+
+## The gate
+
+Up to 0.7.0 the gate tried to *recognize* an old directory, waited 10 to 15 s for silent replicas, and then started anyway.
+A reverted volume cannot be recognized, so each round of testing found another schedule that lost a write (a paused
+replica, a cut link, a waiting holder, a downgrade; see `bugs/reverted-*`), and each fix added a timer or a comparison of
+logs. With real processes, a revert beside a holder that stayed down for 45 s lost an acknowledged update with 3 and with 5
+replicas.
+
+Now every start counts as a possible revert. A member is fenced at each start and 30 s after its last barrier. It is
+admitted if:
+
+1. The others commit a barrier without it, as in Viewstamped Replication's recovery.
+2. Or every replica in its saved member list answers, and those in their lists, as in Galera's `pc.recovery`. A member
+   without the newest log then reaches only the newest logs, until it has committed a barrier.
+
+Nothing weaker works. A write is on a majority q, and up to f = n - q holders may be reverted. With a replicas absent and k
+fenced, an intact holder is certain to answer only if a + min(k, f) < q. For n = 3 or 5, that means that nobody is absent,
+or that q unfenced replicas answer.
+
+**Silent members.** Case 2 would wait for a replica that has been down for days. So the leader removes a member whose
+supervisor has not answered for 10 s, if etcd's quorum remains a majority of the roster: 3 voters become 2, and 5 become 4.
+Every commit is still on a majority of the roster, which blobs and signatures count separately anyway. A learner is
+promoted only after a majority has saved its ID, so that some intact list always leads to it.
+
+| Option | Result |
+|---|---|
+| No removal | A reboot beside a dead replica of 3 waits forever |
+| Remove a member whose etcd is stopped | Needless: one that answers blocks no cold start, and a full disk would cost it its log |
+| Remove two of five | etcd's quorum would be 2, and no longer a majority of the roster |
+| Keep etcd's members, and exclude replicas at the proxies by a two-phase list | Designed, not built. It could exclude two of five, needs no rejoin, and survives "one of 3 is absent and another loses its disk". It needs a second agreement protocol that also works without a quorum |
+
+The removal has a price with 3 replicas: while one is removed, the loss of another's disk needs a restore, even after the
+first returns. That is two failures of three. Five replicas have no such case within their tolerance.
+
+**The fence is in the proxy.** The supervisor sends it the admitted certificates and a deadline on `CLOCK_BOOTTIME`. The proxy
+compares the clock before every write, so a paused supervisor or a paused process group cannot extend it. A fenced etcd keeps
+running, and the gate is evaluated again until the member commits. Restarting it would be simpler, but would abort a long
+defragmentation or snapshot.
+
+- **A stall no longer restarts etcd** while the quorum needs it. The restart would fence the member, and with two of five
+  down the store would then wait for good. The proxy closes its connections instead, which was the purpose of the restart.
+- **Loopback.** Go uses no proxy for a loopback address, so on one machine neither the fence nor a revocation applied to etcd's
+  outgoing connections. etcd now stores `0.x.y.z` for `127.x.y.z`, and the proxy translates it back. A host name as the alias
+  fails, since a joining etcd resolves every member's URL. Two tests had passed only through that hole.
+- **A learner's log is ignored** until it requests its promotion. It can be ahead of every voter after a power loss, and
+  cannot be elected, so the voters would wait for it forever.
+- **A founder that was never started** passes the gate too. Its disk may have been reverted to just after `init`.
+- **Clones.** Before it answers the gate, a peer calls the requester's URL and compares a random ID of the process.
+
+**Upgrade.** A replica of 0.7.0 reports no list, which counts as a list of the whole roster. By transitivity every cold start then
+waits for all replicas, with no code for the mixed state. **Wrong guess:** that the loopback URLs could be migrated once all
+*members* were upgraded. An old replica that had been removed as silent then could not rejoin. The migration waits for the whole
+roster. A run under load upgraded 3 replicas from 0.7.0 with wipes of old and new replicas, a power loss and 13 s absences in
+between: each step was ready within 4.5 s, and all 400 acknowledged updates were merged.
+
+### The model
+
+`tests/support/gate_model.py` runs seeded schedules of partitions, restarts, reverts, wipes, removals and rejoins. It calls the
+production functions for every decision, and checks after each step that no quorum can elect an outdated log. It abstracts Raft to
+atomic rounds, and has no terms, uncommitted entries or roster changes. Simulated, 120 steps per schedule:
+
+| Rule | 3 replicas | 5 replicas |
+|---|---|---|
+| As built | 0 of 6,000 lose an entry | 0 of 15,000 |
+| A timeout ends the wait | 502 of 3,000 | |
+| An outdated log reaches every peer | 439 of 3,000 | |
+| Promotion without saved lists | 5 of 3,000 | 0 of 3,000 |
+| Only the own list, without the closure | 2 of 3,000 | 0 of 6,000 |
+
+The last two rows show the limit of random schedules: at 5 replicas they miss faults that need a long sequence.
+
+### Recovery times
+
+Real processes on one machine, seconds from the start of the process until `ready`, one run each:
+
+| Failure | 3 replicas | 5 replicas |
+|---|---|---|
+| Power loss at all | 9.1 | 6.2 |
+| One is absent, another reboots | 2.2 | 2.1 |
+| One is absent, another is reverted | 3.4 | 2.0 |
+| One is absent, power loss at the rest | 3.3 | 2.4 |
+| The absent one returns | 2.0 | 2.2 |
+
+The revert beside a stopped holder now serves nothing for the 45 s, and keeps the update.
+
+### Limits
+
+- A revert **with memory** passes no gate. It is harmless once the outdated replicas are fenced, and loses a write within
+  their 30 s. A shorter timeout narrows that window, but fences more replicas in ordinary partitions. A hypervisor that freezes
+  `CLOCK_BOOTTIME` during a pause extends it. A clone with memory is not refused either.
+- A majority is reverted, or every voter of an earlier, smaller roster. For a sole founder, the later replicas no longer follow it: a
+  barrier of a cluster that is smaller than a majority removes nobody.
+- Founders that have all lost their disks and their founding records equal a first start. One remaining record now prevents it.
+
+### What was deleted, and what was not
+
+Deleted: four timers, the comparison of logs with its loss reports, the delay of downgraded peers and the proxy's snapshot filter.
+The readers of etcd's files stay:
+
+- The gate needs the last term and index of a member without a quorum, and etcd serves no client request before it has one.
+- A backup of a stopped replica reads the database file.
+- The offline check of that file against the recorded hash and the WAL is the only one that works without a third opinion. With a
+  removed voter there is none: the returning replica may copy the damaged member's snapshot.
 
 ## Recognizing an old directory
 
 | Option | Result |
 |---|---|
 | Leave it to etcd | It panics (`tocommit`) only while the same leader is up. That is the case in which nothing is lost anyway. Kept as a second signal |
-| Treat every restart as suspect | Not built: no majority would be trusted after a power loss |
-| Token file whose inode and ctime are recorded in a marker | Chosen. Detects `cp -a`, `tar`, renaming a backup and overwriting in place. `chown -R` is a false positive |
+| Treat every restart as suspect | First rejected, since no majority would be trusted after a power loss. That was wrong: all replicas together are. The token remains, so that a *majority* restored from files does not serve |
+| Token file whose inode and ctime are recorded in a marker | Chosen. Detects `cp -a`, `tar`, renaming a backup and overwriting in place. `chown -R` was a false positive, and at a majority it stopped the store |
+| The token's creation time instead of its ctime | Chosen where `statx` returns one. The inode alone is not enough, since ext4 reuses it at once |
 | Also record the log's commit index | Added. etcd takes a zeroed length field for the end of the log, and a restore of `wal/` alone leaves the token valid |
 
 The commit index comes from the log file, after an `fdatasync`. The index in etcd's status can be ahead of the disk, so
@@ -37,19 +142,14 @@ old ID.
 |---|---|
 | `init` permits `new` | Loses the write in the schedule above |
 | A majority of initialized members | Loses it if C has never started and B is wiped and initialized again |
-| All members answer that they have no log | Safe, but a member that is 100 ms late sees logs and has to rejoin |
+| All members answer that they have no log (they must now all be initialized) | Safe, but a member that is 100 ms late sees logs and has to rejoin |
 | That, plus a nonce per `init` which the founders record | Chosen. A late founder finds its nonce; a second `init` has another |
 
 The cost is that the first start needs every replica.
 
-## Cold start
+## Reading the log's position
 
-Instead of electing a coordinator, each member applies one rule: a member with the newest reported log starts, and at
-most (majority - 1) others do. Any election then needs the vote of a newest log. A test enumerates all positions for 3
-and 5 members. Running members without a quorum count too, so the log reader is incremental and follows a live log.
-
-Two timeouts keep "a majority is enough": 3 s for members that do not answer, and 15 s in all, for a newest member that
-answers but cannot run etcd. An undetected rollback outside these waits is left to the clients' witnesses.
+Running members without a quorum report their position too, so the log reader is incremental and follows a live log.
 
 The reader is Python with `google-crc32c`, and reads only the last segment that has an entry: 0.41 s for 52 MB and
 88,000 entries, near the worst case of 64 MB. It matched etcd's own term and index, also across a segment boundary.
@@ -85,6 +185,8 @@ successor became a fourth voter beside the dead one. One more failure then stopp
 up. The promoting peer now removes unlisted voters first.
 
 ## Lost majority
+
+These commands were replaced by `volary store restore`, which creates a new cluster.
 
 **Failure:** the first version passed `--force-new-cluster` and lost the last acknowledged write in its first test. etcd
 drops the entries above the commit index in its log, and writes that index lazily. `volary etcd trust` now appends a
@@ -125,84 +227,8 @@ renamed flag in third-party lists of its flags.
 
 SIGKILL keeps the page cache, so these runs do not test fsync. Torn records are tested on synthetic logs.
 
-## The supervisor's behaviour in each event
+## Maintenance
 
-This section describes release 0.6.0. The entries in `bugs/` record what later changed.
-
-### First start
-
-Run `volary store init store.toml` once at each founding replica, then `volary store run store.toml`. The first start
-waits until **every** replica answers that it has no data, and a majority is initialized. Later starts need only a
-majority.
-
-Repeating `init` on a replica of an existing store is harmless: it leaves data as it is, and an empty replica still
-joins the existing store. Do not run it at every start, though. If all disks were lost, it would create a new store.
-
-### Crash
-
-The service manager restarts the replica, and the replica restarts its etcd member: after an exit, after 15
-unanswered status requests in a row, and after 8 s without a commit while a majority runs.
-The kernel kills etcd when its replica dies.
-
-If the failed replica led etcd, requests fail with the transient reason `unavailable` until the others have elected a
-leader. The election timeout is 1 to 2 s. Clients retry by themselves.
-
-### Power loss
-
-Start the replicas in any order. Each one compares the position of its etcd log with those of the others, and waits up
-to 3 s for the ones that do not answer. Members with an older log start only in a number that cannot elect a leader
-without the newest. If the member with the newest log does not come up, the rest start after 15 s.
-
-### Wiped disk
-
-Restore the configuration, credentials and genesis directory, and start the replica with an empty `data_directory`.
-
-1. The replica waits until the others have a majority without it.
-2. It has its old etcd member removed, joins as a learner, and is promoted when it has caught up.
-3. It fetches the chain and the payloads of pending updates. Until then its state is `starting`.
-4. It serves clients while it fetches the snapshots and the payloads for audits. Until then its state is `repairing`.
-
-Touch another replica's disk only when all are `ready`. `volary status`, `volary audit` and the metrics
-`volary_under_replicated_versions` and `volary_unrecoverable_versions` report the versions that some or all replicas
-lack. A pinned version that is unrecoverable keeps every replica `repairing` until you unpin it.
-
-The procedure continues after an interruption at any step. Two replicas of five may run it at once. From the removal to
-the promotion, a store of 3 depends on both other replicas.
-
-If none of the replicas in the genesis roster still runs, list current ones in `seed_urls`.
-
-### Old or damaged disk
-
-A replica recovers as from a wiped disk in the cases below. It moves etcd's old files to `etcd/retired/`, and to
-`etcd/previous/` once it votes again. Only the next replacement deletes them.
-
-| Cause | Detected by |
-|---|---|
-| `etcd/` was copied, restored or moved to another file system | The inode and ctime of a token file in `etcd/member/` |
-| The log is corrupt, truncated or zeroed | Its checksums, and the commit index that the replica records every 5 s |
-| Block-level or VM rollback, while the leader stayed up | etcd's `tocommit` panic |
-| etcd's database is unreadable | Three exits in a row with no external cause, such as a full disk |
-
-`chown -R`, `chmod -R` and hard-link backups of a stopped replica also change the token's ctime. Apply them to one
-replica at a time.
-
-A corrupt blob is detected by its hash and fetched from another replica.
-
-Not detected locally:
-
-- A block-level rollback while every other copy of a write is unreachable. That exceeds a minority, and clients
-  halt the store. Run `volary etcd distrust` after reverting a VM snapshot.
-- A flipped bit inside a value in etcd's database file, which has no checksums for values. Use a file system with
-  checksums.
-
-### Maintenance and membership
-
-etcd needs no manual maintenance. Its history is compacted every 10 s, and its database is defragmented when more than
-half of it, and at least 64 MiB, is free. A `NOSPACE` alarm is disarmed automatically. Allow 1 GiB for `etcd/`: most
-of it is log segments of 64 MB.
-
-etcd's membership follows the roster. A revoked replica's member is removed after 5 s, or before its successor is
-promoted, once a majority of the remaining replicas confirms that their roster does not list it. The new replica joins
-as a learner. Wait until it is `ready` before the next change. The store removes a `ready` replica only while a
-majority of the others is `ready`.
-Keep the old replica's disk until its successor is `ready`.
+etcd's history is compacted every 10 s, and its database is defragmented when more than half of it, and at least 64 MiB, is
+free. A `NOSPACE` alarm is disarmed automatically. `etcd/` needs up to 1 GiB, mostly for log segments of 64 MB. A replaced
+directory stays in `etcd/retired/`, and in `etcd/previous/` once its successor votes.

@@ -1,4 +1,6 @@
-# A running clone of a replica stops the store (open)
+# A running clone of a replica stops the store (fixed, except with memory)
+
+**Outcome.** At the [start gate](../start-gate.md), each peer calls the requester's URL and refuses another process than the one that answers there. A clone that was taken with its memory passes no gate. The rest of this entry describes the earlier state.
 
 **Found by** an independent tester of the core (a model), on real processes.
 

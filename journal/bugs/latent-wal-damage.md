@@ -1,5 +1,7 @@
 # Damage to earlier WAL records accumulated until a restart stopped the store
 
+**Outcome.** An unreadable segment now leads to a rejoin after four scrubs. A member reports its first read error, and leaves only if a majority without such a report serves, so a shared outage stops nobody. Scrubs drop the cached pages first, and include earlier segments. The rest of this entry describes the earlier state.
+
 - **Found by** an independent tester of the core (a model), on real processes. One bit of an earlier record was flipped at each of three
   running replicas in turn. All stayed `ready`. After a crash none could start, and `--force-new-cluster` found no readable log.
 - **Cause.** etcd reads its WAL only at a start, and the supervisor only followed its end.

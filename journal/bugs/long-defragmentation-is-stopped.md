@@ -1,4 +1,6 @@
-# A defragmentation of over 8 s is stopped as a stall (open)
+# A defragmentation of over 8 s is stopped as a stall
+
+**Outcome.** Neither stalls nor unanswered status requests are counted during a defragmentation, which may now take 10 minutes. The rest of this entry describes the earlier state.
 
 **Found by** an independent tester of the core (a model), who wrote 2 GiB of foreign keys through etcd's client port with the replica's private key.
 

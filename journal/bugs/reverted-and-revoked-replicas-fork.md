@@ -1,4 +1,6 @@
-# A reverted and a revoked replica form a second store (open)
+# A reverted and a revoked replica form a second store
+
+**Outcome.** Both wait at the [start gate](../start-gate.md) for the third member of their saved lists. The rest of this entry describes the earlier state.
 
 **Found by** an independent tester of the core (a model).
 

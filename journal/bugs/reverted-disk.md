@@ -1,5 +1,7 @@
 # A reverted disk lost acknowledged updates, and the intact replica kept a second chain
 
+**Outcome.** The [start gate](../start-gate.md) now waits for the holder without a timeout, and promise 5 counts the waiting replicas as down. The comparison of logs is deleted. The rest of this entry describes the earlier state.
+
 **Found by** an independent tester of the disks (a model). The loss had been a stated limit; the second chain was new.
 
 **Symptom.** C was down. A and B acknowledged updates, and stopped. A's volume was reverted, which keeps inodes and ctimes.

@@ -1,4 +1,6 @@
-# The test of a second store with a higher term fails under heavy overload (open)
+# The test of a second store with a higher term fails under heavy overload
+
+**Outcome.** The test let two Raft histories of one cluster ID exchange messages, and raced the supervisors' timers against that. Under the [start gate](../start-gate.md) the second history does not form. `test_reverted_and_revoked_replica_form_no_second_store` runs the same schedule and has no such race. The rest of this entry describes the earlier state.
 
 - **Found by** repeated runs of `tests/store/` with more workers than cores.
 - **Symptom.** `test_intact_majority_keeps_its_log_and_receives_the_loss_report[False]` timed out once in about ten such runs. With twelve

@@ -1,4 +1,6 @@
-# A second store with the higher Raft term stops or replaces the intact store (partly fixed)
+# A second store with the higher Raft term stops or replaces the intact store
+
+**Outcome.** The [start gate](../start-gate.md) keeps the second store from forming, so the snapshot filter and the comparison of logs are deleted. The rest of this entry describes the earlier state.
 
 **Found by** an independent tester of the store (a model).
 

@@ -96,6 +96,22 @@ async def test_member_that_ran_in_isolation_does_not_complete_an_outdated_quorum
         await assert_all_read(cluster, {"saved"})
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="to both replicas this is a short partition")
+async def test_write_survives_a_revert_with_memory_before_the_isolated_member_is_fenced(tmp_path):
+    async with EtcdCluster(tmp_path, fence_timeout=600) as cluster:
+        reverted, holder, isolated = await cluster.start()
+        backup = reverted.copy_directory()
+        for peer in (reverted, holder):
+            block_peer_connections(isolated, peer)
+        await wait_until(lambda: not isolated.supervisor._member.is_serving)
+        await holder.put("saved")
+        await asyncio.gather(reverted.kill(), holder.kill())
+        isolated.roster = cluster.roster
+        revert_directory(reverted.directory, backup)
+        reverted.start(skips_gate=True)
+        assert await isolated.read_keys() == {"saved"}
+
+
 async def test_disk_that_is_reverted_to_before_the_first_start_does_not_vote(tmp_path):
     async with EtcdCluster(tmp_path) as cluster:
         reverted, holder, outdated = cluster

@@ -56,20 +56,21 @@ async def test_deleting_the_founding_records_permits_a_new_store(tmp_path):
         assert cluster.replicas[0].ledger.view.head.version == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the founders' files equal those of a first start")
-async def test_founders_without_founding_records_create_no_second_store_while_the_later_replica_is_down(tmp_path):
-    async with Cluster(tmp_path, replica_count=2) as cluster:
-        later_index = await start_later_replica(cluster)
+async def test_one_remaining_founding_record_prevents_a_second_store(tmp_path):
+    async with Cluster(tmp_path, replica_count=3) as cluster:
         await cluster.commit_versions()
         await asyncio.gather(*map(cluster.stop_replica, range(3)))
-        for config in cluster.configs[:later_index]:
-            shutil.rmtree(config.data_directory)
+        for config in cluster.configs[:2]:
             get_founding_record_path(config).unlink()
-            initialize_store(config)
-        await cluster.start_replicas(0, 1, wait=False)
-        replica = await wait_until(lambda: cluster.replicas.get(0))
-        await wait_until(lambda: replica.publisher.is_ready or "is empty" in (replica.supervisor.wait_reason or ""))
-        assert not replica.publisher.is_ready
+        for config in cluster.configs:
+            shutil.rmtree(config.data_directory)
+        assert [initialize_store(config) for config in cluster.configs] == [True, True, False]
+        await cluster.start_replicas(0, 1, 2, wait=False)
+        supervisor = (await wait_until(lambda: cluster.replicas.get(0))).supervisor
+        states = f"{cluster.replica_ids[1]}: initialized, {cluster.replica_ids[2]}: empty"
+        await wait_until(lambda: states in (supervisor.wait_reason or ""))
+        await asyncio.sleep(2 * supervisor._settings.first_start_seconds)
+        assert all(replica.supervisor.pid is None for replica in cluster.replicas.values())
 
 
 async def test_replica_that_cannot_save_its_founding_record_logs_a_warning(tmp_path, caplog):

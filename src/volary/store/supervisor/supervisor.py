@@ -213,9 +213,7 @@ class EtcdSupervisor:
                 await self._peers.check_instance(request.member_id, request.instance_id, is_answer_required=is_serving)
             if self._member is not None and not self._member.is_serving:
                 await asyncio.to_thread(self._directory.refresh_summary)
-            if not self._is_inspected:
-                raise UnavailableError("the etcd directory is being inspected")
-            return Reply(report=self._create_report())
+            return Reply(report=self._create_report() if self._is_inspected else None)
         member = self._get_voting_member()
         if isinstance(request.operation, GetLedgerState):
             return Reply(ledger_state=await member.ledger_check.read_state(request.operation.revision))

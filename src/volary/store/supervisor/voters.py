@@ -93,11 +93,11 @@ class Voters:
                 await cluster_api.apply_operation(self._gateway, RemoveMember(silent.etcd_id))
 
     async def migrate_loopback_urls(self) -> None:
-        """A cluster of release 0.7.0 stores loopback URLs. They are replaced once all its members know the aliases."""
+        """A cluster of release 0.7.0 stores loopback URLs. They are replaced once all replicas know the aliases."""
         members = await cluster_api.list_members(self._gateway)
         pending = [item for item in members if not item.is_aliased and encode_peer_url(item.peer_url) != item.peer_url]
         reports = await self._collect_reports_by_url() if pending else {}
-        if all(item.peer_url in reports and reports[item.peer_url].members is not None for item in members):
+        if all(url in reports and reports[url].members is not None for url in self._peers.get_peer_urls().values()):
             for member in pending:
                 await cluster_api.store_loopback_alias(self._gateway, member)
 
