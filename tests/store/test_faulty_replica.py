@@ -166,14 +166,17 @@ async def test_false_outcome_is_not_accepted(cluster, liar, lie):
     with pytest.raises(UnavailableError, match=TOO_FEW_SIGNATURES):
         await client.get_outcome(update_id)
     assert_refused(liar, OutcomeStatement)
-    if outcome.version is not None:
-        with pytest.raises(UnavailableError, match=TOO_FEW_SIGNATURES):
-            await client.poll_head(update_id=update_id)
-        outcome_statement, certify = OutcomeStatement(0, outcome), liar.replica.certifier.certify
-        liar.replace_method(
-            "certifier.certify", lambda item, *_: asyncio.sleep(0) if item == outcome_statement else certify(item)
-        )
-        assert (await client.poll_head(update_id=update_id)).response.outcome is None
+    with pytest.raises(UnavailableError, match=TOO_FEW_SIGNATURES):
+        await client.poll_head(update_id=update_id)
+    certify = liar.replica.certifier.certify
+    liar.replace_method(
+        "certifier.certify", lambda item, *_: asyncio.sleep(0) if isinstance(item, OutcomeStatement) else certify(item)
+    )
+    with pytest.raises(IntegrityError, match="has no certificate"):
+        await client.poll_head(update_id=update_id)
+    await client.poll_head()
+    polled = (await client.poll_head(1, update_id=update_id)).response.outcome
+    assert (polled.state, polled.version) == (UpdateState.UNKNOWN if lie == "unknown" else UpdateState.PENDING, None)
 
 
 @pytest.mark.parametrize("change", ["pin", "unpin", "reset", "roster"])

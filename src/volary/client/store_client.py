@@ -77,7 +77,7 @@ POLL_SECONDS = 5.0
 ROSTER_QUERY_TIMEOUT_SECONDS = 120.0
 """Ends a response that trickles. The slowest link carries the largest consortium's roster in less."""
 FRESHNESS_INTERVAL_SECONDS = 60.0
-"""A poll then needs a quorum's proof that the head is the newest, so a replica cannot hide versions for longer."""
+"""A poll then needs a quorum's proof that its head and outcome are current, so no replica can hide news for longer."""
 
 _SLOW_CALL_SECONDS = 5.0
 _REPLICA_HEAD_TIMEOUT_SECONDS = 2.0
@@ -594,7 +594,7 @@ class StoreClient:
     async def _verify_head_response(
         self, response: HeadResponse, query: HeadQuery, cached_head: Signed | None, url: str
     ) -> VerifiedHead:
-        """The result's `outcome` is final only if a quorum has signed it."""
+        """A final `outcome` that no quorum has signed becomes `pending`."""
         signed, outcome = response.head, response.outcome
         if cached_head is not None and signed.body == cached_head.body:
             signed, statement = cached_head, decode_object(cached_head.body, HeadStatement)
@@ -606,10 +606,15 @@ class StoreClient:
         if compute_hash(response.manifest) != statement.hash or manifest.version != statement.version:
             raise IntegrityError(f"manifest does not match the signed head of version {statement.version}")
         if response.signed_outcome is not None:
-            outcome = (await self._trust.verify_statement(response.signed_outcome, OutcomeStatement, url)).outcome
-            _check_update_id(outcome, query.update_id)
-        elif outcome is not None and outcome.state not in (UpdateState.PENDING, UpdateState.UNKNOWN):
-            outcome = None
+            signed_outcome = await self._trust.verify_statement(response.signed_outcome, OutcomeStatement, url)
+            _check_nonce(signed_outcome.nonce, query.nonce)
+            outcome = _check_update_id(signed_outcome.outcome, query.update_id)
+        elif query.update_id and query.nonce:
+            raise IntegrityError(f"the outcome of update {query.update_id} has no certificate")
+        elif outcome is not None and outcome.state is not UpdateState.UNKNOWN:
+            outcome = Outcome(
+                outcome.update_id, UpdateState.PENDING, outcome.trainer, is_payload_missing=outcome.is_payload_missing
+            )
         response = msgspec.structs.replace(
             response, head=signed, outcome=outcome, rollback_version=statement.rollback_version
         )

@@ -161,7 +161,7 @@ class HeadResponse(msgspec.Struct, frozen=True):
     lost_versions: VersionRanges = ()
     """Their numbers name no model, so a reader passes through them without using one."""
     signed_outcome: Signed | None = None
-    """With `needs_quorum`: the `OutcomeStatement` of a final `outcome`."""
+    """With `needs_quorum`: the `OutcomeStatement` of a final `outcome`, and with a nonce of any."""
 
 
 class Witness(msgspec.Struct, frozen=True):

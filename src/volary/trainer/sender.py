@@ -23,8 +23,6 @@ LARGE_UPDATE_SIZE = 2**18
 
 _FAST_UPLOAD_SECONDS = 1.5
 """Round trips alone can take half of this, and waiting for the upload lease would only add to them."""
-_MAX_PENDING_VERSION_COUNT = 2
-"""An update that arrives during one step is in the buffer of the next."""
 _BASE_REASONS = frozenset({Reason.TOO_STALE, Reason.FUTURE_BASE})
 _PAYLOAD_REASONS = frozenset(
     {Reason.PAYLOAD_MALFORMED, Reason.PAYLOAD_TOO_LARGE, Reason.PAYLOAD_NOT_FINITE, Reason.LAYOUT_MISMATCH}
@@ -146,11 +144,11 @@ class UpdateSender:
     async def _wait_for_outcome(self, update: Update, head_version: int) -> Outcome | None:
         """Return the final outcome, or None if the store needs the same bytes again.
 
-        Polls carry a final outcome's certificate. The outcome is requested separately when a poll that began before
-        the submit brought a new head, and when a replica does not know the ID or keeps calling it pending.
+        Polls carry the outcome. It is requested separately when a poll that began before the submit brought a new
+        head, and when a replica does not know the ID.
         """
         shared = self._shared
-        head, epoch, first_version = shared.head, shared.head.head.epoch, shared.head.head.version
+        head, epoch = shared.head, shared.head.head.epoch
         outcome = Outcome(update.update_id, UpdateState.PENDING)
         if update is self._recovered_update or head.head.version > head_version:
             outcome = await self._fetch_outcome(update)
@@ -159,12 +157,9 @@ class UpdateSender:
             await shared.wait_until(lambda: shared.head is not previous)  # noqa: B023
             head = shared.head
             polled = head.response.outcome
-            is_new_head = head.head.version > previous.head.version or head.head.epoch > epoch
             if polled is not None and polled.update_id == update.update_id:
-                is_overdue = is_new_head and head.head.version > first_version + _MAX_PENDING_VERSION_COUNT
-                is_doubtful = polled.state is UpdateState.UNKNOWN or (polled.version is None and is_overdue)
-                outcome = await self._fetch_outcome(update) if is_doubtful else polled
-            elif is_new_head:
+                outcome = await self._fetch_outcome(update) if polled.state is UpdateState.UNKNOWN else polled
+            elif head.head.version > previous.head.version or head.head.epoch > epoch:
                 outcome = await self._fetch_outcome(update)
         if outcome.state is UpdateState.UNKNOWN:
             await shared.call_store("submit", self._client.present_witness)

@@ -8,13 +8,15 @@ import msgspec
 from aiohttp import web
 
 from volary.identity.certificates import Identity
+from volary.protocol.attribution import AttributionScope
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import IntegrityError, Reason, RefusalError
 from volary.protocol.messages import QuorumQuery
 from volary.protocol.roster import Role, Signed
-from volary.protocol.statements import ModelStatement
+from volary.protocol.statements import ModelStatement, OutcomeStatement
 from volary.store.api.messages import create_json_response, parse_fields, read_message
 from volary.store.api.routes import ANY_ROLE, Route
+from volary.store.chain.outcomes import Outcomes
 from volary.store.ledger.transactions import Ledger
 from volary.store.quorum.certifier import MODEL_TIMEOUT_SECONDS, Certifier, retry_if_refuted
 from volary.store.quorum.confirmation import Confirmations, describe_state
@@ -34,6 +36,16 @@ async def certify_model(certifier: Certifier, statement: ModelStatement) -> Sign
         return await asyncio.wait_for(certifier.certify_once(statement, MODEL_TIMEOUT_SECONDS), RESPONSE_SECONDS)
     except TimeoutError:
         raise RefusalError(Reason.RATE_LIMITED, f"version {statement.version} is being rebuilt; ask again") from None
+
+
+async def certify_outcome(
+    certifier: Certifier, ledger: Ledger, outcomes: Outcomes, update_id: str, scope: AttributionScope, nonce: str
+) -> Signed:
+    async def certify_current_outcome() -> Signed:
+        outcome = scope.redact_outcome(await outcomes.find_outcome(update_id))
+        return await certifier.certify(OutcomeStatement(ledger.view.control.epoch, outcome, nonce))
+
+    return await retry_if_refuted(certify_current_outcome)
 
 
 @dataclass(kw_only=True)

@@ -8,17 +8,16 @@ import msgspec
 from aiohttp import web
 
 from volary.identity.certificates import Identity
-from volary.protocol.attribution import get_attribution_scope
+from volary.protocol.attribution import AttributionScope, get_attribution_scope
 from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import UnavailableError
 from volary.protocol.messages import (
     HeadQuery,
     HeadResponse,
-    Outcome,
     Witness,
 )
 from volary.protocol.roster import Role, Signed
-from volary.protocol.statements import OutcomeStatement
+from volary.store.api.certificates import certify_outcome
 from volary.store.api.messages import (
     create_empty_response,
     create_json_response,
@@ -59,17 +58,17 @@ class HeadApi:
         if query.is_starving is not None:  # A command that uses a trainer's certificate never sets it.
             self.contacts.record_trainer(caller.member_id, query.report)
         publication = await self.publisher.wait_for_head(query)
-        outcome = self.outcomes.get_cached_outcome(query.update_id) if query.update_id else None
-        outcome = outcome and get_attribution_scope(caller.member_id, caller.role).redact_outcome(outcome)
+        scope = get_attribution_scope(caller.member_id, caller.role)
+        outcome = scope.redact_outcome(self.outcomes.get_cached_outcome(query.update_id)) if query.update_id else None
         signed_outcome = None
         if not query.needs_quorum:
             certificate = _omit_if_cached(publication.signed_head.certificate, query.cached_certificate)
             signed_head = msgspec.structs.replace(publication.signed_head, certificate=certificate)
-        elif outcome is None or outcome.version is None:
+        elif outcome is None or (outcome.version is None and not query.nonce):
             publication, signed_head = await self._certify_head(publication, query)
         else:
             (publication, signed_head), signed_outcome = await asyncio.gather(
-                self._certify_head(publication, query), self._certify_outcome(outcome)
+                self._certify_head(publication, query), self._certify_outcome(outcome.update_id, scope, query.nonce)
             )
         view = self.ledger.view
         response = HeadResponse(
@@ -103,10 +102,10 @@ class HeadApi:
 
         return await retry_if_refuted(certify_newest_head)
 
-    async def _certify_outcome(self, outcome: Outcome) -> Signed | None:
-        """Without a certificate, the client asks the outcome endpoint."""
-        with contextlib.suppress(UnavailableError):
-            return await self.certifier.certify(OutcomeStatement(self.ledger.view.control.epoch, outcome))
+    async def _certify_outcome(self, update_id: str, scope: AttributionScope, nonce: str) -> Signed | None:
+        """Without a `nonce`, a failure must not hide the head. The client's next poll asks again."""
+        with contextlib.nullcontext() if nonce else contextlib.suppress(UnavailableError):
+            return await certify_outcome(self.certifier, self.ledger, self.outcomes, update_id, scope, nonce)
         return None
 
     async def _check_witness(self, request: web.Request, caller: Identity) -> web.Response:

@@ -14,15 +14,14 @@ from volary.protocol.encoding import Hash
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from volary.protocol.messages import (
     MAX_WARM_UP_BYTES,
-    Outcome,
     QuorumQuery,
     SubmitQuery,
     UploadProgress,
 )
-from volary.protocol.roster import Role, Signature, Signed
-from volary.protocol.statements import OutcomeStatement
+from volary.protocol.roster import Role, Signature
 from volary.protocol.update import UpdateHeader
 from volary.store.api.access import get_peer_certificate
+from volary.store.api.certificates import certify_outcome
 from volary.store.api.messages import (
     create_empty_response,
     create_json_response,
@@ -34,7 +33,7 @@ from volary.store.ledger.membership import Membership
 from volary.store.ledger.transactions import Ledger
 from volary.store.monitoring.contacts import Contacts
 from volary.store.monitoring.metrics import Metrics
-from volary.store.quorum.certifier import Certifier, retry_if_refuted
+from volary.store.quorum.certifier import Certifier
 from volary.store.submit.signatures import UpdateSignatures
 from volary.store.submit.submission import Submissions
 from volary.store.submit.uploads import RateLimiter, Uploads
@@ -120,13 +119,10 @@ class UpdateApi:
     async def _get_outcome(self, request: web.Request, caller: Identity) -> web.Response:
         update_id = parse_fields(request.match_info, _UpdatePath).update_id
         query, scope = parse_fields(request.query, QuorumQuery), get_attribution_scope(caller.member_id, caller.role)
-
-        async def read_outcome() -> Outcome | Signed:
-            outcome = scope.redact_outcome(await self.outcomes.find_outcome(update_id))
-            statement = OutcomeStatement(self.ledger.view.control.epoch, outcome, query.nonce)
-            return await self.certifier.certify(statement) if query.needs_quorum else outcome
-
-        return create_json_response(await retry_if_refuted(read_outcome))
+        if not query.needs_quorum:
+            return create_json_response(scope.redact_outcome(await self.outcomes.find_outcome(update_id)))
+        signed = await certify_outcome(self.certifier, self.ledger, self.outcomes, update_id, scope, query.nonce)
+        return create_json_response(signed)
 
     async def _get_upload_progress(self, request: web.Request, caller: Identity) -> web.Response:
         update_id = parse_fields(request.match_info, _UpdatePath).update_id
