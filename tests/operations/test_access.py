@@ -47,8 +47,6 @@ ALLOWED_ROLES = {
     ("GET", "/v1/peer/evaluation-reports"): {Role.REPLICA},
     ("POST", "/v1/recover"): {Role.ADMIN},
     ("PUT", "/v1/recover/roster"): {Role.ADMIN},
-    ("POST", "/v1/seal"): {Role.AGGREGATOR},
-    ("POST", "/v1/proposals"): {Role.AGGREGATOR},
     ("GET", "/v1/status"): ALL_ROLES,
     ("GET", "/metrics"): ALL_ROLES,
     ("GET", "/"): ALL_ROLES,

@@ -7,16 +7,14 @@ import numpy as np
 import pytest
 import pytest_asyncio
 
-from tests.support.cluster import AGGREGATOR_ID, OBSERVER_ID, Cluster, wait_until
-from volary.aggregator.remote import RemoteAggregator
+from tests.support.cluster import Cluster
 from volary.codec.layout import Layout
 from volary.codec.sparse import encode_update
-from volary.identity.signatures import Signer
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest, VersionRecord
 from volary.protocol.encoding import compute_hash, decode_object
 from volary.protocol.errors import Reason, RefusalError
-from volary.protocol.messages import Proposal, UpdateState
+from volary.protocol.messages import UpdateState
 from volary.protocol.roster import Parameters
 from volary.protocol.update import compute_update_id
 
@@ -92,26 +90,6 @@ async def test_refusals_have_reason_codes_and_change_nothing(cluster):
         assert (await get_refusal(client.submit_update(*update))).reason is reason
     assert (await client.get_status()).pending_count == 0
     await client.submit_update(*cluster.create_update(trainer, 1, version - MAX_STALENESS))
-
-
-async def test_wrong_proposal_is_refused_and_recorded(cluster, monkeypatch):
-    monkeypatch.setattr("volary.store.commit.scheduler.CommitScheduler._is_due", lambda *_: False)
-    aggregator = await cluster.connect(AGGREGATOR_ID, 0)
-    assert (await get_refusal(aggregator.request_seal())).reason is Reason.BUFFER_NOT_FULL
-    for version in (1, 2):
-        for trainer in cluster.trainer_ids:
-            await (await cluster.connect(trainer)).submit_update(*cluster.create_update(trainer, version, version - 1))
-        buffer = await aggregator.request_seal()
-        assert [entry.trainer for entry in buffer.entries] == cluster.trainer_ids
-        if version == 1:
-            signer = Signer(cluster.consortium.credentials[AGGREGATOR_ID])
-            assert await RemoteAggregator(aggregator, signer, 2).propose_next_version() == 1
-    refusal = await get_refusal(aggregator.propose_version(Proposal(buffer.seal, "0" * 64)))
-    assert refusal.reason is Reason.PROPOSAL_MISMATCH
-    observer = await cluster.connect(OBSERVER_ID, 0)
-    assert (await observer.get_status()).refused_proposals == {AGGREGATOR_ID: 1}
-    await wait_until(lambda: cluster.replicas[0].ledger.view.head.version == 2)
-    assert cluster.replicas[0].ledger.view.head.hash != "0" * 64
 
 
 async def test_restart_of_every_replica_keeps_pending_updates(cluster):

@@ -52,7 +52,7 @@ async def test_malformed_requests_are_refused_as_such(cluster):
         *((trainer, Request("GET", path)) for path in paths),
         *((trainer, Request("PUT", f"{SUBMIT_PATH}&payload_size={size}")) for size in (-1, 2**64, 0.5)),
         *((trainer, Request("POST", "/v1/witness", body)) for body in (NESTED_JSON, b"\xff", bytes(2**17))),
-        (AGGREGATOR_ID, Request("POST", "/v1/proposals", NESTED_JSON)),
+        (AGGREGATOR_ID, Request("POST", "/v1/model-certificates", NESTED_JSON)),
         (cluster.admin_id, Request("PUT", "/v1/roster", NESTED_JSON)),
     ]
     reasons = [(request.path[:60], await send_request(cluster, member_id, request)) for member_id, request in requests]

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.support.cluster import AGGREGATOR_ID, Cluster, wait_until
+from tests.support.cluster import Cluster, wait_until
 from volary.aggregation.registry import RULE_VERSION
 from volary.protocol.errors import UnavailableError
 from volary.protocol.messages import ReplicaHealth, RollbackRequest
@@ -39,7 +39,7 @@ async def test_minority_does_not_seal(tmp_path, peer_rule_versions):
         replica = cluster.replicas[0]
         await fill_buffer(cluster, 1, 0)
         with pytest.raises(UnavailableError, match="majority"):
-            await (await cluster.connect(AGGREGATOR_ID, timeout=0)).request_seal()
+            await replica.committer.seal_buffer()
         with pytest.raises(UnavailableError, match="majority"):
             await (await cluster.connect(cluster.admin_id, timeout=0)).request_rollback(RollbackRequest(0, 0))
         await replica.scheduler.advance_chain()

@@ -1,27 +1,24 @@
-"""The remote aggregator: proposes the next version, and recomputes every committed one that it did not propose.
+"""The remote aggregator: recomputes every committed version, independently of the replicas.
 
 It keeps no state of its own. Its report in the store tells it where to resume.
 """
 
 import asyncio
-import functools
 import logging
 import time
 from collections import deque
 
-from volary.aggregator.recomputation import fetch_encoded_manifest, find_mismatch, read_remote_blobs
+from volary.aggregator.recomputation import fetch_encoded_manifest, find_mismatch
 from volary.aggregator.reports import VersionResult, authenticate_reports, publish_results
-from volary.aggregator.worker import compute_version
 from volary.client.store_client import StoreClient
 from volary.concurrency import cancel_tasks, run_periodically
 from volary.identity.signatures import Signer
 from volary.protocol.encoding import compute_hash
-from volary.protocol.errors import IntegrityError, Reason, RefusalError
-from volary.protocol.messages import Proposal
+from volary.protocol.errors import IntegrityError, RefusalError
 from volary.protocol.verification import describe_alarm
 from volary.protocol.version_ranges import VersionRanges, collect_ranges, subtract_ranges
 
-SEAL_RETRY_INTERVAL = 1.0
+HEAD_POLL_INTERVAL = 1.0
 ROSTER_POLL_INTERVAL = 1.0
 REPORT_INTERVAL = 1.0
 REMINDER_INTERVAL = 60.0
@@ -35,7 +32,6 @@ class RemoteAggregator:
         self._client = client
         self._signer = signer
         self._thread_count = thread_count
-        self._proposed_hash: str | None = None
         self._unpublished_results: dict[int, VersionResult] = {}
         self._skipped_versions: set[int] = set()
         self._has_report = False
@@ -44,38 +40,20 @@ class RemoteAggregator:
     async def run_forever(self) -> None:
         tasks = [
             asyncio.create_task(run_periodically(self._client.confirm_roster, ROSTER_POLL_INTERVAL)),
-            asyncio.create_task(run_periodically(self._verify_and_propose, SEAL_RETRY_INTERVAL)),
+            asyncio.create_task(run_periodically(self._verify_new_versions, HEAD_POLL_INTERVAL)),
         ]
         try:
             await asyncio.gather(*tasks)
         finally:
             await cancel_tasks(tasks)
 
-    async def _verify_and_propose(self) -> None:
+    async def _verify_new_versions(self) -> None:
         try:
             await self.verify_committed_versions()
         except IntegrityError as error:
-            # A store that lost versions contradicts its earlier answers until it is recovered.
+            # A store that lost versions contradicts its earlier answers until it is restored.
             logger.error("the store's answers are inconsistent: %s", error)
             self._unpublished_results.clear()
-            return
-        try:
-            await self.propose_next_version()
-        except IntegrityError as error:
-            logger.error("the sealed buffer is invalid: %s", error)
-        except RefusalError as error:
-            # The next pass decides whether a refused proposal means a wrong version or an amended seal.
-            if error.reason not in (Reason.BUFFER_NOT_FULL, Reason.PROPOSAL_MISMATCH):
-                raise
-
-    async def propose_next_version(self) -> int:
-        """Run one step and return its version. Raise RefusalError if the buffer is not full or the store disagrees."""
-        buffer = await self._client.request_seal()
-        result = await compute_version(buffer, functools.partial(read_remote_blobs, self._client), self._thread_count)
-        self._proposed_hash = compute_hash(result.manifest)
-        await self._client.propose_version(Proposal(buffer.seal, self._proposed_hash))
-        logger.info("proposal accepted", extra={"version": buffer.seal.version, "hash": self._proposed_hash})
-        return buffer.seal.version
 
     async def verify_committed_versions(self) -> None:
         """Recompute and report each retained version that this member's report lacks."""
@@ -112,8 +90,7 @@ class RemoteAggregator:
         """Return False if the version cannot be recomputed."""
         try:
             manifest = await fetch_encoded_manifest(self._client, version)
-            is_proposed = compute_hash(manifest) == self._proposed_hash
-            mismatch = None if is_proposed else await find_mismatch(self._client, manifest, self._thread_count)
+            mismatch = await find_mismatch(self._client, manifest, self._thread_count)
         except (RefusalError, IntegrityError) as error:
             logger.warning("version %d cannot be verified: %s", version, error, extra={"version": version})
             self._skipped_versions.add(version)

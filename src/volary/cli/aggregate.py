@@ -21,22 +21,15 @@ def register_commands(app: typer.Typer) -> None:
 
 def run_aggregate(
     config_path: Annotated[Path, typer.Argument(metavar="CONFIG", help="The aggregator's TOML file.")],
-    once: Annotated[
-        bool, typer.Option("--once", help="Run one step and exit; fail if the buffer is not full.")
-    ] = False,
+    once: Annotated[bool, typer.Option("--once", help="Recompute the versions so far, and exit.")] = False,
     thread_count: Annotated[int, typer.Option(min=1, help="Threads of the step.")] = 1,
 ) -> None:
-    """Propose versions, recompute every committed one, and raise an alarm in the store if one differs."""
+    """Recompute every committed version, and raise an alarm in the store if one differs."""
     config = fill_chain_id(config_path, load_node_config(config_path, ClientConfig, Role.AGGREGATOR))
 
     async def run_steps() -> None:
         async with StoreClient(config) as client:
             aggregator = RemoteAggregator(client, Signer(config.credentials), thread_count)
-            if not once:
-                return await aggregator.run_forever()
-            try:
-                typer.echo(f"Version {await aggregator.propose_next_version()} is committed.")
-            finally:
-                await aggregator.verify_committed_versions()
+            await (aggregator.verify_committed_versions() if once else aggregator.run_forever())
 
     run_until_signal(run_steps)

@@ -43,7 +43,6 @@ def print_status(status: Status) -> None:
     lines |= describe_quality(status)
     lines["Pinned"] = ", ".join(map(str, status.pinned_versions))
     lines["Withdrawn pins"] = ", ".join(map(str, status.withdrawn_pins))
-    lines["Bad proposals"] = ", ".join(f"{name} ({count})" for name, count in status.refused_proposals.items())
     lines["Not verified"] = format_ranges(status.unverified_versions) if status.unverified_versions else ""
     for label, text in lines.items():
         if text:

@@ -47,11 +47,9 @@ from volary.protocol.messages import (
     HeadStatement,
     Loss,
     Outcome,
-    Proposal,
     QuorumQuery,
     RecoveryRequest,
     RollbackRequest,
-    SealedBuffer,
     Status,
     SubmitQuery,
     UpdateState,
@@ -460,12 +458,6 @@ class StoreClient:
             return state.evaluation_reset_version >= head_version
 
         await self._apply_change(Request("DELETE", "/v1/evaluation"), is_reset)
-
-    async def request_seal(self) -> SealedBuffer:
-        return await self._call_json(Request("POST", "/v1/seal"), SealedBuffer)
-
-    async def propose_version(self, proposal: Proposal) -> None:
-        await self._call(Request("POST", "/v1/proposals", msgspec.json.encode(proposal), _SLOW_CALL_SECONDS))
 
     async def get_version_updates(self, version: int) -> VersionUpdates:
         return await self._call_json(Request("GET", f"/v1/versions/{version}/updates"), VersionUpdates)

@@ -24,8 +24,6 @@ class Reason(StrEnum):
     OFFSET_MISMATCH = "offset_mismatch"
     UPLOAD_INTERRUPTED = "upload_interrupted"
     RATE_LIMITED = "rate_limited"
-    BUFFER_NOT_FULL = "buffer_not_full"
-    PROPOSAL_MISMATCH = "proposal_mismatch"
     ROSTER_CONFLICT = "roster_conflict"
     REPORT_CONFLICT = "report_conflict"
     ROSTER_INVALID = "roster_invalid"

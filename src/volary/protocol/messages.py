@@ -209,13 +209,6 @@ class SealedBuffer(msgspec.Struct, frozen=True):
     entries: tuple[BufferEntry, ...]
 
 
-class Proposal(msgspec.Struct, frozen=True):
-    """The manifest names the record and the delta by hash, so its own hash stands for all three."""
-
-    seal: Seal
-    manifest_hash: Hash
-
-
 class RollbackRequest(msgspec.Struct, frozen=True):
     version: Count
     head_version: Count
@@ -253,7 +246,7 @@ class Status(msgspec.Struct, frozen=True):
     replicas: tuple[ReplicaHealth, ...]
     pinned_versions: tuple[int, ...]
     refused_proposals: dict[str, int]
-    """Count by aggregator, at this replica."""
+    """Always empty. A client of release 0.7.0 requires the field."""
     waiting_for: str
     """`updates`, `step`, `payloads`, `quorum`, `disk_space`, `catch_up` or `recovery`."""
     explanation: str

@@ -28,7 +28,7 @@ from volary.codec.sparse import encode_update
 from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import compute_hash, encode_object
 from volary.protocol.errors import RefusalError, UnavailableError
-from volary.protocol.messages import Head, Proposal, RollbackRequest, SubmitQuery, Witness
+from volary.protocol.messages import Head, RollbackRequest, SubmitQuery, Witness
 from volary.protocol.roster import Member, Parameters, Role, Roster
 from volary.protocol.update import UpdateHeader, compute_update_id
 from volary.store.blobs.directory import Blob
@@ -56,7 +56,6 @@ _OPTIONAL_ACTIONS = {
     "find_outcome": 2,
     "collect_payloads": 6,
     "repair_payloads": 1,
-    "propose_version": 1,
     "change_roster": 3,
     "change_pins": 2,
     "present_witness": 1,
@@ -266,10 +265,6 @@ class Schedule:
     async def _advance_chain(self, replica):
         await replica.ledger.refresh(barrier=False)
         await replica.advance_chain()
-
-    async def _propose_version(self, replica):
-        await replica.committer.check_proposal("operator/aggregator", Proposal(self.checker.seal, "0" * 64))
-        self.checker.require(False, "a wrong proposal is refused")
 
     async def _poll_ledger(self, replica):
         previous = replica.publisher.publication

@@ -38,8 +38,8 @@ _STATUS_BY_REASON = {
     Reason.DISK_FULL: 507,
     **dict.fromkeys((Reason.UNAVAILABLE, Reason.HALTED), 503),
     **dict.fromkeys((Reason.FUTURE_BASE, Reason.TOO_STALE, Reason.SEQUENCE_MISMATCH, Reason.UPDATE_PENDING), 409),
-    **dict.fromkeys((Reason.OFFSET_MISMATCH, Reason.UPLOAD_INTERRUPTED, Reason.BUFFER_NOT_FULL), 409),
-    **dict.fromkeys((Reason.PROPOSAL_MISMATCH, Reason.ROSTER_CONFLICT, Reason.REPORT_CONFLICT), 409),
+    **dict.fromkeys((Reason.OFFSET_MISMATCH, Reason.UPLOAD_INTERRUPTED), 409),
+    **dict.fromkeys((Reason.ROSTER_CONFLICT, Reason.REPORT_CONFLICT), 409),
 }
 
 logger = logging.getLogger(__name__)

@@ -8,7 +8,6 @@ import contextlib
 import logging
 import secrets
 import time
-from collections import Counter
 from collections.abc import Callable, Sequence
 
 import msgspec
@@ -21,8 +20,8 @@ from volary.protocol.admission import list_required_updates
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest, Seal, VersionRecord
 from volary.protocol.encoding import compute_hash, decode_object
-from volary.protocol.errors import Reason, RefusalError, UnavailableError
-from volary.protocol.messages import Proposal, ReplicaHealth, SealedBuffer
+from volary.protocol.errors import RefusalError, UnavailableError
+from volary.protocol.messages import ReplicaHealth, SealedBuffer
 from volary.protocol.quorum import Quorum
 from volary.protocol.roster import decode_roster
 from volary.protocol.statements import StepStatement
@@ -77,7 +76,6 @@ class Committer:
         self._steps = Batcher(self._compute_batch, concurrency=1, max_batch_size=2**31)
         self._step_ended = Notifier()
         self._computed: tuple[SealedBuffer, StepResult] | None = None
-        self.refused_proposals: Counter[str] = Counter()
 
     async def seal_buffer(self, must_reject_revoked: bool = False) -> SealedBuffer | None:
         """Return the buffer that awaits its step, sealing it first if it is full. None: it is not full.
@@ -234,21 +232,3 @@ class Committer:
                 logger.error("payloads were destroyed", extra={"version": seal.version, "update_ids": destroyed_ids})
         else:
             raise UnavailableError(f"version {seal.version} waits for {len(missing_ids)} payloads")
-
-    async def check_proposal(self, aggregator: str, proposal: Proposal) -> None:
-        """Return once the proposed version is committed; raise and record a proposal that differs from it."""
-        seal = proposal.seal
-        if seal.version > self._ledger.view.head.version:
-            await self._ledger.refresh()
-            await self.commit_sealed_buffer(seal)
-        await self._chain.catch_up()
-        manifests = self._chain.get_manifests(seal.version, seal.version) if 0 <= seal.version < 2**53 else []
-        if manifests and compute_hash(manifests[0]) == proposal.manifest_hash:
-            return
-        if not manifests and self._ledger.view.seal == seal:
-            raise UnavailableError(f"version {seal.version} is not committed yet")
-        if not manifests or decode_object(manifests[0], Manifest).seal != seal:
-            raise RefusalError(Reason.PROPOSAL_MISMATCH, f"the proposed seal is not the seal of version {seal.version}")
-        self.refused_proposals[aggregator] += 1
-        logger.error("refused a proposal", extra={"aggregator": aggregator, "version": seal.version})
-        raise RefusalError(Reason.PROPOSAL_MISMATCH, f"the proposal differs from recomputed version {seal.version}")

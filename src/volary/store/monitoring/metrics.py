@@ -85,7 +85,6 @@ def _read_store_gauges(status: Status) -> dict[str, tuple[str, float | None]]:
         "unrecoverable_versions": ("Versions that every replica lacks.", count_versions(status.unrecoverable_versions)),
         "mismatch_alarms": ("Members that report a wrong version.", len(status.mismatched_versions)),
         "unverified_versions": ("Versions that no member has recomputed.", count_versions(status.unverified_versions)),
-        "refused_proposals": ("Wrong proposals since start.", sum(status.refused_proposals.values())),
         "expiring_certificates": ("Certificates with under 30 days left.", expiring.count if expiring else 0),
         "authority_expiry_time_seconds": ("Unix time at which the authority expires.", status.authority_expiry_time),
     }

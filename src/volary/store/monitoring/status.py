@@ -17,7 +17,6 @@ from volary.protocol.roster import Role
 from volary.protocol.version_ranges import subtract_ranges
 from volary.store.chain.outcomes import Outcomes
 from volary.store.chain.verifications import Verifications
-from volary.store.commit.committer import Committer
 from volary.store.commit.pacing import Pacing
 from volary.store.commit.publisher import Publisher
 from volary.store.ledger.membership import Membership
@@ -43,7 +42,6 @@ class StatusReporter:
     verifications: Verifications
     pacing: Pacing
     publisher: Publisher
-    committer: Committer
     supervisor: EtcdSupervisor | None
     list_replica_health: Callable[[], list[ReplicaHealth]]
 
@@ -95,7 +93,7 @@ class StatusReporter:
             pinned_versions=self.ledger.view.pins,
             withdrawn_pins=tuple(filter(self.ledger.view.is_version_lost, self.ledger.view.saved_pins)),
             unpin_counts=self.ledger.view.unpin_counts,
-            refused_proposals=dict(self.committer.refused_proposals),
+            refused_proposals={},
             waiting_for=waiting_for,
             explanation=explanation,
             age_seconds=age_seconds if math.isfinite(age_seconds) else None,

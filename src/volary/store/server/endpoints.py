@@ -5,7 +5,6 @@ from aiohttp import web
 from volary.protocol.errors import Reason, RefusalError
 from volary.store.api.access import AccessControl
 from volary.store.api.administration import AdministrationApi
-from volary.store.api.aggregators import AggregatorApi
 from volary.store.api.certificates import CertificateApi
 from volary.store.api.downloads import DownloadPacer
 from volary.store.api.evaluations import EvaluationApi
@@ -87,7 +86,6 @@ def _create_route_groups(replica: Replica, metrics: Metrics) -> list[RouteGroup]
             archive=replica.archive,
             witnesses=replica.witnesses,
         ),
-        AggregatorApi(ledger=replica.ledger, committer=replica.committer),
         VerificationApi(verifications=replica.verifications),
         EvaluationApi(evaluations=replica.evaluations, verifier=replica.verifier),
         MonitoringApi(reporter=replica.status_reporter, registry=metrics.registry),

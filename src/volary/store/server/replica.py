@@ -195,7 +195,6 @@ class Replica:
             verifications=self.verifications,
             pacing=self.pacing,
             publisher=self.publisher,
-            committer=self.committer,
             supervisor=self.supervisor,
             list_replica_health=self.list_replica_health,
         )

@@ -11,22 +11,15 @@ import time
 from typing import Any
 from unittest import mock
 
-import msgspec
-
-from volary.aggregator import remote as aggregator
+from volary.aggregator import recomputation
 from volary.aggregator.worker import compute_version
 from volary.client.relay_server import HOLD_SECONDS, RelayServer
-from volary.client.store_client import StoreClient
 from volary.logs import configure_logging
-from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import Reason, RefusalError
-from volary.protocol.messages import Proposal
 from volary.testbed.launch.processes import COMMAND_ENTRY_POINT
 from volary.testbed.scenario.faults import Kind
 
 EFFECT_MESSAGE = "fault effect"
-LATE_PROPOSAL_SECONDS = 1.0
-"""An aggregator that was paused in a step runs this long afterwards, to send its outdated proposal."""
 
 logger = logging.getLogger(__name__)
 
@@ -42,14 +35,7 @@ def run_with_behavior(kind: str, value: str, entry_point: str, *arguments: str) 
         case Kind.CLOCK_SKEW:
             _skew_clock(float(value))
         case Kind.KILL_MID_STEP | Kind.PAUSE_MID_STEP:
-            _skip_verification()
             _stop_in_first_step()
-        case Kind.STALLED_PROPOSAL:
-            _skip_verification()
-            _withhold_proposals()
-        case Kind.WRONG_PROPOSAL:
-            _skip_verification()
-            _alter_proposals()
         case Kind.ALTERING_RELAY:
             _alter_relayed_blobs()
         case Kind.WITHHOLDING_RELAY:
@@ -69,43 +55,14 @@ def _skew_clock(offset_seconds: float) -> None:
     log_effect("clock")
 
 
-def _skip_verification() -> None:
-    """An aggregator proposes only after it has verified every version, which a busy machine can delay indefinitely."""
-    mock.patch.object(aggregator.RemoteAggregator, "verify_committed_versions").start()
-
-
 def _stop_in_first_step() -> None:
     async def stop_and_compute(*arguments: Any) -> Any:
         patch.stop()
         os.kill(os.getpid(), signal.SIGSTOP)
         return await compute_version(*arguments)
 
-    patch = mock.patch.object(aggregator, "compute_version", stop_and_compute)
+    patch = mock.patch.object(recomputation, "compute_version", stop_and_compute)
     patch.start()
-
-
-def _withhold_proposals() -> None:
-    async def discard_proposal(client: StoreClient, proposal: Proposal) -> None:
-        log_effect("sealed without a proposal")
-
-    mock.patch.object(StoreClient, "propose_version", discard_proposal).start()
-
-
-def _alter_proposals() -> None:
-    propose_version = StoreClient.propose_version
-
-    async def propose_wrong_versions(client: StoreClient, proposal: Proposal) -> None:
-        wrong_hash = compute_hash(proposal.manifest_hash.encode())
-        wrong_seal = msgspec.structs.replace(proposal.seal, seed=bytes(32))
-        for wrong_proposal in (Proposal(proposal.seal, wrong_hash), Proposal(wrong_seal, wrong_hash)):
-            try:
-                await propose_version(client, wrong_proposal)
-            except RefusalError as error:
-                log_effect(error.reason)
-            else:
-                raise AssertionError(f"the store accepted {wrong_proposal}")
-
-    mock.patch.object(StoreClient, "propose_version", propose_wrong_versions).start()
 
 
 def _alter_relayed_blobs() -> None:

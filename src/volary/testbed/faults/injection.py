@@ -51,7 +51,7 @@ _INJECTORS: dict[Kind, InjectFault] = {
     Kind.ROLLBACK: roll_back_model,
     Kind.CORRUPTED_BLOB: disk_faults.corrupt_blobs,
     Kind.FULL_DISK: disk_faults.fill_disk,
-    **dict.fromkeys((Kind.WRONG_PROPOSAL, Kind.STALLED_PROPOSAL, *RELAY_KINDS), process_faults.run_dishonest_node),
+    **dict.fromkeys(RELAY_KINDS, process_faults.run_dishonest_node),
     **dict.fromkeys(DISHONEST_TRAINER_KINDS, process_faults.run_dishonest_trainer),
     **dict.fromkeys(MISUSE_KINDS, resource_faults.run_misusing_trainer),
     **dict.fromkeys((Kind.SLOW_CONNECTIONS, Kind.SLOW_LINK), resource_faults.slow_network),

@@ -1,6 +1,5 @@
 """Faults that signal a process, or restart it with a changed behavior."""
 
-import asyncio
 import contextlib
 import os
 import signal
@@ -132,7 +131,6 @@ async def interrupt_step(fault: Fault) -> str:
         process_id = await fault.get_process_id()
         await wait_for_effect(lambda: _read_state(process_id) == "T", "a step in progress")
         evidence = await inject(fault)
-        await asyncio.sleep(behaviors.LATE_PROPOSAL_SECONDS)
     return f"{evidence}, with a step in progress"
 
 

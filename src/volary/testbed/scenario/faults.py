@@ -53,8 +53,6 @@ class Kind(StrEnum):
     ROLLBACK = "rollback"
     CORRUPTED_BLOB = "corrupted_blob"
     FULL_DISK = "full_disk"
-    WRONG_PROPOSAL = "wrong_proposal"
-    STALLED_PROPOSAL = "stalled_proposal"
     ALTERING_RELAY = "altering_relay"
     WITHHOLDING_RELAY = "withholding_relay"
     FLOOD = "flood"
@@ -111,7 +109,6 @@ TARGETS_BY_KIND: dict[Kind, tuple[Target, ...]] = {
     Kind.SEQUENTIAL_WIPES: (Target.REPLICA,),
     Kind.UNREACHABLE_PAYLOAD: (Target.TRAINER,),
     Kind.FULL_DISK: (Target.REPLICA, Target.TRAINER),
-    **dict.fromkeys((Kind.WRONG_PROPOSAL, Kind.STALLED_PROPOSAL), (Target.AGGREGATOR,)),
     **dict.fromkeys((*RELAY_KINDS, *DISHONEST_TRAINER_KINDS, *MISUSE_KINDS), (Target.TRAINER,)),
 }
 
