@@ -17,7 +17,7 @@ from tests.trainer.test_signal_handlers import expect_child_signal_error
 from volary import files
 from volary.codec.sparse import apply_delta
 from volary.protocol.roster import Parameters
-from volary.trainer import accumulator, base, signals
+from volary.trainer import accumulator, base, jump_check, signals
 from volary.trainer.parameters import ArrayParameters
 from volary.trainer.session import Session
 from volary.trainer.state import StateDirectory
@@ -62,7 +62,11 @@ def cluster(tmp_path, monkeypatch):
 
 
 def take_saved_work(cluster, trainer):
-    """Return the sum of the outbox and the residual, and delete both."""
+    """Return the sum of the outbox and the residual, and delete both.
+
+    The history goes too: the next process repeats the work bit for bit, which would equal a resumed checkpoint.
+    """
+    (trainer.config.state_directory / jump_check.FILE_NAME).unlink(missing_ok=True)
     with contextlib.closing(StateDirectory(trainer.config.state_directory, trainer.member_id)) as directory:
         values = directory.take_residual(cluster.layout.size).values
         if (update := directory.load_outbox()) is not None:

@@ -158,6 +158,26 @@ def test_resumed_checkpoint_does_not_undo_a_rollback(cluster, loop, history, met
     assert compute_error(checkpoint) < 0.45 and 0.75 < compute_error(read_head(cluster)) < 0.9
 
 
+@pytest.mark.parametrize("value", [np.nan, 1e6])
+def test_checkpoint_that_is_loaded_after_a_divergence_is_not_sent(cluster, loop, value):
+    with loop.create_trainer(cluster.config) as trainer:
+        checkpoints = run_periods(trainer, loop, 4)
+        loop.rate = value
+        loop.take_step()
+        if np.isnan(value):
+            with pytest.raises(volary.InputError, match="diverged"):
+                trainer.submit()
+        loop.load_weight(checkpoints[0])
+        assert trainer.submit() is None
+
+
+def test_unknown_weights_that_are_copied_between_optimizer_steps_are_not_sent(cluster):
+    with (loop := TorchLoop()).create_trainer(cluster.config) as trainer:
+        loop.write_weight(1.5 * run_periods(trainer, loop, 6)[-1])
+        loop.take_step()
+        assert trainer.submit() is None
+
+
 def test_damaged_history_is_ignored(cluster, caplog):
     with (loop := NumpyLoop()).create_trainer(cluster.config) as trainer:
         run_periods(trainer, loop, 1)
@@ -224,6 +244,14 @@ def test_restoring_weights_from_after_the_last_version_is_work(cluster, loop):
         loop.load_weight(checkpoints[100])
         assert trainer.submit() is not None and trainer.flush().weight
     np.testing.assert_allclose(read_head(cluster), checkpoints[100][0], atol=0.02)
+
+
+def test_loop_that_loads_each_step_loses_only_its_first_two(cluster):
+    loop = TorchLoop()
+    loop.take_step = lambda: loop.load_weight(loop.read_weight() - loop.rate * loop.compute_gradient())
+    with loop.create_trainer(cluster.config) as trainer:
+        run_periods(trainer, loop, 4)
+        assert trainer.discard_count == 2
 
 
 def test_disabled_check_submits_any_change(cluster, loop):

@@ -270,12 +270,21 @@ class BaseTrainer:
 
     @contextlib.contextmanager
     def _write_parameters(self) -> Iterator[None]:
-        """Keep the block's changes from the jump check. After an exception it resumes with the next write."""
-        if self._jump_check is not None:
-            self._jump_check.begin_write()
-        yield
-        if self._jump_check is not None:
-            self._jump_check.end_write()
+        """Keep the block's changes from the jump check."""
+        if (check := self._jump_check) is None:
+            yield
+            return
+        check.begin_write()
+        is_unchanged = False
+        try:
+            yield
+        except InputError:
+            # Values that are not finite stop a write before it begins, and a loop may then load a checkpoint.
+            is_unchanged = self._accumulator.is_loaded
+            raise
+        finally:
+            if not is_unchanged:
+                check.end_write()
 
     def _discard_work(self, discard: Discard, status: StoreStatus) -> None:
         """Drop the work, the residual and the unmerged updates. The next `_load_version` replaces the parameters."""
@@ -283,7 +292,7 @@ class BaseTrainer:
             self._accumulator.discard_work()
             self._connection.unmerged_payloads.clear()
             if self._jump_check is not None:
-                self._jump_check.begin_write()
+                self._jump_check.stop_observing()
             self._state = self._state.record_discard(discard, status)
             self.discard_count += 1
             self._connection.report_discard(discard.reason)

@@ -58,15 +58,23 @@ class JumpCheck:
         return self._detector.jump if is_final or self._detector.is_confirmed else None
 
     def begin_write(self) -> None:
+        """Call it after `find_jump` with `is_final`, or after `stop_observing`."""
         if self._entries and self._detector.initial_values is None:
             self._detector.initial_values = self._read_sample().get_values()
-        self._pending_samples.clear()
-        self._detector.end_descent()
 
     def end_write(self) -> None:
-        if self._entries:
-            self._detector.start_descent(self._read_sample().get_values())
+        try:
+            if self._entries:
+                self._detector.start_descent(self._read_sample().get_values())
+        except BaseException:
+            self.stop_observing()
+            raise
         self._is_load_noted = False
+
+    def stop_observing(self) -> None:
+        """Ignore all changes until `end_write`."""
+        self._pending_samples.clear()
+        self._detector.end_descent()
 
     def check_repeats(self) -> None:
         """Raise InputError if the loop overwrites every version, so that none of its work can be sent."""
@@ -89,7 +97,7 @@ class JumpCheck:
             logger.warning("cannot save %s: %s", self._path, error)
 
     def close(self) -> None:
-        self._detector.end_descent()
+        self.stop_observing()
         self.save_history()
 
     def _read_sample(self) -> PendingValues:

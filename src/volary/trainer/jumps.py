@@ -30,6 +30,8 @@ _STEP_DECAY = 0.85
 """Per write of the SDK that follows training."""
 _FIRST_STEP_COUNT = 4
 _FIRST_STEP_RATIO = 10.0
+_MIN_OPTIMIZER_STEP_COUNT = 3
+"""After this many changes by an optimizer alone, a long change from elsewhere is no training."""
 _MIN_DRAW_SIZE = 16
 _MIN_DRAW_STANDARD_ERRORS = 4.0
 _MAX_DRAW_SLOPE = 0.2
@@ -107,6 +109,8 @@ class JumpDetector:
         self._step_count = 0
         self._jump_step = self._first_step = self._longest_later_step = np.zeros_like(self.step_lengths)
         self._is_first_step_checked = False
+        self._optimizer_step_count = 0
+        """The consecutive changes that an optimizer has made."""
 
     @property
     def is_observing(self) -> bool:
@@ -114,13 +118,15 @@ class JumpDetector:
 
     def start_descent(self, values: FloatArray) -> None:
         """Call it after each write."""
+        if self._last_values is not None:
+            values = np.where(np.isfinite(values), values, self._last_values)
         self.end_descent()
         if np.isfinite(values).all():
             self.trail.add_point(values)
             self._last_values, self._start_time = values, self.trail.time
 
     def end_descent(self) -> None:
-        """Call it before each write. Samples are ignored until `start_descent`."""
+        """Samples are ignored until `start_descent`."""
         if self._step_count:
             lengths, points = self._get_descent_step(), self.trail.points
             points["step_length"][points["time"] >= self._start_time] = _compute_norm(lengths)
@@ -155,6 +161,7 @@ class JumpDetector:
                 self._is_first_step_checked = sample.cause is Cause.OPTIMIZER_STEP or bool(self.step_lengths.any())
             self.jump, self.is_confirmed, distance = self._classify_change(sample, last_values, lengths)
         self._last_values = values
+        self._optimizer_step_count = self._optimizer_step_count + 1 if sample.cause is Cause.OPTIMIZER_STEP else 0
         if self.jump is not None:
             self._jump_step = lengths
             return
@@ -194,10 +201,13 @@ class JumpDetector:
             if not (is_repeated or _hash_values(last_values) in copies["parent_hash"]):
                 return _Verdict(Jump.RETURN, True, length)
         step_lengths, distance = np.maximum(self.step_lengths, self._get_descent_step()), length
-        if length > (limit := (1 if cause is Cause.LOAD else JUMP_RATIO) * _compute_norm(step_lengths)):
-            points = self.trail.points
+        limit, points = JUMP_RATIO * _compute_norm(step_lengths), self.trail.points
+        if length > limit or cause is Cause.LOAD:
             distance = compute_hull_distance(points["values"][points["time"] >= self._start_time], values)
-        if cause is Cause.LOAD and distance > max(limit, length / JUMP_RATIO):
+        if cause is Cause.LOAD and is_dense and distance > JUMP_RATIO * self._measure_earlier_distance(values):
+            return _Verdict(Jump.RETURN, True, distance)
+        is_outside_optimizer = cause is Cause.UNKNOWN and self._optimizer_step_count >= _MIN_OPTIMIZER_STEP_COUNT
+        if (cause is Cause.LOAD or is_outside_optimizer) and distance > max(limit, length / JUMP_RATIO):
             return _Verdict(Jump.LOAD, True, distance)
         if self._rejected_values is not None and length > JUMP_RATIO * _compute_norm(values - self._rejected_values):
             return _Verdict(Jump.RETURN, False, distance)
@@ -205,6 +215,10 @@ class JumpDetector:
             return _Verdict(Jump.RETURN, False, distance)
         is_long = (lengths > step_lengths) & (cause is not Cause.OPTIMIZER_STEP and distance > length / JUMP_RATIO)
         return _Verdict(Jump.DRAW if self._is_random_draw(last_values, values, is_long) else None, False, distance)
+
+    def _measure_earlier_distance(self, values: FloatArray) -> float:
+        points = self.trail.points["values"][self.trail.points["time"] < self._start_time]
+        return compute_hull_distance(points, values) if len(points) else math.inf
 
     def _is_near_earlier_weights(self, sample: Sample, last_values: FloatArray, distance: float) -> bool:
         points, values = self.trail.points, sample.values
@@ -216,8 +230,8 @@ class JumpDetector:
         if distance <= JUMP_RATIO * nearest_point["step_length"]:
             return False  # After a rollback, the steps are as long as they were then.
         if sample.cause is Cause.OPTIMIZER_STEP:
-            points = points[[np.argmax(points["time"])]]
-        return distance > JUMP_RATIO * compute_hull_distance(points["values"], values)
+            return distance > JUMP_RATIO * _compute_norm(values - points["values"][np.argmax(points["time"])])
+        return distance > JUMP_RATIO * self._measure_earlier_distance(values)
 
     def _is_random_draw(self, old: FloatArray, new: FloatArray, is_candidate: NDArray[np.bool_]) -> bool:
         """Regress each tensor's new values on its old ones. A step leaves a slope of 1, and a draw one of 0."""

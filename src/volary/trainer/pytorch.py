@@ -13,6 +13,7 @@ from typing import Any, Self
 
 import numpy as np
 import torch
+import torch.distributed as dist
 from numpy.typing import NDArray
 
 from volary.codec.layout import STATE_SUFFIX, FloatArray, Layout
@@ -211,12 +212,12 @@ class TorchTrainer(Trainer):
         return self
 
     def _check_ranks(self) -> None:
-        if (wrapper := find_distributed_wrapper(self._module)) is None or wrapper.process_group.size() == 1:
+        if not (dist.is_available() and dist.is_initialized() and dist.get_world_size() > 1):
             return
         advice = "open volary.trainer.torch_distributed.DistributedTrainer on every rank"
-        if (rank := wrapper.process_group.rank()) != 0:
+        if (wrapper := find_distributed_wrapper(self._module)) is not None and (rank := wrapper.process_group.rank()):
             raise InputError(f"TorchTrainer was opened on rank {rank}, so the ranks would diverge: {advice}")
-        logger.warning("TorchTrainer changes only rank 0: broadcast the tensors before each step, or %s", advice)
+        logger.warning("TorchTrainer changes only its own rank: broadcast the tensors before each step, or %s", advice)
 
     def _stop_work(self) -> None:
         super()._stop_work()
