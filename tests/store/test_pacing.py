@@ -11,7 +11,8 @@ def create_pacing(count_updates):
     view = SimpleNamespace(
         seal=SimpleNamespace(version=0),
         is_sealed=False,
-        parameters=Parameters(buffer_size=480, max_byzantine_count=120),
+        parameters=(parameters := Parameters(buffer_size=480, max_byzantine_count=120)),
+        roster=SimpleNamespace(parameters=parameters),
         count_mergeable_updates=lambda: count_updates(clock.now),
     )
     return Pacing(SimpleNamespace(view=view), lambda: clock.now), clock
