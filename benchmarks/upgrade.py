@@ -4,6 +4,7 @@
 
 OLD_CHECKOUT is a clone of the earlier release after `make install`. It creates 3 replicas and the trainers, in a
 private network namespace. The replicas and their etcd are upgraded one at a time, and one phase later the trainers.
+The admin then requires certificates.
 Finally one replica is wiped, and the model is rolled back to a pin of the earlier release.
 The exit status is 1 if data changed or is missing, commits stopped for 60 s, or AUPRC fell by over 2 points.
 """
@@ -177,14 +178,16 @@ def run_phases(nodes, options, trainer_ids):
     replica_upgrade_time = time.time()
     for member_id in REPLICA_URLS:
         nodes.restart_node(NEW_CHECKOUT, member_id)
-        pins.append(pin_head(NEW_CHECKOUT))
+        pins.append(pin_head(old_checkout))  # The new commands need a majority of upgraded replicas.
     print("All replicas are upgraded", file=sys.stderr)
     time.sleep(options.phase_seconds)
     print("Upgrading the trainers", file=sys.stderr)
     trainer_upgrade_time = time.time()
     for member_id in trainer_ids:
         nodes.restart_node(NEW_CHECKOUT, member_id)
-    time.sleep(options.phase_seconds)
+    time.sleep(options.phase_seconds / 2)
+    run_command(NEW_CHECKOUT, "consortium", "require-certificates", ADMIN_CONFIG)
+    time.sleep(options.phase_seconds / 2)
     return [*pins, pin_head(NEW_CHECKOUT)], replica_upgrade_time, trainer_upgrade_time
 
 

@@ -1,7 +1,7 @@
 """Signs statements for any replica that asks, this one included.
 
-Invariant: a statement is signed only if this replica's own ledger and blobs confirm it, after a read from the
-ledger's quorum that began after the request. What it says of the chain must be part of the verified chain.
+Invariant: a statement is signed only if this replica's own ledger and blobs confirm it. One that can become false
+needs a read from the ledger's quorum that began after the request. Of the chain, only the verified part counts.
 """
 
 import asyncio
@@ -67,7 +67,8 @@ class Confirmations:
     async def answer_statements(self, bodies: Sequence[bytes]) -> Answers:
         """Raise IntegrityError if a body is no statement."""
         statements = list(map(_decode_statement, bodies))
-        await self.ledger.refresh(barrier=False)
+        if any(map(self._needs_refresh, statements)):
+            await self.ledger.refresh(barrier=False)
         # An acknowledgement need not wait while a new version is indexed.
         if not all(self._is_pending(statement) for statement in statements):
             try:
@@ -90,6 +91,14 @@ class Confirmations:
             raise UnavailableError(f"version {snapshot.version} is not indexed")
         epoch = self.ledger.view.control.epoch
         return ModelStatement(epoch, self.genesis_hash, snapshot.version, manifest_hash, snapshot.model_hash)
+
+    def _needs_refresh(self, statement: Statement) -> bool:
+        """A read from the ledger's quorum costs a round trip and a scan of every key."""
+        match statement:
+            case HeadStatement(nonce="", version=version) | OutcomeStatement(outcome=Outcome(version=int(version))):
+                return version > self.ledger.view.head.version
+            case _:
+                return not self._is_pending(statement)
 
     def _is_pending(self, statement: Statement) -> bool:
         return isinstance(statement, Acknowledgement) and statement.update_id in self.ledger.view.pending
