@@ -56,6 +56,13 @@ def test_work_saved_before_the_first_acknowledgement_is_sent(cluster, is_empty):
     assert submit_work(cluster, 3) == {2, 3}
 
 
+def test_work_is_not_sent_again_after_only_its_file_is_restored(cluster):
+    saved_work = (path := save_work(cluster, 0) / "residual").read_bytes()
+    assert submit_work(cluster, 1) == {0, 1}
+    path.write_bytes(saved_work)
+    assert submit_work(cluster, 2) == {2}
+
+
 def test_work_of_an_old_copy_is_not_sent_again_after_a_failed_start(cluster, monkeypatch):
     def refuse_layout(*_):
         raise InputError("wrong layout")

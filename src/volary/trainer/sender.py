@@ -187,7 +187,8 @@ class UpdateSender:
         shared.directory.clear_outbox()
         shared.last_outcome = outcome
         is_undone = update.header.base_version < shared.head.response.rollback_version
-        if is_work_restored and not is_undone and not self._has_custom_encoder:
+        is_superseded = update.header.sequence < shared.last_sequence  # Another process may have restored the work.
+        if is_work_restored and not (is_undone or is_superseded or self._has_custom_encoder):
             shared.unmerged_payloads.append(UnmergedPayload(update.header.base_version, update.payload))
         shared.is_outbox_acknowledged = False
         shared.outbox = None

@@ -92,11 +92,13 @@ class _VectorHeader(msgspec.Struct, frozen=True, omit_defaults=True):
     base_version: int | None = None
     residual_version: int | None = None
     partial_version: int | None = None
+    last_sequence: int | None = None
 
 
 def _seal_header(header: _VectorHeader, values_hash: str) -> _VectorHeader:
     """Return `header` with the hash of its other fields and `values_hash`."""
-    content = encode_object([values_hash, *msgspec.structs.astuple(header)[1:]])
+    fields = msgspec.structs.astuple(header)[1 : -1 if header.last_sequence is None else None]
+    content = encode_object([values_hash, *fields])
     return msgspec.structs.replace(header, values_hash=compute_hash(content))
 
 
@@ -116,6 +118,8 @@ class VectorFile:
         """For a residual: the same for what updates omitted. Releases up to 0.6.0 did not save it."""
         self.partial_version: int | None = None
         """For a model that is no version: that of the chunks which a `RollingDownload` has received."""
+        self.last_sequence: int | None = None
+        """For a residual: the number of the last update before its work. Releases up to 0.7.0 did not save it."""
 
     def load_values(self) -> _VectorHeader | None:
         """Return None, and leave zeros, if the file is absent or damaged: its content can be recomputed."""
@@ -136,6 +140,7 @@ class VectorFile:
             return None
         self.rollback_version, self.base_version = header.rollback_version, header.base_version
         self.residual_version, self.partial_version = header.residual_version, header.partial_version
+        self.last_sequence = header.last_sequence
         return header
 
     def release_values(self) -> None:
@@ -145,7 +150,7 @@ class VectorFile:
     def save_values(self, position: Position | None = None) -> None:
         values_hash = compute_hash(self._bytes[_HEADER_SIZE:])
         versions = self.rollback_version, self.base_version, self.residual_version, self.partial_version
-        header = encode_object(_seal_header(_VectorHeader("", position, *versions), values_hash))
+        header = encode_object(_seal_header(_VectorHeader("", position, *versions, self.last_sequence), values_hash))
         self._bytes[: 1 + len(header)] = bytes([len(header)]) + header
         write_file_atomically(self.path, self._bytes)
 
@@ -249,12 +254,18 @@ class StateDirectory:
         header = file.load_values()
         return LocalModel(genesis, file.values, header.position if header else None), file, header is not None
 
-    def take_residual(self, size: int) -> VectorFile:
-        """Load the residual and delete its file, so that a later crash cannot count it twice."""
+    def take_residual(self, size: int, last_sequence: int = 0) -> VectorFile:
+        """Load the residual and delete its file, so that a later crash cannot count it twice.
+
+        It is empty if it was saved before the update with the number `last_sequence`, which may hold its work.
+        """
         file = VectorFile(self.path / "residual", size)
         try:
             if file.load_values() is None:
                 return file
+            if file.last_sequence is not None and file.last_sequence < last_sequence:
+                self.discard_residual()
+                return VectorFile(file.path, size)
             file.path.unlink()
             sync_directory(self.path)
         except OSError as error:

@@ -84,7 +84,7 @@ class Trainer(BaseTrainer):
             stack.callback(session.stop)
             with defer_signals():
                 layout = session.model.layout
-                file = directory.take_residual(layout.size)
+                file = directory.take_residual(layout.size, session.shared.last_sequence)
                 stack.callback(file.release_values)
                 state = WorkState(None, file.base_version or 0, file.residual_version, file.rollback_version)
                 connection = SessionConnection(session, self.member_id, lambda: self.stop_event.is_set())
@@ -202,6 +202,8 @@ class Trainer(BaseTrainer):
             if (is_mixed or state.residual_version is not None) and file.values.any():
                 file.rollback_version, file.residual_version = state.rollback_version, state.residual_version
                 file.base_version = state.base_version if is_mixed else None
+                outbox, last_sequence = self._session.shared.outbox, self._session.shared.last_sequence
+                file.last_sequence = max(last_sequence, outbox.header.sequence if outbox else 0)
                 file.save_values()
         except (InputError, OSError) as error:
             logger.warning("unsent local work is not saved: %s", error)
