@@ -242,16 +242,12 @@ def test_value_that_cannot_have_the_stated_format_is_refused(tmp_path, text, tim
         read_column(tmp_path, TIMESTAMP, [text], ReadOptions(timestamp_format=timestamp_format))
 
 
-def test_exact_unix_time_in_scientific_notation_is_read_among_longer_ones(tmp_path):
-    """R and Arrow write the shortest exact text of a float."""
-    options, numbers = ReadOptions(timestamp_format="unix_ms"), [1799440000000, 1799440061000, 1799440123000]
-    actual = read_column(tmp_path, TIMESTAMP, ["1.79944e+12", "1.799440061e+12", "1799440123000"], options)
+def test_unix_time_in_scientific_notation_is_read_if_it_has_over_six_digits(tmp_path):
+    options, numbers = ReadOptions(timestamp_format="unix_ms"), [1799440061000, 1799440123000]
+    actual = read_column(tmp_path, TIMESTAMP, ["1.799440061e+12", "1799440123000"], options)
     np.testing.assert_array_equal(actual, read_column(tmp_path, TIMESTAMP, numbers, options))
-    with pytest.raises(InputError, match=r"row 3: .*scientific notation"):
-        read_column(tmp_path, TIMESTAMP, ["", None, "1.79944e+12", "NULL"], options)
 
 
-@pytest.mark.xfail(strict=True, reason="it has the text of an exact value")
 def test_rounded_unix_time_among_exact_ones_is_refused(tmp_path):
     texts = [f"{1799440061000:g}", "1799440061000", "1799440123000"]
     with pytest.raises(InputError, match="scientific notation"):

@@ -170,6 +170,15 @@ def test_calibration_recovers_the_true_probabilities():
     assert 0 < calibration.probabilities[0] < calibration.probabilities[-1] < 1
 
 
+@pytest.mark.parametrize("seed", range(5))
+def test_probabilities_sum_to_the_fraud_count_where_most_scores_are_uninformative(seed):
+    rng = np.random.default_rng(seed)
+    is_detected = rng.random(50_000) < 0.007
+    scores = np.where(is_detected, rng.normal(10, 2, 50_000), rng.normal(-4, 2, 50_000)).astype(np.float32)
+    labels = is_detected | (rng.random(50_000) < 0.01)
+    assert fit_calibration(scores, labels).compute_probabilities(scores).sum() == pytest.approx(labels.sum(), rel=0.03)
+
+
 def test_scorer_raises_only_input_errors(tmp_path):
     scorer = Scorer(write_model(tmp_path))
     changes = {None: [""], 7: "", "time": np.datetime64("2024-03-01T22:30")}

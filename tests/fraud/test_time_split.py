@@ -96,7 +96,7 @@ def test_long_histories_of_different_lengths_hold_out_the_same_weeks(tmp_path):
 
 def test_short_history_that_lacks_recent_frauds_needs_its_maturity_period(tmp_path):
     write_days(tmp_path, range(84), is_fraud=report_late(30, 84))
-    with pytest.raises(InputError, match=r"lack frauds.*`label_maturity_days`"):
+    with pytest.raises(InputError, match=r"`label_maturity_days`.*lack frauds"):
         load_records(tmp_path)
     assert load_records(tmp_path, label_maturity_days=30).holdout.labels.mean() == pytest.approx(0.1, abs=0.03)
 
@@ -105,6 +105,17 @@ def test_complete_history_that_grows_keeps_its_holdout(tmp_path):
     for day_count in (150, 170):
         write_days(tmp_path, range(day_count))
         assert max(get_indices(load_records(tmp_path).holdout)) > 100 * day_count - 20
+
+
+def test_pending_labels_stay_pending_while_the_older_files_are_absent(tmp_path):
+    path = write_days(tmp_path, range(280))
+    write_days(tmp_path, range(280, 300), "b.parquet", is_fraud=report_late(30, 300))
+    expected = get_indices(load_records(tmp_path).holdout)
+    path.unlink()
+    with pytest.raises(InputError, match="no legitimate record"):
+        load_records(tmp_path)
+    write_days(tmp_path, range(280))
+    assert get_indices(load_records(tmp_path).holdout) == expected
 
 
 @pytest.mark.parametrize("is_gradual", [False, True])

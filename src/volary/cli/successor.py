@@ -103,13 +103,13 @@ async def _fetch_predecessor(
 def _report_new_holdout(old_schema: FeatureSchema, schema: FeatureSchema) -> None:
     if find_holdout_columns(old_schema, schema) != (schema.holdout_columns or schema.feature_columns):
         typer.echo(
-            "The successor holds out other records than its predecessor, most of which were trained on. Its evaluation"
-            " and calibration are optimistic until newer records replace them."
+            "The successor holds out other records than its predecessor, most of which were trained on. Copy the file"
+            " holdout_split to each trainer's new state directory, or evaluation and calibration are optimistic."
         )
     elif schema.categorical_columns and _get_key_settings(old_schema) != _get_key_settings(schema):
         typer.echo(
             "`category_format` or `boolean_letters` changes the keys of some spellings. Those categories are learned"
-            " again, and records with them may be held out although they were trained on."
+            " again, and trained records with them may be held out, unless each trainer copies its holdout_split."
         )
 
 

@@ -10,7 +10,7 @@ from collections.abc import Collection, Iterable, Iterator
 from itertools import groupby
 from operator import attrgetter
 from pathlib import Path
-from typing import TypeAlias
+from typing import TYPE_CHECKING, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,8 +18,10 @@ from numpy.typing import NDArray
 from volary.fraud.input.discovery import describe_path, parse_partitions
 from volary.fraud.input.schema import FeatureSchema, normalize_column_name
 from volary.fraud.input.standardization import DEFAULT_STATISTICS
-from volary.fraud.input.tabular import SourcedBatch
 from volary.protocol.errors import InputError
+
+if TYPE_CHECKING:  # `Scorer` needs no file reader.
+    from volary.fraud.input.tabular import SourcedBatch
 
 DistantCounts: TypeAlias = NDArray[np.int64]
 """By numeric column: in row 0 the values that are not missing, and in each other row those beyond one of _LIMITS."""
@@ -82,7 +84,7 @@ class RangeCheck:
         if file_counts:
             self.check_counts(np.sum(list(file_counts), axis=0), f"{describe_path(data_path)}: ")
 
-    def check_batches(self, data_path: Path, batches: Iterable[SourcedBatch]) -> Iterator[SourcedBatch]:
+    def check_batches(self, data_path: Path, batches: Iterable["SourcedBatch"]) -> Iterator["SourcedBatch"]:
         """Yield `batches`. Check each file at its end, and then all of them. Known frauds do not count."""
         file_counts = []
         for path, file_batches in groupby(batches, attrgetter("path")):

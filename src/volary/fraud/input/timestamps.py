@@ -32,8 +32,8 @@ _MAX_UNIX_SECONDS = 253_402_387_200
 """A day after the end of 9999, which databases write for "never" in any time zone."""
 _MAX_SPREADSHEET_DAYS = 2_958_466
 """The end of 9999."""
-_ROUNDED_NUMBER_PATTERN = r"^\s*\d(?:[.,]\d{1,5})?E\+\d\d\s*$"
-"""A spreadsheet saves six digits of a long number."""
+_ROUNDED_NUMBER_PATTERN = r"^\s*\d(?:[.,]\d{1,5})?[eE]\+\d\d\s*$"
+"""A spreadsheet, awk and printf save six digits of a long number. An exact value that short looks the same."""
 _ROUNDED_NUMBER = "the timestamp is in scientific notation, which loses digits; save it with all digits"
 _MONTH = r"(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\.?"
 DATE_PATTERN = (
@@ -172,14 +172,6 @@ def _cast_iso_texts(texts: pa.Array) -> pa.Array:
     return texts
 
 
-def _reject_rounded_numbers(texts: pa.Array) -> None:
-    """In lower case, awk and printf round every value, but R and Arrow write only the few exact ones that short."""
-    reject_cells(match_pattern(texts, _ROUNDED_NUMBER_PATTERN), _ROUNDED_NUMBER)
-    is_short = match_pattern(texts, f"(?i){_ROUNDED_NUMBER_PATTERN}")
-    if is_short.any() and 2 * is_short.sum() > match_pattern(texts, r"\d").sum():
-        reject_cells(is_short, _ROUNDED_NUMBER)
-
-
 def convert_timestamps(values: pa.Array, timestamp_format: str | None = None) -> NDArray[np.float64]:
     """Return NaN for a missing value. `timestamp_format` applies to columns of text and of numbers."""
     if timestamp_format in (None, UNIX_DETECTION_FORMAT) and is_text(values.type):
@@ -192,7 +184,7 @@ def convert_timestamps(values: pa.Array, timestamp_format: str | None = None) ->
     with np.errstate(invalid="ignore"):
         if timestamp_format in UNIX_FORMATS:
             if is_text(values.type):
-                _reject_rounded_numbers(values.cast(pa.string()))
+                reject_cells(match_pattern(values.cast(pa.string()), _ROUNDED_NUMBER_PATTERN), _ROUNDED_NUMBER)
             numbers, units_per_second = convert_numbers(values, "."), UNIX_FORMATS[timestamp_format]
             reject_cells(numbers / units_per_second > _MAX_UNIX_SECONDS, _WRONG_UNIT)
             return np.asarray(_convert_unix_times(numbers, units_per_second))

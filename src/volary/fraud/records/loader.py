@@ -217,13 +217,12 @@ class LocalData:
         if source.legitimate_count:
             return
         if legitimate_count and state.maturity_days and state.mature_end != UNLIMITED_TIME:
-            cause = (
-                "" if self.config.label_maturity_days else "the last days lack frauds, as if labels are pending, and "
-            )
             problem = (
-                f"{cause}no legitimate record to train on is {state.maturity_days:g} days older than the newest record;"
+                f"no legitimate record to train on is {state.maturity_days:g} days older than the newest record;"
                 " add older records, or set `label_maturity_days` to the age at which your labels are final"
             )
+            if state.configured_maturity_days is None:
+                problem += ". The default applies to a long history, or if the last days lack frauds"
         elif unknown_count and not legitimate_count:
             problem = "no record is labelled legitimate; an empty label means that it is not yet known"
         elif source.fraud_count:

@@ -180,9 +180,11 @@ def _has_same_times(previous: SplitState, settings: SplitState) -> bool:
 
 
 def _plan_times(settings: SplitState, previous: SplitState | None, timeline: Timeline) -> SplitState:
-    # A period that began once the history is long enough would move the window back into trained records.
-    was_waived = previous is not None and (previous.configured_maturity_days, previous.maturity_days) == (None, 0)
-    is_waived = was_waived or timeline.has_short_history()
+    # The history's length counts once. Otherwise its growth would move the window back into trained records, and a
+    # directory that is being rewritten would make pending labels final.
+    is_waived = timeline.has_short_history()
+    if previous is not None and previous.configured_maturity_days is None and previous.maturity_days is not None:
+        is_waived = not previous.maturity_days
     maturity_days = timeline.select_maturity_days(settings.configured_maturity_days, is_waived)
     mature_end = timeline.find_mature_end(maturity_days)
     window = timeline.plan_window(settings.fraction, mature_end)
