@@ -3,7 +3,8 @@
 Usage: python benchmarks/time_split.py [--seeds 1 2 3] [--day-counts 84 365] [--delay-days 0]
 
 One model trains on one bank's generated records. Frauds come from a lasting pattern in the amount, from terminals that
-are compromised for 28 days, and from a pattern in the velocity that begins five days before the last confirmed frauds.
+are always risky or compromised for 28 days, and from a new pattern in the velocity. That begins five days before the
+end, plus the mean delay of a label.
 With `--brief-patterns`, each two weeks also have a pattern of their own in the distance and the balance.
 With `--delay-days`, a fraud is labelled legitimate until a delay of a third of that to all of it has passed.
 """
@@ -49,12 +50,14 @@ def plan_window_without_gap(*arguments):
 
 
 NO_GAP = mock.patch.object(timeline.Timeline, "plan_window", plan_window_without_gap)
+NO_COPIES = mock.patch.object(source, "NEWEST_COPY_COUNT", 0)
 VARIANTS = {
     "random, no maturity": ({"time_column": ""}, []),
-    "window waits, no gap": ({}, [NO_GAP, mock.patch.object(holdout, "WINDOW_RESERVED_SHARE", 1 - 1e-9)]),
-    "half trains as it is": ({}, [mock.patch.object(source, "MAX_ATTRIBUTE_VALUE_COUNT", TERMINAL_COUNT)]),
-    "half without identifiers, no gap": ({}, [NO_GAP]),
-    "default": ({}, []),
+    "window waits": ({}, [NO_GAP, NO_COPIES, mock.patch.object(holdout, "WINDOW_RESERVED_SHARE", 1 - 1e-9)]),
+    "half trains": ({}, [NO_GAP, NO_COPIES, mock.patch.object(source, "MAX_ATTRIBUTE_VALUE_COUNT", TERMINAL_COUNT)]),
+    "+ without identifiers": ({}, [NO_GAP, NO_COPIES]),
+    "+ gap": ({}, [NO_COPIES]),
+    "+ newest frauds repeated": ({}, []),
 }
 
 
@@ -67,6 +70,7 @@ def write_records(directory, rng, day_count, options):
     has_new_pattern = (rng.random(len(days)) < 0.003) & (days > day_count - 5 - options.delay_days * 2 / 3)
     velocity[has_new_pattern] = rng.normal(4.5, 0.4, has_new_pattern.sum())
     is_fraud = (amount > 2.45) | has_new_pattern | ((compromise_days < days) & (days < compromise_days + 28))
+    is_fraud |= (terminal < TERMINAL_COUNT // 100) & (rng.random(len(days)) < 0.3)
     if options.brief_patterns:
         has_brief_pattern = rng.random(len(days)) < 0.003
         angles = rng.uniform(0, 2 * np.pi, 100)[(days[has_brief_pattern] // 14).astype(int)]

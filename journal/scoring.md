@@ -20,6 +20,18 @@ Isotonic regression was chosen. It matches the spline on large holdouts, is mono
 tune. The trial added half a fraud to every block, which raised the mean by up to 14% at 2,000 records. The final
 version adjusts only the first and the last block.
 
+The first version interpolated between the blocks' mean scores. A benchmark of the [holdout split](holdout-split.md) showed that it
+predicted 1.6 times the frauds of its own calibration records. Where most scores are uninformative, one huge block lies beside a small one of
+certain frauds, and the line between them raises half of the huge block. Each step is now a ramp over equally many records on both
+sides, 40% of the smaller block. On generated scores, over 20 seeds (the 40% was not tuned):
+
+| Scores, records | Predicted / actual frauds, before | After | Relative error of a probability, before | After |
+|---|---|---|---|---|
+| Mostly uninformative, 2,000 | 1.00 to 4.59 | 0.97 to 1.00 | 0.90 | 0.27 |
+| The same, 20,000 | 0.95 to 3.67 | 0.99 to 1.00 | 0.33 | 0.08 |
+| With a lowest score, 2,000 | 1.08 to 5.38 | 0.94 to 1.01 | 1.30 | 0.38 |
+| Exactly logistic, 20,000 | 0.99 to 1.04 | 1.00 | 0.11 | 0.13 |
+
 ## One record
 
 Column kernels cost about 0.7 ms for one text value, mostly to compile patterns. Category normalization therefore became

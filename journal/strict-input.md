@@ -32,6 +32,22 @@ Seconds for `volary score` with 19 features, three alternating runs on a loaded 
 The first version took up to 8.3 s for the CSV file. The cause was not the grammar check, but a Python call for each
 distinct integer code. Columns of digits are now cast at once.
 
+## Titles, trailers and ten-digit dates
+
+Each of these had grown a set of guesses: numbered identifiers, record counts below identifiers, digit statistics across files. Each guess
+left a neighbouring case silently wrong. One rule per kind replaces them, and the rest is refused with its cause.
+
+| Kind | Read without a guess | Refused | Cost |
+|---|---|---|---|
+| Row above the header | It holds nothing usable: no valid label, or for scoring no valid feature and at most two values | Any other with about the header's field count | `volary score` refuses a padded title above a categorical first column, and `HDR` records |
+| Last row | A word such as Total, and a verified sum of ten terms or nothing but sums | Any other with a sum, that word or a trailer's word | `TRL,1000,` must be deleted, and a last merchant named TRL is refused |
+| Ten digits | Over a tenth of one file's distinct values are no dates | The others | A file of one midnight no longer follows its neighbours, and a `Scorer`'s first call can be refused |
+| Unix time of six digits with an exponent | Never | Always | R's exact `1.7e+09` is refused too |
+| Date for the time column | Every order of its fields that the file allows gives the same day | The others | Daily files with `03/04/2024` need `date_order` |
+
+Refusing every ten-digit value that is also a date was rejected: it would refuse every file of Unix seconds from some five months in each
+three years. Refusing every padded title was rejected because spreadsheets save all titles that way.
+
 ## `t` and `f`
 
 Mapping them to 1 and 0 everywhere would move gender `F` to an untrained embedding row in every existing model. Mapping

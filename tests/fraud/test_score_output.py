@@ -282,9 +282,10 @@ def test_last_row_that_may_be_a_trailer_is_refused(tmp_path, monkeypatch, traile
         count_records(tmp_path, ["id,merchant,amount", "t1,a,10", "t2,b,20.5", trailer])
 
 
-def test_sum_of_many_records_is_refused_whatever_its_other_fields(tmp_path):
+def test_sum_of_many_records_is_no_record_whatever_its_other_fields(tmp_path):
     with pytest.raises(InputError, match="row 22 may be a total"):
         count_records(tmp_path, ["id,merchant,amount", *["t,a,1.5"] * 20, "20,all,30"])
+    assert count_records(tmp_path, ["id,merchant,amount", *["t,a,1.5"] * 20, "20,Total,30"]) == 20
 
 
 @pytest.mark.parametrize("last_row", ["Total,30.5,", "TRL,2,"])

@@ -4,6 +4,7 @@ A record's amount is its index, and there are 100 records a day.
 """
 
 import json
+from collections import Counter
 
 import numpy as np
 import pyarrow as pa
@@ -73,6 +74,14 @@ def test_recent_records_train_at_once_but_without_their_identifiers(tmp_path):
     assert np.sum(block.labels & (indices >= 4000)) == pytest.approx(50, abs=15)
     held_out_indices = np.array(list_indices(records.holdout))
     np.testing.assert_array_equal(records.holdout.categorical[:, 0], hash_categories("merchant", held_out_indices))
+
+
+def test_newest_frauds_are_repeated_in_training_blocks(tmp_path):
+    write_days(tmp_path, range(100))
+    counts = Counter(list_indices(load_records(tmp_path).training))
+    repeated = [index for index, count in counts.items() if count > 1]
+    frauds = sorted(index for index in counts if index % 10 == 0)
+    assert sorted(repeated) == frauds[-(len(frauds) // 25) :] and set(counts.values()) == {1, 5}
 
 
 @pytest.mark.parametrize(("configured_days", "days"), [(None, 120), (45, 45)])

@@ -13,7 +13,7 @@ import pyarrow.compute as pc
 from numpy.typing import DTypeLike, NDArray
 
 from volary.fraud.input.category_text import find_number_text, format_decimal, normalize_category, normalize_format_3
-from volary.fraud.input.columns import CellError, reject_cells, to_numpy
+from volary.fraud.input.columns import CellError, is_text, reject_cells, to_numpy
 from volary.fraud.input.dataset import Label, Labels
 from volary.fraud.input.options import DecimalCategories
 from volary.fraud.input.schema import MISSING_CATEGORY_KEY, FeatureSchema, compute_text_key
@@ -27,6 +27,7 @@ _AMBIGUOUS_GROUPS_PATTERN = re.compile(r"[1-9]\d{0,2}([.,'\u2019]\d{3}){1,2}|[-+
 """In a CSV file, "2.066" may be code 2066 as a spreadsheet formats it, and "-2,066" may be -2.066 or -2066. Three
 groups are left to IP addresses."""
 _MAX_KEY_DIGIT_COUNT = 20
+_MAX_KNOWN_KEY_COUNT = 100_000
 _MAX_FRACTIONAL_FLOAT32 = 2**23
 _INEXACT_FLOAT = "the category is a float too large to hold every digit; save it as text or as an integer"
 _AMBIGUOUS_DECIMAL = (
@@ -123,9 +124,16 @@ def _cast_codes(texts: pa.Array) -> pa.Array:
 
 
 def convert_categories(
-    values: pa.Array, schema: FeatureSchema, is_csv: bool, decimal_categories: DecimalCategories | None = "text"
+    values: pa.Array,
+    schema: FeatureSchema,
+    is_csv: bool,
+    decimal_categories: DecimalCategories | None = "text",
+    known_keys: dict[str, int] | None = None,
 ) -> NDArray[np.uint64]:
-    """`decimal_categories` is the read option for untyped text, and "text" for a column that has a type."""
+    """`decimal_categories` is the read option for untyped text, and "text" for a column that has a type.
+
+    `known_keys` keeps the keys of texts between the batches of one column.
+    """
     if values.type == pa.string():
         values = _cast_codes(values)
     if pa.types.is_integer(values.type):
@@ -137,7 +145,13 @@ def convert_categories(
             raise CellError(0, "the category may have a thousands separator; save codes without one, or use Parquet")
         return compute_category_key(value, schema, decimal_categories)
 
-    return _map_distinct_values(values, compute_key, np.uint64)
+    if known_keys is None or not is_text(values.type):
+        return _map_distinct_values(values, compute_key, np.uint64)
+    if len(known_keys) > _MAX_KNOWN_KEY_COUNT:
+        known_keys.clear()
+    return _map_distinct_values(
+        values, lambda text: known_keys.get(text) or known_keys.setdefault(text, compute_key(text)), np.uint64
+    )
 
 
 def _parse_label(value: object) -> Label:

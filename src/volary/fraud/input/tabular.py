@@ -190,6 +190,7 @@ def stream_file(
         logger.warning("%s: rows %s are above the header, and are skipped as titles", describe_path(path), title_rows)
     decimal_mark: str | None = options.decimal_mark
     stored_columns = set(filter(file.has_column, names))
+    known_keys: dict[str, dict[str, int]] = {name: {} for name in schema.categorical_columns}
     time_names = [time_column.name] if time_column else []
     counters = {name: DigitCounter() for name in (*schema.timestamp_columns, *time_names)}
     time_converter = TimeConverter(
@@ -204,7 +205,8 @@ def stream_file(
         if name in schema.categorical_columns:
             is_csv = name in stored_columns and file.delimiter is not None
             is_typed = name in stored_columns and not is_csv
-            return convert_categories(values, schema, is_csv, "text" if is_typed else options.decimal_categories)
+            decimal_categories = "text" if is_typed else options.decimal_categories
+            return convert_categories(values, schema, is_csv, decimal_categories, known_keys[name])
         if name in schema.timestamp_columns:
             return convert_timestamps(values, options.timestamp_format)
         return convert_numbers(values, decimal_mark, is_inferred=not options.decimal_mark)
@@ -255,13 +257,14 @@ def stream_file(
 
 def convert_column(path: Path, batch: RawBatch, name: str, convert: Callable[[pa.Array], NDArray[Any]]) -> NDArray[Any]:
     """Raise InputError that names the file, the column and the row of an invalid value."""
-    values, location = batch.columns[name], f"{describe_path(path)}: column {name!r}"
+    values = batch.columns[name]
     try:
         return convert(values)
     except CellError as error:
-        raise InputError(f"{location}, row {batch.row_numbers[error.index]}: {error.problem}") from None
+        problem = f", row {batch.row_numbers[error.index]}: {error.problem}"
     except pa.ArrowException:  # Its message may quote a value.
-        raise InputError(f"{location}: the type {values.type} is not supported") from None
+        problem = f": the type {values.type} is not supported"
+    raise InputError(f"{describe_path(path)}: column {name!r}{problem}")
 
 
 def read_dataset(path: Path, schema: FeatureSchema, options: ReadOptions | None = None) -> Dataset:

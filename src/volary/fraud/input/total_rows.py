@@ -22,7 +22,7 @@ _MIN_SUM = 1.0
 
 
 class SummaryDetector:
-    """A row is a total only if arithmetic proves it: it holds a word such as Total, and nothing else but sums.
+    """A row is a total only if arithmetic proves it: it holds a word such as Total, and a long sum or only sums.
 
     Any other row with a sum, or with such a word and an empty field, is ambiguous. Total is also a merchant.
     """
@@ -47,11 +47,11 @@ class SummaryDetector:
         texts = list(filter(None, last_fields))
         has_sum, has_empty_field = term_count >= _MIN_TERM_COUNT, len(texts) < len(last_fields)
         has_total_word = any(map(_TOTAL_PATTERN.fullmatch, texts))
-        if has_sum and has_total_word and len(texts) == 1 + sum_count:
+        if has_sum and has_total_word and (len(texts) == 1 + sum_count or term_count >= _COINCIDENCE_TERM_COUNT):
             return "total"
         if texts and _TRAILER_PATTERN.fullmatch(texts[0]):
             return "ambiguous"
-        if has_sum and (has_total_word or len(texts) <= 1 + sum_count < len(last_fields) + has_empty_field):
+        if has_sum and (has_total_word or (has_empty_field and len(texts) <= 1 + sum_count)):
             return "ambiguous"
         is_ambiguous = term_count >= _COINCIDENCE_TERM_COUNT and sum_count == len(columns)
         starts_with_total = bool(texts and _TOTAL_PATTERN.fullmatch(texts[0]))

@@ -242,13 +242,11 @@ class LocalData:
         return concatenate_datasets(datasets)
 
     def read_block(self, source: RecordSource) -> Dataset:
-        """Return the next records of both classes, within `sample_byte_count`. Frauds get up to a quarter of it."""
+        """Return the next records of both classes, in about `sample_byte_count`. Frauds get up to a quarter."""
         row_byte_count = sum(array.nbytes for array in allocate_dataset(self._schema, 1).get_arrays())
         row_count = max(4, self.config.sample_byte_count // row_byte_count)
-        legitimate, frauds = (
-            source.read_block(False, row_count - row_count // 4),
-            source.read_block(True, row_count // 4),
-        )
+        legitimate = source.read_block(False, row_count - row_count // 4)
+        frauds = source.read_block(True, row_count // 4, repeats_newest=True)
         block = concatenate_datasets([legitimate, frauds])
         if not (len(legitimate) and len(frauds)):
             return block

@@ -14,7 +14,9 @@ from volary.fraud.records.cache import Part, Rows
 
 MAX_ATTRIBUTE_VALUE_COUNT = 32
 """A categorical column with more values counts as an identifier, such as a merchant's or a terminal's."""
+NEWEST_COPY_COUNT = 4
 
+_NEWEST_SHARE = 0.04
 _DONOR_ROW_COUNT = 65_536
 _VERIFIED_ROW_COUNT = 8192
 """Their temporary arrays fit the processor's cache."""
@@ -78,14 +80,22 @@ class RecordSource:
     def has_substitutions(self) -> bool:
         return bool(len(self._identifier_columns))
 
-    def read_block(self, is_fraud: bool, max_row_count: int) -> Dataset:
-        """Return about `max_row_count` records or fewer. Blocks of one size cover each record once per pass."""
+    def read_block(self, is_fraud: bool, max_row_count: int, repeats_newest: bool = False) -> Dataset:
+        """Return about `max_row_count` records or fewer. Blocks of one size cover each record once per pass.
+
+        With a window, `repeats_newest` appends copies of the newest records, so that a year of older ones does not
+        outweigh a new pattern (journal/holdout-split.md).
+        """
         dataset, times = self._read_next_block(Label(is_fraud), max_row_count)
+        order = self._rng.permutation(len(times))
+        if repeats_newest and self._split.window is not None and (count := int(_NEWEST_SHARE * len(times))):
+            order = np.concatenate([order, np.tile(times.argpartition(-count)[-count:], NEWEST_COPY_COUNT)])
+        dataset, times = dataset.select_rows(order), times[order]
         if self._split.window is not None and self.has_substitutions:
             rows = np.flatnonzero((times >= self._split.window.recent_start) | (times == MISSING_TIME))
             donors = self._donors.take(self._rng.integers(len(self._donors), size=len(rows)), axis=0)
             dataset.categorical[rows[:, None], self._identifier_columns] = donors
-        return dataset.select_rows(self._rng.permutation(len(dataset)))
+        return dataset
 
     def _read_next_block(self, label: Label, max_row_count: int) -> tuple[Dataset, Times]:
         """The block is empty only if its class is."""

@@ -20,6 +20,8 @@ DataProblem: TypeAlias = Literal["refresh_failed", "no_records"]
 
 _POLL_INTERVAL_SECONDS = 1.0
 _RETRY_INTERVAL_SECONDS = 60.0
+_MAX_LISTING_TIME_SHARE = 0.05
+"""Listing thousands of files holds the interpreter lock, which training needs."""
 _MAX_UNSTABLE_POLL_COUNT = 5
 """Files are read once they are equal in two consecutive polls, or after this many polls if they keep changing."""
 
@@ -62,6 +64,7 @@ class StreamingOptimizer:
         self._on_refresh = on_refresh
         self._on_problem = on_problem
         self._files = data.loaded_files
+        self._listing_time = 0.0
         self._retry_time: float | None = None
         self._executor = ThreadPoolExecutor(1, "records")
         self._request_records()
@@ -90,7 +93,11 @@ class StreamingOptimizer:
 
     def _detect_change(self) -> bool:
         """Return whether the files differ from those of the last refresh. If so, first wait for their writer."""
-        if (files := self._list_files()) == self._files:
+        if (start_time := time.monotonic()) < self._listing_time:
+            return False
+        files = self._list_files()
+        self._listing_time = start_time + (time.monotonic() - start_time) / _MAX_LISTING_TIME_SHARE
+        if files == self._files:
             return False
         for _ in range(_MAX_UNSTABLE_POLL_COUNT):
             self._wait_for_next_poll()

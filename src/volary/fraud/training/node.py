@@ -81,7 +81,7 @@ def _train_model(config: TrainConfig, stop: threading.Event, on_ready: Callable[
     specification, genesis_hash, has_weight_decay = asyncio.run(fetch_specification(config))
     model = FraudModel(specification)
     observer = functools.partial(stop_at_version, config.final_version, stop)
-    trainer = Trainer(config, model.tensors, observer)
+    trainer = Trainer(config, model.tensors, observer, is_jump_check_enabled=False)
     logger.info("reading the data", extra={"path": str(config.data.path)})
     with lock_existing_state(config.state_directory, trainer.member_id, genesis_hash):
         data = LocalData(config.data, model.specification.schema, np.random.default_rng(), config.state_directory)
