@@ -21,6 +21,7 @@ from volary.codec.snapshot import describe_snapshot
 from volary.protocol.chain import Genesis, Manifest
 from volary.protocol.encoding import Hash, compute_hash, decode_object, encode_object
 from volary.protocol.errors import InputError, IntegrityError
+from volary.protocol.statements import ModelCertificate
 from volary.tensor_files import APPLICATION_KEY, VERSION_KEY, select_prefixed
 
 ADAPTATION_KEY = "adaptation"
@@ -38,6 +39,8 @@ class Origin(msgspec.Struct, frozen=True):
     manifest: bytes
     genesis: bytes
     model_hash: Hash
+    certificate: ModelCertificate | None = None
+    """None in an export from a backup."""
 
 
 @dataclass(frozen=True)
@@ -48,8 +51,10 @@ class ModelFile:
     """None if the file is not an export, or is one from before release 0.8.0."""
 
 
-def create_origin(manifest: Manifest, genesis: Genesis, model: FloatArray) -> Origin:
-    return Origin(encode_object(manifest), encode_object(genesis), describe_snapshot(0, model).model_hash)
+def create_origin(
+    manifest: Manifest, genesis: Genesis, model: FloatArray, certificate: ModelCertificate | None
+) -> Origin:
+    return Origin(encode_object(manifest), encode_object(genesis), describe_snapshot(0, model).model_hash, certificate)
 
 
 def describe_origin(origin: Origin) -> dict[str, str]:

@@ -7,11 +7,15 @@ import onnx
 import pytest
 import safetensors.numpy
 from blake3 import blake3
+from msgspec.structs import replace
 
-from volary import InputError, Scorer
+from volary import InputError, Scorer, VolaryError
+from volary.codec.snapshot import describe_snapshot
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.model.network import FraudModel, design_model, encode_specification
-from volary.model_origin import read_model_file
+from volary.model_origin import describe_origin, read_model_file
+from volary.protocol.encoding import decode_object, encode_object
+from volary.protocol.statements import ModelStatement
 
 MODEL = FraudModel(design_model(FeatureSchema(numeric_columns=("amount",)), 2000))
 CLUSTER_OPTIONS = {"tensors": MODEL.tensors, "application": encode_specification(MODEL.specification)}
@@ -67,3 +71,25 @@ def test_derived_file_names_its_parent_and_only_a_verified_version(exported, run
     assert properties["parent_file_hash"] == blake3(Path("parent").read_bytes()).hexdigest()
     expected = ("2", metadata["hash"]) if has_origin else (None, None)
     assert (properties.get("version"), properties.get("hash")) == expected
+
+
+def test_verify_accepts_only_what_the_replicas_certified(cluster, exported, run_volary):
+    authority = cluster.consortium.credentials[cluster.admin_id].authority_certificate
+    assert "has the parameters of version 2" in run_volary(f"verify model.safetensors --authority {authority}")
+    with pytest.raises(InputError, match="--authority"):
+        run_volary("verify model.safetensors")
+
+    tensors = {name: 1.5 * values for name, values in exported.tensors.items()}
+    model_hash = describe_snapshot(0, cluster.layout.flatten(tensors)).model_hash
+    certificate = exported.origin.certificate
+    statement = replace(decode_object(certificate.statement.body, ModelStatement), model_hash=model_hash)
+    unsigned = replace(certificate, statement=replace(certificate.statement, body=encode_object(statement)))
+    for forged, expected in [(certificate, "other parameters"), (unsigned, "sign"), (None, "no certificate")]:
+        origin = replace(exported.origin, model_hash=model_hash, certificate=forged)
+        safetensors.numpy.save_file(tensors, "forged", describe_origin(origin))
+        with pytest.raises(VolaryError, match=expected):
+            run_volary(f"verify forged --authority {authority}")
+
+    run_volary("consortium create other --model model.safetensors")
+    with pytest.raises(VolaryError, match="did not issue"):
+        run_volary("verify model.safetensors --authority other/authority.crt")

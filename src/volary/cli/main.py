@@ -20,6 +20,8 @@ COMMAND_MODULES = {
     **dict.fromkeys(("export", "pin", "unpin"), "versions"),
     **dict.fromkeys(("evaluate", "score", "calibrate", "export-onnx"), "scoring"),
     **dict.fromkeys(("adapt", "compare"), "adaptation"),
+    "follow": "follow",
+    "verify": "verify",
     "etcd": "etcd",
 }
 """Command name to the module in `volary.cli` whose `register_commands(app)` adds it."""

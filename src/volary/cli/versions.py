@@ -21,14 +21,13 @@ from volary.cli.common import (
     run_with_client,
 )
 from volary.cli.evaluation import fetch_best_version
-from volary.client.download import download_version
 from volary.client.progress import show_progress
 from volary.client.store_client import StoreClient
 from volary.files import check_not_credential
 from volary.operations.backup_audit import export_backup
+from volary.operations.certified_exports import export_certified_version
 from volary.operations.change_log import ChangeLog, open_change_log
 from volary.operations.lost_parameters import pin_recoverable_version
-from volary.operations.model_files import write_version
 from volary.operations.node_files import load_client_config
 from volary.operations.rollback import roll_back
 from volary.protocol.encoding import encode_object
@@ -75,14 +74,12 @@ def export_version(
     if best:
         version = run_as_member(config, timeout, fetch_best_version)
     with show_progress("Downloading") as report_progress:
-        manifest, genesis, model = run_as_member(
+        version = run_as_member(
             config,
             timeout,
-            lambda client: download_version(client, version, on_progress=report_progress, is_withdrawn=is_withdrawn),
+            lambda client: export_certified_version(client, version, output, report_progress, is_withdrawn),
         )
-    with report_system_errors():
-        write_version(output, manifest, genesis, model, is_withdrawn)
-    typer.echo(f"Wrote {'the withdrawn ' if is_withdrawn else ''}version {manifest.version} to {output}.")
+    typer.echo(f"Wrote {'the withdrawn ' if is_withdrawn else ''}version {version} to {output}.")
 
 
 def pin_version(

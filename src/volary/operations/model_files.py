@@ -20,6 +20,7 @@ from volary.model_origin import (
 )
 from volary.protocol.chain import Genesis, Manifest
 from volary.protocol.errors import InputError
+from volary.protocol.statements import ModelCertificate
 from volary.tensor_files import APPLICATION_KEY, VERSION_KEY, encode_tensors
 
 EXPORT_FORMAT_VERSION = 1
@@ -57,10 +58,17 @@ def load_initial_model(path: Path) -> InitialModel:
 
 
 def write_version(
-    path: Path, manifest: Manifest, genesis: Genesis, model: FloatArray, is_withdrawn: bool = False
+    path: Path,
+    manifest: Manifest,
+    genesis: Genesis,
+    model: FloatArray,
+    is_withdrawn: bool = False,
+    certificate: ModelCertificate | None = None,
 ) -> None:
     """With `is_withdrawn`, the metadata has no `version`, since that number names no model."""
-    metadata = describe_origin(create_origin(manifest, genesis, model)) | {"format_version": str(EXPORT_FORMAT_VERSION)}
+    metadata = describe_origin(create_origin(manifest, genesis, model, certificate)) | {
+        "format_version": str(EXPORT_FORMAT_VERSION)
+    }
     if is_withdrawn:
         metadata[_WITHDRAWN_VERSION_KEY] = metadata.pop(VERSION_KEY)
         del metadata[ORIGIN_KEY]

@@ -1,0 +1,81 @@
+"""`volary follow`: keep a deployable model current."""
+
+import contextlib
+import functools
+import logging
+import signal
+import time
+from pathlib import Path
+from typing import Annotated, Any
+
+import msgspec
+import typer
+from threadpoolctl import threadpool_limits
+
+from volary.cli.common import (
+    DEFAULT_TIMEOUT_SECONDS,
+    NodeConfigArgument,
+    TimeoutOption,
+    report_system_errors,
+    run_as_member,
+)
+from volary.cli.data_options import add_data_options, create_data_config
+from volary.cli.scoring import OutputArgument, guard_output
+from volary.configuration import load_config
+from volary.files import create_directory, lock_directories
+from volary.fraud.records.loader import DataConfig
+from volary.fraud.training.node import TrainConfig
+from volary.logs import configure_logging
+from volary.operations.following import ModelFollower, get_history_directory
+from volary.operations.node_files import read_state_directory
+from volary.protocol.errors import InputError, VolaryError
+
+logger = logging.getLogger(__name__)
+
+
+@add_data_options
+def follow_consortium(
+    data_options: dict[str, Any],
+    config_path: NodeConfigArgument,
+    output_path: OutputArgument,
+    data_path: Annotated[Path | None, typer.Option("--data", help="Default: the `data` of a trainer's CONFIG.")] = None,
+    interval: Annotated[float, typer.Option(min=1, max=1e7, help="Seconds between two checks.")] = 300,
+    tolerance: Annotated[float, typer.Option(min=0, max=1, help="The loss of AUPRC that a promotion may cause.")] = 0,
+    once: Annotated[bool, typer.Option("--once", help="Check once, print the outcome, and exit.")] = False,
+    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+) -> None:
+    """Adapt each new version, and replace OUTPUT if the result is better on this bank's records."""
+    if not interval + tolerance >= 0:
+        raise InputError("--interval or --tolerance is nan, expected a number")
+    data_config = _load_data_config(config_path, data_path, data_options)
+    with guard_output(output_path, config_path, data_config.path):
+        output_path.parent.stat()
+        create_directory(directory := get_history_directory(output_path))
+    call_store: Any = functools.partial(run_as_member, config_path, timeout)
+    follower = ModelFollower(call_store, data_config, output_path, tolerance)
+    configure_logging()
+    with report_system_errors(), lock_directories([directory]), threadpool_limits(1, "blas"):
+        if once:
+            typer.echo(follower.update_deployment())
+            return
+        signal.signal(signal.SIGTERM, signal.default_int_handler)
+        with contextlib.suppress(KeyboardInterrupt):
+            while True:
+                try:
+                    follower.update_deployment()
+                except (VolaryError, OSError) as error:
+                    logger.error("the deployed model is unchanged", extra={"error": str(error)})
+                time.sleep(interval)
+
+
+def _load_data_config(config_path: Path, data_path: Path | None, data_options: dict[str, Any]) -> DataConfig:
+    if data_path is not None:
+        return create_data_config(data_path, data_options)
+    if read_state_directory(config_path) is None:
+        raise InputError(f"{config_path} is not the file of a trainer, so give the bank's records as --data")
+    section = load_config(config_path, TrainConfig).data
+    return create_data_config(section.path, msgspec.structs.asdict(section) | data_options)
+
+
+def register_commands(app: typer.Typer) -> None:
+    app.command("follow")(follow_consortium)

@@ -1,0 +1,38 @@
+"""`volary verify`: the origin of a model file, without the store."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from volary.cli.common import JsonOption, print_json
+from volary.identity.signatures import Verifier
+from volary.operations.certified_exports import verify_model_file
+from volary.protocol.errors import InputError
+
+
+def verify_origin(
+    path: Annotated[Path, typer.Argument(metavar="FILE", help="An exported, calibrated or adapted model.")],
+    authority: Annotated[Path, typer.Option(help="Your own copy of the authority's certificate.")] = Path(
+        "authority.crt"
+    ),
+    as_json: JsonOption = False,
+) -> None:
+    """Prove that a majority of the replicas committed the file's parameters."""
+    if not authority.is_file():
+        raise InputError(f"{authority} is not a file; pass the consortium's authority.crt as --authority")
+    origin = verify_model_file(path, Verifier(authority))
+    if as_json:
+        print_json(origin)
+        return
+    relation = "is adapted from" if origin.is_adapted else "has the parameters of"
+    typer.echo(
+        f"{path} {relation} version {origin.version} of {origin.consortium} (hash {origin.hash}), which a majority of"
+        f" the replicas of roster {origin.roster_number} signed."
+    )
+    if origin.parent_file_hash:
+        typer.echo(f"No signature covers what the bank added. Its parent file has the hash {origin.parent_file_hash}.")
+
+
+def register_commands(app: typer.Typer) -> None:
+    app.command("verify")(verify_origin)

@@ -1,0 +1,61 @@
+"""Exports that carry a quorum's certificate, and their offline verification."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+import msgspec
+
+from volary.client.download import download_version
+from volary.client.store_client import StoreClient
+from volary.codec.snapshot import describe_snapshot
+from volary.identity.quorum import verify_model_certificate
+from volary.identity.signatures import Verifier
+from volary.model_origin import ADAPTATION_KEY, CONSORTIUM_KEY, PARENT_FILE_HASH_KEY, read_model_file
+from volary.operations.model_files import write_version
+from volary.protocol.encoding import compute_hash
+from volary.protocol.errors import InputError, IntegrityError
+
+
+class VerifiedOrigin(msgspec.Struct, frozen=True):
+    consortium: str
+    version: int
+    hash: str
+    roster_number: int
+    is_adapted: bool
+    parent_file_hash: str | None
+
+
+async def export_certified_version(
+    client: StoreClient,
+    version: int | None,
+    path: Path,
+    on_progress: Callable[[int, int], None] | None = None,
+    is_withdrawn: bool = False,
+) -> int:
+    """Write `version`, or the head if that is None, and return its number."""
+    manifest, genesis, model = await download_version(
+        client, version, on_progress=on_progress, is_withdrawn=is_withdrawn
+    )
+    certificate = None if is_withdrawn else await client.certify_model(manifest, describe_snapshot(0, model).model_hash)
+    write_version(path, manifest, genesis, model, is_withdrawn, certificate)
+    return manifest.version
+
+
+def verify_model_file(path: Path, verifier: Verifier) -> VerifiedOrigin:
+    file = read_model_file(path)
+    if file.origin is None or file.origin.certificate is None:
+        raise InputError(f"{path} has no certificate of its origin; `volary export` from a running store writes one")
+    try:
+        statement, roster = verify_model_certificate(verifier, file.origin.certificate)
+    except IntegrityError as error:
+        raise IntegrityError(f"{path}: {error}") from error
+    if (statement.hash, statement.model_hash) != (compute_hash(file.origin.manifest), file.origin.model_hash):
+        raise IntegrityError(f"{path}: the replicas certified other parameters, those of version {statement.version}")
+    return VerifiedOrigin(
+        consortium=file.metadata[CONSORTIUM_KEY],
+        version=statement.version,
+        hash=statement.hash,
+        roster_number=roster.number,
+        is_adapted=ADAPTATION_KEY in file.metadata,
+        parent_file_hash=file.metadata.get(PARENT_FILE_HASH_KEY),
+    )

@@ -1,0 +1,127 @@
+"""Keeps a bank's deployed model current.
+
+Invariant: the deployed file changes only by one rename, to a model that is already in the history directory.
+"""
+
+import logging
+import time
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Protocol, TypeVar
+
+import numpy as np
+
+from volary.aggregator.recomputation import fetch_manifest
+from volary.client.store_client import StoreClient
+from volary.files import write_file_atomically
+from volary.fraud.adaptation.adaptation import adapt_file
+from volary.fraud.adaptation.records import BankRecords, sample_records
+from volary.fraud.input.discovery import FileRevision, list_files
+from volary.fraud.input.schema import FeatureSchema
+from volary.fraud.records.loader import DataConfig, LocalData
+from volary.fraud.scoring.scorer import Scorer
+from volary.model_origin import CONSORTIUM_KEY
+from volary.operations.certified_exports import export_certified_version
+from volary.protocol.errors import InputError, UnavailableError
+
+logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+
+class StoreCaller(Protocol):
+    def __call__(self, operation: Callable[[StoreClient], Awaitable[T]], /) -> T: ...
+
+
+@dataclass(frozen=True)
+class StoreState:
+    candidate_version: int
+    undone_versions: range
+    """By the last rollback."""
+    alarms: tuple[str, ...]
+
+
+async def fetch_store_state(client: StoreClient) -> StoreState:
+    head, best_version = await client.poll_head(), (await client.get_state()).best_version
+    if not (status := await client.get_status()).is_current:
+        raise UnavailableError(f"{status.replica} may not know the alarms: {status.explanation}")
+    alarms = [str(alarm.kind) for alarm in status.evaluation.active_alarms] + ["mismatch"] * bool(
+        status.mismatched_versions
+    )
+    rollback_version = head.response.rollback_version
+    rollback = (await fetch_manifest(client, rollback_version)).rollback if rollback_version else None
+    undone_versions = range(rollback.version + 1, rollback_version) if rollback else range(0)
+    return StoreState(head.head.version if best_version is None else best_version, undone_versions, tuple(alarms))
+
+
+def get_history_directory(deployed_path: Path) -> Path:
+    return deployed_path.with_name(f"{deployed_path.name}.history")
+
+
+class ModelFollower:
+    """One process at a time may use the history directory, which must exist."""
+
+    def __init__(self, call_store: StoreCaller, data_config: DataConfig, deployed_path: Path, tolerance: float) -> None:
+        self._call_store = call_store
+        self._data_config = data_config
+        self._deployed_path = deployed_path
+        self._tolerance = tolerance
+        self._directory = get_history_directory(deployed_path)
+        self._candidate_path = self._directory / "candidate"
+        self._downloaded_version: int | None = None
+        self._last_inputs: tuple[StoreState, list[FileRevision]] | None = None
+
+    def update_deployment(self) -> str:
+        """Return `unchanged`, `alarm`, `not_better` or `promoted`."""
+        state = self._call_store(fetch_store_state)
+        if state.alarms:
+            return self._log_outcome("alarm", alarms=state.alarms)
+        inputs, version = (state, list_files(self._data_config.path)), state.candidate_version
+        if inputs == self._last_inputs and self._deployed_path.exists():
+            return "unchanged"
+        if version != self._downloaded_version:
+            self._call_store(lambda client: export_certified_version(client, version, self._candidate_path))
+            self._downloaded_version = version
+        candidate, rng = Scorer(self._candidate_path), np.random.default_rng(0)
+        records = self._sample_records(candidate.schema, rng)
+        deployed_auprc = self._measure_deployed_model(candidate, records, state)
+        adaptation = adapt_file(self._candidate_path, records, rng)
+        fields = {"version": version, "auprc": adaptation.auprcs["adapted"], "deployed_auprc": deployed_auprc}
+        if deployed_auprc is not None and adaptation.auprcs["adapted"] <= deployed_auprc - self._tolerance:
+            self._last_inputs = inputs
+            return self._log_outcome("not_better", **fields)
+        state = self._call_store(fetch_store_state)
+        if state.alarms or version in state.undone_versions:
+            return self._log_outcome("alarm", alarms=state.alarms or ("rollback",))
+        self._promote_model(version, adaptation.content)
+        self._last_inputs = inputs
+        return self._log_outcome("promoted", **fields, split="time" if records.is_split_by_time else "random")
+
+    def _sample_records(self, schema: FeatureSchema, rng: np.random.Generator) -> BankRecords:
+        return sample_records(LocalData(self._data_config, schema, rng, self._directory / "state"), schema, rng)
+
+    def _measure_deployed_model(self, candidate: Scorer, records: BankRecords, state: StoreState) -> float | None:
+        """Return None if any candidate may replace it."""
+        if not self._deployed_path.exists():
+            return None
+        deployed = Scorer(self._deployed_path)
+        if (deployed.schema, deployed.metadata.get(CONSORTIUM_KEY)) != (
+            candidate.schema,
+            candidate.metadata[CONSORTIUM_KEY],
+        ):
+            raise InputError(f"{self._deployed_path} is a model of another consortium or schema; choose another file")
+        version = deployed.metadata.get("parent_version") or deployed.metadata.get("version", "")
+        if version.isdecimal() and int(version) in state.undone_versions:
+            return None
+        return records.measure_auprc(deployed.score_dataset(records.validation))
+
+    def _promote_model(self, version: int, content: bytes) -> None:
+        name = f"{time.strftime('%Y%m%dT%H%M%SZ', time.gmtime())}-version-{version}.safetensors"
+        write_file_atomically(self._directory / name, content)
+        mode = self._deployed_path.stat().st_mode & 0o777 if self._deployed_path.exists() else 0o600
+        write_file_atomically(self._deployed_path, content, mode)
+
+    def _log_outcome(self, outcome: str, **fields: object) -> str:
+        logger.log(logging.WARNING if outcome == "alarm" else logging.INFO, outcome, extra=fields)
+        return outcome
