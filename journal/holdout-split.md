@@ -83,7 +83,7 @@ records, and a directory that is being rewritten would look short for a moment a
 A function of the record is not enough: a larger fraction, a read option, a time column or a successor's columns change the function. The previous design reconstructed what each older
 setting had read, by parsing the files again under candidate options, some with their old bugs. It took 300 lines and still had six open cases.
 
-One rule replaces it. The state lists the fingerprints that are reserved. After any change, a present record that is not listed counts as trained. A conversion that keeps the values keeps the
+One rule replaces it. The state lists the fingerprints that are reserved. After any change, a present record that is not listed counts as trained, unless it is later than every earlier record. A conversion that keeps the values keeps the
 holdout, and anything else costs only holdout records, until new ones arrive. Release 0.6.0 stored no list, so its split is recomputed once, unless an option that it lacked or misread is set.
 
 ## The record source

@@ -101,7 +101,7 @@ def test_converted_file_keeps_its_holdout(tmp_path, time_column, options):
 )
 def test_change_of_settings_holds_out_no_trained_record(tmp_path, time_column, row, old_options, new_options):
     def split_rows(row_count, options):
-        times = (datetime.datetime(2018, 3, 1) + datetime.timedelta(minutes=20 * index) for index in range(row_count))
+        times = (datetime.datetime(2018, 3, 1) + datetime.timedelta(hours=index) for index in range(row_count))
         rows = (row.format(index, f"{time:%y%m%d%H%M}") for index, time in enumerate(times))
         (path := tmp_path / "a.csv").write_text("\n".join(["amount;time;merchant;is_fraud", *rows]))
         defaults = {"timestamp_format": "unix", "time_column": time_column}
@@ -114,6 +114,14 @@ def test_change_of_settings_holds_out_no_trained_record(tmp_path, time_column, r
         trained |= training
     holdout = split_rows(1500, new_options)[1]
     assert len(holdout) > 60 and not holdout & trained
+
+
+@pytest.mark.parametrize(("old_count", "options"), [(3000, {"decimal_mark": ","}), (100, {})])
+def test_later_records_that_arrive_with_a_change_are_held_out(tmp_path, old_count, options):
+    """The first 100 records span less than a day, so their split is random."""
+    training, _ = export_and_split(tmp_path, range(old_count))
+    _, holdout = export_and_split(tmp_path, range(6000), **options)
+    assert len(holdout) == pytest.approx(600, rel=0.1) and not holdout & training
 
 
 @pytest.mark.parametrize("release", ["0.6.0", "0.7.0"])

@@ -153,6 +153,7 @@ def test_few_wrong_or_missing_dates_move_nothing(tmp_path):
         (lambda indices: pa.array(indices % 86_400, pa.int32()).cast(pa.time32("s")), {}),
         (lambda indices: ["22:30"] * len(indices), {"timestamp_format": "%H:%M"}),
         (lambda indices: FIRST_TIME + 0 * indices, {}),
+        (lambda indices: np.datetime64("1900-01-01", "s") + 28 * indices, {}),
         (lambda indices: FIRST_TIME + 864 * indices, {"time_column": ""}),
     ],
 )
@@ -177,7 +178,7 @@ def test_one_of_several_timestamp_columns_must_be_named(tmp_path):
     schema = replace(TIME_SCHEMA, numeric_columns=("amount", "opened", "time"), timestamp_columns=("opened", "time"))
     with pytest.raises(InputError, match="`time_column`"):
         load_records(tmp_path, schema)
-    assert min(get_indices(load_records(tmp_path, schema, time_column="time").holdout)) >= 800
+    assert min(get_indices(load_records(tmp_path, schema, time_column="Time ").holdout)) >= 800
 
 
 def test_split_counts_as_random_until_the_window_leaves_the_records_of_an_older_release(tmp_path):

@@ -182,7 +182,7 @@ class LocalData:
         state = plan_state(self._settings, self.state, self._schema, timeline, lambda: map(Part.read_keys, parts))
         split, sampler = state.create_split(self._schema), HoldoutSampler()
         training_parts, reserved_parts = [], []
-        record_count, final_counts = 0, np.zeros(len(Label), np.int64)
+        latest_time, record_count, final_counts = state.latest_time, 0, np.zeros(len(Label), np.int64)
         for part in parts:
             self._check_stop()
             keys = part.read_keys()
@@ -195,11 +195,14 @@ class LocalData:
             sampler.add_records(keys.fingerprints, is_fraud, np.flatnonzero(roles.is_held_out), record_count)
             final_counts += [np.count_nonzero(keys.times[rows] < split.mature_end) for rows in ranges]
             record_count += len(part)
+            latest_time = max(latest_time, int(keys.times.max()))
         fraud_rate = float(final_counts[Label.FRAUD] / max(1, final_counts[: Label.UNKNOWN].sum()))
         source = RecordSource(self._schema, split, training_parts, fraud_rate, self._rng)
         self._check_source(source, parts, state, sum(sampler.counts))
         holdout, training = self._read_records(parts, sampler.list_indices()), self.read_block(source)
-        state = msgspec.structs.replace(state, held_out_fingerprints=encode_fingerprints(reserved_parts))
+        state = msgspec.structs.replace(
+            state, held_out_fingerprints=encode_fingerprints(reserved_parts), latest_time=latest_time
+        )
         if state != self.state:
             save_state(self._state_directory, state)
             self.state = state

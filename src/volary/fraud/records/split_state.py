@@ -2,7 +2,7 @@
 
 Invariant: a record that was present and eligible for training is never held out later. While the settings are the
 same, fingerprints are too, and the window only moves forward. After any change of the settings, a present record is
-reserved only if the stored state lists its fingerprint as reserved.
+reserved only if the stored state lists its fingerprint as reserved, or if it is later than all earlier records.
 """
 
 import logging
@@ -55,6 +55,8 @@ class SplitState(msgspec.Struct, frozen=True, kw_only=True):
     """The period that was applied, if the records had times."""
     identified_end: int = MISSING_TIME
     """Records before this time may have trained with their identifiers."""
+    latest_time: int = MISSING_TIME
+    """Of all records that were present under these time settings. A later record cannot have trained."""
 
     @property
     def is_later_than_training(self) -> bool:
@@ -143,21 +145,25 @@ def plan_state(
     timeline: Timeline | None,
     read_keys: Callable[[], Iterable[RecordKeys]],
 ) -> SplitState:
-    """Return the next state, without its `held_out_fingerprints`."""
+    """Return the next state, whose `held_out_fingerprints` and `latest_time` lack the present records."""
     state = settings if timeline is None else _plan_times(settings, previous, timeline)
     if previous is None:
         return state
-    state = msgspec.structs.replace(state, trained_fingerprints=previous.trained_fingerprints)
+    has_same_times = _has_same_times(previous, settings)
+    latest_time = previous.latest_time if has_same_times else MISSING_TIME
+    state = msgspec.structs.replace(state, trained_fingerprints=previous.trained_fingerprints, latest_time=latest_time)
     if state.window is None:
         is_subset = previous.window is None and state.fraction <= previous.fraction
     else:
-        is_subset = _has_same_times(previous, settings)
+        is_subset = previous.window is not None and has_same_times
     if is_subset and previous.has_same_fingerprints(settings):
         return state
     split, reserved = state.create_split(schema), np.frombuffer(previous.held_out_fingerprints, "<u8")
     parts = []
     for keys in read_keys():
         candidates = split.assign_roles(keys).is_reserved & (keys.labels != Label.UNKNOWN)
+        if has_same_times:
+            candidates &= keys.times <= latest_time
         if previous.read_options is None and previous.has_same_fingerprints(settings):  # Migration from release 0.6.0.
             candidates &= ~replace(previous.create_split(schema), window=None).assign_roles(keys).is_reserved
         parts.append(keys.fingerprints[candidates][~is_member(keys.fingerprints[candidates], reserved)])
@@ -172,11 +178,14 @@ def plan_state(
 
 
 def _has_same_times(previous: SplitState, settings: SplitState) -> bool:
-    """Return whether `previous` has a window whose times mean the same under `settings`."""
+    """Return whether `previous` has times that mean the same under `settings`."""
     old_format, new_format = (
         state.read_options and state.read_options.timestamp_format for state in (previous, settings)
     )
-    return previous.window is not None and (previous.time_column, old_format) == (settings.time_column, new_format)
+    return previous.latest_time != MISSING_TIME and (previous.time_column, old_format) == (
+        settings.time_column,
+        new_format,
+    )
 
 
 def _plan_times(settings: SplitState, previous: SplitState | None, timeline: Timeline) -> SplitState:
@@ -189,9 +198,11 @@ def _plan_times(settings: SplitState, previous: SplitState | None, timeline: Tim
     mature_end = timeline.find_mature_end(maturity_days)
     window = timeline.plan_window(settings.fraction, mature_end)
     identified_end = MISSING_TIME if previous is None else timeline.newest_time
-    if previous is not None and previous.window and _has_same_times(previous, settings) and settings.fraction:
-        window = TimeWindow(*map(max, window or previous.window, previous.window))
-        identified_end = previous.identified_end
+    if previous is not None and _has_same_times(previous, settings):
+        identified_end = min(identified_end, previous.latest_time + 1)
+        if previous.window and settings.fraction:
+            window = TimeWindow(*map(max, window or previous.window, previous.window))
+            identified_end = previous.identified_end
     return msgspec.structs.replace(
         settings, window=window, mature_end=mature_end, maturity_days=maturity_days, identified_end=identified_end
     )

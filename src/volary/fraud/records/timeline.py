@@ -93,7 +93,8 @@ class Timeline:
         is_final = (self.labels != Label.UNKNOWN) & (self.times < mature_end)
         times, fraud_times = self.times[is_final], self.times[is_final & (self.labels == Label.FRAUD)]
         count = int(len(times) * min(fraction / WINDOW_RESERVED_SHARE, _MAX_WINDOW_SHARE))
-        if not count or times[-count] == times[0]:
+        # Within one day, as with times that have a placeholder date, a window would select by the hour, a feature.
+        if not count or times[-count] == times[0] or int(times[-1]) - int(times[0]) < _DAY:
             return None
         start, fraud_count = int(times[-count]), math.ceil(_MIN_WINDOW_FRAUD_COUNT / self.stride)
         if len(fraud_times) >= fraud_count:
