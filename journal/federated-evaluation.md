@@ -51,6 +51,24 @@ The mean that serves for changes gives 0.9 in the last case. No mean stops liars
 So the published curve is noisier than the chained one was. Its standard deviation around the test set's was 0.7 points, with or without liars, and is now 1 to 7. That is the price of
 figures that are measurements, and the reason why no decision uses them.
 
+**Results on seeds that were not tuned on.** 30 runs of seeds 2461 to 2466: all that finished in the time available. Each cell has the earlier design, then this one.
+
+| Reports | Mean shortfall | Worst | Alarms within 2 minutes: 3 points, of 9 | Shuffled labels, of 10 | Figure's error from the holdouts' true mean | From the pooled test set |
+|---|---|---|---|---|---|---|
+| Honest | 0.29, 0.44 | 3.4, 3.0 | 5, 6 | 10, 10 | 6.8, 2.3 | 2.3, 5.4 |
+| Extreme | 0.12, 0.38 | 0.6, 2.5 | 6, 4 | 10, 9 | 6.2, 2.5 | 7.5, 5.6 |
+| Gains | 0.35, 0.55 | 3.1, 3.1 | 2, 1 | 6, 6 | 4.2, 4.0 | 4.4, 9.3 |
+| Fall | 0.28, 0.39 | 3.4, 2.7 | 7, 7 | 10, 10 | 7.1, 2.3 | 2.5, 5.0 |
+
+Neither design raised a false alarm. The gain in detection on the tuned seeds (89 against 82 of 128) did not hold: here it is 53 against 56 of 76, and the best version is 0.1 to 0.3 points worse.
+We keep the design for its invariants. The figures are closer to what the holdouts measure, but mostly farther from the pooled test set's, which ranks all banks' records together.
+
+The benchmark's table in the manual was run again, on new simulations with a later learning rule. Alarms for a backdoor within 2 minutes went from 8 to 7 of 16, and any alarm from 14 to 12. The trigger search and its
+alarm are unchanged, but the earlier design was not replayed on those simulations, so the cause is not established.
+
+On real processes, five trainers and a store of 0.7.0 were upgraded in turn. The store kept its best version and figures, showed `not_compared` until the trainers were upgraded and had downloaded that version,
+and kept the surviving figure and `export --best` through a rollback.
+
 ## Combining reports
 Simulations of 100 banks with f = 10 and rule version 5. The figures are the 95th percentile of the error of a change,
 in points, between versions whose test AUPRC differs by under 2 points. Liars report the largest fall and 1,000 times
