@@ -61,7 +61,7 @@ Each row adds one change to the row above. A cell is the holdout's AUPRC / the n
 With late labels, calibration predicted 0.77 of the future frauds under the random split, and 1.01 under the last row. The last row's excess is flattered:
 the future holds the new pattern, which the model detects well and the window may lack. Before the repetition, on other seeds and with brief patterns, the worst excess was 0.14.
 
-On real processes, the consortium of problem 2 now publishes 0.411, and the next three weeks give 0.413 (one run, before the repetition).
+On real processes, the consortium of problem 2 now publishes 0.415, and the next three weeks give 0.424. With eight weeks of data and episodes of two, they are 0.452 and 0.434 (one run each).
 
 The cost is that a model learns which merchant is compromised up to 176 days late, by which time most episodes are over. Such knowledge belongs in a feature,
 such as the merchant's recent chargebacks, or in a block list.
@@ -99,6 +99,6 @@ The split is not part of the copy. Each record keeps its fingerprint and time, s
 each row is verified against its fingerprint, and a damaged entry is encoded again.
 
 Real processes on a shared machine, 40 million records of 20 features in Parquet, 50M parameters: `volary train` first started in 57 s, and restarted in 6.9, 3.0 and 2.8 s, with a peak of 1.4 GB.
-The 106 s of the previous design were measured on other files. The source alone delivers 1.9 million records a second ([figures](../docs/data.md#new-data)).
+The 106 s of the previous design were measured on other files. The source alone delivers 1.9 to 3.6 million records a second ([figures](../docs/data.md#new-data)).
 
 Polling was chosen over inotify, which does not see writes by other machines to a network file system.
