@@ -1,4 +1,4 @@
-"""A download whose head is from before a recovery of the store."""
+"""A download whose head is from before a restore of the store."""
 
 import shutil
 
@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.cluster import Cluster
+from tests.support.restore import restore_store
 from tests.support.trainers import SINGLE_UPDATE
 from volary.client.download import LocalModel, Position, fetch_genesis, plan_route
 from volary.client.store_client import ForkError
@@ -36,7 +37,7 @@ async def test_manifests_of_a_later_epoch_are_no_fork(tmp_path):
         with pytest.raises(UnavailableError, match="halted"):
             await client.present_witness()
         client.timeout = 30
-        await (await cluster.connect(cluster.admin_id)).recover_store()
+        epoch = (await restore_store(cluster)).epoch
         await client.poll_head(3, 30)
-        with pytest.raises(UnavailableError, match="began epoch 1"):
+        with pytest.raises(UnavailableError, match=f"began epoch {epoch}"):
             await plan_route(client, model, old_head, 3)

@@ -9,8 +9,8 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from tests.operations.test_recovery import RestorableStore
 from tests.support.cluster import AGGREGATOR_ID, OBSERVER_ID, wait_until
+from tests.support.restore import create_backup, lose_disks, restore_store, stop_replicas
 from tests.support.trainers import change_roster, revoke_member
 from volary.aggregator import remote
 from volary.aggregator.reports import VersionResult, publish_results
@@ -65,26 +65,24 @@ def test_aggregator_follows_a_moved_replica(cluster):
         wait_for_verification()
 
 
-def test_aggregator_survives_the_loss_of_a_version_that_it_has_not_yet_reported(cluster, run_volary, monkeypatch):
+def test_aggregator_survives_the_loss_of_a_version_that_it_has_not_yet_reported(cluster, monkeypatch):
     async def publish_after_recovery(client, signer, results):
         if 2 in results:
             is_waiting.set()
             await is_recovered.wait()
         await publish_results(client, signer, results)
 
-    store, is_waiting, is_recovered = RestorableStore(cluster), asyncio.Event(), asyncio.Event()
-    store.commit_versions()
-    store.create_backup()
-    witness = store.commit_versions()
+    is_waiting, is_recovered = asyncio.Event(), asyncio.Event()
+    cluster.call(cluster.commit_versions())
+    backup = cluster.call(create_backup(cluster))
+    cluster.call(cluster.commit_versions())
     monkeypatch.setattr(remote, "publish_results", publish_after_recovery)
     with run_aggregator(cluster) as (_, wait_for_verification):
         cluster.call(wait_until(is_waiting.is_set))
-        store.restore_backup()
-        store.halt_store(witness)
-        run_volary("store recover admin.toml")
-        store.poll_head()
+        cluster.call(lose_disks(cluster))
+        cluster.call(restore_store(cluster, backup))
         cluster.call(set_event(is_recovered))
-        store.commit_versions()
+        cluster.call(cluster.commit_versions())
         wait_for_verification()
 
 
@@ -93,25 +91,20 @@ async def set_event(event):
 
 
 def test_report_on_a_lost_head_keeps_only_its_earlier_alarms(cluster, run_volary):
-    store = RestorableStore(cluster)
     first_head = cluster.call(cluster.commit_versions()).head
-    store.create_backup()
     second = cluster.call(cluster.commit_versions())
     results = {head.version: VersionResult(head.hash, is_equal=False) for head in (first_head, second.head)}
     cluster.call(publish_results(*connect_aggregator(cluster), results))
-    report, witness = store.view.verification_reports[AGGREGATOR_ID], store.commit_versions()
-    store.restore_backup()
-    # A log that is ahead of the blobs holds the report, but not the version that it names.
-    assert cluster.call(cluster.replicas[0].ledger.replace_verification_report(AGGREGATOR_ID, report))
-    store.halt_store(witness)
-    run_volary("store recover admin.toml")
-    store.poll_head()
-    store.commit_versions()
+    cluster.call(stop_replicas(cluster))
+    # A ledger that is ahead of the blobs holds the report, but not the version that it names.
+    (cluster.configs[0].data_directory / "blobs/chain" / second.manifest.record_hash).unlink()
+    cluster.call(restore_store(cluster, max_version=1))
+    head_version = cluster.call(cluster.commit_versions()).head.version
     assert "chain_broken" not in run_volary("audit observer.toml", exit_code=1)
     verify_versions(cluster)
     verifications = cluster.replicas[0].verifications
     assert verifications.get_alarms() == {AGGREGATOR_ID: ((1, 1),)}
-    assert all(last < store.view.head.version for _, last in verifications.get_unverified_versions())
+    assert all(last < head_version for _, last in verifications.get_unverified_versions())
 
 
 async def test_rotation_spreads_calls_over_the_replicas_that_work():

@@ -49,7 +49,7 @@ def test_version_option_prints_the_release(run_volary):
         ("etcd inspect observer.toml", "replica"),
         ("train observer.toml", "trainer"),
         ("aggregate observer.toml", "aggregator"),
-        ("store recover observer.toml", "admin"),
+        ("store restore merge observer.toml", "admin"),
         ("pin observer.toml 0", "admin"),
         ("consortium add observer.toml --bank west west/1.csr", "admin"),
     ],

@@ -193,7 +193,7 @@ def test_version_that_is_on_no_disk_is_given_up(store, run_volary, part, restore
     store.call(stop_replicas(store))
     names = {"delta": head.manifest.delta_hash, "record": head.manifest.record_hash, "manifest": head.head.hash}
     next(store.configs[0].data_directory.glob(f"blobs/*/{names[part]}")).unlink()
-    report = store.call(restore_store(store))
+    report = store.call(restore_store(store, max_version=None if part == "delta" else last_version))
     # Without the manifest of version 4, nothing proves that version 3 was committed.
     assert (report.restored_version, report.last_version) == (restored_version, last_version)
     assert "the pin of version 5" in report.losses and len(report.losses) == 2
@@ -298,6 +298,7 @@ def test_prepared_replica_does_not_run_until_the_restore_is_cancelled(store, run
         run_volary("store restore install store.toml epoch")
     store.call(store.start_replicas(0))
     assert store.call(store.commit_versions()).head.version == 3
+    run_volary("consortium revoke admin.toml bank3/trainer")
 
 
 def test_each_step_can_be_interrupted_and_repeated(store, run_volary, tmp_path):

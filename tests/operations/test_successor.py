@@ -164,10 +164,12 @@ def test_command_is_refused_by_a_replica_of_another_chain(run_volary, create_suc
     run_volary(f"consortium add {ADMIN_CONFIGS[0]} consortium/aggregator.csr --bank lab --role aggregator")
     aggregator_config = load_client_config(Path("consortium/aggregator.toml"))
     save_config(Path("consortium/aggregator-next.toml"), replace(aggregator_config, chain_id=None))
-    monkeypatch.setattr("volary.cli.store._RECOVERY_TIMEOUT", 0)
     monkeypatch.setattr("volary.cli.aggregate.StoreClient", functools.partial(StoreClient, timeout=0))
     monkeypatch.setattr("volary.cli.service.configure_logging", lambda: None)
-    for command in (f"store recover {ADMIN_CONFIGS[1]}", "aggregate consortium/aggregator-next.toml --once"):
+    for command in (
+        f"store restore merge {ADMIN_CONFIGS[1]} --timeout 0",
+        "aggregate consortium/aggregator-next.toml --once",
+    ):
         with pytest.raises(UnavailableError, match="serves another model"):
             run_volary(command)
 

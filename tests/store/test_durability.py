@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from tests.support.cluster import OBSERVER_ID, Cluster, wait_until
+from tests.support.restore import restore_store
 from volary.aggregation.registry import RULE_VERSION
 from volary.client.download import download_version
 from volary.protocol.blobs import BlobKind
@@ -120,7 +121,7 @@ async def test_full_disk_refuses_submits_and_keeps_pending_updates(tmp_path):
 
 
 @pytest.mark.parametrize("lost", ["head", "acknowledgement"])
-async def test_rollback_halts_the_store_until_recovery_skips_the_lost_numbers(tmp_path, lost):
+async def test_reverted_disk_halts_the_store_until_a_restore_skips_the_lost_numbers(tmp_path, lost):
     async with Cluster(tmp_path) as cluster:
         data_directory = cluster.configs[0].data_directory
         await cluster.commit_versions(1)
@@ -140,11 +141,11 @@ async def test_rollback_halts_the_store_until_recovery_skips_the_lost_numbers(tm
             await admin.present_witness(witness)
         with pytest.raises(UnavailableError, match=Reason.HALTED):
             await submit_update(cluster, 0, 2, 1)
-        await admin.recover_store()
+        epoch = (await restore_store(cluster)).epoch
         recovered = (await (await cluster.connect(OBSERVER_ID)).poll_head()).head
-        assert (recovered.epoch, recovered.version) == (1, 4)
-        await admin.present_witness(witness)
-        assert (await cluster.commit_versions(1)).head.version == 5
+        assert (recovered.epoch, recovered.version) == (epoch, epoch) and epoch > 3
+        await (await cluster.connect(cluster.admin_id)).present_witness(witness)
+        assert (await cluster.commit_versions(1)).head.version == epoch + 1
 
 
 async def test_forged_witness_cannot_halt_the_store(tmp_path):

@@ -12,7 +12,7 @@ from volary.store.server.endpoints import _create_route_groups
 
 pytestmark = pytest.mark.integration
 
-ALLOWED_PATHS = ("/v1/witness", "/v1/warm-up", "/v1/recover", "/v1/peer/")
+ALLOWED_PATHS = ("/v1/witness", "/v1/warm-up", "/v1/model-certificates", "/v1/peer/")
 
 
 @pytest.fixture(params=["head after a restart", "head", "acknowledgement"])
@@ -45,7 +45,7 @@ async def test_every_writing_route_is_refused(halted_cluster, witness_kind):
     groups = _create_route_groups(replica, Metrics(replica.status_reporter.get_status))
     routes = [route for group in groups for route in group.list_routes() if route.method != "GET"]
     routes = [route for route in routes if not route.path.startswith(ALLOWED_PATHS)]
-    assert len(routes) >= 10
+    assert len(routes) >= 8
     for route in routes:
         client = next(client for role, client in clients.items() if role in route.roles)
         with pytest.raises(UnavailableError, match=Reason.HALTED):

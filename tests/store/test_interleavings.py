@@ -8,7 +8,7 @@ from tests.support.interleaving.exploration import find_violation, group_violati
 
 pytestmark = pytest.mark.simulation
 
-SCHEDULE_COUNT = 2000
+SCHEDULE_COUNT = 3200
 
 NECESSARY_COMPARISONS = [
     *(("submit", key) for key in ("inbox", "seal", "roster", "control")),

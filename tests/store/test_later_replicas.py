@@ -1,7 +1,6 @@
-"""Replicas whose roster is older than the replicas that run, and the first writes after a lost majority."""
+"""Replicas whose roster is older than the replicas that run."""
 
 import asyncio
-import contextlib
 import shutil
 from unittest.mock import AsyncMock, Mock
 
@@ -9,21 +8,19 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from tests.store.test_lost_blobs import recover_store
 from tests.store.test_replica_membership import edit_roster
 from tests.support.cluster import Cluster, wait_until
 from tests.support.etcd import EtcdCluster
+from tests.support.restore import restore_store
 from tests.support.trainers import change_roster
 from volary.identity.pem import load_authority
 from volary.identity.provisioning import MemberSpec, provision_member
-from volary.identity.roster import add_members, compute_roster_hash, revoke_members
+from volary.identity.roster import add_members, revoke_members
 from volary.identity.signatures import Signer
 from volary.identity.tls import create_client_context
-from volary.operations import administration
-from volary.operations.change_log import ChangeLog
 from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
-from volary.protocol.errors import InputError, UnavailableError
+from volary.protocol.errors import UnavailableError
 from volary.protocol.messages import ReplicaHealth
 from volary.protocol.roster import Role, Signed
 from volary.store.ledger.membership import Membership
@@ -33,8 +30,6 @@ from volary.store.server.bootstrap import get_founding_record_path
 from volary.store.server.process import initialize_store
 from volary.store.server.tasks import ReplicaTasks
 from volary.store.supervisor import initialize_member
-from volary.store.supervisor.administration import trust_member
-from volary.store.supervisor.messages import AddLearner
 
 pytestmark = pytest.mark.integration
 
@@ -71,8 +66,7 @@ async def test_wiped_founders_create_no_second_store_and_rejoin_a_later_replica(
 
         await asyncio.gather(*map(cluster.stop_replica, range(3)))
         shutil.rmtree(cluster.configs[0].data_directory)
-        trust_member(cluster.configs[later_index], force_new_cluster=True)
-        await cluster.start_replicas(0, later_index)
+        await restore_store(cluster, indices=(0, later_index))
         assert cluster.replicas[0].chain.get_hash(head.version) == head.hash
 
 
@@ -123,24 +117,6 @@ async def test_announced_roster_of_an_unknown_admin_is_adopted_only_after_its_pa
     assert membership.roster.number == (3 if is_admin_listed else 1)
 
 
-async def test_forced_member_accepts_writes_only_once_a_majority_votes(tmp_path):
-    async with EtcdCluster(tmp_path) as cluster:
-        survivor, second, _ = await cluster.start()
-        await survivor.put("saved")
-        await asyncio.gather(*(replica.kill() for replica in cluster))
-        trust_member(survivor.config, force_new_cluster=True)
-        survivor.start()
-        assert await survivor.read_keys() == {"saved"}
-        second.wipe()
-        second.dropped_operations = (AddLearner,)
-        second.start()
-        with pytest.raises(UnavailableError):
-            await survivor.put("on one disk", timeout=1)
-        second.dropped_operations = ()
-        await survivor.put("on two disks")
-        assert await second.read_keys() == {"saved", "on two disks"}
-
-
 async def test_chains_with_equal_addresses_have_different_etcd_clusters(tmp_path):
     async with EtcdCluster(tmp_path, 1) as cluster:
         (replica,) = cluster
@@ -158,14 +134,7 @@ async def test_chains_with_equal_addresses_have_different_etcd_clusters(tmp_path
         assert len(cluster_ids) == 2
 
 
-UNCHECKED_START = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/recovered-founder-follows-abandoned-replicas.md"
-)
-
-
-@pytest.mark.parametrize(
-    "case", ["reverted", "recovered", "diverged", pytest.param("restarted", marks=UNCHECKED_START)]
-)
+@pytest.mark.parametrize("case", ["reverted", "recovered", "diverged"])
 async def test_sole_replica_adopts_no_roster_of_an_abandoned_history(tmp_path, monkeypatch, case):
     async with Cluster(tmp_path, replica_count=2) as cluster:
         founder, later_id = cluster.replicas[0], cluster.replica_ids[1]
@@ -173,7 +142,7 @@ async def test_sole_replica_adopts_no_roster_of_an_abandoned_history(tmp_path, m
         await edit_roster(cluster, lambda roster: revoke_members(roster, [later_id]), replica_index=0)
         await cluster.stop_replica(1)
         await cluster.commit_versions()
-        first_number, parent = (1, parent) if case in ("diverged", "restarted") else (2, founder.membership.hash)
+        first_number, parent = (1, parent) if case == "diverged" else (2, founder.membership.hash)
         signer, responses = Signer(cluster.consortium.credentials[cluster.admin_id]), {}
         for number in range(first_number, 4):
             data = encode_object(signer.sign(replace(roster, number=number, parent=parent), founder.signer.chain_id))
@@ -186,9 +155,9 @@ async def test_sole_replica_adopts_no_roster_of_an_abandoned_history(tmp_path, m
     peers = Peers(founder.member_id, membership, create_client_context(founder.config.credentials), own_roster.chain_id)
     monkeypatch.setattr(peers, "_request", AsyncMock(side_effect=lambda _, path, *__: responses[path]))
     replica = Mock(peers=peers, membership=membership, verifier=founder.verifier)
-    replica.publisher.is_ready, replica.supervisor.has_conflicting_peer = case != "restarted", False
+    replica.publisher.is_ready, replica.supervisor.has_conflicting_peer = True, False
     replica.config.seed_urls = ()
-    replica.ledger.view.control = Control(epoch=int(case in ("recovered", "restarted")))
+    replica.ledger.view.control = Control(epoch=int(case == "recovered"))
     try:
         await ReplicaTasks._discover_roster(Mock(_replica=replica))
     finally:
@@ -235,37 +204,3 @@ async def test_sole_replica_adopts_a_newer_roster_only_from_a_serving_replica(tm
             await send_heartbeats_until(lambda: founder.membership.roster.number == 2)
         finally:
             await peers.close()
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(InputError, match="the store lacks roster"),
-    reason="journal/bugs/restored-addition-blocks-a-recovery.md",
-)
-async def test_stopped_second_replica_can_be_revoked_after_a_recovery_restores_its_addition(tmp_path):
-    """The store has roster 1 with one replica. Only the change log has the addition (2) and a parameter change (3)."""
-    async with Cluster(tmp_path, replica_count=2) as cluster:
-        membership, second_id = cluster.replicas[0].membership, cluster.replica_ids[1]
-        credentials, initial_roster = cluster.consortium.credentials[cluster.admin_id], membership.roster
-        signer, change_log = Signer(credentials), ChangeLog.open_chain(credentials, "")
-        admin = await cluster.connect(cluster.admin_id, 0)
-
-        async def revoke_second_replica():
-            await administration.change_roster(
-                admin, signer, lambda roster: revoke_members(roster, [second_id]), change_log
-            )
-
-        await revoke_second_replica()
-        await cluster.stop_replica(1)
-        await cluster.commit_versions()
-        addition = signer.sign(replace(initial_roster, number=2, parent=membership.hash))
-        parameters = replace(initial_roster.parameters, max_staleness=100)
-        successor = replace(initial_roster, number=3, parent=compute_roster_hash(addition), parameters=parameters)
-        for signed in (addition, signer.sign(successor)):
-            change_log.save_roster(signed)
-        with contextlib.suppress(UnavailableError):
-            await recover_store(cluster, replica_index=0, timeout=3)
-        if second_id in membership.roster.members:
-            await revoke_second_replica()
-        await change_log.check_no_roster_is_lost(admin)
-        assert (await cluster.commit_versions()).head.version == 2

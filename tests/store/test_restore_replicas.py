@@ -94,7 +94,10 @@ async def test_minority_restores_alone_ignores_the_old_majority_and_grows_again(
         epoch = (await restore_store(cluster, indices=[0])).epoch
         observer = await cluster.connect(OBSERVER_ID, replica_index=0)
         await cluster.start_replicas(1, 2, wait=False)
-        assert (await cluster.commit_versions(2)).head.version == epoch + 2
+        await cluster.commit_versions()
+        await cluster.stop_replica(0)
+        await cluster.start_replicas(0)
+        assert (await cluster.commit_versions()).head.version == epoch + 2
         for index in (1, 2):
             member_id = cluster.replica_ids[index]
             await change_roster(cluster, lambda roster: add_members(roster, {member_id: members[member_id]}))  # noqa: B023

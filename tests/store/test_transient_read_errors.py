@@ -1,5 +1,6 @@
 """A read error deletes no intact data, and a file that stays unreadable at a minority is replaced and deleted."""
 
+import asyncio
 import builtins
 import contextlib
 import errno
@@ -12,28 +13,20 @@ from unittest.mock import AsyncMock
 import numpy as np
 import pytest
 
-from tests.store.test_lost_blobs import (
-    halt_store,
-    list_blob_paths,
-    list_unrecoverable_versions,
-    recover_store,
-    wait_until_unrecoverable,
-)
+from tests.store.test_lost_blobs import list_blob_paths, list_unrecoverable_versions
 from tests.support.cluster import Cluster, wait_until
+from tests.support.restore import prepare_replicas, restore_store, sign_epoch, stop_replicas
 from volary.client.download import download_version
-from volary.operations.change_log import ChangeLog
-from volary.operations.lost_parameters import restore_lost_parameters
-from volary.operations.recovery import Recovery
+from volary.operations.pins import pin_recoverable_version
 from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import compute_hash
-from volary.protocol.errors import UnavailableError
+from volary.protocol.errors import InputError, UnavailableError
 from volary.protocol.messages import UpdateState
 from volary.store.blobs.directory import Blob, BlobDirectory
 from volary.store.commit.committer import Committer
 from volary.store.commit.step_process import StepProcess, StepResponse
 from volary.store.config import RetentionConfig
 from volary.store.peers.replication import BlobDestroyedError
-from volary.store.retention.snapshots import Snapshots, list_snapshot_manifests
 from volary.store.retention.thinning import delete_redundant_snapshots
 
 pytestmark = pytest.mark.integration
@@ -117,54 +110,6 @@ async def assert_store_intact(cluster, expected_models, update_id):
         assert np.array_equal((await download_version(admin, version))[-1], model)
     await cluster.commit_versions()
     assert (await admin.get_outcome(update_id)).state is UpdateState.MERGED
-
-
-async def test_recovery_does_not_roll_back_a_head_whose_delta_is_unreadable(tmp_path, read_fault):
-    async with Cluster(tmp_path) as cluster:
-        await cluster.commit_versions(3)
-        await cluster.stop_replica(0)
-        read_fault.add_files(cluster.configs[0].data_directory, f"blobs/{BlobKind.DELTA}/*")
-        await cluster.start_replicas(0)
-        admin, blobs = await cluster.connect(cluster.admin_id), cluster.replicas[0].blobs
-        for name in await blobs.list_file_names(BlobKind.DELTA):
-            assert await blobs.read_locally(BlobKind.DELTA, name) is None
-        await wait_until(functools.partial(list_unrecoverable_versions, admin))
-        with pytest.raises(UnavailableError, match="could not read"):
-            await recover_store(cluster)
-        read_fault.close()
-        assert (await download_version(admin))[0].version == 3
-
-
-async def test_recovery_does_not_roll_back_after_an_unreadable_delta_has_expired(tmp_path, read_fault):
-    retention = RetentionConfig(snapshot_interval=4, delta_versions=4, update_versions=1)
-    async with Cluster(tmp_path, retention=retention) as cluster:
-        await cluster.commit_versions(3)
-        admin, delta_path = await cluster.connect(cluster.admin_id), list_blob_paths(cluster, 2)["delta"]
-        await admin.pin_version(1)
-        await cluster.stop_replica(0)
-        read_fault.add_files(delta_path.parent, delta_path.name)
-        await cluster.start_replicas(0)
-        await cluster.commit_versions(7)
-        await wait_until_unrecoverable(admin, 10)
-        with pytest.raises(UnavailableError, match="could not read"):
-            await recover_store(cluster)
-        read_fault.close()
-        assert (await download_version(admin))[0].version == 10
-        assert cluster.replicas[0].ledger.view.pins == (1,)
-
-
-async def test_failed_recovery_keeps_the_last_intact_version_pinned(tmp_path, read_fault):
-    async with Cluster(tmp_path) as cluster:
-        await cluster.commit_versions(3)
-        delta_path = list_blob_paths(cluster, 3)["delta"]
-        await cluster.stop_replica(0)
-        read_fault.add_files(delta_path.parent, delta_path.name)
-        await cluster.start_replicas(0)
-        await cluster.replicas[0].blobs.read_locally(BlobKind.DELTA, delta_path.name)
-        await wait_until(functools.partial(list_unrecoverable_versions, await cluster.connect(cluster.admin_id)), 30)
-        with pytest.raises(UnavailableError, match=r"could not read.*Version 2 stays pinned"):
-            await restore_lost_parameters(await cluster.connect(cluster.admin_id, timeout=2))
-        assert cluster.replicas[0].ledger.view.pins == (2,)
 
 
 @pytest.mark.parametrize("replica_count", [1, 3])
@@ -254,7 +199,7 @@ async def test_embedded_store_defers_an_unreadable_update(tmp_path, read_fault, 
         await assert_store_intact(cluster, {}, update_id)
 
 
-async def test_unreadable_description_prevents_thinning_and_is_reported_to_a_rewind(tmp_path, read_fault):
+async def test_unreadable_description_prevents_thinning(tmp_path, read_fault):
     async with Cluster(tmp_path, retention=RETENTION) as cluster:
         await populate_store(cluster)
     root = cluster.configs[0].data_directory
@@ -262,7 +207,7 @@ async def test_unreadable_description_prevents_thinning_and_is_reported_to_a_rew
     directory = BlobDirectory(root / "blobs", min_free_bytes=2**62)
     with contextlib.closing(directory.packs):
         delete_redundant_snapshots(root / "snapshots", directory, RETENTION)
-    assert sorted(version for version, _ in list_snapshot_manifests(root / "snapshots")) == [2, 6, 8]
+    assert sorted(int(path.name.split(".")[0]) for path in (root / "snapshots").iterdir()) == [0, 2, 6, 8]
 
 
 def test_chain_blobs_survive_read_errors_during_packing_and_indexing(tmp_path, read_fault):
@@ -298,7 +243,7 @@ async def test_embedded_store_starts_with_an_unreadable_earlier_record(tmp_path,
         await wait_until_ready(cluster)
 
 
-async def test_recovery_keeps_a_sealed_buffer_whose_step_needs_an_unreadable_delta(tmp_path, read_fault, monkeypatch):
+async def test_sealed_buffer_whose_step_needs_an_unreadable_delta_waits_for_it(tmp_path, read_fault, monkeypatch):
     async with Cluster(tmp_path) as cluster:
         await cluster.commit_versions(3)
         with monkeypatch.context() as patch:
@@ -307,7 +252,8 @@ async def test_recovery_keeps_a_sealed_buffer_whose_step_needs_an_unreadable_del
                 client = await cluster.connect(trainer)
                 await client.submit_update(*cluster.create_update(trainer, 4, 3))
             await wait_until(lambda: cluster.replicas[0].ledger.view.is_sealed)
-            await halt_store(cluster, 6)
+            await cluster.stop_replica(0)
+            await cluster.start_replicas(0)
         replica, delta_path = cluster.replicas[0], list_blob_paths(cluster, 3)["delta"]
         update_ids, blobs = set(replica.ledger.view.pending), replica.blobs
         await blobs.delete_locally(BlobKind.UPDATE, await blobs.list_local_names(BlobKind.UPDATE) - update_ids)
@@ -323,67 +269,52 @@ async def test_recovery_keeps_a_sealed_buffer_whose_step_needs_an_unreadable_del
 
         with monkeypatch.context() as patch:
             patch.setattr(StepProcess, "run_step", run_step_without_delta)
-            await replica.witnesses.recover_store()
             with pytest.raises(UnavailableError, match="could not read"):
                 await replica.committer.commit_sealed_buffer(replica.ledger.view.seal)
         read_fault.close()
         admin = await cluster.connect(cluster.admin_id)
-        assert (await admin.poll_head()).head.version == 7
+        assert (await admin.poll_head(3, 30)).head.version == 4
         assert {(await admin.get_outcome(name)).state for name in update_ids} == {UpdateState.MERGED}
 
 
-async def test_recovery_does_not_roll_back_a_head_whose_only_holder_cannot_read_it(tmp_path, read_fault):
-    async with Cluster(tmp_path, replica_count=3) as cluster:
-        await cluster.commit_versions(2)
-        await cluster.replicas[0].ledger.refresh()
-        expected = await cluster.replicas[0].archive.build_model(2)
-        delta_path = list_blob_paths(cluster, 2)["delta"]
-        for index in range(3):
-            await cluster.stop_replica(index)
-        read_fault.add_files(delta_path.parent, delta_path.name)
-        for config in cluster.configs[1:]:
-            (config.data_directory / "blobs/delta" / delta_path.name).unlink(missing_ok=True)
-        await cluster.start_replicas(0, 1, 2)
-        await cluster.replicas[0].blobs.read_locally(BlobKind.DELTA, delta_path.name)
-        admin = await cluster.connect(cluster.admin_id)
-
-        async def is_loss_reported():
-            return all([await list_unrecoverable_versions(client) for client in clients])
-
-        clients = [await cluster.connect(cluster.admin_id, index) for index in range(3)]
-        await wait_until(is_loss_reported, 30)
-        with pytest.raises(UnavailableError, match=f"{cluster.replica_ids[0]} could not read"):
-            await restore_lost_parameters(admin)
-        read_fault.close()
-        await wait_until_ready(cluster)
-        assert np.array_equal((await download_version(admin))[-1], expected)
-        assert (await admin.get_status()).pinned_versions == (1,)
-
-
-@pytest.mark.parametrize("is_description", [False, True])
-async def test_recovery_fails_until_it_can_restore_a_pin_with_an_unreadable_file(
-    tmp_path, read_fault, monkeypatch, is_description
-):
-    async with Cluster(tmp_path, retention=RetentionConfig(snapshot_interval=2, delta_versions=8)) as cluster:
+@pytest.mark.parametrize(
+    ("replica_count", "part"), [(1, "delta"), (1, "record"), (1, "manifest"), (1, "snapshot"), (3, "delta")]
+)
+async def test_restore_gives_up_no_version_or_pin_because_of_a_read_error(tmp_path, read_fault, replica_count, part):
+    retention = RetentionConfig(snapshot_interval=4, delta_versions=8)
+    async with Cluster(tmp_path, replica_count=replica_count, retention=retention) as cluster:
         await cluster.commit_versions(3)
-        replica, root = cluster.replicas[0], cluster.configs[0].data_directory
-        await wait_until(lambda: 2 in replica.archive.get_plan().existing_snapshots)
-        # Retention would rewrite the description, which ends `read_fault` for that file.
-        monkeypatch.setattr(Snapshots, "_add_snapshot", AsyncMock())
-        credentials, lines = cluster.consortium.credentials[cluster.admin_id], []
-        for version in (1, 3):
-            ChangeLog.open_chain(credentials, "").save_entry("pin", version)
-        delta_name = list_blob_paths(cluster, 1)["delta"].name
-        read_fault.add_files(root, "snapshots/0.*" if is_description else f"blobs/delta/{delta_name}")
-        await replica.blobs.read_locally(BlobKind.DELTA, delta_name)
+        await (await cluster.connect(cluster.admin_id)).pin_version(2)
+        await cluster.replicas[0].ledger.refresh()
+        expected, root = await cluster.replicas[0].archive.build_model(3), cluster.configs[0].data_directory
+        path = next(root.glob("snapshots/0.*")) if part == "snapshot" else list_blob_paths(cluster, 2)[part]
+        if part == "snapshot":  # Only the pin depends on it.
+            await cluster.replicas[0].snapshots.store_model(3, expected)
+        await stop_replicas(cluster)
+        for config in cluster.configs[1:]:
+            (config.data_directory / path.relative_to(root)).unlink(missing_ok=True)
+        read_fault.add_files(path.parent, path.name)
+        prepared = prepare_replicas(cluster, range(replica_count))
+        with pytest.raises(InputError, match=f"unreadable, such as .*{path.name}"):
+            await asyncio.to_thread(sign_epoch, cluster, prepared, max_version=3)
+        read_fault.close()
+        report = await restore_store(cluster)
+        assert (report.restored_version, report.pins, report.losses) == (3, [2], [])
+        assert np.array_equal((await download_version(await cluster.connect(cluster.admin_id)))[-1], expected)
+
+
+async def test_pin_of_a_version_with_an_unreadable_file_is_not_refused_as_lost(tmp_path, read_fault):
+    async with Cluster(tmp_path) as cluster:
+        await cluster.commit_versions(2)
+        path = list_blob_paths(cluster, 2)["delta"]
+        await cluster.stop_replica(0)
+        read_fault.add_files(path.parent, path.name)
+        await cluster.start_replicas(0)
+        await cluster.replicas[0].blobs.read_locally(BlobKind.DELTA, path.name)
         admin = await cluster.connect(cluster.admin_id)
-        await wait_until(functools.partial(list_unrecoverable_versions, admin), 30)
+        await wait_until(functools.partial(list_unrecoverable_versions, admin))
         with pytest.raises(UnavailableError, match="could not read"):
-            await Recovery(
-                await cluster.connect(cluster.admin_id, timeout=2), credentials, lines.append
-            ).recover_store()
-        assert replica.ledger.view.pins == (3,)
-        assert not any("is lost" in line for line in lines)
+            await pin_recoverable_version(await cluster.connect(cluster.admin_id, timeout=2), 2)
         read_fault.close()
         await wait_until_ready(cluster)
-        assert "Restored the lost pin of version 1." in await recover_store(cluster)
+        await pin_recoverable_version(admin, 2)

@@ -10,6 +10,7 @@ import volary
 from tests.support.cluster import run_cluster
 from tests.support.live_copies import copy_live_directory
 from tests.support.proxy import Proxy
+from tests.support.restore import restore_store
 from tests.support.trainers import SINGLE_UPDATE, RecordedTrainer, download_model, poll_until
 from volary.protocol.messages import UpdateState
 from volary.trainer import delta_cache
@@ -136,11 +137,11 @@ def test_reader_never_goes_back_and_continues_after_recovery(cluster, tmp_path):
         pytest.fail("the trainer started")
     assert trainer.events == []
 
-    cluster.call(cluster.call(cluster.connect(cluster.admin_id)).recover_store())
+    epoch = cluster.call(restore_store(cluster)).epoch
     with RecordedTrainer(cluster, 1) as trainer:
         poll_until(lambda: trainer.synchronize() > 2)
         assert np.array_equal(trainer.flat, cluster.call(download_model(cluster, trainer.version)))
         trainer.flat[0] += 1
         trainer.submit()
         assert trainer.flush().state is UpdateState.MERGED
-    assert all(event.epoch == 1 and event.version > 2 for event in trainer.select_events(ReadEvent))
+    assert all(event.epoch == epoch and event.version > 2 for event in trainer.select_events(ReadEvent))

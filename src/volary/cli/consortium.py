@@ -50,8 +50,8 @@ from volary.identity.roster import (
 )
 from volary.identity.signatures import Signer
 from volary.limits import raise_descriptor_limit
+from volary.operations.admin_log import open_admin_log
 from volary.operations.administration import change_roster, extend_certificate_file
-from volary.operations.change_log import open_change_log
 from volary.operations.creation import ReplicaRequest, create_consortium
 from volary.operations.enrollment import Enrollment, Grant, list_request_paths
 from volary.operations.model_files import InitialModel, load_initial_model
@@ -338,9 +338,9 @@ def _apply_edit(config: Path, timeout: float, edit: Callable[[Roster, str], Rost
     admin_config = load_admin_config(config)
 
     async def apply_edit(client: StoreClient) -> tuple[Roster, str]:
-        change_log = await open_change_log(client, admin_config.credentials)
+        log = await open_admin_log(client, admin_config.credentials)
         signer, chain_id = Signer(admin_config.credentials), client.verifier.chain_id or ""
-        return await change_roster(client, signer, lambda roster: edit(roster, chain_id), change_log), chain_id
+        return await change_roster(client, signer, lambda roster: edit(roster, chain_id), log), chain_id
 
     roster, chain_id = run_with_client(admin_config, timeout, apply_edit)
     _print_summary(roster)

@@ -54,7 +54,9 @@ def sign_epoch(
         list[Path],
         typer.Argument(help="Each replica's output of `prepare`, backups, and other admins' `.changes` directories."),
     ],
-    version: Annotated[int | None, typer.Option(min=0, help="Give up every later version.")] = None,
+    version: Annotated[
+        int | None, typer.Option(min=0, help="Give up every later version, and accept this one without a certificate.")
+    ] = None,
     first_version: Annotated[
         int | None,
         typer.Option(min=1, max=2**52, help="Start no lower than this. Default: the Unix time in milliseconds."),

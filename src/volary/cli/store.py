@@ -6,19 +6,16 @@ from typing import Annotated
 
 import typer
 
-from volary.cli.common import load_admin_config, report_system_errors, run_with_client
+from volary.cli.common import report_system_errors
 from volary.cli.restore import create_restore_commands
 from volary.cli.service import run_until_signal
 from volary.identity.node_config import load_node_config
-from volary.operations.recovery import Recovery
 from volary.protocol.errors import VolaryError
 from volary.protocol.roster import Role
 from volary.store.config import StoreConfig
 from volary.store.recovery.backup import write_backup
 from volary.store.server.bootstrap import get_founding_record_path
 from volary.store.server.process import initialize_store, run_store
-
-_RECOVERY_TIMEOUT = 30.0
 
 ConfigArgument = Annotated[Path, typer.Argument(metavar="CONFIG", help="The node's TOML file.")]
 
@@ -29,7 +26,6 @@ def register_commands(app: typer.Typer) -> None:
     group.command("run")(run_replica)
     group.command("backup")(back_up_replica)
     group.add_typer(create_restore_commands(), name="restore")
-    group.command("recover")(recover_store)
     app.add_typer(group, name="store")
 
 
@@ -41,7 +37,7 @@ def initialize_replica(config_path: ConfigArgument) -> None:
     else:
         typer.echo(
             "Nothing was changed: this replica was initialized before. `volary store run` rejoins its store, also with "
-            'an empty data_directory. If a majority is empty, see "Lost majority" in the manual.\n'
+            'an empty data_directory. If a majority is empty, see "Restore" in the manual.\n'
             "Only if no replica has the store's data, not even one that was added later, create a new store: delete "
             f"{get_founding_record_path(config)} and repeat this command."
         )
@@ -69,13 +65,9 @@ def back_up_replica(
     typer.echo(f"Wrote the chain up to version {summary.version}, with {len(summary.pins)} pins, to {output}.")
     if summary.age_seconds is not None:
         typer.echo(f"This replica last had a quorum {summary.age_seconds:.0f} s ago. Another may have later versions.")
+    if summary.unreadable_paths:
+        raise VolaryError(
+            f"the backup lacks {len(summary.unreadable_paths)} unreadable files, such as {summary.unreadable_paths[0]}"
+        )
     if summary.missing_pins:
         raise VolaryError(f"the backup lacks the pinned versions {summary.missing_pins}; back up a `ready` replica")
-
-
-def recover_store(config_path: ConfigArgument) -> None:
-    """Resume a halted store in a new epoch, restore this admin's lost changes, and report the other losses."""
-    config = load_admin_config(config_path)
-    run_with_client(
-        config, _RECOVERY_TIMEOUT, lambda client: Recovery(client, config.credentials, typer.echo).recover_store()
-    )

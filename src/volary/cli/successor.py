@@ -34,7 +34,8 @@ from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.model.files import add_sample_statistics, load_model, load_new_schema
 from volary.fraud.model.network import encode_specification
 from volary.fraud.model.warm_start import change_schema, find_holdout_columns, is_untrained_reference_model
-from volary.operations.change_log import open_change_log
+from volary.operations.admin_log import open_admin_log
+from volary.operations.lost_rosters import check_no_change_is_lost
 from volary.operations.model_files import InitialModel, load_initial_model, read_exported_version
 from volary.operations.successor import SuccessorPlan, create_successor, transfer_tensors
 from volary.protocol.errors import InputError
@@ -86,11 +87,8 @@ async def _fetch_predecessor(
     client: StoreClient, credentials: Credentials, exported_version: tuple[int, str] | None
 ) -> tuple[Roster, str, int]:
     """Return the roster and `chain_id` of the current model, and the first rule version of `exported_version`."""
-    # `store recover` restores a lost revocation only in the predecessor. `poll_head` fails while the store is halted.
-    change_log = await open_change_log(client, credentials)
-    await change_log.check_no_roster_is_lost(client)
-    await change_log.present_saved_heads(client)
-    await change_log.check_head_roster(client)
+    # A lost revocation is merged only into the predecessor. `poll_head` fails while the store is halted.
+    await check_no_change_is_lost(client, await open_admin_log(client, credentials))
     head = await client.poll_head()
     roster, signed = await client.get_roster()
     if exported_version is None or not await is_version_in_chain(client, head, *exported_version):

@@ -1,6 +1,5 @@
 """`volary export`, `pin`, `unpin`, `rollback` and `reset-evaluation`."""
 
-import contextlib
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Annotated
@@ -24,14 +23,13 @@ from volary.cli.evaluation import fetch_best_version
 from volary.client.progress import show_progress
 from volary.client.store_client import StoreClient
 from volary.files import check_not_credential
+from volary.operations.admin_log import AdminLog, open_admin_log
 from volary.operations.backup_audit import export_backup
 from volary.operations.certified_exports import export_certified_version
-from volary.operations.change_log import ChangeLog, open_change_log
-from volary.operations.lost_parameters import pin_recoverable_version
 from volary.operations.node_files import load_client_config
+from volary.operations.pins import pin_and_save
 from volary.operations.rollback import roll_back
-from volary.protocol.encoding import encode_object
-from volary.protocol.errors import InputError, Reason, RefusalError, UnavailableError
+from volary.protocol.errors import InputError, Reason, RefusalError
 
 BestOption = Annotated[bool, typer.Option("--best", help="The best version on the banks' holdouts.")]
 VersionArgument = Annotated[int, typer.Argument(min=0, help="The version's number.")]
@@ -51,9 +49,6 @@ def export_version(
     version: Annotated[int | None, typer.Option(min=0, help="Default: the head.")] = None,
     best: BestOption = False,
     backup: BackupOption = None,
-    is_withdrawn: Annotated[
-        bool, typer.Option("--withdrawn", help="--version is a pin whose number a halt has withdrawn. For admins.")
-    ] = False,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
     """Download a retained version, verify it, and write it as safetensors."""
@@ -77,16 +72,16 @@ def export_version(
         version = run_as_member(
             config,
             timeout,
-            lambda client: export_certified_version(client, version, output, report_progress, is_withdrawn),
+            lambda client: export_certified_version(client, version, output, report_progress),
         )
-    typer.echo(f"Wrote {'the withdrawn ' if is_withdrawn else ''}version {version} to {output}.")
+    typer.echo(f"Wrote version {version} to {output}.")
 
 
 def pin_version(
     config: AdminConfigArgument, version: VersionArgument, timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS
 ) -> None:
     """Keep a version exportable regardless of retention."""
-    _run_with_change_log(config, timeout, lambda client, change_log: _save_pin(client, change_log, version))
+    _run_with_admin_log(config, timeout, lambda client, log: pin_and_save(client, log, version))
     typer.echo(f"Pinned version {version}.")
 
 
@@ -95,11 +90,11 @@ def unpin_version(
 ) -> None:
     """Let retention delete a pinned version."""
 
-    async def delete_pin(client: StoreClient, change_log: ChangeLog) -> None:
+    async def delete_pin(client: StoreClient, log: AdminLog) -> None:
         await client.unpin_version(version)
-        change_log.delete_entry("pin", version)
+        log.delete_pin(version)
 
-    _run_with_change_log(config, timeout, delete_pin)
+    _run_with_admin_log(config, timeout, delete_pin)
     typer.echo(f"Unpinned version {version}.")
 
 
@@ -113,27 +108,25 @@ def restore_version(
     if best == (version is not None):
         raise InputError("give either VERSION or --best")
 
-    async def restore(client: StoreClient, change_log: ChangeLog) -> None:
-        await change_log.present_saved_heads(client)
+    async def restore(client: StoreClient, log: AdminLog) -> None:
         restored_version = await fetch_best_version(client) if version is None else version
         new_version = await roll_back(
             client,
             restored_version,
-            lambda number: change_log.save_entry("rollback", number, encode_object(restored_version)),
+            lambda number: log.save_rollback(number, restored_version),
         )
-        await _save_heads(client, change_log, new_version)
         typer.echo(f"Version {new_version} has the parameters of version {restored_version}.")
 
-    _run_with_change_log(config, timeout, restore)
+    _run_with_admin_log(config, timeout, restore)
 
 
 def reset_evaluation(config: AdminConfigArgument, timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS) -> None:
     """Accept the current model: pin the best version, end the holdout alarms, and choose among later versions only."""
 
-    async def pin_and_reset(client: StoreClient, change_log: ChangeLog) -> None:
+    async def pin_and_reset(client: StoreClient, log: AdminLog) -> None:
         if (best_version := (await client.get_state()).best_version) is not None:
             try:
-                await _save_pin(client, change_log, best_version)
+                await pin_and_save(client, log, best_version)
             except RefusalError as error:
                 if error.reason is not Reason.NOT_RETAINED:
                     raise
@@ -142,32 +135,16 @@ def reset_evaluation(config: AdminConfigArgument, timeout: TimeoutOption = DEFAU
                 typer.echo(f"Pinned version {best_version}, the best so far.")
         await client.reset_evaluation()
 
-    _run_with_change_log(config, timeout, pin_and_reset)
+    _run_with_admin_log(config, timeout, pin_and_reset)
     typer.echo("Evaluation starts again at the next version.")
 
 
-async def _save_pin(client: StoreClient, change_log: ChangeLog, version: int) -> None:
-    await change_log.present_saved_heads(client)
-    await pin_recoverable_version(client, version)
-    if version > 0:  # The store always retains version 0, and does not list it as a pin.
-        change_log.save_entry("pin", version)
-        with contextlib.suppress(UnavailableError):
-            change_log.save_pin(version, await client.get_status())
-        await _save_heads(client, change_log, version)
-
-
-async def _save_heads(client: StoreClient, change_log: ChangeLog, min_version: int) -> None:
-    """The store has already accepted the change, so a failure here does not fail the command."""
-    with contextlib.suppress(UnavailableError):
-        await change_log.save_current_heads(client, (await client.get_roster())[0], min_version)
-
-
-def _run_with_change_log(
-    config_path: Path, timeout: float, operation: Callable[[StoreClient, ChangeLog], Awaitable[None]]
+def _run_with_admin_log(
+    config_path: Path, timeout: float, operation: Callable[[StoreClient, AdminLog], Awaitable[None]]
 ) -> None:
     config = load_admin_config(config_path)
 
     async def run_operation(client: StoreClient) -> None:
-        await operation(client, await open_change_log(client, config.credentials))
+        await operation(client, await open_admin_log(client, config.credentials))
 
     run_with_client(config, timeout, run_operation)

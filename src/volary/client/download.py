@@ -148,7 +148,9 @@ class _ChainSegment:
     async def get_entries(self, first: int, last: int) -> list[tuple[Position, Manifest]]:
         if first < self._first_version:
             encoded = await self._client.get_manifests(first, self._first_version - 1)
-            if encoded and compute_hash(encoded[-1]) != self._entries[0][1].parent:
+            child = self._entries[0][1]
+            # Only an epoch's first version, a rollback, follows skipped numbers.
+            if compute_hash(encoded[-1]) != child.parent if encoded else child.rollback is None:
                 if (epoch := (await self._client.poll_head()).head.epoch) > self._epoch:
                     raise UnavailableError(f"a restore of the store began epoch {epoch} during the download")
                 raise ForkError(f"the manifest of version {self._first_version - 1} is not an ancestor of the head")
@@ -190,7 +192,6 @@ async def plan_route(
     head: VerifiedHead,
     version: int,
     fetch_cached_chunk: FetchCachedChunk | None = None,
-    is_withdrawn: bool = False,
 ) -> Route:
     """Return the cheapest route to `version`: deltas alone, or the missing chunks of a snapshot and later deltas.
 
@@ -214,7 +215,7 @@ async def plan_route(
         start, *steps = await chain.get_entries(snapshot.version, version)
         return Route(_list_missing_chunks(model, held, snapshot), start, _skip_undone_versions(steps), lost_versions)
 
-    snapshot_routes = [await create_route(snapshot := await client.get_snapshot(version, is_withdrawn))]
+    snapshot_routes = [await create_route(snapshot := await client.get_snapshot(version))]
     if position is None and oldest_version == 0 and snapshot.version > 0:
         routes.append(await create_route(model.genesis.snapshot))
     newest = snapshot_routes[0]
@@ -356,12 +357,10 @@ async def download_version(
     client: StoreClient,
     version: int | None = None,
     on_progress: ProgressCallback | None = None,
-    is_withdrawn: bool = False,
 ) -> tuple[Manifest, Genesis, FloatArray]:
     """Return the verified manifest and flat model of `version`, by default the head.
 
     If retention deletes the head's snapshot during the download, the result is a later head.
-    With `is_withdrawn`, `version` must be a pin whose number a loss has withdrawn, and the client an admin.
     """
     head, is_head_requested = await client.poll_head(), version is None
     version = head.head.version if version is None else version
@@ -372,7 +371,7 @@ async def download_version(
     if version > head.head.version:
         raise RefusalError(Reason.NOT_FOUND, f"version {version} does not exist: the head is {head.head.version}")
     model = LocalModel(await fetch_genesis(client, head))
-    route = await plan_route(client, model, head, version, is_withdrawn=is_withdrawn)
+    route = await plan_route(client, model, head, version)
     failed_starts = []
     while True:
         try:
@@ -390,7 +389,7 @@ async def download_version(
             # another replica has built the same one since.
             failed_starts.append(route.start)
             model.position = None
-            route = await plan_route(client, model, head, version, is_withdrawn=is_withdrawn)
+            route = await plan_route(client, model, head, version)
             if failed_starts.count(route.start) > 1:
                 raise
     assert route.start is not None

@@ -39,16 +39,13 @@ from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalEr
 from volary.protocol.evaluation import EvaluationReceipt
 from volary.protocol.messages import (
     MAX_MANIFESTS_PER_REQUEST,
-    RESTORED_ROSTER_PATH,
     Acknowledgement,
     Head,
     HeadQuery,
     HeadResponse,
     HeadStatement,
-    Loss,
     Outcome,
     QuorumQuery,
-    RecoveryRequest,
     RollbackRequest,
     Status,
     SubmitQuery,
@@ -78,7 +75,6 @@ FRESHNESS_INTERVAL_SECONDS = 60.0
 """A poll then needs a quorum's proof that its head and outcome are current, so no replica can hide news for longer."""
 
 _SLOW_CALL_SECONDS = 5.0
-_REPLICA_HEAD_TIMEOUT_SECONDS = 2.0
 
 
 class ForkError(IntegrityError):
@@ -277,26 +273,6 @@ class StoreClient:
             raise result
         return result
 
-    async def fetch_replica_heads(self, roster: Roster, min_version: int) -> list[Signed]:
-        """Return the head of each replica of `roster` that answers in time, having waited briefly for `min_version`."""
-        replicas = roster.select_members(Role.REPLICA).values()
-        query = HeadQuery(min_version - 1, _REPLICA_HEAD_TIMEOUT_SECONDS / 2, needs_quorum=True)
-        heads: list[Signed] = []
-
-        async def fetch_head(url: str) -> None:
-            request = Request("GET", f"/v1/head?{encode_query(query)}", wait_seconds=query.timeout)
-            request.server_fingerprints = [fingerprint for member in replicas for fingerprint in member.fingerprints]
-            with contextlib.suppress(VolaryError, TimeoutError):
-                async with asyncio.timeout(_REPLICA_HEAD_TIMEOUT_SECONDS):
-                    body = await self._transport.send_request(url, request, self.replicas.get_stall_timeout())
-                signed = decode_json(body, HeadResponse).head
-                await self._trust.verify_statement(signed, Head, url)
-                heads.append(signed)
-
-        urls = {*self.replicas.urls, *(member.url for member in replicas if member.url)}
-        await asyncio.gather(*map(fetch_head, urls))
-        return heads
-
     async def get_manifests(self, first: int, last: int) -> list[bytes]:
         """Return the encoded manifests of versions `first` to `last`, each verified to be the parent of the next.
 
@@ -338,9 +314,9 @@ class StoreClient:
         rotation = next(self._payload_indices) if kind is BlobKind.UPDATE else 0
         return await self.replicas.call_any(attempt, self.timeout, partial.__len__, rotation=rotation)
 
-    async def get_snapshot(self, version: int, is_withdrawn: bool = False) -> Snapshot:
+    async def get_snapshot(self, version: int) -> Snapshot:
         """Return the newest snapshot from which `version` can be rebuilt."""
-        path = f"/v1/snapshots/{version}?needs_quorum=true{'&is_withdrawn=true' if is_withdrawn else ''}"
+        path = f"/v1/snapshots/{version}?needs_quorum=true"
 
         async def attempt(url: str, _: float) -> Snapshot:
             response = decode_json(await self._read_path(url, path), CertifiedSnapshot)
@@ -473,16 +449,6 @@ class StoreClient:
         body = msgspec.json.encode(request)
         return await self._call_json(Request("POST", "/v1/rollbacks", body, 4 * _SLOW_CALL_SECONDS), int)
 
-    async def recover_store(self) -> Loss | None:
-        """Raise RefusalError `bad_request` if the store is not halted. A replica of release 0.6.0 returns None."""
-        body = msgspec.json.encode(RecoveryRequest(secrets.token_hex(16)))
-        response = await self._call(Request("POST", "/v1/recover", body, _SLOW_CALL_SECONDS))
-        return decode_json(response, Loss) if response else None
-
-    async def restore_roster(self, signed: Signed) -> None:
-        """Like `put_roster`, for a lost roster: the store may be halted, and may lack this admin's certificate."""
-        await self._call(Request("PUT", RESTORED_ROSTER_PATH, msgspec.json.encode(signed), _SLOW_CALL_SECONDS))
-
     async def get_status(self) -> Status:
         """Return the status of a replica that has a quorum and has caught up, if any such replica answers."""
         return (await self._query_status("/v1/status", lambda body: decode_json(body, Status)))[0]
@@ -563,8 +529,7 @@ class StoreClient:
 
     async def _send_witness(self, url: str, stall_timeout: float) -> None:
         if self.witness.head or self.witness.acknowledgement:
-            witness = msgspec.structs.replace(self.witness, roster_number=self.replica_list.roster_number)
-            request = Request("POST", "/v1/witness", msgspec.json.encode(witness))
+            request = Request("POST", "/v1/witness", msgspec.json.encode(self.witness))
             await self._transport.send_request(url, request, stall_timeout)
 
     async def _report_fork(self, url: str, stall_timeout: float) -> None:
@@ -615,10 +580,6 @@ class StoreClient:
     def _accept_head(self, verified: VerifiedHead) -> VerifiedHead:
         if (seen := self._head) is not None:
             _check_successor(seen, verified.head, verified.manifest)
-            if verified.head.epoch > seen.epoch:
-                # The recovery may have lost the newest rosters.
-                self._replica_list = msgspec.structs.replace(self._replica_list, roster_number=-1)
-                self._roster_hash = None
         self._head, self.witness = verified.head, Witness(verified.response.head, self.witness.acknowledgement)
         return verified
 

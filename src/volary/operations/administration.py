@@ -13,10 +13,9 @@ from volary.identity.pem import encode_pem, load_authority, load_certificate
 from volary.identity.roster import check_roster, compute_roster_hash
 from volary.identity.signatures import Signer
 from volary.operations.admin_log import AdminLog
-from volary.operations.change_log import ChangeLog
-from volary.operations.lost_revocations import cancel_lost_revocations
 from volary.operations.lost_rosters import check_no_change_is_lost, find_lost_changes
 from volary.operations.node_files import PUBLIC_FILE_MODE
+from volary.operations.pins import pin_recoverable_version
 from volary.protocol.chain import Manifest
 from volary.protocol.encoding import decode_object
 from volary.protocol.errors import InputError, Reason, RefusalError, UnavailableError
@@ -26,23 +25,18 @@ from volary.store.recovery.epochs import list_differences
 
 
 async def change_roster(
-    client: StoreClient, signer: Signer, edit: Callable[[Roster], Roster], change_log: ChangeLog | None = None
+    client: StoreClient, signer: Signer, edit: Callable[[Roster], Roster], log: AdminLog | None = None
 ) -> Roster:
     """Apply `edit` to the current roster, again after each lost race, and return the roster that the store accepted."""
-    backoff, has_saved_evidence = Backoff(client.timeout), False
+    backoff = Backoff(client.timeout)
     while True:
-        if change_log is not None:
-            await change_log.check_no_roster_is_lost(client)
+        if log is not None:
+            await check_no_change_is_lost(client, log)
         current, signed = await client.get_roster()
         roster = replace(edit(current), number=current.number + 1, parent=compute_roster_hash(signed))
         check_roster(roster, current)
         _check_own_certificate(roster, signer)
         signed = signer.sign(roster, signed.chain_id)
-        # The command may be interrupted once the store has accepted `roster`. The evidence is saved only before the
-        # first attempt: a silent replica delays that, and every attempt would lose against frequent roster changes.
-        if change_log is not None and not has_saved_evidence:
-            await change_log.save_revoked_evidence(client, current, roster)
-            has_saved_evidence = True
         try:
             await client.put_roster(signed)
         except RefusalError as error:
@@ -54,10 +48,8 @@ async def change_roster(
                     raise
                 await backoff.wait()
                 continue
-        if change_log is not None:
-            change_log.save_roster(signed)
-            cancel_lost_revocations(change_log, current, roster)
-            await change_log.save_revoked_evidence(client, current, roster)
+        if log is not None:
+            log.save_roster(signed)
         return roster
 
 
@@ -81,7 +73,7 @@ async def merge_lost_changes(
     pins = {version for item in logs for version in item.list_pins(dict(status.unpin_counts or ()))}
     for version in sorted(pins - set(status.pinned_versions)):
         try:
-            await client.pin_version(version)
+            await pin_recoverable_version(client, version)
             lines.append(f"Pinned  version {version}")
         except RefusalError as error:
             lines.append(f"Lost    the pin of version {version}: {error.message}")

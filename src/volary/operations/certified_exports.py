@@ -30,14 +30,11 @@ async def export_certified_version(
     version: int | None,
     path: Path,
     on_progress: Callable[[int, int], None] | None = None,
-    is_withdrawn: bool = False,
 ) -> int:
     """Write `version`, or the head if that is None, and return its number."""
-    manifest, genesis, model = await download_version(
-        client, version, on_progress=on_progress, is_withdrawn=is_withdrawn
-    )
-    certificate = None if is_withdrawn else await client.certify_model(manifest, describe_snapshot(0, model).model_hash)
-    write_version(path, manifest, genesis, model, is_withdrawn, certificate)
+    manifest, genesis, model = await download_version(client, version, on_progress=on_progress)
+    certificate = await client.certify_model(manifest, describe_snapshot(0, model).model_hash)
+    write_version(path, manifest, genesis, model, certificate=certificate)
     return manifest.version
 
 

@@ -28,7 +28,7 @@ from volary.identity.genesis import read_initial_roster
 from volary.identity.pem import encode_pem, load_authority, load_certificate
 from volary.identity.provisioning import MemberSpec
 from volary.identity.roster import MAX_FINGERPRINT_COUNT, add_members, check_roster, get_member, renew_member
-from volary.operations.change_log import ChangeLog
+from volary.operations.admin_log import AdminLog
 from volary.operations.node_files import (
     PUBLIC_FILE_MODE,
     Applicant,
@@ -208,9 +208,8 @@ class Enrollment:
         return issued
 
     def _check_not_revoked(self, applicant: Applicant, fingerprint: str, chain_id: str) -> None:
-        change_log = ChangeLog.open_chain(self._admin, chain_id)
-        for number in change_log.list_numbers("roster"):
-            member = decode_object(change_log.read_roster(number).body, Roster).members.get(applicant.member_id)
+        for signed in AdminLog.open_chain(self._admin, chain_id).read_rosters():
+            member = decode_object(signed.body, Roster).members.get(applicant.member_id)
             if member is not None and fingerprint in member.fingerprints:
                 raise InputError(
                     f"the certificate beside {applicant.path} was revoked; use the request of the member's current "

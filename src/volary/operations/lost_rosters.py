@@ -3,6 +3,8 @@
 from collections.abc import Sequence
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from volary.client.store_client import StoreClient
 from volary.identity.roster import compute_roster_hash
 from volary.operations.admin_log import AdminLog
@@ -18,9 +20,9 @@ from volary.store.recovery.epochs import list_differences
 class LostChanges:
     current: Roster
     merged: Roster
-    """`current` with the lost additions, renewals and revocations."""
+    """`current` with the lost additions, renewals, revocations and parameters."""
     manual_steps: list[str]
-    """Lost changes of the replicas and the parameters, which no command repeats by itself."""
+    """Lost revocations of replicas, and lost parameters that conflict with later ones."""
     unsaved_rosters: list[Signed]
     lost_numbers: list[int]
 
@@ -52,15 +54,17 @@ async def find_lost_changes(client: StoreClient, log: AdminLog, other_logs: Sequ
         for member_id, member in current.select_members(Role.REPLICA).items()
         if any(map(tree.is_revoked, member.fingerprints))
     ]
-    ancestors = set(tree.list_ancestors(name))
-    for leaf_name in set(tree.leaf_names) - ancestors:
+    ancestors, merged = set(tree.list_ancestors(name)), tree.merge_branches(name)
+    for leaf_name in (other for other in tree.leaf_names if other not in ancestors):
         leaf = tree.rosters[leaf_name]
         base = next((tree.rosters[other] for other in tree.list_ancestors(leaf_name) if other in ancestors), leaf)
-        if leaf.parameters not in (base.parameters, current.parameters):
+        if base.parameters == merged.parameters:
+            merged = replace(merged, parameters=leaf.parameters)
+        elif leaf.parameters not in (base.parameters, merged.parameters):
             steps.append(f"set the parameters of the lost roster {leaf.number}, {leaf.parameters}")
     # The roster of an epoch that never started stays, since the next epoch must have a higher number.
     lost_numbers = [roster.number for roster in lost_rosters if not roster.is_epoch_start]
-    return LostChanges(current, tree.merge_branches(name), steps, unsaved_rosters, lost_numbers)
+    return LostChanges(current, merged, steps, unsaved_rosters, lost_numbers)
 
 
 async def _fetch_unsaved_rosters(

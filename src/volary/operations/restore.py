@@ -1,8 +1,8 @@
 """The admin's part of a restore: selects the surviving history, and signs the epoch that continues it."""
 
 import asyncio
+import functools
 import itertools
-import math
 import secrets
 import time
 from collections.abc import Iterator, Mapping, Sequence
@@ -22,6 +22,7 @@ from volary.identity.pem import load_authority
 from volary.identity.roster import check_roster, compute_roster_digest
 from volary.identity.signatures import Signer, Verifier, sign_epoch
 from volary.operations.admin_log import AdminLog, is_admin_log
+from volary.operations.history_selection import check_files_readable, open_sources, select_history
 from volary.operations.roster_sources import collect_rosters
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Rollback, Seal
@@ -30,14 +31,13 @@ from volary.protocol.errors import InputError, IntegrityError
 from volary.protocol.messages import SealedBuffer
 from volary.protocol.roster import Epoch, Role, Roster
 from volary.protocol.update import BufferEntry
-from volary.protocol.version_ranges import collect_ranges, format_ranges
+from volary.protocol.version_ranges import collect_ranges
 from volary.store.recovery.backup import BackupDescription, Participant, create_backup_directory, read_description
 from volary.store.recovery.epoch_directory import write_blob, write_history, write_snapshot
 from volary.store.recovery.epochs import RosterTree, choose_epoch_number, list_differences, select_members
 from volary.store.recovery.history import History
 from volary.store.recovery.initial_ledger import create_initial_ledger
 from volary.store.recovery.ledger_copy import LEDGER_COPY_NAME, write_ledger_copy
-from volary.store.recovery.sources import Sources, find_genesis_hash
 
 
 @dataclass(frozen=True)
@@ -73,11 +73,14 @@ def sign_restore(admin: Credentials, chain_id: str | None, request: RestoreReque
     own_log = AdminLog.open_chain(admin, chain_id)
     logs = [own_log, *(AdminLog.open_copy(path, admin, chain_id) for path in request.sources if is_admin_log(path))]
     participants = _read_participants(directories, verifier)
-    history = _select_history(directories, request.max_version)
+    sources = open_sources(directories)
+    blobs = [*sources.list_saved_rosters(), *(encode_object(signed) for log in logs for signed in log.read_rosters())]
+    read_blob = functools.partial(sources.read_blob, BlobKind.CHAIN)
+    history, history_losses = select_history(
+        sources, collect_rosters(blobs, read_blob, verifier).tree, verifier, request.max_version
+    )
     head_roster_hash = history.find_head_roster()
-    blobs = [history.sources.require_blob(BlobKind.CHAIN, head_roster_hash), *history.sources.list_saved_rosters()]
-    blobs += [encode_object(signed) for log in logs for signed in log.read_rosters()]
-    rosters = collect_rosters(blobs, history.read_chain_blob, verifier)
+    rosters = collect_rosters([*blobs, sources.require_blob(BlobKind.CHAIN, head_roster_hash)], read_blob, verifier)
     parent_name = rosters.find_newest_descendant(head_roster_hash)
 
     unix_time, prepare_times = time.time(), [item.unix_time for item in participants.values()]
@@ -100,6 +103,8 @@ def sign_restore(admin: Credentials, chain_id: str | None, request: RestoreReque
     entries = _list_pending_updates(history)
     result = _compute_first_version(history, roster, encode_object(signed_rosters[0]), rollback, entries)
     pins, lost_pins = _select_pins(history, logs)
+    if history_losses or lost_pins:
+        check_files_readable(sources, directories, [*history_losses, *lost_pins])
 
     description = BackupDescription(None, collect_ranges([*history.complete_versions, number]))
     with create_backup_directory(request.output, description) as directory:
@@ -111,7 +116,7 @@ def sign_restore(admin: Credentials, chain_id: str | None, request: RestoreReque
         for signed in signed_rosters:
             own_log.save_roster(signed)
     changes = list_differences(rosters.tree.rosters[head_roster_hash], roster)
-    losses = [*_describe_lost_versions(history, version), *lost_pins, *_describe_lost_rollbacks(history, logs)]
+    losses = [*history_losses, *lost_pins, *_describe_lost_rollbacks(history, logs)]
     other_admin_ids = sorted(roster.select_members(Role.ADMIN).keys() - {signer.identity.member_id})
     return RestoreReport(
         number,
@@ -139,19 +144,6 @@ def _read_participants(directories: Sequence[Path], verifier: Verifier) -> dict[
     if not participants:
         raise InputError("no source comes from `volary store restore prepare`; each replica of the new epoch needs one")
     return participants
-
-
-def _select_history(directories: Sequence[Path], max_version: int | None) -> History:
-    directories_by_genesis = {name: path for path in directories if (name := find_genesis_hash(path))}
-    if len(directories_by_genesis) > 1:
-        raise InputError(f"{' and '.join(map(str, directories_by_genesis.values()))} hold different models")
-    history = History(Sources(directories), math.inf if max_version is None else max_version)
-    if wrong_versions := history.find_wrong_versions():
-        raise IntegrityError(
-            f"the snapshots of {format_ranges(collect_ranges(wrong_versions))} differ from the chain; find the wrong "
-            "source with `volary audit --backup`"
-        )
-    return history
 
 
 def _list_known_numbers(history: History, tree: RosterTree, logs: Sequence[AdminLog]) -> Iterator[int]:
@@ -213,14 +205,6 @@ def _select_pins(history: History, logs: Sequence[AdminLog]) -> tuple[list[int],
     pins = {*history.ledger.saved_pins, *saved_pins}
     losses = [f"the pin of version {version}" for version in sorted(pins - history.complete_versions)]
     return sorted(pins & history.complete_versions), losses
-
-
-def _describe_lost_versions(history: History, restored_version: int) -> Iterator[str]:
-    versions = [version for version in history.hashes if version > restored_version and not history.is_lost(version)]
-    if versions:
-        yield f"the parameters of {format_ranges(collect_ranges(versions))}"
-    if (version := history.ledger.head.version) > history.head_version:
-        yield f"every version after {history.head_version}, at least up to version {version}"
 
 
 def _describe_lost_rollbacks(history: History, logs: Sequence[AdminLog]) -> Iterator[str]:

@@ -4,7 +4,7 @@ from pathlib import Path
 
 from volary.configuration import Credentials
 from volary.identity.genesis import read_initial_roster
-from volary.operations.change_log import ChangeLog
+from volary.operations.admin_log import AdminLog
 from volary.operations.node_files import GENESIS_DIRECTORY_NAME, list_replica_addresses
 from volary.protocol.encoding import decode_object
 from volary.protocol.errors import InputError
@@ -16,9 +16,7 @@ def read_sibling_rosters(admin: Credentials, chain_id: str) -> dict[Path, Roster
     rosters = {}
     for path in sorted(admin.authority_certificate.parent.glob(f"{GENESIS_DIRECTORY_NAME}*/roster.bin")):
         if (signed := read_initial_roster(path.parent)).chain_id != chain_id:
-            change_log = ChangeLog.open_chain(admin, signed.chain_id)
-            if numbers := change_log.list_numbers("roster"):
-                signed = change_log.read_roster(numbers[-1])
+            *_, signed = signed, *AdminLog.open_chain(admin, signed.chain_id).read_rosters()
             rosters[path.parent] = decode_object(signed.body, Roster)
     return rosters
 

@@ -13,14 +13,13 @@ from volary.protocol.evaluation import EvaluationStatus
 from volary.protocol.monitoring import ExpiringCertificates, Health, Rates, TrainerActivity
 from volary.protocol.roster import Parameters, Signed
 from volary.protocol.update import BufferEntry, Nonce
-from volary.protocol.version_ranges import VersionRanges, merge_ranges
+from volary.protocol.version_ranges import VersionRanges
 
 MAX_POLL_SECONDS = 60.0
 MAX_WARM_UP_BYTES = 2**18
 MAX_MANIFESTS_PER_REQUEST = 1024
 CHAIN_HEADER = "Volary-Chain"
 """The percent-encoded `chain_id` that a client expects."""
-RESTORED_ROSTER_PATH = "/v1/recover/roster"
 
 
 class Refusal(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -66,15 +65,11 @@ class Acknowledgement(msgspec.Struct, frozen=True, tag=True):
 
 
 class Head(msgspec.Struct, frozen=True, tag=True):
-    """Sent as the body of a `Signed`. `epoch` rises only when an operator recovers a halted store."""
+    """Sent as the body of a `Signed`. `epoch` rises only with a restore."""
 
     epoch: int
     version: int
     hash: str
-
-
-VersionHashes = tuple[tuple[int, int], ...]
-"""Pairs of a version and the first 32 bits of its manifest's hash (`volary.store.chain.version_hashes`)."""
 
 
 class HeadStatement(Head, frozen=True, tag="Head"):
@@ -84,18 +79,6 @@ class HeadStatement(Head, frozen=True, tag="Head"):
     """The newest rollback up to this version, or 0."""
     nonce: Nonce = ""
     """A client's. If it is set, no later version was committed before the client chose it."""
-
-
-class TracedHead(HeadStatement, frozen=True, tag="Head"):
-    """The form in which a replica signs a `Head`. Clients decode it as `Head`, and present its bytes unchanged."""
-
-    branch_ids: bytes | None = None
-    """Of the newest branch points up to this version (`volary.store.ledger.branch_points`). None from 0.6.0."""
-    roster_number: int = -1
-    """Of the store's roster. It reveals a lost roster through a client of release 0.6.0, which states none."""
-    branch_time: float | None = None
-    """Of the oldest branch point in `branch_ids`, if that list is full."""
-    version_hashes: VersionHashes = ()
 
 
 class UpdateState(StrEnum):
@@ -169,36 +152,6 @@ class Witness(msgspec.Struct, frozen=True):
 
     head: Signed | None = None
     acknowledgement: Signed | None = None
-    roster_number: Annotated[int, msgspec.Meta(ge=-1, le=2**53)] = -1
-    """Of the client's newest roster. It is not signed, so a recovery only reports it."""
-
-
-class RecoveryRequest(msgspec.Struct, frozen=True):
-    request_id: Nonce = ""
-    """Random. A retry with the same value gets the result of the first request."""
-
-
-class Loss(msgspec.Struct, frozen=True):
-    """What the witnesses of `epoch`, and later those of earlier epochs, have proven to be lost."""
-
-    epoch: int
-    first_version: int
-    last_version: int
-    """A lost history may have used the numbers from `first_version` to this one, so they name no model."""
-    roster_number: int = -1
-    """The highest that a client with a lost head or update has stated."""
-    recovery_request_id: str = ""
-    earlier_ranges: VersionRanges = ()
-    """Lost numbers below `first_version`, with versions in between that no witness has proven to be lost."""
-    recovery_roster_hash: str = ""
-    recovery_version: int = 0
-    """The first number after the lost ones when an admin ended `epoch`, under the roster `recovery_roster_hash`."""
-    reconnection_version: int | None = None
-    """That of the replica that created this loss. A witness withdraws every later version not proven to be common."""
-
-    @property
-    def version_ranges(self) -> VersionRanges:
-        return merge_ranges([*self.earlier_ranges, (self.first_version, self.last_version)])
 
 
 class SealedBuffer(msgspec.Struct, frozen=True):
@@ -274,7 +227,7 @@ class Status(msgspec.Struct, frozen=True):
     unpin_counts: tuple[tuple[int, int], ...] | None = None
     """The versions that were unpinned last, each with its number of unpins. None from release 0.6.0."""
     withdrawn_pins: tuple[int, ...] = ()
-    """Pinned versions whose numbers a loss has withdrawn. The store retains their parameters until an unpin."""
+    """Pinned versions whose numbers release 0.7.0 has withdrawn. The store retains their parameters until an unpin."""
     authority_expiry_time: float | None = None
 
     @property

@@ -11,7 +11,7 @@ REJECTION_DESCRIPTIONS = {
     "stale": "its base version was more than S versions old",
     "revoked": "its trainer was removed from the roster",
     "rolled_back": "an admin rolled the model back while it was pending",
-    "buffer_discarded": "stale or revoked updates kept the buffer below K, or a recovery emptied it",
+    "buffer_discarded": "stale or revoked updates kept the buffer below K",
     "payload_unavailable": "every replica had lost its payload",
     "payload_malformed": "its payload could not be decoded",
     "empty": "it changed no parameter",

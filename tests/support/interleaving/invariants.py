@@ -182,10 +182,10 @@ class InvariantChecker:
     def _check_control(self, _, value, revision):
         control, previous = decode_object(value, Control), self.control
         self.require(self.is_loss_witnessed, "only a witness of lost data halts the store")
-        self.require(control.min_version >= previous.min_version, "a witnessed version number stays reserved")
-        self.require(control.rollbacks == previous.rollbacks, "a halt or a recovery keeps the rollbacks")
-        is_recovery = previous.is_halted and not control.is_halted
-        self.require(control.epoch == previous.epoch + is_recovery, "each recovery starts one epoch")
+        is_reserved = not control.is_halted or control.min_version >= previous.min_version
+        self.require(is_reserved, "a witnessed version number stays reserved")
+        self.require(control.rollbacks == previous.rollbacks, "a halt keeps the rollbacks")
+        self.require(control.epoch == previous.epoch, "a halt starts no epoch")
         self.control = control
 
     def check_payloads(self, update_ids):

@@ -19,7 +19,7 @@ from volary.protocol.errors import UnavailableError
 from volary.protocol.messages import ReplicaHealth
 from volary.protocol.roster import decode_roster
 from volary.store.chain.index import ChainIndex
-from volary.store.chain.outcomes import Outcomes, WitnessChecker
+from volary.store.chain.outcomes import Outcomes
 from volary.store.commit.committer import Committer
 from volary.store.commit.pacing import Pacing
 from volary.store.commit.publisher import Publisher
@@ -28,6 +28,7 @@ from volary.store.commit.roster_changes import RosterChanges
 from volary.store.config import RetentionConfig
 from volary.store.ledger.transactions import Ledger
 from volary.store.peers.replication import ReplicatedBlobs
+from volary.store.recovery.halt import WitnessChecker
 from volary.store.retention.archive import Archive
 from volary.store.retention.collection import PayloadCollector
 from volary.store.submit.payload_repair import PayloadRepair
@@ -59,7 +60,7 @@ class SimulatedReplica:
         index_path = Path(member_id, schedule.rng.choice(["index", "other index"]))
         self.chain = chain = ChainIndex(index_path, compute_hash(GENESIS), ledger, blobs, peers)
         self.outcomes = Outcomes(ledger, chain)
-        self.witnesses = WitnessChecker(ledger, chain, blobs, self.outcomes, SIGNATURES)
+        self.witnesses = WitnessChecker(ledger, chain, self.outcomes, SIGNATURES)
         self.submissions = Submissions(LAYOUT, ledger, self.outcomes, blobs)
         self.roster_changes = RosterChanges(ledger, blobs, SIGNATURES, embedded_replica_id=None, list_health=list)
         pacing = Pacing(ledger, schedule.loop.time)

@@ -32,6 +32,7 @@ from volary.protocol.messages import Head, RollbackRequest, SubmitQuery, Witness
 from volary.protocol.roster import Member, Parameters, Role, Roster
 from volary.protocol.update import UpdateHeader, compute_update_id
 from volary.store.blobs.directory import Blob
+from volary.store.ledger.view import CONTROL_KEY, Control
 
 BUFFER_SIZE = 2
 ACTION_COUNT = 60
@@ -59,7 +60,7 @@ _OPTIONAL_ACTIONS = {
     "change_roster": 3,
     "change_pins": 2,
     "present_witness": 1,
-    "halt_or_recover": 2,
+    "halt_or_resume": 2,
     "destroy_payload": 2,
     "crash_replica": 1,
     "roll_back": 0.5,
@@ -72,7 +73,7 @@ _ACTIONS_BY_SLOW_TRANSACTION = {
     "commit": ("destroy_payload",),
     "roster": ("change_roster",),
     "pins": ("change_pins",),
-    "control": ("halt_or_recover",),
+    "control": ("halt_or_resume",),
     "rollback": ("roll_back", "change_pins"),
 }
 """Each schedule delays one type of transaction, and enables the actions that cause or race with it."""
@@ -176,7 +177,7 @@ class Schedule:
         while checker.merging_version == merging_version and checker.violation is None:
             checker.require(self.loop.time() - start_time < MAX_COMMIT_GAP_SECONDS, "K trainers commit within 60 s")
             await asyncio.sleep(interval := interval * 1.15)
-            self._start_action("recover_store" if checker.control.is_halted else "submit_fresh_updates")
+            self._start_action("resume_store" if checker.control.is_halted else "submit_fresh_updates")
             self._start_action("advance_chain")
 
     def _start_replica(self, member_id):
@@ -309,17 +310,20 @@ class Schedule:
     async def _present_witness(self, replica):
         await replica.witnesses.check_witness(self._witness)
 
-    async def _halt_or_recover(self, replica):
+    async def _halt_or_resume(self, replica):
         """Present a head that the chain lacks, as a client does after the loss of a majority."""
         checker = self.checker
         if checker.control.is_halted and self.rng.random() < 0.7:
-            return await self._recover_store(replica)
+            return await self._resume_store(replica)
         checker.is_loss_witnessed = True
         lost_head = Head(checker.control.epoch, max(0, checker.head_version + self.rng.randint(-2, 1)), "0" * 64)
         return await replica.witnesses.check_witness(Witness(SIGNATURES.sign(lost_head)))
 
-    async def _recover_store(self, replica):
-        await replica.witnesses.recover_store()
+    async def _resume_store(self, replica):
+        """Lift the halt, so that the schedule continues. A real store needs a restore, which has its own model."""
+        if (view := await replica.ledger.refresh()).control.is_halted:
+            control = encode_object(Control(rollback_pairs=view.control.rollback_pairs))
+            await replica.ledger._write(view.require_unchanged(CONTROL_KEY), (CONTROL_KEY, control))
 
     async def _destroy_payload(self, _):
         """A fault beyond a minority, which leads to a new upload or an amended seal. One copy may be restored."""

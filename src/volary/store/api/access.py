@@ -1,7 +1,6 @@
 """Authentication, authorization and the translation of errors into refusals.
 
-Invariant: every request needs a certificate that the current roster lists, and a role that its route names. The
-exception is the restoration of a lost roster, whose body a listed admin has signed.
+Invariant: every request needs a certificate that the current roster lists, and a role that its route names.
 """
 
 import errno
@@ -16,7 +15,7 @@ from cryptography import x509
 
 from volary.identity.certificates import Identity, read_fingerprint, read_identity
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
-from volary.protocol.messages import CHAIN_HEADER, RESTORED_ROSTER_PATH, Refusal
+from volary.protocol.messages import CHAIN_HEADER, Refusal
 from volary.protocol.roster import Role
 from volary.store.api.connections import MAX_UNADMITTED_BYTES, Connection
 from volary.store.api.messages import create_json_response
@@ -56,20 +55,6 @@ def get_peer_certificate(request: web.Request) -> bytes:
     if certificate is None:
         raise RefusalError(Reason.CERTIFICATE_REQUIRED, "present a certificate of the consortium")
     return certificate
-
-
-def _create_unlisted_error(caller: Identity) -> RefusalError:
-    return RefusalError(Reason.NOT_A_MEMBER, f"the roster does not list this certificate of {caller.member_id}")
-
-
-async def _handle_unlisted_admin(request: web.Request, handler: Handler, caller: Identity) -> web.StreamResponse:
-    """The caller learns only whether the store accepted its roster."""
-    try:
-        response = await handler(request)
-    except RefusalError as error:
-        raise _create_unlisted_error(caller) from error
-    response.force_close()
-    return response
 
 
 def _describe_failure(error: Exception) -> str:
@@ -128,8 +113,6 @@ class AccessControl:
                 message = f"the headers have {header_size} bytes, the limit is {MAX_UNADMITTED_BYTES}"
                 raise RefusalError(Reason.BAD_REQUEST, message)
             connection.admit_request(header_size, request.content_length or 0)
-            if connection.caller is None:
-                return await _handle_unlisted_admin(request, handler, caller)
             is_admitted = True
             if caller.role is Role.REPLICA:
                 return await handler(request)
@@ -171,10 +154,7 @@ class AccessControl:
             self._publisher.check_ready()
             await self._ledger.refresh(barrier=False)
         if not self._membership.has_certificate(caller.member_id, caller.role, fingerprint):
-            # The store may have lost this admin's addition or renewal. The roster needs a listed admin's signature.
-            if caller.role is Role.ADMIN and (request.method, request.path) == ("PUT", RESTORED_ROSTER_PATH):
-                return caller
-            raise _create_unlisted_error(caller)
+            raise RefusalError(Reason.NOT_A_MEMBER, f"the roster does not list this certificate of {caller.member_id}")
         connection.admit_member(caller, fingerprint)
         self._contacts.record_certificate(caller.member_id, x509.load_der_x509_certificate(certificate))
         return caller

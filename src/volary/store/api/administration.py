@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from aiohttp import web
 
 from volary.identity.certificates import Identity
-from volary.protocol.messages import RESTORED_ROSTER_PATH, RecoveryRequest, RollbackRequest
+from volary.protocol.messages import RollbackRequest
 from volary.protocol.roster import Role, Signed
 from volary.store.api.messages import (
     MAX_ROSTER_BYTES,
@@ -16,7 +16,6 @@ from volary.store.api.messages import (
     read_message,
 )
 from volary.store.api.routes import Route
-from volary.store.chain.outcomes import WitnessChecker
 from volary.store.commit.readmissions import Readmissions
 from volary.store.commit.rollbacks import Rollbacks
 from volary.store.commit.roster_changes import RosterChanges
@@ -31,7 +30,6 @@ class AdministrationApi:
     roster_changes: RosterChanges
     archive: Archive
     rollbacks: Rollbacks
-    witnesses: WitnessChecker
 
     def list_routes(self) -> list[Route]:
         return [
@@ -39,14 +37,12 @@ class AdministrationApi:
             Route("PUT", "/v1/pins/{version}", self._pin_version, [Role.ADMIN], is_write=True),
             Route("DELETE", "/v1/pins/{version}", self._unpin_version, [Role.ADMIN], is_write=True),
             Route("POST", "/v1/rollbacks", self._seal_rollback, [Role.ADMIN], is_write=True),
-            Route("POST", "/v1/recover", self._recover_store, [Role.ADMIN]),
-            Route("PUT", RESTORED_ROSTER_PATH, self._put_roster, [Role.ADMIN]),
         ]
 
     async def _put_roster(self, request: web.Request, caller: Identity) -> web.Response:
         signed = await read_message(request, Signed, MAX_ROSTER_BYTES)
         await self.readmissions.prepare_roster_change(signed)
-        await self.roster_changes.change_roster(signed, is_restored=request.path == RESTORED_ROSTER_PATH)
+        await self.roster_changes.change_roster(signed)
         return create_empty_response()
 
     async def _pin_version(self, request: web.Request, caller: Identity) -> web.Response:
@@ -62,7 +58,3 @@ class AdministrationApi:
     async def _seal_rollback(self, request: web.Request, caller: Identity) -> web.Response:
         message = await read_message(request, RollbackRequest)
         return create_json_response(await self.rollbacks.seal_rollback(message, caller.member_id))
-
-    async def _recover_store(self, request: web.Request, caller: Identity) -> web.Response:
-        message = await read_message(request, RecoveryRequest) if request.body_exists else RecoveryRequest()
-        return create_json_response(await self.witnesses.recover_store(message.request_id))

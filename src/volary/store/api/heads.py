@@ -25,12 +25,13 @@ from volary.store.api.messages import (
     read_message,
 )
 from volary.store.api.routes import ANY_ROLE, Route
-from volary.store.chain.outcomes import Outcomes, WitnessChecker
+from volary.store.chain.outcomes import Outcomes
 from volary.store.commit.pacing import Pacing
 from volary.store.commit.publisher import Publication, Publisher
 from volary.store.ledger.transactions import Ledger
 from volary.store.monitoring.contacts import Contacts
 from volary.store.quorum.certifier import Certifier, retry_if_refuted
+from volary.store.recovery.halt import WitnessChecker
 from volary.store.retention.archive import Archive
 from volary.store.retention.snapshots import Snapshots
 

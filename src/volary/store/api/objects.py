@@ -20,7 +20,7 @@ from volary.protocol.messages import (
     MAX_MANIFESTS_PER_REQUEST,
     QuorumQuery,
 )
-from volary.protocol.roster import Role, Signed
+from volary.protocol.roster import Signed
 from volary.protocol.statements import CertifiedSnapshot, ModelStatement
 from volary.protocol.verification import VERIFIER_ROLES
 from volary.store.api.certificates import certify_model
@@ -46,10 +46,6 @@ MANIFESTS_PER_SECOND = 16 * MAX_MANIFESTS_PER_REQUEST
 
 class _BlobQuery(msgspec.Struct):
     is_compressed: bool = False
-
-
-class _SnapshotQuery(msgspec.Struct):
-    is_withdrawn: bool = False
 
 
 class _ManifestQuery(msgspec.Struct):
@@ -108,7 +104,7 @@ class ObjectApi:
             try:
                 data = await self.blobs.read_blob(path.kind, path.name)
             except BlobUnreadableError:
-                raise  # After NOT_FOUND, `store recover` would roll back an intact head.
+                raise  # NOT_FOUND would report an intact version as lost.
             except BlobMissingError as error:
                 raise RefusalError(Reason.NOT_FOUND, str(error)) from error
             if path.kind is BlobKind.CHAIN and caller.role not in OPERATOR_ROLES and not is_public_chain_blob(data):
@@ -134,12 +130,7 @@ class ObjectApi:
 
     async def _get_snapshot(self, request: web.Request, caller: Identity) -> web.Response:
         version = parse_fields(request.match_info, VersionPath).version
-        if parse_fields(request.query, _SnapshotQuery).is_withdrawn:
-            check_role(request, caller, [Role.ADMIN])
-            if version not in (view := await self.ledger.refresh()).saved_pins or version in view.pins:
-                raise RefusalError(Reason.NOT_RETAINED, f"version {version} is not a pin whose number was withdrawn")
-        else:
-            self.ledger.view.check_not_lost(version)
+        self.ledger.view.check_not_lost(version)
         snapshot = await self.archive.find_base_snapshot(version)
         if not parse_fields(request.query, QuorumQuery).needs_quorum:
             return create_json_response(snapshot)

@@ -22,7 +22,6 @@ from volary.store.chain.index import ChainIndex
 from volary.store.ledger.membership import Membership
 from volary.store.monitoring.contacts import Contacts
 from volary.store.peers.replication import ReplicatedBlobs
-from volary.store.recovery.rewind import HeadRewinder
 from volary.store.retention.archive import Archive
 from volary.store.retention.snapshots import Snapshots
 from volary.store.supervisor import EtcdSupervisor
@@ -59,7 +58,6 @@ class PeerApi:
     chain: ChainIndex
     snapshots: Snapshots
     archive: Archive
-    rewinder: HeadRewinder
     membership: Membership
     contacts: Contacts
     check_free_space: Callable[[], None]
@@ -76,7 +74,6 @@ class PeerApi:
             ("GET", "snapshots/{manifest_hash}/{version}", self._get_snapshot),
             ("GET", "copies/{manifest_hash}/{version}", self._confirm_copy),
             ("GET", "retention/{manifest_hash}/{version}", self._get_copy_status),
-            ("GET", "committed-versions", self._get_committed_versions),
             ("GET", "health", self._get_health),
             ("GET", "contacts", self._get_contacts),
             ("GET", "roster", self._get_roster),
@@ -182,11 +179,6 @@ class PeerApi:
         if self.chain.get_hash(path.version) != path.manifest_hash:
             raise RefusalError(Reason.BAD_REQUEST, f"no local version {path.version} with hash {path.manifest_hash}")
         return create_json_response(status)
-
-    async def _get_committed_versions(self, request: web.Request, caller: Identity) -> web.Response:
-        if (versions := await self.rewinder.list_committed_versions()) is None:
-            raise RefusalError(Reason.NOT_FOUND, "no lost blob keeps this replica from serving")
-        return web.Response(body=encode_object(versions))
 
     async def _get_health(self, request: web.Request, caller: Identity) -> web.Response:
         return create_json_response(self.get_health())

@@ -173,16 +173,8 @@ class Committer:
                 if kind is BlobKind.UPDATE:
                     # A local read drops a corrupt payload from the index, and the next attempt fetches it.
                     await self._blobs.read_locally(kind, name)
-                    continue
-                try:
+                else:
                     await self._restore_input(buffer, kind, name)
-                except BlobDestroyedError:
-                    if kind is not BlobKind.DELTA or not self._ledger.view.is_skipping_versions:
-                        raise
-                    # No rollback can replace a seal during a recovery, and a step without updates reads no delta.
-                    if await self._ledger.discard_sealed_buffer(buffer.seal):
-                        logger.error("discarded a buffer: its parent's delta is lost", extra={"delta": name})
-                    return
         raise UnavailableError(f"the inputs of version {buffer.seal.version} cannot be kept on the local disk")
 
     async def _restore_input(self, buffer: SealedBuffer, kind: BlobKind, name: str) -> None:

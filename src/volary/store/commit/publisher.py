@@ -9,18 +9,14 @@ import math
 import time
 from dataclasses import dataclass
 
-import msgspec
-
 from volary.concurrency import RETRYABLE_ERRORS, Notifier
 from volary.identity.signatures import Signer
 from volary.protocol.errors import UnavailableError
-from volary.protocol.messages import Head, HeadQuery, TracedHead
+from volary.protocol.messages import Head, HeadQuery, HeadStatement
 from volary.protocol.roster import Signed
 from volary.store.chain.index import ChainIndex
-from volary.store.chain.version_hashes import sample_head_hashes
 from volary.store.commit.commit_times import CommitTimes
 from volary.store.commit.pacing import Pacing
-from volary.store.ledger.branch_points import create_traced_head
 from volary.store.ledger.transactions import Ledger
 
 MAX_VIEW_AGE_SECONDS = 2.0
@@ -33,7 +29,7 @@ _RETRY_INTERVAL = 0.1
 @dataclass(frozen=True)
 class Publication:
     head: Head
-    statement: TracedHead
+    statement: HeadStatement
     signed_head: Signed
     """With this replica's signature only."""
     manifest: bytes
@@ -79,15 +75,12 @@ class Publisher:
         head, view_time = self._ledger.view.get_head(), self._ledger.view_time
         if self.publication is None or self.publication.head != head:
             self._lag_start_time = min(self._lag_start_time, time.monotonic())
-            points, roster_number = self._ledger.view.branch_points, self._ledger.view.roster.number
             await self._chain.catch_up()
-            version_hashes = sample_head_hashes(self._chain, head.version, points)
-            traced_head = create_traced_head(head, points, roster_number, version_hashes)
             rollback_version = self._ledger.view.control.get_rollback_version(head.version)
-            traced_head = msgspec.structs.replace(traced_head, rollback_version=rollback_version)
+            statement = HeadStatement(head.epoch, head.version, head.hash, rollback_version)
             [manifest] = self._chain.get_manifests(head.version, head.version)
             self._observe_merges(self.publication.head.version if self.publication else 0)
-            self.publication = Publication(head, traced_head, self._signer.sign(traced_head), manifest)
+            self.publication = Publication(head, statement, self._signer.sign(statement), manifest)
             self._lag_start_time = math.inf
         self._publication_time = view_time
 
@@ -147,6 +140,5 @@ class Publisher:
         view.check_writable()
         if self.is_lagging:
             raise UnavailableError(f"{self._signer.identity.member_id} cannot index version {view.head.version}")
-        if self.publication is None or self.publication.head.version < view.control.min_version:
-            raise UnavailableError(f"the store is recovering up to version {view.control.min_version}")
+        assert self.publication is not None
         return self.publication

@@ -1,10 +1,8 @@
 """Prepares a roster change that adds a member ID which was revoked before.
 
-Invariant: when an ID enters the roster, the ledger holds no pending update and no valid report under that ID. A
-halted store cannot commit, so there it suffices that the seal discards the update.
+Invariant: when an ID enters the roster, the ledger holds no pending update and no valid report under that ID.
 """
 
-import secrets
 import time
 from collections.abc import Set
 from dataclasses import dataclass
@@ -15,16 +13,10 @@ from volary.protocol.errors import RefusalError, UnavailableError
 from volary.protocol.roster import Signed
 from volary.store.commit.committer import Committer
 from volary.store.ledger.transactions import Ledger
-from volary.store.ledger.view import LedgerView
 
 REJECTION_TIMEOUT = 4.0
 """Below the time for which a client waits. It then repeats the request."""
 _POLL_INTERVAL = 0.1
-
-
-def _collect_pending_trainers(view: LedgerView) -> set[str]:
-    cut = view.seal.cut if view.control.is_halted and view.seal.is_discarded else 0
-    return {entry.update.trainer for entry in view.pending.values() if entry.revision > cut}
 
 
 @dataclass(frozen=True)
@@ -45,18 +37,13 @@ class Readmissions:
         while (view := self.ledger.view).roster_hash == parent_hash:
             if report_ids := added_ids & view.verification_reports.keys():
                 await self.ledger.withdraw_verification_report(min(report_ids))
-            elif pending_ids := added_ids & _collect_pending_trainers(view):
+            elif pending_ids := added_ids & {entry.update.trainer for entry in view.pending.values()}:
                 await self._reject_updates(pending_ids, deadline)
             else:
                 return
 
     async def _reject_updates(self, trainer_ids: Set[str], deadline: float) -> None:
         message = f"{', '.join(sorted(trainer_ids))} can be added once a version has rejected the revoked key's update"
-        if (view := self.ledger.view).control.is_halted:
-            await self.ledger.discard_pending_updates(
-                seed=secrets.token_bytes(32), rule_version=view.max_rule_version, unix_time=time.time()
-            )
-            return
         if time.monotonic() >= deadline:
             raise UnavailableError(message)
         await self.committer.seal_buffer(must_reject_revoked=True)

@@ -63,8 +63,8 @@ class Rollbacks:
             raise RefusalError(Reason.BAD_REQUEST, message)
         view.check_not_lost(request.version)
         self.archive.check_retained(request.version)
-        if view.is_skipping_versions or (view.is_sealed and view.seal.rollback):
-            raise UnavailableError("a recovery or another rollback is in progress")
+        if view.is_sealed and view.seal.rollback:
+            raise UnavailableError("another rollback is in progress")
         for health in self.list_health():
             if health.state == "ready" and health.inventory is None:
                 message = f"{health.member_id} runs release 0.5.0 or older, which cannot roll back; upgrade it first"

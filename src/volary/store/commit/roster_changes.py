@@ -42,18 +42,14 @@ class RosterChanges:
         self._supervisor = supervisor
         self._embedded_replica_id = embedded_replica_id
 
-    async def change_roster(self, signed: Signed, is_restored: bool = False) -> None:
-        """Return when the roster is replaced, and a replica that it revokes can be stopped.
-
-        A roster that `is_restored` after a loss is accepted while the store is halted too.
-        """
+    async def change_roster(self, signed: Signed) -> None:
+        """Return when the roster is replaced, and a replica that it revokes can be stopped."""
         data = encode_object(signed)
         roster_hash = compute_hash(data)
         view = await self._ledger.refresh()
         supervisor = self._supervisor
         while view.roster_hash != roster_hash:
-            if not is_restored:
-                view.check_writable()
+            view.check_writable()
             parent_hash = view.roster_hash
             roster = validate_roster_change(view.roster, parent_hash, signed, self._verifier)
             self._check_support(roster, signed)
@@ -71,7 +67,7 @@ class RosterChanges:
                     await self._blobs.store_on_majority(blob)
                     if supervisor is not None:
                         await supervisor.prepare_roster_change(replicas, claim_removal)
-                is_replaced = await self._ledger.replace_roster(parent_hash, roster_hash, is_restored)
+                is_replaced = await self._ledger.replace_roster(parent_hash, roster_hash)
             if is_replaced:
                 logger.info("roster changed", extra={"number": roster.number, "hash": roster_hash})
                 break

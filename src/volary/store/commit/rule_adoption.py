@@ -12,13 +12,6 @@ from volary.protocol.messages import ReplicaHealth
 from volary.store.ledger.view import LedgerView
 
 
-def runs_earlier_release(health: ReplicaHealth) -> bool:
-    """Release 0.5.0 reports no `rule_version`, and neither does the entry of a replica that has not answered."""
-    if health.rule_version is None:
-        return health.state not in ("unreachable", "starting")
-    return health.rule_version != RULE_VERSION
-
-
 def is_rule_adopted(view: LedgerView, replicas: Sequence[ReplicaHealth]) -> bool:
     upgraded_count = sum(health.rule_version == RULE_VERSION for health in replicas)
     return view.max_rule_version >= RULE_VERSION or 2 * upgraded_count > len(replicas)

@@ -11,24 +11,19 @@ from collections.abc import Awaitable, Callable, Sequence
 import msgspec
 
 from volary.concurrency import Batcher, Notifier
-from volary.evaluation.rollbacks import remove_lost_versions
 from volary.evaluation.state import EvaluationState
 from volary.protocol.chain import Rollback, Seal
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
-from volary.protocol.messages import Loss
 from volary.protocol.roster import Role, Roster, Signed
 from volary.protocol.update import UpdateHeader
-from volary.store.ledger.branch_points import append_branch_point
 from volary.store.ledger.view import (
-    BRANCH_POINTS_KEY,
     CONTROL_KEY,
     CUT_AT_OWN_REVISION,
     EVALUATION_KEY,
     HEAD_KEY,
     INBOX_PREFIX,
     KEY_PREFIX,
-    LOSSES_KEY,
     PINS_KEY,
     ROSTER_KEY,
     RULE_VERSION_KEY,
@@ -37,7 +32,6 @@ from volary.store.ledger.view import (
     VERIFICATION_PREFIX,
     VOTER_REMOVAL_KEY,
     WITHDRAWAL_PREFIX,
-    Control,
     InboxEntry,
     InboxValue,
     LedgerHead,
@@ -80,11 +74,9 @@ class Ledger:
         self.view_time = float("-inf")
         """Monotonic time at which that read began. The view holds every write from before it."""
         self.reconnection_version = 0
-        """The head at the first read after a start or a lost quorum. A loss of confirmed data needs one of these."""
+        """The head at the first read after a start or a lost quorum."""
         self.reconnection_time = float("-inf")
         """Monotonic time of that read."""
-        self._recorded_reconnection_time: float | None = None
-        """The `reconnection_time` for which this replica has committed a branch point."""
 
     async def close(self) -> None:
         await self._reads.close()
@@ -177,7 +169,7 @@ class Ledger:
         return [revision_by_index.get(index) is not None for index in range(len(transactions))]
 
     async def seal_buffer(self, *, seed: bytes, delta_byte_budget: int, rule_version: int, unix_time: float) -> bool:
-        """Seal every pending update. While version numbers are being skipped, seal none."""
+        """Seal every pending update."""
         view = self.view
         if not view.can_seal():
             return False
@@ -185,9 +177,7 @@ class Ledger:
         if seal.max_byzantine_count < view.roster.parameters.max_byzantine_count:
             # A trainer whose first update follows this view is not covered by the seal's f.
             seal = msgspec.structs.replace(seal, cut=view.revision)
-        if view.is_skipping_versions:
-            seal = msgspec.structs.replace(seal, cut=view.head.cut)
-        elif view.count_mergeable_updates() < seal.buffer_size:
+        if view.count_mergeable_updates() < seal.buffer_size:
             seal = msgspec.structs.replace(seal, is_discarded=True)
         comparisons = view.require_unchanged(HEAD_KEY, SEAL_KEY, ROSTER_KEY, CONTROL_KEY)
         return await self._write(comparisons, (SEAL_KEY, encode_versioned(seal)), *self._create_rule_version_puts(seal))
@@ -218,16 +208,6 @@ class Ledger:
             *self._create_rule_version_puts(seal),
             *map(_create_deferral_put, entries[:MAX_BATCH_SIZE]),
         )
-
-    async def discard_pending_updates(self, *, seed: bytes, rule_version: int, unix_time: float) -> bool:
-        """Make a halted store's next version reject every pending update, by a new seal or by extending the current."""
-        view = self.view
-        if not view.control.is_halted:
-            return False
-        seal = view.seal if view.is_sealed else self._create_seal(seed, 0, rule_version, unix_time)
-        seal = msgspec.structs.replace(seal, cut=CUT_AT_OWN_REVISION, is_discarded=True)
-        comparisons = view.require_unchanged(HEAD_KEY, SEAL_KEY, CONTROL_KEY)
-        return await self._write(comparisons, (SEAL_KEY, encode_versioned(seal)))
 
     async def seal_rollback(self, rollback: Rollback, seed: bytes, rule_version: int, unix_time: float) -> bool:
         """Seal every pending update for rejection, in place of any current seal. The view retains the restored version.
@@ -269,11 +249,6 @@ class Ledger:
         amended = msgspec.structs.replace(seal, unavailable_ids=(*seal.unavailable_ids, *unavailable_ids))
         return await self._write_if_sealed(seal, (SEAL_KEY, encode_versioned(amended)))
 
-    async def discard_sealed_buffer(self, seal: Seal) -> bool:
-        """Make the step reject every update. A step that was computed for `seal` can no longer commit."""
-        amended = msgspec.structs.replace(seal, is_discarded=True)
-        return await self._write_if_sealed(seal, (SEAL_KEY, encode_versioned(amended)))
-
     async def defer_updates(self, seal: Seal, update_ids: Sequence[str], seed: bytes, is_full: bool) -> bool:
         """Move updates to the next buffer by writing their inbox entries again, which puts them after the cut.
 
@@ -301,15 +276,8 @@ class Ledger:
         self, seal: Seal, manifest_hash: str, certificate: StepCertificate | msgspec.UnsetType = msgspec.UNSET
     ) -> bool:
         """The commit point. The manifest, record and delta are already on a majority."""
-        puts = [(HEAD_KEY, encode_versioned(LedgerHead(seal.version, manifest_hash, seal.cut, certificate)))]
-        points = list(self.view.branch_points)
-        if (reconnection_time := self.reconnection_time) != self._recorded_reconnection_time:
-            points = append_branch_point(points, seal.version, False)
-        if tuple(points) != self.view.branch_points:
-            puts.append((BRANCH_POINTS_KEY, encode_object(points)))
-        if is_committed := await self._write_if_sealed(seal, *puts):
-            self._recorded_reconnection_time = reconnection_time
-        return is_committed
+        head = LedgerHead(seal.version, manifest_hash, seal.cut, certificate)
+        return await self._write_if_sealed(seal, (HEAD_KEY, encode_versioned(head)))
 
     async def _write_if_sealed(self, seal: Seal, *puts: tuple[str, bytes]) -> bool:
         view = self.view
@@ -317,9 +285,8 @@ class Ledger:
             return False
         return await self._write(view.require_unchanged(HEAD_KEY, SEAL_KEY, CONTROL_KEY), *puts)
 
-    async def replace_roster(self, parent_hash: str, roster_hash: str, is_restored: bool = False) -> bool:
-        """A halted store accepts only a roster that `is_restored` as part of its recovery."""
-        if (self.view.control.is_halted and not is_restored) or self.view.roster_hash != parent_hash:
+    async def replace_roster(self, parent_hash: str, roster_hash: str) -> bool:
+        if self.view.control.is_halted or self.view.roster_hash != parent_hash:
             return False
         comparisons = self.view.require_unchanged(ROSTER_KEY, CONTROL_KEY)
         return await self._write(comparisons, (ROSTER_KEY, encode_object(roster_hash)))
@@ -377,40 +344,12 @@ class Ledger:
             self.view.require_unchanged(ROSTER_KEY), (WITHDRAWAL_PREFIX + member_id, encode_object(None))
         )
 
-    async def replace_control(self, control: Control, loss: Loss) -> bool:
-        """`loss` replaces any earlier one of its epoch."""
-        losses = {item.epoch: item for item in (*self.view.losses, loss)}
-        return await self._write(
-            self.view.require_unchanged(CONTROL_KEY),
-            (CONTROL_KEY, encode_object(control)),
-            (LOSSES_KEY, encode_object([losses[epoch] for epoch in sorted(losses)])),
-        )
-
-    async def rewind_head(self, lost_head: LedgerHead, version: int, manifest_hash: str, roster_hash: str) -> bool:
-        """Make `version` the head, drop what names a later one, and halt. The cut stays: no update is merged twice."""
-        view, replace = self.view, msgspec.structs.replace
-        if view.head != lost_head:
-            return False
-        control = replace(
-            view.control,
-            is_halted=True,
-            min_version=max(view.control.min_version, lost_head.version + 1),
-            rollback_pairs=tuple(pair for pair in view.control.rollback_pairs if pair[0] <= version),
-        )
-        losses = {item.epoch: item for item in view.losses}
-        loss = losses.get(control.epoch, Loss(control.epoch, version + 1, version))
-        first_version, last_version = min(loss.first_version, version + 1), max(loss.last_version, lost_head.version)
-        losses[control.epoch] = replace(loss, first_version=first_version, last_version=last_version)
-        seal = replace(view.seal, version=version, cut=lost_head.cut, roster_hash=roster_hash, rollback=msgspec.UNSET)
-        evaluation = remove_lost_versions(view.evaluation, ((version + 1, lost_head.version),))
-        return await self._write(
-            view.require_unchanged(HEAD_KEY, SEAL_KEY, ROSTER_KEY, CONTROL_KEY, PINS_KEY, EVALUATION_KEY),
-            (HEAD_KEY, encode_versioned(LedgerHead(version, manifest_hash, lost_head.cut))),
-            (BRANCH_POINTS_KEY, encode_object([point for point in view.branch_points if point.version <= version])),
-            (SEAL_KEY, encode_versioned(seal)),
-            (ROSTER_KEY, encode_object(roster_hash)),
-            (CONTROL_KEY, encode_object(control)),
-            (LOSSES_KEY, encode_object([losses[epoch] for epoch in sorted(losses)])),
-            (PINS_KEY, encode_object([pin for pin in view.saved_pins if pin <= version])),
-            (EVALUATION_KEY, encode_object(evaluation)),
-        )
+    async def halt_store(self, seen_version: int) -> bool:
+        """Halt, and record `seen_version` for the restore. Return whether this call changed the ledger."""
+        while not (control := self.view.control).is_halted or control.min_version <= seen_version:
+            halted = msgspec.structs.replace(
+                control, is_halted=True, min_version=max(control.min_version, seen_version + 1)
+            )
+            if await self._write(self.view.require_unchanged(CONTROL_KEY), (CONTROL_KEY, encode_object(halted))):
+                return True
+        return False

@@ -14,24 +14,20 @@ from volary.protocol.admission import get_rejection_reason
 from volary.protocol.chain import Seal
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import Reason, RefusalError
-from volary.protocol.messages import Head, Loss, SealedBuffer
+from volary.protocol.messages import Head, SealedBuffer
 from volary.protocol.participation import select_parameters
 from volary.protocol.roster import Parameters, Roster, Signed
 from volary.protocol.update import BufferEntry, UpdateHeader
 from volary.protocol.version_ranges import VersionRanges, merge_ranges
-from volary.store.ledger.branch_points import BranchPoint
 from volary.store.metadata.interface import Entry, ReadResult, RevisionEquals, ValueCompare
 
 KEY_PREFIX = "volary/1/"
 HEAD_KEY = KEY_PREFIX + "head"
-BRANCH_POINTS_KEY = KEY_PREFIX + "branch_points"
-"""Written only together with HEAD_KEY."""
 SEAL_KEY = KEY_PREFIX + "seal"
 ROSTER_KEY = KEY_PREFIX + "roster"
 VOTER_REMOVAL_KEY = KEY_PREFIX + "voter_removal"
 CONTROL_KEY = KEY_PREFIX + "control"
 LOSSES_KEY = KEY_PREFIX + "losses"
-"""Written only together with CONTROL_KEY, whose value a replica of release 0.6.0 rewrites without unknown fields."""
 PINS_KEY = KEY_PREFIX + "pins"
 UNPINS_KEY = KEY_PREFIX + "unpins"
 """Written only together with PINS_KEY."""
@@ -74,7 +70,7 @@ class Control(msgspec.Struct, frozen=True):
     epoch: int = 0
     is_halted: bool = False
     min_version: int = 0
-    """Version numbers below this one may have been used by a lost history, and are never published."""
+    """A client has proven that a lost history used the number below this one."""
     rollback_pairs: tuple[tuple[int, int], ...] = ()
 
     @property
@@ -85,6 +81,15 @@ class Control(msgspec.Struct, frozen=True):
     def get_rollback_version(self, max_version: int) -> int:
         """Return the newest rollback up to `max_version`, or 0."""
         return max((version for version in self.rollbacks if version <= max_version), default=0)
+
+
+class Loss(msgspec.Struct, frozen=True):
+    """Numbers that name no model. A restore writes the only one, and release 0.7.0 wrote one for each recovery."""
+
+    epoch: int
+    first_version: int
+    last_version: int
+    earlier_ranges: VersionRanges = ()
 
 
 class InboxValue(msgspec.Struct, frozen=True, array_like=True):
@@ -134,8 +139,7 @@ class LedgerView:
         self.unreachable_ids = unreachable_ids
         self.revision = 0
         self.head = LedgerHead(-1, "", 0)
-        self.branch_points: tuple[BranchPoint, ...] = ()
-        self.control = Control()
+        self.control = self._saved_control = Control()
         self.voter_removal = VoterRemoval()
         self.losses: tuple[Loss, ...] = ()
         """In ascending order of epoch."""
@@ -169,10 +173,6 @@ class LedgerView:
         """Releases up to 0.6.0 do not write `saved_rule_version`."""
         return max(self.saved_rule_version, self.seal.rule_version)
 
-    @property
-    def is_skipping_versions(self) -> bool:
-        return self.head.version < self.control.min_version
-
     def get_head(self) -> Head:
         return Head(self.control.epoch, self.head.version, self.head.hash)
 
@@ -199,6 +199,9 @@ class LedgerView:
         if any(entry.key in (CONTROL_KEY, EVALUATION_KEY) for entry in changes.entries):
             self.evaluation = apply_rollbacks(self.evaluation, self.control.rollbacks)
             self.evaluation = remove_lost_versions(self.evaluation, self.get_lost_versions())
+        # A recovery of release 0.7.0 that has not skipped all lost numbers yet needs a restore too.
+        is_halted = self._saved_control.is_halted or 0 <= self.head.version < self._saved_control.min_version
+        self.control = msgspec.structs.replace(self._saved_control, is_halted=is_halted)
         if any(entry.key in (PINS_KEY, LOSSES_KEY) for entry in changes.entries):
             self.pins = tuple(pin for pin in self.saved_pins if not self.is_version_lost(pin))
         if len(self.inbox) != started_count or any(entry.key == ROSTER_KEY for entry in changes.entries):
@@ -217,8 +220,6 @@ class LedgerView:
         self._key_revisions[entry.key] = entry.revision
         if entry.key == HEAD_KEY:
             self.head = _decode_versioned(entry, LedgerHead)
-        elif entry.key == BRANCH_POINTS_KEY:
-            self.branch_points = decode_object(entry.value, tuple[BranchPoint, ...])
         elif entry.key == SEAL_KEY:
             self.seal = _decode_versioned(entry, Seal)
             if self.seal.cut == CUT_AT_OWN_REVISION:
@@ -229,7 +230,7 @@ class LedgerView:
         elif entry.key == VOTER_REMOVAL_KEY:
             self.voter_removal = decode_object(entry.value, VoterRemoval)
         elif entry.key == CONTROL_KEY:
-            self.control = decode_object(entry.value, Control)
+            self.control = self._saved_control = decode_object(entry.value, Control)
         elif entry.key == RULE_VERSION_KEY:
             self.saved_rule_version = decode_object(entry.value, int)
         elif entry.key == LOSSES_KEY:
@@ -273,8 +274,6 @@ class LedgerView:
         if self.is_sealed or self.control.is_halted:
             return False
         buffer_size = self.parameters.buffer_size
-        if self.is_skipping_versions:
-            return True
         if len(self.pending) < buffer_size:
             return False
         return sum(reason != "revoked" for reason in self._list_rejection_reasons()) >= buffer_size
@@ -287,19 +286,21 @@ class LedgerView:
 
     def check_writable(self) -> None:
         if self.control.is_halted:
-            raise RefusalError(Reason.HALTED, "the store lost confirmed data; an admin must run `volary store recover`")
+            raise RefusalError(Reason.HALTED, "the store lost confirmed data; an admin must run `volary store restore`")
 
     def get_lost_versions(self) -> VersionRanges:
-        return merge_ranges(item for loss in self.losses for item in loss.version_ranges)
+        return merge_ranges(
+            item for loss in self.losses for item in (*loss.earlier_ranges, (loss.first_version, loss.last_version))
+        )
 
     def is_version_lost(self, version: int) -> bool:
         return any(first <= version <= last for first, last in self.get_lost_versions())
 
     def check_not_lost(self, version: int) -> None:
         if self.is_version_lost(version):
-            message = f"version {version} was lost before a recovery of the store, and its number names no model"
+            message = f"version {version} was lost before a restore of the store, and its number names no model"
             if version in self.saved_pins:
-                message += "; an admin can save the pinned parameters with `export --withdrawn`, or `unpin` them"
+                message += "; `export --backup` saves the pinned parameters, and `unpin` deletes them"
             raise RefusalError(Reason.NOT_RETAINED, message)
 
     def find_refusal(self, header: UpdateHeader) -> RefusalError | None:

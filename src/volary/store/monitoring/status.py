@@ -127,7 +127,7 @@ class StatusReporter:
         full_replicas = [health.member_id for health in replicas if health.state == "disk_full"]
         wait_reason = f": {reason}" if (reason := self.supervisor and self.supervisor.wait_reason) else ""
         if self.ledger.view.control.is_halted:
-            return "recovery", "confirmed data was lost; an admin must run `volary store recover`"
+            return "recovery", "confirmed data was lost; an admin must run `volary store restore`"
         if reachable_count < majority_size:
             cause = f"{reachable_count} of {len(replicas)} replicas are reachable, {majority_size} are needed"
             return "quorum", cause + wait_reason

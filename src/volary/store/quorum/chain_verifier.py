@@ -1,6 +1,6 @@
 """Decides which part of the ledger's chain this replica vouches for. Any replica can write to the ledger.
 
-Invariant: within an epoch, each verified head descends from the previous one, also across a restart. From the first
+Invariant: each verified head descends from the previous one, also across a restart. From the first
 roster that `requires_certificates`, it has a quorum's signatures on its step, and its roster never gets older.
 Its signers had verified its parent, so the certificate covers every ancestor. An epoch's first version has the
 authority's signature instead.
@@ -86,21 +86,23 @@ class ChainVerifier:
         """Index and verify the head of the ledger's view, or raise UnavailableError."""
         async with self._lock:
             view, previous = self._ledger.view, self.head
-            head, epoch, is_exempt = view.head, view.control.epoch, view.is_skipping_versions
+            head, epoch = view.head, view.control.epoch
             await self._chain.catch_up()
             if (previous.epoch, previous.hash) == (epoch, head.hash):
                 return
-            if epoch != previous.epoch:
-                previous = VerifiedHead(epoch, requires_certificates=previous.requires_certificates)
             with _report_invalid_ledger(f"head, version {head.version},"):
-                self.head = await self._verify_successor(previous, head, is_exempt)
+                if previous.hash and epoch != previous.epoch:
+                    raise IntegrityError(
+                        f"it has epoch {epoch}, but this replica was not restored since epoch {previous.epoch}"
+                    )
+                self.head = await self._verify_successor(msgspec.structs.replace(previous, epoch=epoch), head)
             content = encode_object(self.head)
             try:
                 await asyncio.to_thread(write_file_atomically, self._path, content + compute_hash(content).encode())
             except OSError as error:  # The commits that let retention free a full disk need this replica's signature.
                 logger.warning("cannot save the verified head", extra={"path": self._path, "error": str(error)})
 
-    async def _verify_successor(self, previous: VerifiedHead, head: LedgerHead, is_exempt: bool) -> VerifiedHead:
+    async def _verify_successor(self, previous: VerifiedHead, head: LedgerHead) -> VerifiedHead:
         if self._chain.get_hash(head.version) != head.hash:
             raise IntegrityError(f"the chain has no version with hash {head.hash}")
         if previous.hash and (head.version < previous.version or self.get_verified_hash(previous.version) is None):
@@ -109,7 +111,7 @@ class ChainVerifier:
         if (seal is None) != (head.version == 0):
             raise IntegrityError("exactly version 0 must lack a seal")
         verified = msgspec.structs.replace(previous, version=head.version, hash=head.hash)
-        if seal is None or is_exempt:
+        if seal is None:
             return verified
         if not (certificate := head.certificate):
             roster = self._ledger.view.roster

@@ -5,13 +5,15 @@ from typing import TypeAlias
 
 import msgspec
 
-from volary.protocol.messages import Acknowledgement, TracedHead
+from volary.protocol.messages import Acknowledgement, HeadStatement
 from volary.protocol.statements import ModelStatement, OutcomeStatement, StateStatement, StepStatement
 
 STATEMENTS_PATH = "/v1/peer/statements"
 MAX_BATCH_SIZE = 1024
 
-Statement: TypeAlias = TracedHead | Acknowledgement | OutcomeStatement | StepStatement | ModelStatement | StateStatement
+Statement: TypeAlias = (
+    HeadStatement | Acknowledgement | OutcomeStatement | StepStatement | ModelStatement | StateStatement
+)
 
 
 class Verdict(IntEnum):

@@ -8,7 +8,7 @@ import contextlib
 import shutil
 import tempfile
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 
 import msgspec
@@ -18,17 +18,16 @@ from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import InputError, IntegrityError
 from volary.protocol.version_ranges import VersionRanges, collect_ranges
-from volary.store.recovery.history import History, rank_ledger
-from volary.store.recovery.ledger_copy import LEDGER_COPY_NAME, MAX_COPY_AGE_SECONDS, read_ledger, write_ledger_copy
+from volary.store.recovery.history import History
+from volary.store.recovery.ledger_copy import LEDGER_COPY_NAME, MAX_COPY_AGE_SECONDS, read_ledgers, write_ledger_copy
 from volary.store.recovery.sources import (
     PACK_DIRECTORY,
     ROSTER_NAMES,
     SNAPSHOT_DIRECTORY,
+    FileReader,
     Sources,
     get_blob_directory,
     list_blob_files,
-    list_snapshots,
-    read_blob_file,
 )
 
 DESCRIPTION_NAME = "backup"
@@ -49,6 +48,8 @@ class BackupDescription(msgspec.Struct):
     participant: Participant | None = None
     complete_versions: VersionRanges = ()
     """Those that could be rebuilt when the backup was written, so that an audit detects later damage."""
+    unreadable_paths: Sequence[str] = ()
+    """At the replica."""
 
 
 class BackupSummary(msgspec.Struct, frozen=True):
@@ -58,6 +59,7 @@ class BackupSummary(msgspec.Struct, frozen=True):
     missing_pins: list[int]
     age_seconds: float | None
     """Since the replica last had a quorum. None if it had one during the backup, or if that is not known."""
+    unreadable_paths: Sequence[str]
 
 
 @contextlib.contextmanager
@@ -105,13 +107,17 @@ def write_backup(data_directory: Path, path: Path) -> BackupSummary:
     read_description(data_directory)
     age_seconds, description = _wait_for_ledger_copy(data_directory / LEDGER_COPY_NAME), BackupDescription()
     with create_backup_directory(path, description) as staging:
-        copy_files([data_directory], staging, is_running=age_seconds is None)
+        description.unreadable_paths = copy_files([data_directory], staging, is_running=age_seconds is None)
         history = History(Sources([staging]))
         version = history.find_newest_complete_version()
         description.complete_versions = collect_ranges(history.complete_versions)
     pins = set(history.ledger.saved_pins)
     return BackupSummary(
-        version, sorted(pins & history.complete_versions), sorted(pins - history.complete_versions), age_seconds
+        version,
+        sorted(pins & history.complete_versions),
+        sorted(pins - history.complete_versions),
+        age_seconds,
+        description.unreadable_paths,
     )
 
 
@@ -126,37 +132,36 @@ def _wait_for_ledger_copy(path: Path) -> float | None:
     return None
 
 
-def copy_files(directories: Sequence[Path], target: Path, is_running: bool = False) -> None:
-    """Copy the intact files of `directories`, and the newest of their ledgers.
+def copy_files(directories: Sequence[Path], target: Path, is_running: bool = False) -> list[str]:
+    """Copy the intact files of `directories` and their ledgers. Return the paths of the unreadable ones.
 
     A running replica writes a version's blobs before the ledger names it, and a pack before it deletes the packed
     files. So the ledger is read before the blobs, and the packs last.
     """
+    reader = FileReader()
+
+    def copy_file(path: Path, target_path: Path, read_file: Callable[[Path], bytes | None]) -> None:
+        if not target_path.exists() and (data := read_file(path)) is not None:
+            write_file_atomically(target_path, data)
+
+    def copy_blobs(kind: BlobKind, paths: Iterable[Path]) -> None:
+        for path in paths:
+            copy_file(path, get_blob_directory(target, kind) / path.name, reader.read_blob_file)
+
     for directory in directories:
-        for path, snapshot in sorted(list_snapshots(directory), key=lambda item: -item[1].version):
-            for name in snapshot.chunk_hashes:
-                _copy_blob(get_blob_directory(directory, BlobKind.CHUNK) / name, target, BlobKind.CHUNK)
+        for path, snapshot in sorted(reader.list_snapshots(directory), key=lambda item: -item[1].version):
+            copy_blobs(
+                BlobKind.CHUNK, map(get_blob_directory(directory, BlobKind.CHUNK).joinpath, snapshot.chunk_hashes)
+            )
             write_file_atomically(target / SNAPSHOT_DIRECTORY / path.name, encode_object(snapshot))
-    if ledgers := list(filter(None, (read_ledger(directory, is_running) for directory in directories))):
-        newest = max(ledgers, key=rank_ledger)
-        write_ledger_copy(target / LEDGER_COPY_NAME, newest.get_content())
+    ledgers = [ledger for directory in directories for ledger in read_ledgers(directory, is_running)]
+    for index, ledger in enumerate(ledgers):
+        write_ledger_copy(target / (f"{LEDGER_COPY_NAME}.{index}" if index else LEDGER_COPY_NAME), ledger.get_content())
     for directory in directories:
         for name in ROSTER_NAMES:
-            if not (target / name).exists():
-                _copy_file(directory / name, target / name)
+            copy_file(directory / name, target / name, reader.read_file)
         for kind in (BlobKind.DELTA, BlobKind.CHAIN):
-            for path in list_blob_files(directory, kind):
-                _copy_blob(path, target, kind)
+            copy_blobs(kind, list_blob_files(directory, kind))
         for path in list_files(directory / PACK_DIRECTORY, "*.pack"):
-            _copy_file(path, target / PACK_DIRECTORY / path.name)
-
-
-def _copy_blob(path: Path, target: Path, kind: BlobKind) -> None:
-    target_path = get_blob_directory(target, kind) / path.name
-    if not target_path.exists() and (data := read_blob_file(path)) is not None:
-        write_file_atomically(target_path, data)
-
-
-def _copy_file(path: Path, target_path: Path) -> None:
-    if (data := read_file_if_readable(path)) is not None:
-        write_file_atomically(target_path, data)
+            copy_file(path, target / PACK_DIRECTORY / path.name, reader.read_file)
+    return sorted(map(str, reader.unreadable_paths))

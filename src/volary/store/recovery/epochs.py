@@ -5,7 +5,7 @@ of every version and roster before it, and its roster lists no certificate that 
 """
 
 from collections import Counter
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
@@ -71,7 +71,11 @@ class RosterTree:
                 self._parents[name] = parent_name
             parent = self.rosters[parent_name] if parent_name else replace(roster, members={})
             for member_id, member in roster.members.items():
-                origin = parent.members.get(member_id, member).fingerprints[0]
+                # A renewal keeps a certificate. A merged roster may instead have those of a later addition.
+                kept = [
+                    item for item in parent.members.get(member_id, member).fingerprints if item in member.fingerprints
+                ]
+                origin = (kept or member.fingerprints)[0]
                 for fingerprint in member.fingerprints:
                     self._origins.setdefault(fingerprint, self._origins.get(origin, origin))
             # An epoch drops the replicas that did not take part, and revokes none.
@@ -79,7 +83,8 @@ class RosterTree:
                 item for item in parent.members.values() if item.role is not Role.REPLICA or not roster.is_epoch_start
             ]
             inherited = revocations.get(parent_name or "", set())
-            revocations[name] = (inherited | self._list_keys(previous)) - self._list_keys(roster.members.values())
+            removed = self._list_keys(previous) - self._list_keys(roster.members.values())
+            revocations[name] = (inherited | removed) - self._list_readmitted_keys(roster)
         parent_names = set(self._parents.values())
         self.leaf_names = [name for name in self.rosters if name not in parent_names]
         """Oldest first."""
@@ -96,6 +101,12 @@ class RosterTree:
         """A certificate has two keys: its own, and one that it shares with its renewals."""
         fingerprints = {fingerprint for member in members for fingerprint in member.fingerprints}
         return fingerprints | {f"member {self._origins[fingerprint]}" for fingerprint in fingerprints}
+
+    def _list_readmitted_keys(self, roster: Roster) -> set[str]:
+        """A renewed certificate does not undo its member's revocation: a restore may not have known its origin."""
+        fingerprints = {item for member in roster.members.values() for item in member.fingerprints}
+        replica_keys = self._list_keys(roster.select_members(Role.REPLICA).values())
+        return fingerprints | {f"member {item}" for item in fingerprints} | replica_keys
 
     def is_revoked(self, fingerprint: str) -> bool:
         """Return whether any branch has revoked the certificate, or its member."""
@@ -164,13 +175,11 @@ def _add_fingerprint(member: Member, fingerprint: str) -> Member:
     return replace(member, fingerprints=(*member.fingerprints, fingerprint)[-MAX_FINGERPRINT_COUNT:])
 
 
-def list_differences(old: Roster, new: Roster, roles: Collection[Role] = tuple(Role)) -> list[str]:
-    """Describe the changes of the members with `roles`."""
-    lines = []
+def list_differences(old: Roster, new: Roster) -> list[str]:
+    """Describe the changes of the members and the parameters."""
+    lines = ["changed the parameters"] if old.parameters != new.parameters else []
     for member_id in sorted(old.members.keys() | new.members.keys()):
         before, after = old.members.get(member_id), new.members.get(member_id)
-        if (member := before or after) is None or member.role not in roles:
-            continue
         if before is None or after is None:
             lines.append(f"{'added' if after else 'revoked'} {member_id}")
         elif set(before.fingerprints) != set(after.fingerprints):

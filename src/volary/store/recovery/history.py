@@ -1,7 +1,7 @@
 """The newest history that backups and surviving disks hold together. Every call blocks."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 import numpy as np
 
@@ -20,10 +20,20 @@ from volary.store.recovery.sources import Sources
 class History:
     """Committed versions from 0 to `head_version`, each with its manifest, record and roster."""
 
-    def __init__(self, sources: Sources, max_version: float = math.inf) -> None:
-        """Raise InputError if a hole in the chain would cost a later snapshot, unless `max_version` excludes that."""
+    def __init__(
+        self, sources: Sources, head_names: Iterable[str] | None = None, max_version: float = math.inf
+    ) -> None:
+        """Select the newest intact chain that ends at one of `head_names`, by default at any committed version.
+
+        Raise InputError if a hole in the chain would cost a later snapshot, unless `max_version` excludes that.
+        """
         self.sources = sources
-        self.hashes = _select_chain(sources, max_version)
+        self.hashes = _select_chain(
+            sources,
+            _limit_versions(
+                sources, sources.list_committed_versions() if head_names is None else head_names, max_version
+            ),
+        )
         """By version, ascending."""
         self.head_version = max(self.hashes)
         self.genesis_hash = self.read_manifest(0).genesis_hash
@@ -149,9 +159,8 @@ def rank_ledger(ledger: LedgerView) -> tuple[int, int, int]:
     return ledger.control.epoch, ledger.head.version, ledger.revision
 
 
-def _select_chain(sources: Sources, max_version: float) -> dict[int, str]:
-    """Return the hashes of the highest committed version up to `max_version` whose ancestors are all intact."""
-    committed_versions = _limit_versions(sources, max_version)
+def _select_chain(sources: Sources, committed_versions: dict[str, int]) -> dict[int, str]:
+    """Return the hashes up to the highest of `committed_versions` whose ancestors are all intact."""
     broken_names: set[str] = set()
     checked_rosters: set[str] = set()
     for head_name in sorted(committed_versions, key=lambda name: (committed_versions[name], name), reverse=True):
@@ -175,12 +184,12 @@ def _select_chain(sources: Sources, max_version: float) -> dict[int, str]:
     raise InputError("the sources hold no version")
 
 
-def _limit_versions(sources: Sources, max_version: float) -> dict[str, int]:
-    """Return the committed versions, with each one above `max_version` replaced by its newest ancestor that is not."""
+def _limit_versions(sources: Sources, names: Iterable[str], max_version: float) -> dict[str, int]:
+    """Return the versions by hash, with each one above `max_version` replaced by its newest ancestor that is not."""
     versions: dict[str, int] = {}
     visited_names: set[str] = set()
     name: str | None
-    for name in sources.list_committed_versions():
+    for name in names:
         while name and name not in visited_names and (manifest := sources.read_manifest(name)):
             visited_names.add(name)
             if manifest.version <= max_version:

@@ -7,7 +7,6 @@ from msgspec.structs import replace
 from volary.evaluation.rollbacks import remove_lost_versions
 from volary.protocol.chain import Manifest
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
-from volary.protocol.messages import Loss
 from volary.protocol.roster import Roster
 from volary.protocol.version_ranges import collect_ranges, merge_ranges
 from volary.store.ledger.view import (
@@ -24,6 +23,7 @@ from volary.store.ledger.view import (
     VERIFICATION_PREFIX,
     Control,
     LedgerHead,
+    Loss,
     encode_versioned,
 )
 from volary.store.metadata.interface import Entry, ReadResult

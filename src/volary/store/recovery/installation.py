@@ -69,8 +69,8 @@ def prepare_restore(config: StoreConfig, path: Path) -> None:
     data = secrets.token_bytes(32)
     nonce = _read_nonce(directory) or compute_hash(data)
     participant = Participant(nonce, Signer(config.credentials).certificate, config.etcd is not None, time.time())
-    with create_backup_directory(path, BackupDescription(participant)) as staging:
-        copy_files([directory, *list_files(directory, f"{_RETIRED_PREFIX}*")], staging)
+    with create_backup_directory(path, description := BackupDescription(participant)) as staging:
+        description.unreadable_paths = copy_files([directory, *list_files(directory, f"{_RETIRED_PREFIX}*")], staging)
         if is_new:
             write_file_atomically(directory / NONCE_NAME, data)
 

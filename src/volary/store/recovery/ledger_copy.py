@@ -51,20 +51,19 @@ def create_view(content: ReadResult) -> LedgerView:
     return view
 
 
-def read_ledger(directory: Path, is_running: bool = False) -> LedgerView | None:
-    """Return the ledger in a data directory or a backup, or None if it has no intact one.
+def read_ledgers(directory: Path, is_running: bool = False) -> list[LedgerView]:
+    """Return the intact ledgers in a data directory or a backup. The newest may be ahead of the blobs.
 
     The database has no checksums, so it supplies only the writes after the copy. Release 0.7.0 wrote no copy.
     """
-    copy = read_ledger_copy(directory / LEDGER_COPY_NAME) or ReadResult(0, ())
-    view = create_view(copy)
-    if not (is_running and view.is_initialized):
+    contents = list(filter(None, map(read_ledger_copy, sorted(list_files(directory, f"{LEDGER_COPY_NAME}*")))))
+    views, copy = list(map(create_view, contents)), contents[0] if contents else ReadResult(0, ())
+    if not (is_running and contents):
         with contextlib.suppress(IntegrityError, sqlite3.DatabaseError, OSError):
-            entries = {entry.key: entry for entry in copy.entries}
-            entries |= {entry.key: entry for entry in _read_database(directory) if entry.revision > copy.revision}
-            revision = max((entry.revision for entry in entries.values()), default=0)
-            view = create_view(ReadResult(revision, [*entries.values()]))
-    return view if view.is_initialized else None
+            if writes := [entry for entry in _read_database(directory) if entry.revision > copy.revision]:
+                entries = {entry.key: entry for entry in (*copy.entries, *writes)}
+                views.append(create_view(ReadResult(max(entry.revision for entry in writes), [*entries.values()])))
+    return [view for view in views if view.is_initialized]
 
 
 def _read_database(directory: Path) -> list[Entry]:

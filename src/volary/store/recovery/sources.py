@@ -16,7 +16,7 @@ from volary.protocol.errors import IntegrityError
 from volary.store.blobs.packs import list_packed_blobs
 from volary.store.ledger.membership import ROSTER_NAME
 from volary.store.ledger.view import LedgerView
-from volary.store.recovery.ledger_copy import read_ledger
+from volary.store.recovery.ledger_copy import read_ledgers
 from volary.store.retention.snapshots import has_description_hash
 
 PACK_DIRECTORY = Path("blobs", "packs")
@@ -33,19 +33,29 @@ def list_blob_files(directory: Path, kind: BlobKind) -> list[Path]:
     return [path for path in list_files(get_blob_directory(directory, kind), "*") if path.suffix != TEMPORARY_SUFFIX]
 
 
-def read_blob_file(path: Path) -> bytes | None:
-    data = read_file_if_readable(path)
-    return data if data is not None and compute_hash(data) == path.name else None
+class FileReader:
+    """Remembers read errors. They may be transient, so only an operator may decide that such a file is lost."""
 
+    def __init__(self) -> None:
+        self.unreadable_paths: set[Path] = set()
 
-def list_snapshots(directory: Path) -> Iterator[tuple[Path, Snapshot]]:
-    for path in list_files(directory / SNAPSHOT_DIRECTORY, "*.*.*"):
-        if (data := read_file_if_readable(path)) is not None and has_description_hash(path, data):
-            yield path, decode_object(data, Snapshot)
+    def read_file(self, path: Path) -> bytes | None:
+        if (data := read_file_if_readable(path)) is None and path.exists():
+            self.unreadable_paths.add(path)
+        return data
+
+    def read_blob_file(self, path: Path) -> bytes | None:
+        data = self.read_file(path)
+        return data if data is not None and compute_hash(data) == path.name else None
+
+    def list_snapshots(self, directory: Path) -> Iterator[tuple[Path, Snapshot]]:
+        for path in list_files(directory / SNAPSHOT_DIRECTORY, "*.*.*"):
+            if (data := self.read_file(path)) is not None and has_description_hash(path, data):
+                yield path, decode_object(data, Snapshot)
 
 
 def find_genesis_hash(directory: Path) -> str | None:
-    for data in map(read_blob_file, list_blob_files(directory, BlobKind.CHAIN)):
+    for data in map(FileReader().read_blob_file, list_blob_files(directory, BlobKind.CHAIN)):
         with contextlib.suppress(IntegrityError):
             return decode_object(data or b"", Manifest).genesis_hash
     return None
@@ -56,18 +66,19 @@ class Sources:
 
     def __init__(self, directories: Sequence[Path]) -> None:
         self._directories = directories
-        self._read_pack = functools.lru_cache(_CACHED_PACK_COUNT)(lambda path: read_file_if_readable(path) or b"")
+        self.reader = FileReader()
+        self._read_pack = functools.lru_cache(_CACHED_PACK_COUNT)(lambda path: self.reader.read_file(path) or b"")
         self._pack_locations = {
             name: (path, offset, size)
             for directory in directories
             for path in list_files(directory / PACK_DIRECTORY, "*.pack")
             for name, offset, size in list_packed_blobs(self._read_pack(path))
         }
-        self.ledgers: list[LedgerView] = list(filter(None, map(read_ledger, directories)))
+        self.ledgers: list[LedgerView] = [ledger for directory in directories for ledger in read_ledgers(directory)]
         self.snapshots: dict[str, set[Snapshot]] = {}
         """By manifest hash. Honest replicas agree."""
         for directory in directories:
-            for path, snapshot in list_snapshots(directory):
+            for path, snapshot in self.reader.list_snapshots(directory):
                 self.snapshots.setdefault(path.name.split(".")[1], set()).add(snapshot)
 
     def read_blob(self, kind: BlobKind, name: str) -> bytes | None:
@@ -76,7 +87,7 @@ class Sources:
             if compute_hash(data := self._read_pack(path)[offset : offset + size]) == name:
                 return data
         paths = (get_blob_directory(directory, kind) / name for directory in self._directories)
-        return next((data for data in map(read_blob_file, paths) if data is not None), None)
+        return next((data for data in map(self.reader.read_blob_file, paths) if data is not None), None)
 
     def require_blob(self, kind: BlobKind, name: str) -> bytes:
         if (data := self.read_blob(kind, name)) is None:

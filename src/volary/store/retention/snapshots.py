@@ -15,7 +15,7 @@ from volary.codec.layout import FloatArray, Layout
 from volary.codec.snapshot import describe_snapshot, split_chunks
 from volary.codec.sparse import apply_delta
 from volary.concurrency import map_concurrently
-from volary.files import TEMPORARY_SUFFIX, create_directory, list_files, read_file_if_readable, write_file_atomically
+from volary.files import TEMPORARY_SUFFIX, create_directory, read_file_if_readable, write_file_atomically
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import CHUNK_VALUE_COUNT, Manifest, Snapshot
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
@@ -46,17 +46,6 @@ def has_description_hash(path: Path, data: bytes) -> bool:
 
 def is_description_intact(path: Path) -> bool:
     return has_description_hash(path, read_file_if_readable(path) or b"")
-
-
-def list_snapshot_manifests(directory: Path) -> list[tuple[int, str]]:
-    """Return the version and manifest hash of each snapshot after version 0 whose description is intact or unreadable.
-    It needs no chain index."""
-    names = [
-        path.name.split(".")
-        for path in list_files(directory, "[1-9]*.*.*")
-        if (data := read_file_if_readable(path)) is None or has_description_hash(path, data)
-    ]
-    return [(int(name[0]), name[1]) for name in names]
 
 
 class Snapshots:

@@ -14,9 +14,9 @@ from volary.protocol.encoding import compute_hash, decode_object, encode_object
 from volary.protocol.errors import InputError, UnavailableError
 from volary.protocol.messages import ReplicaHealth
 from volary.protocol.roster import Roster, decode_roster
-from volary.store.blobs.directory import BlobDirectory
+from volary.store.blobs.directory import Blob, BlobDirectory
 from volary.store.chain.index import ChainIndex
-from volary.store.chain.outcomes import Outcomes, WitnessChecker
+from volary.store.chain.outcomes import Outcomes
 from volary.store.chain.verifications import Verifications
 from volary.store.commit.committer import Committer
 from volary.store.commit.pacing import Pacing
@@ -38,8 +38,8 @@ from volary.store.quorum.certifier import Certifier
 from volary.store.quorum.chain_verifier import ChainVerifier
 from volary.store.quorum.confirmation import Confirmations
 from volary.store.quorum.model_hashes import ModelHashes
+from volary.store.recovery.halt import WitnessChecker
 from volary.store.recovery.ledger_copy import LedgerCopier
-from volary.store.recovery.rewind import HeadRewinder
 from volary.store.retention.archive import Archive
 from volary.store.retention.chain_repair import ChainRepair
 from volary.store.retention.collection import PayloadCollector
@@ -106,9 +106,6 @@ class Replica:
         self.ledger_copier = LedgerCopier(root, self.ledger)
         genesis_hash = compute_hash(self.genesis_data)
         self.chain = ChainIndex(root / "index.sqlite", genesis_hash, self.ledger, self.blobs, self.peers)
-        self.rewinder = HeadRewinder(
-            self.ledger, self.chain, self.blobs, self.peers, self.membership, root / "snapshots"
-        )
 
     def _create_services(self, layout: Layout) -> None:
         config, ledger, chain, blobs = self.config, self.ledger, self.chain, self.blobs
@@ -125,7 +122,7 @@ class Replica:
             self.peers,
             lambda bodies: self.confirmations.answer_statements(bodies),
         )
-        self.witnesses = WitnessChecker(ledger, chain, blobs, self.outcomes, self.verifier)
+        self.witnesses = WitnessChecker(ledger, chain, self.outcomes, self.verifier)
         self.submissions = Submissions(layout, ledger, self.outcomes, blobs)
         self.uploads = Uploads()
         self.verifications = Verifications(config.retention.update_versions, ledger, chain, self.verifier)
@@ -216,8 +213,10 @@ class Replica:
     async def _load_roster(self, roster_hash: str) -> Roster:
         try:
             data = await self.blobs.read_blob(BlobKind.CHAIN, roster_hash)
-        except BlobDestroyedError as error:
-            return await self.rewinder.substitute_roster(roster_hash, error)
+        except BlobDestroyedError:
+            if roster_hash != self.membership.hash:
+                raise
+            await self.blobs.store_locally(Blob(BlobKind.CHAIN, roster_hash, memoryview(data := self.membership.data)))
         self.membership.adopt_roster(data)
         return decode_roster(data)
 

@@ -17,10 +17,12 @@ from volary.identity.genesis import read_genesis_directory, read_initial_roster
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest, VersionRecord
 from volary.protocol.encoding import compute_hash, encode_object
+from volary.protocol.errors import UnavailableError
 from volary.store.blobs.directory import Blob
 from volary.store.monitoring.contacts import EXCHANGE_INTERVAL
 from volary.store.peers.calls import HEARTBEAT_INTERVAL
 from volary.store.peers.latency import LeaderPlacement
+from volary.store.peers.replication import BlobDestroyedError
 from volary.store.recovery.installation import start_installed_epoch
 from volary.store.server.bootstrap import save_founding_record
 from volary.store.server.heap import TRIM_INTERVAL, trim_heap
@@ -105,11 +107,11 @@ class ReplicaTasks:
         elif (
             replica.supervisor
             and len(replica.membership.replicas) == 1
-            and replica.ledger.view.control.epoch == 0
+            and replica.ledger.view.control.epoch == replica.membership.roster.epoch_number
             and await replica.peers.has_serving_announcer()
         ):
-            # It is its own majority, also if its disk was reverted to before the store grew. After a recovery
-            # or with a diverged roster, the announcers may instead hold a history that an admin has abandoned.
+            # It is its own majority, also if its disk was reverted to before the store grew. After a recovery of
+            # release 0.7.0, or with a diverged roster, the announcers may instead hold an abandoned history.
             await replica.peers.discover_roster((), replica.verifier, requires_descendant=True)
 
     async def _follow_ledger(self) -> None:
@@ -119,7 +121,10 @@ class ReplicaTasks:
         try:
             if rejoin_count != self._caught_up_rejoin_count:
                 replica.publisher.is_caught_up = False
-                await self._catch_up()
+                try:
+                    await self._catch_up()
+                except BlobDestroyedError as error:
+                    raise UnavailableError(f"{error}; the store needs `volary store restore`") from error
                 self._caught_up_rejoin_count = rejoin_count
                 replica.publisher.is_caught_up = True
                 logger.info("serving", extra={"version": replica.ledger.view.head.version})
@@ -136,14 +141,14 @@ class ReplicaTasks:
         for data in (replica.genesis_data, roster_data, record_data, manifest_data):
             if await replica.blobs.read_locally(BlobKind.CHAIN, compute_hash(data)) is None:
                 await replica.blobs.store_locally(Blob(BlobKind.CHAIN, compute_hash(data), memoryview(data)))
-        await replica.rewinder.reload_ledger()
+        await replica.ledger.reload()
         if replica.membership.roster.epoch:
             await start_installed_epoch(replica.config.data_directory, replica.ledger)
         elif not replica.ledger.view.is_initialized:
             await replica.ledger.create_chain(compute_hash(manifest_data), compute_hash(roster_data))
         if replica.supervisor is not None:  # `volary store init` of release 0.6.0 saved no record.
             await asyncio.to_thread(save_founding_record, replica.config)
-        await replica.rewinder.index_chain()
+        await replica.chain.catch_up()
         replica.snapshots.load_snapshots()
         if 0 not in await replica.snapshots.list_intact_versions():
             bundle = await asyncio.to_thread(read_genesis_directory, replica.config.genesis_directory)

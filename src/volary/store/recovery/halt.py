@@ -1,0 +1,76 @@
+"""Halts the store when a client proves that a head or an acknowledgement is gone. Only a restore ends a halt.
+
+Invariant: a halt needs a statement that a quorum of the current roster has signed, and that this replica's verified
+chain lacks after a read from the ledger's quorum. It withdraws no version.
+"""
+
+import contextlib
+import logging
+
+from volary.identity.signatures import MissingQuorumError, Verifier
+from volary.protocol.errors import IntegrityError, Reason, RefusalError
+from volary.protocol.messages import Acknowledgement, Head, UpdateState, Witness
+from volary.protocol.quorum import Quorum
+from volary.protocol.roster import Role, Signed
+from volary.store.chain.index import ChainIndex
+from volary.store.chain.outcomes import Outcomes
+from volary.store.ledger.transactions import Ledger
+
+logger = logging.getLogger(__name__)
+
+
+class WitnessChecker:
+    def __init__(self, ledger: Ledger, chain: ChainIndex, outcomes: Outcomes, verifier: Verifier) -> None:
+        self._ledger = ledger
+        self._chain = chain
+        self._outcomes = outcomes
+        self._verifier = verifier
+
+    async def check_witness(self, witness: Witness) -> None:
+        """Raise RefusalError `halted` if the store has lost a part of `witness`, or was halted before."""
+        try:
+            if (signed := witness.head) is not None:
+                head, _ = self._verifier.verify(signed, Head, Role.REPLICA)
+                if not self._is_known_head(head) and self._has_quorum(signed, Head):
+                    await self._check_head(head)
+            if (signed := witness.acknowledgement) is not None:
+                acknowledgement, _ = self._verifier.verify(signed, Acknowledgement, Role.REPLICA)
+                if not self._is_known_update(acknowledgement) and self._has_quorum(signed, Acknowledgement):
+                    await self._check_acknowledgement(acknowledgement)
+        except IntegrityError as error:
+            raise RefusalError(Reason.SIGNATURE_INVALID, str(error)) from error
+        self._ledger.view.check_writable()
+
+    def _has_quorum(self, signed: Signed, body_type: type[Head | Acknowledgement]) -> bool:
+        with contextlib.suppress(MissingQuorumError):
+            self._verifier.verify_quorum(signed, body_type, Quorum.from_roster(self._ledger.view.roster))
+            return True
+        return False
+
+    def _is_known_head(self, head: Head) -> bool:
+        """The admin has accepted the loss of an earlier epoch's versions, unless this epoch can reuse their numbers."""
+        view = self._ledger.view
+        if head.epoch < view.control.epoch and head.version < max(view.roster.epoch_number, view.control.min_version):
+            return True
+        return head.epoch <= view.control.epoch and self._chain.get_hash(head.version) == head.hash
+
+    def _is_known_update(self, acknowledgement: Acknowledgement) -> bool:
+        if acknowledgement.epoch < self._ledger.view.control.epoch:
+            return True
+        return self._outcomes.get_cached_outcome(acknowledgement.update_id).state is not UpdateState.UNKNOWN
+
+    async def _check_head(self, head: Head) -> None:
+        await self._ledger.refresh()
+        await self._chain.catch_up()
+        if not self._is_known_head(head):
+            await self._chain.verify_entries(head.version)  # A damaged index at one replica must not halt the store.
+            if await self._ledger.halt_store(head.version):
+                fields = {"version": head.version, "hash": head.hash}
+                logger.critical("a client holds proof of a lost version", extra=fields)
+
+    async def _check_acknowledgement(self, acknowledgement: Acknowledgement) -> None:
+        update_id, base_version = acknowledgement.update_id, acknowledgement.base_version
+        if (await self._outcomes.find_outcome(update_id)).state is UpdateState.UNKNOWN:
+            await self._chain.verify_entries(base_version + 1, update_id)
+            if await self._ledger.halt_store(base_version):
+                logger.critical("a client holds proof of a lost update", extra={"update_id": update_id})

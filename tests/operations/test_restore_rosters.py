@@ -1,0 +1,288 @@
+"""Roster changes that a backup lacks: which of them `store restore sign` and `merge` bring back."""
+
+import asyncio
+import errno
+import shutil
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from tests.support.cluster import OBSERVER_ID
+from tests.support.restore import create_backup, lose_disks, prepare_replicas, restore_store, revert_disk, sign_epoch
+from tests.support.trainers import RecordedTrainer, poll_until
+from volary.configuration import save_config
+from volary.identity.certificates import read_fingerprint
+from volary.identity.pem import load_authority
+from volary.identity.provisioning import MemberSpec, provision_member
+from volary.identity.roster import (
+    add_members,
+    compute_roster_hash,
+    renew_member,
+    revoke_members,
+    revoke_old_certificates,
+)
+from volary.identity.signatures import Signer
+from volary.operations.admin_log import AdminLog
+from volary.operations.administration import change_roster
+from volary.protocol.blobs import BlobKind
+from volary.protocol.errors import InputError, Reason, RefusalError
+from volary.protocol.roster import Role
+
+pytestmark = pytest.mark.integration
+
+FIRST_ID, SECOND_ID, TRAINER_ID = "consortium/admin", "second/admin", "bank3/trainer"
+CONFIGS = {FIRST_ID: "admin.toml", SECOND_ID: "second.toml"}
+
+
+class Consortium:
+    """Two admins, and a backup from after the second was added."""
+
+    def __init__(self, cluster):
+        self.cluster, self.call = cluster, cluster.call
+        self.credentials = cluster.consortium.credentials
+        self.add_member(SECOND_ID, Role.ADMIN)
+        self.call(cluster.commit_versions())
+        self.backup = self.call(create_backup(cluster))
+
+    @property
+    def roster(self):
+        return self.cluster.replicas[0].ledger.view.roster
+
+    def change_roster(self, edit, admin_id=FIRST_ID):
+        credentials = self.credentials[admin_id]
+        client = self.call(self.cluster.connect(admin_id))
+        self.call(change_roster(client, Signer(credentials), edit, AdminLog.open_chain(credentials, "")))
+
+    def _issue_certificate(self, member_id, role):
+        directory = self.cluster.consortium.directory
+        return provision_member(directory, load_authority(directory), MemberSpec(member_id, role))
+
+    def _install_credentials(self, member_id, credentials):
+        """The files are replaced in place, so that an admin keeps its log."""
+        if (previous := self.credentials.setdefault(member_id, credentials)) != credentials:
+            shutil.copy(credentials.certificate, previous.certificate)
+            shutil.copy(credentials.private_key, previous.private_key)
+        if member_id in CONFIGS:
+            save_config(Path(CONFIGS[member_id]), self.cluster.get_client_config(member_id))
+
+    def add_member(self, member_id, role=Role.TRAINER, admin_id=FIRST_ID):
+        credentials, member = self._issue_certificate(member_id, role)
+        self.change_roster(lambda roster: add_members(roster, {member_id: member}), admin_id)
+        self._install_credentials(member_id, credentials)
+
+    def replace_key(self, member_id, admin_id=FIRST_ID, revokes_old=True):
+        credentials, member = self._issue_certificate(member_id, self.roster.members[member_id].role)
+        self.change_roster(lambda roster: renew_member(roster, member_id, member.fingerprints[0]), admin_id)
+        self._install_credentials(member_id, credentials)
+        if self.roster.members[member_id].role is Role.REPLICA:
+            self.call(self.cluster.stop_replica(0))
+            self.call(self.cluster.start_replicas(0))
+        if revokes_old:
+            self.change_roster(lambda roster: revoke_old_certificates(roster, [member_id]), admin_id)
+
+    def revoke(self, member_id, admin_id=FIRST_ID):
+        self.change_roster(lambda roster: revoke_members(roster, [member_id]), admin_id)
+
+    def get_fingerprint(self, member_id):
+        return read_fingerprint(Signer(self.credentials[member_id]).certificate)
+
+    def get_log_path(self, admin_id):
+        return self.credentials[admin_id].private_key.with_suffix(".changes")
+
+    def restore_backup(self, *sources, **options):
+        self.call(lose_disks(self.cluster))
+        return self.call(restore_store(self.cluster, self.backup, *sources, **options))
+
+
+@pytest.fixture
+def consortium(cluster, run_volary):
+    return Consortium(cluster)
+
+
+def test_lost_revocation_addition_renewals_and_parameters_are_in_the_first_roster(consortium, run_volary):
+    consortium.revoke(TRAINER_ID, SECOND_ID)
+    consortium.add_member("bank4/trainer")
+    for member_id in ("bank0/trainer", FIRST_ID, consortium.cluster.replica_ids[0]):
+        consortium.replace_key(member_id)
+    run_volary("consortium set admin.toml --max-staleness 77")
+    lost_roster = consortium.roster
+    for _ in range(2):
+        assert f"revoked {TRAINER_ID}" in consortium.restore_backup().roster_changes
+        assert (consortium.roster.members, consortium.roster.parameters) == (
+            lost_roster.members,
+            lost_roster.parameters,
+        )
+    with pytest.raises(RefusalError, match=Reason.NOT_A_MEMBER):
+        consortium.call(consortium.call(consortium.cluster.connect(TRAINER_ID)).poll_head())
+    consortium.call(consortium.cluster.commit_versions())
+    assert "Audit failed" not in run_volary("audit aggregator.toml")
+
+
+def test_surviving_disk_supplies_a_revocation_that_no_log_has(consortium):
+    consortium.revoke(TRAINER_ID, SECOND_ID)
+    consortium.call(restore_store(consortium.cluster, consortium.backup))
+    assert TRAINER_ID not in consortium.roster.members
+
+
+@pytest.mark.parametrize("method", ["sign", "own merge", "merge of a copy"])
+def test_other_admins_changes_are_restored_from_its_log(consortium, run_volary, method):
+    consortium.revoke(TRAINER_ID, SECOND_ID)
+    consortium.add_member("bank4/trainer", admin_id=SECOND_ID)
+    consortium.replace_key("bank0/trainer", SECOND_ID)
+    run_volary("pin second.toml 1")
+    parameters, members = consortium.roster.parameters, consortium.roster.members
+    log_path = consortium.get_log_path(SECOND_ID)
+    assert consortium.restore_backup(*[log_path][: method == "sign"]).other_admin_ids == [SECOND_ID]
+    if method != "sign":
+        # The first admin changes the roster meanwhile, and renews the member whose revocation is lost.
+        consortium.replace_key(TRAINER_ID, revokes_old=False)
+        run_volary("export second.toml model")
+        for command in (f"revoke second.toml {OBSERVER_ID}", "create-successor second.toml next model"):
+            with pytest.raises(InputError, match=f"revoked {TRAINER_ID}.*store restore merge"):
+                run_volary(f"consortium {command}")
+        output = run_volary(
+            "store restore merge " + ("second.toml" if method == "own merge" else f"admin.toml {log_path}")
+        )
+        assert f"revoked {TRAINER_ID}" in output and "Pinned  version 1" in output
+    assert (consortium.roster.members, consortium.cluster.replicas[0].ledger.view.pins) == (members, (1,))
+    assert consortium.roster.parameters == parameters
+    assert "lacks none" in run_volary("store restore merge second.toml")
+    consortium.revoke(OBSERVER_ID, SECOND_ID)
+    consortium.restore_backup(admin_id=SECOND_ID)
+    assert consortium.roster.members == {key: member for key, member in members.items() if key != OBSERVER_ID}
+
+
+def test_merge_reports_what_it_cannot_repeat(consortium, run_volary):
+    consortium.call(consortium.cluster.commit_versions())
+    for command in ("pin second.toml 2", "rollback second.toml 0", "consortium set second.toml --max-staleness 77"):
+        run_volary(command)
+    consortium.restore_backup()
+    run_volary("consortium set admin.toml --max-staleness 66")
+    output = run_volary("store restore merge second.toml")
+    for text in ("the pin of version 2", "the rollback to version 0 in version 3", "max_staleness=77"):
+        assert text in output
+
+
+def test_member_that_was_added_again_with_a_new_key_remains(consortium, run_volary):
+    consortium.revoke(TRAINER_ID, SECOND_ID)
+    consortium.restore_backup()
+    consortium.revoke(TRAINER_ID)
+    consortium.add_member(TRAINER_ID)
+    run_volary("store restore merge second.toml")
+    consortium.restore_backup(admin_id=SECOND_ID)
+    assert consortium.roster.members[TRAINER_ID].fingerprints == (consortium.get_fingerprint(TRAINER_ID),)
+
+
+def test_pin_that_another_admin_removed_stays_removed_unless_it_was_made_again(consortium, run_volary):
+    run_volary("pin admin.toml 1")
+    run_volary("unpin second.toml 1")
+    consortium.backup = consortium.call(create_backup(consortium.cluster))
+    assert consortium.restore_backup().pins == []
+    run_volary("pin admin.toml 1")
+    assert consortium.restore_backup().pins == [1]
+
+
+def test_admin_that_no_known_roster_lists_restores_with_the_authoritys_key(consortium):
+    consortium.add_member("third/admin", Role.ADMIN)
+    consortium.restore_backup(admin_id="third/admin")
+    consortium.revoke(TRAINER_ID, "third/admin")
+
+
+def test_revoked_admin_is_not_revived_and_cannot_sign(consortium):
+    consortium.revoke(SECOND_ID)
+    consortium.call(lose_disks(consortium.cluster))
+    sources = [*prepare_replicas(consortium.cluster, [0]), consortium.backup, consortium.get_log_path(FIRST_ID)]
+    with pytest.raises(InputError, match=f"{SECOND_ID} was revoked"):
+        sign_epoch(consortium.cluster, sources, SECOND_ID)
+    consortium.restore_backup()
+    assert SECOND_ID not in consortium.roster.members
+
+
+def test_revoked_key_of_a_replica_cannot_take_part(consortium, tmp_path):
+    credentials = consortium.credentials[replica_id := consortium.cluster.replica_ids[0]]
+    old_files = {path: path.read_bytes() for path in (credentials.certificate, credentials.private_key)}
+    consortium.replace_key(replica_id)
+    for path, data in old_files.items():
+        path.write_bytes(data)
+    with pytest.raises(InputError, match=f"{replica_id} was revoked"):
+        consortium.restore_backup()
+
+
+def test_admin_cannot_start_or_drop_an_epoch_through_the_api(consortium):
+    cluster, signer = consortium.cluster, Signer(consortium.credentials[FIRST_ID])
+    consortium.restore_backup()
+    admin = consortium.call(cluster.connect(FIRST_ID))
+    roster, signed = consortium.call(admin.get_roster())
+    child = replace(roster, number=roster.number + 1, parent=compute_roster_hash(signed))
+    for epoch, reason in (
+        (replace(roster.epoch, number=child.number), Reason.SIGNATURE_INVALID),
+        (replace(roster.epoch, nonces={}), Reason.ROSTER_INVALID),
+    ):
+        with pytest.raises(RefusalError, match=reason):
+            consortium.call(admin.put_roster(signer.sign(replace(child, epoch=epoch))))
+
+
+def test_running_trainer_follows_rosters_after_it_saw_lost_ones(consortium):
+    cluster = consortium.cluster
+    with RecordedTrainer(cluster, 3) as trainer:
+        consortium.revoke(OBSERVER_ID, SECOND_ID)
+        consortium.replace_key(cluster.replica_ids[0], SECOND_ID)
+        version = consortium.call(cluster.commit_versions()).head.version
+        poll_until(lambda: trainer.synchronize() == version)
+        consortium.restore_backup()
+        consortium.call(cluster.commit_versions())
+        poll_until(lambda: trainer.synchronize() > 10**12)
+        consortium.replace_key(cluster.replica_ids[0])
+        version = consortium.call(cluster.commit_versions()).head.version
+        poll_until(lambda: trainer.synchronize() == version)
+        trainer.flat[0] += 1
+        trainer.submit()
+        poll_until(lambda: TRAINER_ID in cluster.replicas[0].ledger.view.inbox)
+
+
+def test_revocation_that_a_reverted_disk_lost_blocks_other_changes_until_it_is_merged(consortium, run_volary):
+    async def revoke_twice():
+        for member_id in (TRAINER_ID, OBSERVER_ID):
+            await asyncio.to_thread(consortium.revoke, member_id)
+
+    consortium.call(revert_disk(consortium.cluster, revoke_twice))
+    consortium.add_member("bank4/trainer", admin_id=SECOND_ID)
+    with pytest.raises(InputError, match="store restore merge"):
+        consortium.revoke("bank0/trainer")
+    run_volary("store restore merge admin.toml")
+    consortium.add_member("bank5/trainer")
+    consortium.restore_backup()
+    assert consortium.roster.members.keys() & {TRAINER_ID, OBSERVER_ID, "bank4/trainer", "bank5/trainer"} == {
+        "bank4/trainer",
+        "bank5/trainer",
+    }
+
+
+def test_destroyed_old_roster_does_not_block_a_revocation(consortium):
+    directory = consortium.cluster.replicas[0].blobs.directory
+    consortium.revoke(OBSERVER_ID)
+    directory.delete_blobs(BlobKind.CHAIN, [consortium.roster.parent])
+    consortium.revoke(TRAINER_ID, SECOND_ID)
+    assert TRAINER_ID not in consortium.roster.members
+
+
+def test_log_that_cannot_be_written_fails_no_command_and_an_unreadable_one_hides_no_revocation(
+    consortium, monkeypatch, caplog
+):
+    def fail_operation(*_):
+        raise OSError(errno.EACCES, "Permission denied")
+
+    with monkeypatch.context() as patch:
+        patch.setattr("volary.operations.admin_log.write_file_atomically", fail_operation)
+        consortium.revoke(OBSERVER_ID)
+    assert "a restore may lose roster 2" in caplog.text
+    consortium.revoke(TRAINER_ID)
+    with monkeypatch.context() as patch:
+        patch.setattr("volary.operations.admin_log.list_files", fail_operation)
+        with pytest.raises(InputError, match="cannot read the admin's saved changes"):
+            consortium.restore_backup()
+    path = next(consortium.get_log_path(FIRST_ID).rglob("3.roster"))
+    path.write_bytes(path.read_bytes()[:-5])
+    with pytest.raises(InputError, match=r"3\.roster is damaged"):
+        consortium.restore_backup()
