@@ -7,8 +7,6 @@ cohesion, and banks that meet a new fraud pattern together are not opposed.
 Invariant: a trainer keeps its weight only while its mean conflict is below TOLERATED_CONFLICT.
 """
 
-import math
-
 import numpy as np
 from numpy.typing import NDArray
 
@@ -37,7 +35,7 @@ def record_conflicts(histories: NDArray[np.void], statistics: Statistics, trusts
 def compute_cohesion_factors(statistics: Statistics, byzantine_count: int) -> Table:
     """Return factors of the weights with which a cohesive minority gains nothing by exceeding the tolerance.
 
-    It keeps what f unrelated updates add up to, so honest banks with one new pattern can always teach it.
+    No penalty accumulates, and the group keeps one trainer's weight, so honest banks can teach a new pattern.
     """
     excesses = np.maximum(statistics.cohesions, 1.0)
-    return np.asarray(np.maximum(1 / (excesses * excesses), 1 / math.sqrt(max(byzantine_count, 1))))
+    return np.asarray(np.maximum(1 / (excesses * excesses), 1 / max(byzantine_count, 1)))
