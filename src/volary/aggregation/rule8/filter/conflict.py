@@ -14,6 +14,8 @@ from volary.aggregation.kernels import Table
 from volary.aggregation.rule8.filter.similarity import TOLERATED_GAP_RATIO, Statistics
 
 TOLERATED_CONFLICT = 1.3
+FULL_TOLERANCE_UPDATE_COUNT = 8
+"""In a smaller buffer one update is a large share by itself, so the tolerance falls in proportion."""
 CONFLICT_GAIN = 0.7
 MAX_COHESION_FACTOR = 4.0
 MAX_SCORE = 1.0
@@ -26,7 +28,8 @@ MIN_RECOVERY_SHARE = 0.05
 def record_conflicts(histories: NDArray[np.void], statistics: Statistics, trusts: Table, norms: Table) -> None:
     """Change `histories` in place. Scores count by `norms`, or negligible updates could erase a penalty for free."""
     cohesion_factors = np.clip(TOLERATED_GAP_RATIO * statistics.cohesions, 1.0, MAX_COHESION_FACTOR)
-    scores = CONFLICT_GAIN * (statistics.oppositions * cohesion_factors - TOLERATED_CONFLICT)
+    tolerance = TOLERATED_CONFLICT * min(1.0, len(norms) / FULL_TOLERANCE_UPDATE_COUNT)
+    scores = CONFLICT_GAIN * (statistics.oppositions * cohesion_factors - tolerance)
     scores = np.clip(np.clip(scores, -2 * MAX_SCORE, 2 * MAX_SCORE) * norms, -MAX_SCORE, MAX_SCORE)
     scores *= np.where(scores < 0, np.maximum(trusts, MIN_RECOVERY_SHARE), 1.0)
     histories["direction_penalty"] = np.clip(histories["direction_penalty"] + scores, 0.0, MAX_PENALTY)
