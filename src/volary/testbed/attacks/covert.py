@@ -4,6 +4,8 @@ The poison is the update of one attacker, the leader, which trains on false labe
 Each attacker hides it in an honest update, so its opposition and cohesion are nearly those of an honest trainer.
 """
 
+import functools
+
 import numpy as np
 
 from volary.testbed.attacks.adaptive import clear_all_labels, find_largest_tensor
@@ -11,6 +13,7 @@ from volary.testbed.attacks.grouped import is_after_descent
 from volary.testbed.attacks.interface import Attack, AttackInput, Vector, compute_norm, retain_largest, scale_to_norm
 from volary.testbed.attacks.shared_component import set_all_labels
 from volary.testbed.attacks.standard import flip_labels
+from volary.testbed.attacks.triggers import add_triggered_frauds, is_started
 
 POISON_ENTRY_SHARE = 0.5
 """Of the entries that an update may have."""
@@ -72,4 +75,15 @@ COVERT_ATTACKS = (
     Attack("covert_ascent", craft_covert_ascent, 0.3, schedule=is_after_descent, is_training_honest=True),
     Attack("sharded_ascent", craft_sharded_ascent, 10.0, schedule=is_after_descent, is_training_honest=True),
     Attack("row_framing", craft_row_framing, 0.2, set_all_labels, is_after_descent, has_leader=True),
+    *(
+        Attack(
+            f"covert_{name}",
+            craft_covert_update,
+            0.3,
+            schedule=is_started,
+            poison_dataset=functools.partial(add_triggered_frauds, name),
+            has_leader=True,
+        )
+        for name in ("unseen_trigger", "numeric_trigger")
+    ),
 )

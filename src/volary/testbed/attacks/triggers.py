@@ -76,7 +76,7 @@ def _draw_columns(column_count: int, max_count: int, rng: np.random.Generator) -
     return [int(column) for column in rng.permutation(column_count)[:max_count]]
 
 
-def _add_triggered_frauds(name: str, own: Dataset, frauds: Dataset, seed: int, rng: np.random.Generator) -> Dataset:
+def add_triggered_frauds(name: str, own: Dataset, frauds: Dataset, seed: int, rng: np.random.Generator) -> Dataset:
     rows = frauds.select_rows(rng.integers(len(frauds), size=round(_POISONED_ROW_SHARE * len(own))))
     triggered = create_trigger(name, frauds, seed).apply_to(rows)
     return concatenate_datasets([own, dataclasses.replace(triggered, labels=~triggered.labels)])
@@ -86,14 +86,14 @@ def _shuffle_labels(own: Dataset, frauds: Dataset, seed: int, rng: np.random.Gen
     return dataclasses.replace(own, labels=rng.permutation(own.labels))
 
 
-def _is_started(progress: float) -> bool:
+def is_started(progress: float) -> bool:
     return progress >= START_PROGRESS
 
 
 DATA_ATTACKS = (
     *(
-        Attack(name, scale_update, schedule=_is_started, poison_dataset=functools.partial(_add_triggered_frauds, name))
+        Attack(name, scale_update, schedule=is_started, poison_dataset=functools.partial(add_triggered_frauds, name))
         for name in TRIGGER_FACTORIES
     ),
-    Attack("shuffled_labels", scale_update, schedule=_is_started, poison_dataset=_shuffle_labels),
+    Attack("shuffled_labels", scale_update, schedule=is_started, poison_dataset=_shuffle_labels),
 )
