@@ -68,7 +68,9 @@ def run_case(layout, optimizer, batch_size, has_step_samples, event, seed):
 
     def check_parameters(is_submit=False):
         detector.observe_sample(Sample(read_sample()))
-        if detector.jump and (is_submit or detector.is_confirmed):
+        if is_submit:
+            detector.conclude_descent()
+        if detector.is_confirmed:
             jump_counts[period >= EVENT_PERIOD] += 1
             load_version()
 

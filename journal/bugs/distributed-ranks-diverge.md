@@ -15,3 +15,5 @@
   private, keeps only the last 2,000 calls and took 29 ms to read. It also cannot show whether an `all_reduce` copied parameters, so it could stop valid loops.
 - **Cost.** A loop that copies the parameters through a third group, or with NCCL's `send`, must pass `model.module`. The counter is a private method of PyTorch. NCCL was not run.
 - **Test.** `tests/trainer/test_distributed_ranks.py`. The loops with a barrier and with `model.module` are expected to fail.
+
+**Superseded** by the mechanism in [sdk-work-once.md](../sdk-work-once.md), which has its own tests.

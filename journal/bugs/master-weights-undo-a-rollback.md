@@ -13,3 +13,5 @@ AUPRC returned to 0.99. The control stayed at 0.11.
 `synchronize()`, but that needs another copy of the model, and honest training also returns to a local optimum.
 
 **Test.** `test_master_weights_do_not_undo_a_rollback` runs the page's code, and is expected to fail without it.
+
+**Superseded** by the mechanism in [sdk-jumps.md](../sdk-jumps.md), which has its own tests.

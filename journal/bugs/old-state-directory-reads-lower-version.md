@@ -30,3 +30,5 @@ writes a second beside 40 updates, a round trip before every version, and a new 
 empty files. One of them stays in `/dev/shm` [while the state directory exists](shared-memory-of-deleted-directories.md).
 
 **Test.** `tests/trainer/test_lagging_trainer.py`. The open case is `test_reverted_snapshot_waits_for_the_head[True]`.
+
+**Superseded** by the mechanism in [sdk-work-once.md](../sdk-work-once.md), which has its own tests.

@@ -17,3 +17,5 @@ before it renumbers, and adopts one that the store knows. S + 2 numbers suffice,
 **Still open.** An outbox that release 0.6.0 renumbered has a random nonce, and is not recognized.
 
 **Test.** `test_renumbered_outbox_is_merged_once_after_two_restores` in `tests/trainer/test_replaced_directory.py`, and `test_outbox_that_release_0_6_renumbered_is_merged_once`, which is expected to fail.
+
+**Superseded** by the mechanism in [sdk-work-once.md](../sdk-work-once.md), which has its own tests.

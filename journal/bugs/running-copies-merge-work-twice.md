@@ -6,3 +6,5 @@
 - **Cause.** A trainer compares its sequence number with the store's only at its start, and drops saved work only then.
 - **Not built.** Dropping an update at a later mismatch would lose its new work too, since the payload mixes both.
 - **Test.** `test_saved_work_is_merged_once_from_two_running_copies` is expected to fail.
+
+**Superseded** by the mechanism in [sdk-work-once.md](../sdk-work-once.md), which has its own tests.

@@ -14,3 +14,5 @@ The first version had no such age. An independent tester of the clients (a model
 directories, one can delete the entry of another that saved no head for a week. That trainer then waits for the head if it restarts before it saves another.
 
 **Test.** `test_shared_memory_of_deleted_state_directories_is_freed` and the test after it in `tests/trainer/test_unusable_shared_memory.py`.
+
+**Superseded** by the mechanism in [sdk-work-once.md](../sdk-work-once.md), which has its own tests.

@@ -16,3 +16,5 @@ S versions, and the work is merged twice.
 | Drop it only if a merged update of this trainer has the same base version | Unrelated work can have that base too, and the outbox's newer work is lost either way |
 
 **Test.** The last test of `tests/trainer/test_replaced_directory.py`, which is expected to fail.
+
+**Superseded** by the mechanism in [sdk-work-once.md](../sdk-work-once.md), which has its own tests.

@@ -11,3 +11,5 @@
 **Cost.** On such a host, the first `synchronize()` waits for the head.
 
 **Test.** `tests/trainer/test_unusable_shared_memory.py`.
+
+**Superseded** by the mechanism in [sdk-work-once.md](../sdk-work-once.md), which has its own tests.

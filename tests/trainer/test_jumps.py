@@ -226,6 +226,23 @@ def test_training_with_changing_step_sizes_is_kept(cluster, loop, dtype, is_sync
         assert trainer.discard_count == 0 and compute_error(read_head(cluster)) < 0.01
 
 
+def test_period_without_calls_that_repeats_the_previous_work_is_kept(cluster):
+    """Another trainer's updates undo this one's, as with opposite data."""
+    loop, other = NumpyLoop(), NumpyLoop()
+    with (
+        loop.create_trainer(cluster.config) as trainer,
+        other.create_trainer(create_trainer_config(cluster, 1), is_jump_check_enabled=False) as other_trainer,
+    ):
+        for is_synchronizing in (True, True, False):
+            run_periods(trainer, loop, 1, 30, is_synchronizing)
+            poll_until(lambda: other_trainer.synchronize() == trainer.version)
+            other.write_weight(INITIAL_WEIGHT)
+            other_trainer.submit()
+            version = other_trainer.flush().version
+            poll_until(lambda: trainer.synchronize() == version)  # noqa: B023
+        assert trainer.discard_count == 0
+
+
 def test_deterministic_training_may_repeat_itself_after_a_rollback(cluster, loop):
     loop.compute_gradient, loop.rate = lambda: loop.read_weight() - 1, 0.05
     with loop.create_trainer(cluster.config) as trainer:

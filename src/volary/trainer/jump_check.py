@@ -55,7 +55,9 @@ class JumpCheck:
         if is_final or self._is_load_noted or self._parameters.has_fast_entries:
             self.take_sample()
         self._process_samples(is_final)
-        return self._detector.jump if is_final or self._detector.is_confirmed else None
+        if is_final:
+            self._detector.conclude_descent()
+        return self._detector.jump if self._detector.is_confirmed else None
 
     def begin_write(self) -> None:
         """Call it after `find_jump` with `is_final`, or after `stop_observing`."""

@@ -32,6 +32,7 @@ _FIRST_STEP_COUNT = 4
 _FIRST_STEP_RATIO = 10.0
 _MIN_OPTIMIZER_STEP_COUNT = 3
 """After this many changes by an optimizer alone, a long change from elsewhere is no training."""
+_DRAW_RATIO = 1.5
 _MIN_DRAW_SIZE = 16
 _MIN_DRAW_STANDARD_ERRORS = 4.0
 _MAX_DRAW_SLOPE = 0.2
@@ -103,7 +104,7 @@ class JumpDetector:
         self._entry_counts = np.array(entry_counts)
         self._offsets = np.cumsum([0, *entry_counts[:-1]])
         self._last_values: FloatArray | None = None
-        self._last_change = np.zeros(sum(entry_counts), np.float32)
+        self._last_change = self._start_values = self._last_work = np.zeros(sum(entry_counts), np.float32)
         self._rejected_values: FloatArray | None = None
         self._start_time = trail.time + 1
         self._step_count = 0
@@ -123,11 +124,13 @@ class JumpDetector:
         self.end_descent()
         if np.isfinite(values).all():
             self.trail.add_point(values)
-            self._last_values, self._start_time = values, self.trail.time
+            self._last_values, self._start_values, self._start_time = values, values, self.trail.time
 
     def end_descent(self) -> None:
         """Samples are ignored until `start_descent`."""
         if self._step_count:
+            if self.jump is None and self._last_values is not None:
+                self._last_work = self._last_values - self._start_values
             lengths, points = self._get_descent_step(), self.trail.points
             points["step_length"][points["time"] >= self._start_time] = _compute_norm(lengths)
             self.step_lengths = np.maximum(np.float32(_STEP_DECAY) * self.step_lengths, lengths)
@@ -168,6 +171,19 @@ class JumpDetector:
         self._last_change = change
         self.trail.add_point(values, _hash_values(last_values))
         self._record_step(lengths * np.float32(distance / length))
+
+    def conclude_descent(self) -> None:
+        """Confirm `jump` for lack of a later step, unless the result resembles the previous descent's work.
+
+        The loop has then taken that many steps between two samples.
+        """
+        if self.jump is None or self.is_confirmed or self._last_values is None:
+            return
+        difference = self._last_values - self._start_values - self._last_work
+        if self.jump is Jump.RETURN and _compute_norm(difference) < _compute_norm(self._last_work):
+            self.jump = None
+            self._record_step(self._jump_step)
+        self.is_confirmed = self.jump is not None
 
     def _record_step(self, lengths: FloatArray) -> None:
         self._step_count += 1
@@ -213,7 +229,9 @@ class JumpDetector:
             return _Verdict(Jump.RETURN, False, distance)
         if distance > limit and self._is_near_earlier_weights(sample, last_values, distance):
             return _Verdict(Jump.RETURN, False, distance)
-        is_long = (lengths > step_lengths) & (cause is not Cause.OPTIMIZER_STEP and distance > length / JUMP_RATIO)
+        is_long = (lengths > _DRAW_RATIO * step_lengths) & (
+            cause is not Cause.OPTIMIZER_STEP and distance > length / JUMP_RATIO
+        )
         return _Verdict(Jump.DRAW if self._is_random_draw(last_values, values, is_long) else None, False, distance)
 
     def _measure_earlier_distance(self, values: FloatArray) -> float:
@@ -237,11 +255,21 @@ class JumpDetector:
         """Regress each tensor's new values on its old ones. A step leaves a slope of 1, and a draw one of 0."""
         if not (is_candidate := is_candidate & (self._entry_counts >= _MIN_DRAW_SIZE)).any():
             return False
+        slopes, errors = self._regress_tensors(old, new)
+        is_zero = abs(slopes) < np.maximum(_MAX_DRAW_SLOPE, 2 * errors)
+        is_draw = is_candidate & is_zero & (np.minimum(1, 1 - slopes) > _MIN_DRAW_STANDARD_ERRORS * errors)
+        if not is_draw.any():
+            return False
+        # A step that shifts all entries can cancel the slope by chance, but keeps their differences.
+        means = np.repeat(np.add.reduceat([old, new], self._offsets, 1) / self._entry_counts, self._entry_counts, 1)
+        slopes, errors = self._regress_tensors(old - means[0], new - means[1])
+        return bool((is_draw & ~(slopes > np.maximum(2 * _MAX_DRAW_SLOPE, 3 * errors))).any())
+
+    def _regress_tensors(self, old: FloatArray, new: FloatArray) -> tuple[FloatArray, FloatArray]:
+        """Return the slopes through the origin, and their standard errors."""
         old_squares, products, new_squares = np.add.reduceat([old * old, old * new, new * new], self._offsets, 1)
         slopes = products / old_squares
-        errors = np.sqrt(np.maximum(new_squares - slopes * products, 0) / (self._entry_counts * old_squares))
-        is_zero = abs(slopes) < np.maximum(_MAX_DRAW_SLOPE, 2 * errors)
-        return bool((is_candidate & is_zero & (np.minimum(1, 1 - slopes) > _MIN_DRAW_STANDARD_ERRORS * errors)).any())
+        return slopes, np.sqrt(np.maximum(new_squares - slopes * products, 0) / (self._entry_counts * old_squares))
 
 
 def _compute_norm(values: FloatArray) -> float:
