@@ -46,7 +46,6 @@ def test_version_option_prints_the_release(run_volary):
     [
         ("store init observer.toml", "replica"),
         ("store run observer.toml", "replica"),
-        ("etcd inspect observer.toml", "replica"),
         ("train observer.toml", "trainer"),
         ("aggregate observer.toml", "aggregator"),
         ("store restore merge observer.toml", "admin"),

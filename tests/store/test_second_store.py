@@ -9,9 +9,9 @@ import pytest
 
 from tests.store.test_later_replicas import start_later_replica
 from tests.support.cluster import Cluster, wait_until
+from tests.support.restore import restore_store
 from volary.store.server.bootstrap import get_founding_record_path
 from volary.store.server.process import initialize_store
-from volary.store.supervisor.administration import trust_member
 
 pytestmark = pytest.mark.integration
 
@@ -38,9 +38,7 @@ async def test_wiped_founders_create_no_second_store_while_the_later_replica_is_
         expected_reason = f"the directory is empty; no quorum ({cluster.replica_ids[1]}: empty)"
         await wait_until(lambda: expected_reason in (supervisor.wait_reason or ""))
 
-        trust_member(cluster.configs[later_index], force_new_cluster=True)
-        await cluster.start_replicas(later_index)
-        await wait_until(lambda: cluster.replicas[0].publisher.is_ready)
+        await restore_store(cluster)
         assert cluster.replicas[0].chain.get_hash(head.version) == head.hash
 
 

@@ -19,7 +19,6 @@ from volary.identity.tls import create_client_context
 from volary.protocol.errors import InputError, UnavailableError
 from volary.protocol.roster import Role
 from volary.store.supervisor import initialize_member
-from volary.store.supervisor.administration import distrust_member, inspect_member, trust_member
 
 pytestmark = pytest.mark.integration
 
@@ -109,21 +108,15 @@ async def test_both_ports_require_tls_1_3(tmp_path):
                 context.wrap_socket(connection, server_hostname="localhost").close()
 
 
-async def test_commands_of_another_user_leave_no_file_that_the_replica_cannot_read(tmp_path, monkeypatch):
+async def test_init_by_another_user_leaves_no_file_that_the_replica_cannot_read(tmp_path, monkeypatch):
     async with EtcdCluster(tmp_path, 1) as cluster:
         (replica,) = cluster
-        distrust_member(replica.config)
-        for command in (inspect_member, trust_member):
-            with pytest.raises(InputError, match="no readable etcd log"):
-                command(replica.config)
-        assert not replica.config.data_directory.exists()
         await cluster.start()
         await replica.kill()
         paths = set(replica.directory.rglob("*"))
         monkeypatch.setattr(os, "geteuid", lambda: os.getuid() + 1)
-        for command in (initialize_member, trust_member, lambda config: trust_member(config, force_new_cluster=True)):
-            with pytest.raises(InputError, match="runuser"):
-                command(replica.config)
+        with pytest.raises(InputError, match="runuser"):
+            initialize_member(replica.config)
         assert set(replica.directory.rglob("*")) == paths
 
 

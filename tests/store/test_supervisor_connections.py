@@ -16,7 +16,7 @@ from volary.identity.tls import create_client_context
 from volary.protocol.errors import InputError
 from volary.retry import retry_operation
 from volary.store.etcd_proxy.peer_proxy import MAX_HANDSHAKE_COUNT
-from volary.store.supervisor.administration import trust_member
+from volary.store.supervisor.directory import Marker, MemberDirectory
 
 pytestmark = pytest.mark.integration
 
@@ -137,7 +137,7 @@ def extract_old_directory(replica):
     """Release 0.5.0 wrote it with etcd 3.4.23: 50 keys, in snapshots and in the log, followed by a SIGKILL."""
     with tarfile.open(Path(__file__).with_name("data") / "etcd_3_4_23.tar.xz") as archive:
         archive.extractall(replica.directory, filter="data")
-    trust_member(replica.config)
+    MemberDirectory(replica.directory).write_marker(Marker())
 
 
 async def test_data_of_etcd_3_4_opens_and_a_host_name_is_a_valid_listen_address(tmp_path):

@@ -1,4 +1,4 @@
-"""Damage inside etcd's files that etcd itself does not notice, and second clusters, with real etcd members."""
+"""Damage inside etcd's files that etcd itself does not notice, with real etcd members."""
 
 import asyncio
 import contextlib
@@ -6,17 +6,15 @@ import os
 import shutil
 
 import pytest
-from msgspec.structs import replace
 
 from tests.support.cluster import wait_until
 from tests.support.etcd import EtcdCluster, block_peer_connections
-from volary.protocol.errors import InputError, IntegrityError, UnavailableError
+from volary.protocol.errors import IntegrityError, UnavailableError
 from volary.retry import retry_operation
 from volary.store.supervisor import wal
-from volary.store.supervisor.administration import distrust_member, inspect_member, trust_member
 from volary.store.supervisor.database import check_database
 from volary.store.supervisor.directory import Marker, MemberDirectory
-from volary.store.supervisor.messages import DirectoryState, ListMembers
+from volary.store.supervisor.messages import DirectoryState
 
 pytestmark = pytest.mark.integration
 
@@ -105,12 +103,9 @@ async def test_damaged_database_makes_a_stopped_member_suspect(tmp_path):
         ]
         for damaged_content in damaged_contents:
             path.write_bytes(damaged_content)
-            assert inspect_member(replica.config)[0] is DirectoryState.SUSPECT
-            for force_new_cluster in (False, True):
-                with pytest.raises(InputError, match="snap/db"):
-                    trust_member(replica.config, force_new_cluster=force_new_cluster)
+            assert MemberDirectory(replica.directory).inspect() is DirectoryState.SUSPECT
         path.write_bytes(content)
-        assert inspect_member(replica.config)[0] is DirectoryState.TRUSTED
+        assert MemberDirectory(replica.directory).inspect() is DirectoryState.TRUSTED
 
 
 async def test_value_that_is_newer_than_the_recorded_hash_is_compared_with_the_wal(tmp_path):
@@ -128,27 +123,22 @@ async def test_value_that_is_newer_than_the_recorded_hash_is_compared_with_the_w
         content = path.read_bytes()
         for damaged_content in (content.replace(VALUE, DAMAGED_VALUE), content.replace(b"unconfirmed", b"unconfirmee")):
             path.write_bytes(damaged_content)
-            assert inspect_member(replica.config)[0] is DirectoryState.SUSPECT
+            assert MemberDirectory(replica.directory).inspect() is DirectoryState.SUSPECT
         path.write_bytes(content)
-        assert inspect_member(replica.config)[0] is DirectoryState.TRUSTED
+        assert MemberDirectory(replica.directory).inspect() is DirectoryState.TRUSTED
 
 
-async def test_log_that_ends_before_its_database_is_suspect_and_can_found_a_cluster(cluster):
-    first, second, third = await cluster.start()
+async def test_log_that_ends_before_its_database_is_suspect_and_is_replaced(cluster):
+    first, *_ = await cluster.start()
     await put_and_record([first])
     await asyncio.gather(*(replica.kill() for replica in cluster))
     forget_digest(first)
     zero_log_from(first, VALUE)
-    assert inspect_member(first.config)[0] is DirectoryState.SUSPECT
-    with pytest.raises(InputError, match="applied index"):
-        trust_member(first.config)
-
-    trust_member(first.config, force_new_cluster=True)
-    for replica in (second, third):
-        replica.wipe()
-    first.start()
-    second.start()
-    assert await read_values(second) == {"pins": VALUE}
+    assert MemberDirectory(first.directory).inspect() is DirectoryState.SUSPECT
+    for replica in cluster:
+        replica.start()
+    assert await read_values(first) == {"pins": VALUE}
+    assert [replica.supervisor.rejoin_count for replica in cluster] == [1, 0, 0]
 
 
 @pytest.mark.parametrize("is_third_down", [False, True])
@@ -183,29 +173,6 @@ async def test_value_that_changes_under_a_running_member_stops_it_without_a_thir
     third.start()
     assert await read_values(damaged) == {"pins": VALUE}
     assert [replica.supervisor.rejoin_count for replica in cluster] == [1, 0, 0]
-
-
-async def test_two_forced_clusters_do_not_both_serve(cluster):
-    first, second, third = await cluster.start()
-    await put_and_record([first, second, third])
-    await asyncio.gather(*(replica.kill() for replica in cluster))
-    for replica in (first, second):
-        trust_member(replica.config, force_new_cluster=True)
-        # Before its election, the slower member could learn of its removal from the other's supervisor or etcd.
-        replica.dropped_operations = (ListMembers,)
-        replica.roster = {key: replace(member, fingerprints=()) for key, member in cluster.roster.items()}
-    distrust_member(third.config)
-    first.start()
-    second.start()
-    for replica in (first, second):
-        await wait_until(lambda replica=replica: "another ledger" in (replica.supervisor.wait_reason or ""))
-        assert not replica.supervisor.is_voter
-    first.dropped_operations = second.dropped_operations = ()
-    first.roster = second.roster = cluster.roster
-    third.start()
-    await first.put("after", b"")
-    assert await read_values(second) == {"pins": VALUE, "after": b""}
-    assert first.supervisor.rejoin_count + second.supervisor.rejoin_count == 1
 
 
 async def test_old_database_is_rebuilt_from_the_log(cluster):

@@ -10,11 +10,8 @@ import google_crc32c
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
-from typer.testing import CliRunner
 
 from tests.support.etcd import EtcdCluster
-from volary.cli.main import create_app
-from volary.configuration import save_config
 from volary.protocol.errors import IntegrityError
 from volary.store.supervisor import cluster_api, wal
 from volary.store.supervisor.directory import Marker, MemberDirectory
@@ -24,6 +21,17 @@ from volary.store.supervisor.wal import LogPosition, WalSummary, WriteAheadLog
 pytestmark = pytest.mark.integration
 
 ETCD_ID = 2**64 - 5
+
+
+def encode_message(integers):
+    return b"".join(bytes([number << 3]) + wal._encode_varint(value) for number, value in integers.items())
+
+
+def encode_frame(record_type, crc, data):
+    record = encode_message({1: record_type, 2: crc}) + wal._encode_bytes(3, data)
+    padding_size = -len(record) % 8
+    length_field = len(record) | ((0x80 | padding_size) << 56 if padding_size else 0)
+    return length_field.to_bytes(8, "little") + record + bytes(padding_size)
 
 
 class LogWriter:
@@ -40,12 +48,10 @@ class LogWriter:
         self.append_record(wal._METADATA, {1: ETCD_ID})
 
     def append_record(self, record_type, integers, payload=b""):
-        data = wal._encode_message(integers) + (
-            b"\x22" + wal._encode_varint(len(payload)) + payload if payload else b""
-        )
+        data = encode_message(integers) + (b"\x22" + wal._encode_varint(len(payload)) + payload if payload else b"")
         self._crc = google_crc32c.extend(self._crc, data)
         with self.path.open("ab") as file:
-            file.write(wal._encode_frame(record_type, self._crc, data))
+            file.write(encode_frame(record_type, self._crc, data))
 
     def append_entry(self, term, index, size=10):
         self.append_record(wal._ENTRY, {2: term, 3: index}, b"\xab" * size)
@@ -58,7 +64,7 @@ def read_position(directory):
     return WriteAheadLog(directory).read_summary().position
 
 
-async def test_summary_equals_what_etcd_reports_and_the_commands_use_it(tmp_path):
+async def test_summary_equals_what_etcd_reports(tmp_path):
     async with EtcdCluster(tmp_path, 1) as cluster:
         (replica,) = await cluster.start()
         await replica.put("key")
@@ -67,18 +73,6 @@ async def test_summary_equals_what_etcd_reports_and_the_commands_use_it(tmp_path
         summary = WriteAheadLog(replica.directory / "member/wal").read_summary()
         assert summary.etcd_id == (await cluster_api.get_status(gateway)).header.member_id
         assert summary.position == (int(status["raftTerm"]), int(status["raftIndex"]))
-        await replica.kill()
-        replica.restore_directory(replica.copy_directory())
-        save_config(tmp_path / "store.toml", replica.config)
-
-        def run_command(name, answer=None):
-            return CliRunner().invoke(create_app("etcd"), ["etcd", name, str(tmp_path / "store.toml")], input=answer)
-
-        assert run_command("trust", "n\n").exit_code == 1
-        assert run_command("inspect").output == f"state=suspect term={status['raftTerm']} index={status['raftIndex']}\n"
-        assert run_command("trust", "y\n").exit_code == 0
-        replica.start()
-        assert await replica.read_keys() == {"key"}
 
 
 def test_reader_follows_overwrites_segments_snapshots_and_purges(tmp_path):
@@ -101,7 +95,7 @@ def test_reader_follows_overwrites_segments_snapshots_and_purges(tmp_path):
     writer.append_entry(3, 301)
     for path in wal.list_segments(tmp_path)[:-1]:
         path.unlink()
-    log.commit_all_entries()
+    writer.append_commit(3, 301)
     assert_summary(3, 301, 301)
 
 

@@ -1,18 +1,18 @@
 """Recovery from empty, old and damaged directories, with real etcd members."""
 
 import asyncio
-import shutil
+import os
+import subprocess
 
 import pytest
 
-from tests.support.cluster import Cluster, wait_until
+from tests.support.cluster import wait_until
 from tests.support.etcd import EtcdCluster
-from volary.protocol.encoding import compute_hash, decode_object
-from volary.protocol.errors import InputError, UnavailableError
+from volary.protocol.encoding import decode_object
+from volary.protocol.errors import UnavailableError
 from volary.store.supervisor import initialize_member
-from volary.store.supervisor.administration import distrust_member, inspect_member, trust_member
 from volary.store.supervisor.directory import Marker, MemberDirectory
-from volary.store.supervisor.messages import AddLearner, DirectoryState, PromoteLearner, RemoveMember, Request
+from volary.store.supervisor.messages import AddLearner, PromoteLearner, RemoveMember, Request
 from volary.store.supervisor.wal import WriteAheadLog
 
 pytestmark = pytest.mark.integration
@@ -116,8 +116,8 @@ async def test_rejoin_continues_after_a_crash_at_every_step(cluster, is_wiped):
     first, second, third = await cluster.start()
     await first.put("saved")
     await second.kill()
-    distrust_member(second.config)
-    summary = inspect_member(second.config)[1]
+    MemberDirectory(second.directory).distrust()
+    summary = WriteAheadLog(second.directory / "member/wal").read_summary()
     if is_wiped:
         second.wipe()
     for operation_type in (RemoveMember, AddLearner, PromoteLearner):
@@ -179,52 +179,37 @@ async def test_first_start_waits_for_every_init_and_a_wipe_while_running_is_repa
     await assert_all_vote(cluster, {"saved"})
 
 
-def read_files(directory):
-    return {path: compute_hash(path.read_bytes()) for path in directory.rglob("*") if path.is_file()}
-
-
-async def test_operator_recovers_from_a_learner_and_no_log_is_deleted(cluster):
-    first, learner, third = await cluster.start()
-    with pytest.raises(InputError, match="in use"):
-        trust_member(first.config)
-    await learner.kill()
-    learner.wipe()
-    learner.dropped_operations = (PromoteLearner,)
-    learner.start()
-    await wait_until(lambda: learner.supervisor._member and learner.supervisor._member.status)
-    (revision,) = await first.put("saved")
-    await wait_until(lambda: (status := learner.supervisor._member.status) and status.header.revision >= revision)
-    await asyncio.gather(*(replica.kill() for replica in cluster))
-
-    shutil.rmtree(third.directory)
-    with pytest.raises(InputError, match="no readable etcd log"):
-        trust_member(third.config, force_new_cluster=True)
-    (first.directory / "member/snap/db").write_bytes(b"\xff" * 65536)
-    files = read_files(first.directory)
-    with pytest.raises(InputError, match="invalid database"):
-        trust_member(first.config, force_new_cluster=True)
-    assert read_files(first.directory) == files
-
-    trust_member(learner.config, force_new_cluster=True)
-    distrust_member(first.config)
-    state, summary = inspect_member(first.config)
-    assert state is DirectoryState.SUSPECT
-    for replica in cluster:
-        replica.start()
+async def test_rejoin_keeps_the_replaced_log(cluster):
+    first, second, _ = await cluster.start()
+    await second.put("saved")
+    await first.kill()
+    first.restore_directory(first.copy_directory())
+    summary = WriteAheadLog(first.directory / "member/wal").read_summary()
+    first.start()
     await assert_all_vote(cluster, {"saved"})
     assert WriteAheadLog(first.directory / "previous/wal").read_summary() == summary
-    await learner.kill()
-    learner.start()
+
+
+async def test_majority_that_is_restored_from_files_does_not_serve(cluster):
+    first, second, third = await cluster.start()
+    await first.put("saved")
+    await asyncio.gather(*(replica.kill() for replica in cluster))
+    for replica in (first, second):
+        replica.restore_directory(replica.copy_directory())
+    for replica in cluster:
+        replica.start()
+    await third.wait_for_reason(f"{first.member_id}: suspect, {second.member_id}: suspect")
+    assert '"Restore"' in third.supervisor.wait_reason
+    assert first.supervisor.pid is second.supervisor.pid is None
+
+
+async def test_store_serves_after_a_change_of_all_owners_and_modes(cluster):
+    first, *_ = await cluster.start()
+    await first.put("saved")
+    await asyncio.gather(*(replica.kill() for replica in cluster))
+    for replica in cluster:
+        for command in (["chmod", "-R", "g+rwX"], ["chown", "-R", str(os.getuid())]):
+            subprocess.run([*command, replica.config.data_directory], check=True)
+        replica.start()
     await assert_all_vote(cluster, {"saved"})
-
-
-async def test_store_commits_again_after_the_recovery_from_a_lost_majority(tmp_path):
-    async with Cluster(tmp_path, replica_count=3) as store:
-        version = (await store.commit_versions(2)).head.version
-        await wait_until(lambda: store.replicas[0].chain.get_hash(version))
-        await asyncio.gather(*map(store.stop_replica, range(3)))
-        for config in store.configs[1:]:
-            shutil.rmtree(config.data_directory)
-        trust_member(store.configs[0], force_new_cluster=True)
-        await store.start_replicas(0, 1, 2)
-        assert (await store.commit_versions()).head.version == version + 1
+    assert [replica.supervisor.rejoin_count for replica in cluster] == [0, 0, 0]

@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from tests.store.test_supervisor_directory import LogWriter
+from tests.store.test_supervisor_directory import LogWriter, encode_frame, encode_message
 from volary.store.supervisor import wal
 from volary.store.supervisor.wal_search import WalSearch
 
@@ -25,7 +25,7 @@ def test_search_returns_the_entries_that_no_leader_replaced(tmp_path, seed):
         terms.append(term)
         writer.append_entry(term, len(terms), generator.randint(1, 200))
     with writer.path.open("ab") as file:
-        file.write(wal._encode_frame(wal._ENTRY, 1, b"torn" * 20)[:40])
+        file.write(encode_frame(wal._ENTRY, 1, b"torn" * 20)[:40])
     search = WalSearch(tmp_path)
     assert [search.read_entries(index + 1, index + 1)[0].term for index in range(len(terms))] == terms
     assert not search.read_entries(len(terms) + 1, len(terms) + 1)
@@ -35,7 +35,7 @@ def test_entries_that_a_leader_replaced_are_not_read_as_committed():
     entries = []
 
     def append_record(record_type, integers):
-        wal._update_entries(entries, record_type, wal._encode_message(integers))
+        wal._update_entries(entries, record_type, encode_message(integers))
         return [(entry.term, entry.log_index) for entry in entries]
 
     for log_index in (7, 8, 9):

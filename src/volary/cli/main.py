@@ -22,7 +22,6 @@ COMMAND_MODULES = {
     **dict.fromkeys(("adapt", "compare"), "adaptation"),
     "follow": "follow",
     "verify": "verify",
-    "etcd": "etcd",
 }
 """Command name to the module in `volary.cli` whose `register_commands(app)` adds it."""
 

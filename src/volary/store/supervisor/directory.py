@@ -99,7 +99,10 @@ class MemberDirectory:
                 if summary.commit_index < marker.commit_index:
                     raise IntegrityError(f"the WAL's commit index is {summary.commit_index} < {marker.commit_index}")
                 if has_log:
-                    self.check_applied_index(summary.position.last_index)
+                    applied_index = check_database(self._database_path, marker.ledger_digest)
+                    if applied_index > (last_index := summary.position.last_index):
+                        # etcd would skip the new entries that get the indexes of a lost end of the log.
+                        raise IntegrityError(f"the database has applied index {applied_index} > {last_index}")
                     if marker.log_anchor is not None:
                         check_recent_writes(self._database_path, self.wal_path, marker.log_anchor)
             except (IntegrityError, OSError) as error:
@@ -114,30 +117,11 @@ class MemberDirectory:
             self.state = DirectoryState.TRUSTED if has_log else state_without_log
             return self.state
 
-    def read_applied_index(self) -> int:
-        """Return the last log index in etcd's database, or raise IntegrityError if the database is damaged."""
-        try:
-            digest = self.read_marker().ledger_digest
-        except IntegrityError:
-            digest = None
-        return check_database(self._database_path, digest)
-
-    def check_applied_index(self, last_index: int) -> None:
-        """etcd would skip the new entries that get the indexes of a lost end of the log."""
-        if (applied_index := self.read_applied_index()) > last_index:
-            raise IntegrityError(f"the database has applied index {applied_index}, but the WAL ends at {last_index}")
-
     def refresh_summary(self) -> None:
         """Follow the WAL of a running member."""
         # A record that is being written, a segment that is being purged, or no log yet.
-        with contextlib.suppress(IntegrityError, OSError):
-            self.read_last_index()
-
-    def read_last_index(self) -> int:
-        """Like `refresh_summary`, but a failure is raised."""
-        with self._lock:
+        with contextlib.suppress(IntegrityError, OSError), self._lock:
             self.summary = self._log.read_summary()
-            return self.summary.position.last_index
 
     def check_running_log(self, min_index: int) -> None:
         """Distrust the directory and raise IntegrityError if the WAL lacks `min_index`, which etcd has written.
@@ -215,25 +199,6 @@ class MemberDirectory:
             self._retire_files()
             self.write_marker(marker)
             self.inspect()
-
-    def copy_files(self, path: Path) -> "MemberDirectory":
-        """Return a durable copy of etcd's files at `path`, which is replaced."""
-        with self._lock:
-            shutil.rmtree(path, ignore_errors=True)
-            copy = MemberDirectory(path)
-            shutil.copytree(self._member_path, copy._member_path, ignore=shutil.ignore_patterns("*.tmp", "volary-*"))
-            for file_path in copy._member_path.glob("*/*"):
-                with file_path.open("rb") as file:
-                    os.fsync(file.fileno())
-                sync_directory(file_path.parent)
-            return copy
-
-    def replace_files(self, source: "MemberDirectory") -> None:
-        """Move etcd's files aside and take those of `source`, which stay suspect until `write_marker`."""
-        with self._lock:
-            self._retire_files()
-            source._member_path.rename(self._member_path)
-            sync_directory(self.path)
 
     def confirm_replacement(self) -> None:
         """Note that the current files belong to a voter, so that the next replacement may delete the retired ones."""

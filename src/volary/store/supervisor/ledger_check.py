@@ -24,7 +24,7 @@ class LedgerCheck:
     def __init__(self, gateway: EtcdGateway, peers: SupervisorPeers) -> None:
         self.is_confirmed = False
         self.is_sole_survivor = False
-        """The only voter, while the rest of a majority has not yet joined. It may be read, but not written."""
+        """The only voter, while the second of two replicas has not yet joined. It may be read, but not written."""
         self.confirmed_digest: LedgerDigest | None = None
         """The last one that a majority had."""
         self.has_conflicting_peer = False
@@ -61,17 +61,17 @@ class LedgerCheck:
             raise self._report_damage(f"its ledger or cluster at revision {digest.revision} differs from {names}")
         equal_ids = {key for key, state in states.items() if key not in differing and state.hash == digest.hash}
         equal_ids |= {self._peers.member_id} & replica_ids
-        self.is_sole_survivor = not differing and await self._lacks_other_voters(own_state, reports, len(replica_ids))
+        self.is_sole_survivor = not differing and len(replica_ids) == 2 and await self._lacks_other_voters(reports)
         if len(equal_ids) >= majority:
             self.is_confirmed, self.confirmed_digest, self.wait_reason = True, digest, None
         elif not self.is_confirmed or self.has_conflicting_peer:
             self._set_wait_reason(f"{len(equal_ids)} replicas have this etcd's ledger, {majority} must", names)
 
-    async def _lacks_other_voters(self, state: LedgerState, reports: Mapping[str, Report], replica_count: int) -> bool:
-        if replica_count == 2 and not any(report.is_serving for report in reports.values()):
-            # The other replica may never get past being a learner, and its revocation needs the ledger.
-            return sum(not member.is_learner for member in await cluster_api.list_members(self._gateway)) == 1
-        return len(state.etcd_ids) == 1 and len(reports) + 1 < get_majority(replica_count)
+    async def _lacks_other_voters(self, reports: Mapping[str, Report]) -> bool:
+        """The second of two replicas may never get past being a learner, and its revocation needs the ledger."""
+        if any(report.is_serving for report in reports.values()):
+            return False
+        return sum(not member.is_learner for member in await cluster_api.list_members(self._gateway)) == 1
 
     async def _check_confirmed_digest(self, current_revision: int) -> None:
         if (digest := self.confirmed_digest) is None:

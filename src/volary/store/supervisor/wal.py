@@ -10,15 +10,12 @@ from pathlib import Path
 from typing import BinaryIO, NamedTuple
 
 import google_crc32c
-import msgspec
 
 from volary.files import list_files
 from volary.protocol.errors import IntegrityError
 from volary.store.supervisor.protobuf import parse_message
 
 _METADATA, _ENTRY, _HARD_STATE, _CRC, _SNAPSHOT = range(1, 6)
-_CONFIGURATION_CHANGE = 1
-_ADD_NODE = 0
 _LENGTH_SIZE = 8
 _SECTOR_SIZE = 512
 _MAX_RECORD_SIZE = 64 * 2**20
@@ -49,14 +46,12 @@ class SegmentChecksum(NamedTuple):
 class LogEntry(NamedTuple):
     log_index: int
     term: int
-    is_request: bool
-    """Not a change of the members."""
     data: bytes
 
 
 def parse_entry(data: bytes) -> LogEntry:
     integers, strings = parse_message(data)
-    return LogEntry(integers.get(3, 0), integers.get(2, 0), integers.get(1, 0) == 0, strings.get(4, b""))
+    return LogEntry(integers.get(3, 0), integers.get(2, 0), strings.get(4, b""))
 
 
 def encode_put(key: bytes, value: bytes) -> bytes:
@@ -135,43 +130,6 @@ class WriteAheadLog:
         finally:
             self._entries = self._stop_index = None
         return entries
-
-    def commit_all_entries(self) -> None:
-        """Append a record that raises the commit index to the last entry. etcd must not be running.
-
-        `--force-new-cluster` drops the entries above the commit index, but etcd writes that index lazily, so they
-        can include acknowledged writes.
-        """
-        position = self.read_summary().position
-        hard_state = parse_message(self._last_records.get(_HARD_STATE, b""))[0]
-        term = max(hard_state.get(1, 0), position.term)
-        self._append_record(_HARD_STATE, _encode_message({1: term, 2: hard_state.get(2, 0), 3: position.last_index}))
-
-    def append_empty_entries(self, last_index: int) -> None:
-        """Extend the log to `last_index`. etcd must not be running."""
-        while (position := self.read_summary().position).last_index < last_index:
-            self._append_record(_ENTRY, _encode_message({2: position.term, 3: position.last_index + 1}))
-
-    def append_own_promotion(self) -> None:
-        """Append an entry that makes the log's owner a voter. etcd must not be running; for a voter it has no effect.
-
-        `--force-new-cluster` removes all other members without promoting a learner, and Raft panics with no voter.
-        """
-        etcd_id, position, _ = self.read_summary()
-        context = msgspec.json.encode({"id": etcd_id, "isPromote": True})
-        change = _encode_message({2: _ADD_NODE, 3: etcd_id}) + _encode_bytes(4, context)
-        header = _encode_message({1: _CONFIGURATION_CHANGE, 2: position.term, 3: position.last_index + 1})
-        self._append_record(_ENTRY, header + _encode_bytes(4, change))
-
-    def _append_record(self, record_type: int, data: bytes) -> None:
-        """Write after the last complete record that `read_summary` found."""
-        assert self._segment is not None
-        with self._segment.open("r+b") as file:
-            file.truncate(self._offset)
-            file.seek(self._offset)
-            file.write(_encode_frame(record_type, google_crc32c.extend(self._crc, data), data))
-            file.flush()
-            os.fsync(file.fileno())
 
     def _rewind(self, segment: Path | None) -> None:
         self._segment = segment
@@ -267,17 +225,6 @@ def _update_entries(entries: list[LogEntry], record_type: int, data: bytes) -> N
 def _has_unwritten_sector(frame: bytes, file_offset: int) -> bool:
     sector_starts = range(-(file_offset % _SECTOR_SIZE), len(frame), _SECTOR_SIZE)
     return any(not any(frame[max(start, 0) : start + _SECTOR_SIZE]) for start in sector_starts)
-
-
-def _encode_frame(record_type: int, crc: int, data: bytes) -> bytes:
-    record = _encode_message({1: record_type, 2: crc}) + _encode_bytes(3, data)
-    padding_size = -len(record) % _LENGTH_SIZE
-    length_field = len(record) | ((0x80 | padding_size) << 56 if padding_size else 0)
-    return length_field.to_bytes(_LENGTH_SIZE, "little") + record + bytes(padding_size)
-
-
-def _encode_message(integers: dict[int, int]) -> bytes:
-    return b"".join(bytes([number << 3]) + _encode_varint(value) for number, value in integers.items())
 
 
 def _encode_bytes(number: int, data: bytes) -> bytes:
