@@ -70,7 +70,8 @@ class SupervisorPeers:
         return reply.ledger_state
 
     async def fetch_report(self, peer_id: str, checks_requester: bool = False) -> Report | None:
-        timeout = self._settings.report_timeout
+        # The peer may itself wait for a report, from the requester.
+        timeout = self._settings.report_timeout * (1.5 if checks_requester else 1)
         try:
             reply = await self._send_request(peer_id, GetReport(checks_requester), timeout)
         except UnavailableError:
@@ -83,15 +84,10 @@ class SupervisorPeers:
 
     async def check_instance(self, member_id: str, instance_id: str, is_answer_required: bool) -> None:
         """Raise UnavailableError if the process at the `url` of `member_id` is not `instance_id`, as for a clone."""
-        try:
-            # Shorter than the requester's own timeout.
-            reply = await self._send_request(member_id, GetReport(), self._settings.report_timeout / 2)
-        except UnavailableError:
-            reply = Reply()
-        if reply.report is None:
+        if (report := await self.fetch_report(member_id)) is None:
             if is_answer_required:
                 raise UnavailableError(f"no process answers at the url of {member_id}")
-        elif reply.report.instance_id != instance_id:
+        elif report.instance_id != instance_id:
             raise UnavailableError(f"another process answers at the url of {member_id}; stop the copy or the old one")
 
     def describe_peers(self, reports: Mapping[str, Report]) -> str:

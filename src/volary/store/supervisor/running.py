@@ -39,7 +39,7 @@ _MAX_STALL_DOUBLING_COUNT = 5
 _MAX_READ_ERROR_COUNT = 4
 """Consecutive scrubs. By then every other member has had one, and reports an outage that they share."""
 _SCRUB_INTERVAL_FACTORS = (3, 6)
-"""Times `checkpoint_seconds`. The interval is random, so that two damaged members do not leave at once."""
+"""Times `checkpoint_seconds`. The interval is random, so that the members do not read at once."""
 
 Duty = Callable[[], Awaitable[ExitCause | None]]
 """Returns a cause if etcd must be stopped."""
@@ -104,12 +104,11 @@ class RunningMember:
             send_permits(proxy, self._fence.create_permit, self._settings.poll_seconds / 4),
             _repeat_duty(self._evaluate_gate, self._settings.poll_seconds),
             _repeat_duty(self.save_members, self._settings.poll_seconds),
-            _repeat_duty(self._probe_quorum, stall_check_seconds),
+            _repeat_duty(self._probe_quorum, min(stall_check_seconds, self._settings.fence_timeout / 10)),
             _repeat_duty(lambda: self._check_progress(stall_count), stall_check_seconds),
             _repeat_duty(self._poll_status, self._settings.poll_seconds),
             _repeat_duty(self._become_voter, self._settings.poll_seconds),
             _repeat_duty(self._compare_ledgers, self._settings.poll_seconds / 4),
-            _repeat_duty(self._expire_confirmation, self._settings.poll_seconds),
             _repeat_duty(self._write_checkpoint, self._settings.checkpoint_seconds),
             _repeat_duty(self._scrub_log, scrub_seconds),
             _repeat_duty(self._remove_silent_member, self._settings.maintenance_seconds / 2),
@@ -190,8 +189,7 @@ class RunningMember:
         logger.info("etcd is a voting member", extra={"etcd_id": f"{status.header.member_id:x}"})
 
     async def _compare_ledgers(self) -> ExitCause | None:
-        start_time = time.monotonic()
-        if not self.is_serving or start_time < self._next_comparison_time:
+        if not self.is_serving or time.monotonic() < self._next_comparison_time:
             return None
         previous_digest, commit_index = self.ledger_check.confirmed_digest, self._directory.summary.commit_index
         try:
@@ -203,18 +201,11 @@ class RunningMember:
             settings = self._settings
             delay = settings.checkpoint_seconds if self.ledger_check.is_confirmed else settings.poll_seconds
             self._next_comparison_time = time.monotonic() + delay
-        if self.ledger_check.is_confirmed:
-            self._quorum_time = max(self._quorum_time, start_time)
         if (digest := self.ledger_check.confirmed_digest) is not None and digest is not previous_digest:
             anchor = LogAnchor(digest, commit_index)
             saved_anchor, self._log_anchor = self._log_anchor or anchor, anchor
             await asyncio.to_thread(self._directory.write_checkpoint, ledger_digest=digest, log_anchor=saved_anchor)
         return None
-
-    async def _expire_confirmation(self) -> None:
-        """Meanwhile a snapshot from the leader may have replaced the keys."""
-        if self.ledger_check.is_confirmed and self.seconds_without_quorum > self._settings.stall_timeout:
-            self.ledger_check.is_confirmed, self._next_comparison_time = False, 0.0
 
     async def _probe_quorum(self) -> None:
         applied_index, start_time = self.status.raft_applied_index if self.status else 0, read_clock()
@@ -222,7 +213,6 @@ class RunningMember:
         self._fence.record_own_barrier(start_time)
         # etcd can apply a batch of entries while it writes them, but it finishes that write before the next batch.
         self._written_index = max(self._written_index, applied_index)
-        await self._expire_confirmation()
         self._quorum_time = time.monotonic()
         self._stalled_check_count = self._reset_count = 0
 

@@ -29,7 +29,7 @@ class SupervisorSettings:
     max_unanswered_polls: int = 15
     """etcd is restarted after this many consecutive status requests fail."""
     stall_timeout: float = 8.0
-    """If no barrier commits for this long, the peer connections are reopened, and the ledger is unconfirmed."""
+    """If no barrier commits for this long, the peer connections are reopened."""
     compaction_seconds: int = 10
     min_defragment_bytes: int = 64 * 2**20
     quota_bytes: int = 2 * 2**30
