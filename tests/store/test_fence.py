@@ -5,8 +5,9 @@ from unittest.mock import AsyncMock
 
 import psutil
 import pytest
+from msgspec.structs import replace
 
-from tests.support.cluster import wait_until
+from tests.support.cluster import find_etcd, wait_until
 from tests.support.etcd import EtcdCluster, block_peer_connections
 from volary.protocol.errors import UnavailableError
 from volary.retry import retry_operation
@@ -15,6 +16,7 @@ from volary.store.supervisor import supervisor
 from volary.store.supervisor.fence import Fence
 from volary.store.supervisor.messages import PromoteLearner
 from volary.store.supervisor.voters import Voters
+from volary.store.supervisor.wal import LogPosition
 
 pytestmark = pytest.mark.integration
 
@@ -112,6 +114,28 @@ async def test_learner_is_promoted_only_after_a_majority_has_saved_it(tmp_path):
         assert learner.supervisor._create_report().is_learner
         del directory.write_checkpoint
         await learner.wait_until_voter()
+
+
+@pytest.mark.parametrize("error", ["panic: invalid snapshot", "no space left on device"])
+async def test_cold_start_skips_a_newest_log_only_if_it_is_damaged(tmp_path, error):
+    wrapper = tmp_path / "etcd"
+    wrapper.write_text(f'#!/bin/sh\n[ "$1" = --version ] && exec "{find_etcd()}" "$@"\necho "{error}" >&2\nexit 1\n')
+    wrapper.chmod(0o755)
+    async with EtcdCluster(tmp_path) as cluster:
+        first, _, newest = await cluster.start()
+        await first.put("saved")
+        await asyncio.gather(*(replica.kill() for replica in cluster))
+        newest.config = replace(newest.config, etcd=replace(newest.config.etcd, binary=wrapper))
+        for replica in cluster:
+            replica.start()
+        create_report = newest.supervisor._create_report
+        newest.supervisor._create_report = lambda: replace(create_report(), position=LogPosition(999, 999))
+        if error.startswith("panic"):
+            assert await first.read_keys() == {"saved"}
+        else:
+            await first.wait_for_reason(f"needs the newest log from {newest.member_id}")
+            with pytest.raises(UnavailableError):
+                await first.read_keys(timeout=5)
 
 
 async def test_cluster_with_plain_loopback_urls_is_migrated_and_then_obeys_the_proxy(tmp_path, monkeypatch):

@@ -96,8 +96,8 @@ class Fence:
         return decision
 
     def _describe_wait(self, decision: GateDecision, reports: Mapping[str, Report], urls: Mapping[str, str]) -> str:
+        member_ids = {url: key for key, url in urls.items()}
         if isinstance(decision, Wait):
-            member_ids = {url: key for key, url in urls.items()}
             names = sorted(member_ids.get(url, url) for url in decision.peer_urls)
             refusals = [f"{key} refuses: {text}" for key, text in self._peers.refusals.items() if key in names]
             reason = (
@@ -107,4 +107,8 @@ class Fence:
             return "; ".join([*refusals, reason])
         if any(report.is_serving for report in reports.values()):
             return "it is catching up with the others"
-        return f"{self._peers.describe_peers(reports)}; {RESTORE_ADVICE}"
+        reason = self._peers.describe_peers(reports)
+        if isinstance(decision, Admit) and decision.peer_urls:
+            holders = " or ".join(sorted(member_ids[url] for url in decision.peer_urls))
+            reason += f"; it needs the newest log from {holders}, whose etcd must run and be reachable at its peer_url"
+        return f"{reason}; {RESTORE_ADVICE}"

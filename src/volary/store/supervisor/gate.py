@@ -80,8 +80,8 @@ def _list_saved_urls(report: Report) -> frozenset[str]:
 
 
 def _get_voter_position(report: Report) -> LogPosition:
-    """A learner's log is part of no quorum, and the learner could not be elected."""
-    is_voter = report.directory_state is DirectoryState.TRUSTED and not report.is_learner
+    """A damaged log is one of the faulty minority, and a learner's is part of no quorum. Neither could be elected."""
+    is_voter = report.directory_state is DirectoryState.TRUSTED and not (report.is_learner or report.is_failing)
     return report.position if is_voter else LogPosition()
 
 

@@ -50,6 +50,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     """etcd's members, as last saved in the directory. None before the first save."""
     is_learner: bool = False
     """The member has never requested its promotion."""
+    is_failing: bool = False
+    """etcd keeps exiting with no external cause, so the directory counts as damaged."""
     has_damaged_log: bool = False
     """It runs, but could not restart, and rejoins once the quorum does not need it."""
 

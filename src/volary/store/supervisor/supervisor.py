@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import math
 import time
@@ -24,6 +25,7 @@ from volary.store.supervisor import cluster_api
 from volary.store.supervisor.administration import lock_directory
 from volary.store.supervisor.binary import find_binary, format_version
 from volary.store.supervisor.decisions import (
+    MAX_FAILURE_COUNT,
     Action,
     ExitCause,
     collect_founder_nonces,
@@ -171,15 +173,18 @@ class EtcdSupervisor:
     async def run(self) -> None:
         """Keep the member running until this call is cancelled."""
         backoff = Backoff(initial_delay=0.2)
-        while True:
+        for attempt_count in itertools.count():
             try:
                 with lock_directory(self._directory.path):
+                    self._fence = self._create_fence()
+                    # Before the delay, since the other members' gates wait for this one's report.
+                    await self._inspect_directory()
+                    if attempt_count:
+                        await backoff.wait()
                     await self._run_member(await self._pass_gate(), backoff)
             except (OSError, IntegrityError) as error:
                 self._set_wait_reason(f"cannot start etcd: {error}")
-            finally:
-                self._is_inspected = False
-            await backoff.wait()
+                await asyncio.sleep(self._settings.poll_seconds)
 
     async def transfer_leadership(self, member_id: str) -> None:
         """Make the replica `member_id` etcd's leader. Only the leader may call this."""
@@ -240,13 +245,12 @@ class EtcdSupervisor:
             fingerprint=self._fingerprint,
             members=self._directory.marker.members,
             is_learner=self._directory.marker.is_learner,
+            is_failing=self._failure_count >= MAX_FAILURE_COUNT and not (self._member and self._member.has_voted),
             has_damaged_log=self._member is not None and self._member.log_damage is not None,
         )
 
     async def _pass_gate(self) -> dict[str, object]:
         """Wait until etcd may start, prepare the directory, and return the additional options for this start."""
-        self._fence = self._create_fence()
-        await self._inspect_directory()
         registration, start_time = LearnerRegistration(self._peers, self._settings), time.monotonic()
         while True:
             try:
@@ -258,6 +262,7 @@ class EtcdSupervisor:
                 await self._inspect_directory()
 
     async def _inspect_directory(self) -> None:
+        self._is_inspected = False
         await asyncio.to_thread(self._directory.inspect)
         self._is_inspected = True
 

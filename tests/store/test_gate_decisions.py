@@ -1,0 +1,60 @@
+"""The cases of the start gate that its model does not generate: rosters, terms, learners and other clusters."""
+
+from volary.store.supervisor.gate import Admit, Rejoin, Wait, decide_gate, select_silent_member
+from volary.store.supervisor.messages import DirectoryState, EtcdMember, Report
+from volary.store.supervisor.wal import LogPosition
+
+MEMBERS = {url: EtcdMember(index + 1, url) for index, url in enumerate("abcde")}
+
+
+def list_members(urls):
+    return tuple(MEMBERS[url] for url in urls)
+
+
+def create_report(saved="abc", roster="abc", position=(1, 1), **fields):
+    return Report(
+        directory_state=DirectoryState.TRUSTED,
+        members=saved and list_members(saved),
+        peer_urls=frozenset(roster),
+        position=LogPosition(*position),
+        **fields,
+    )
+
+
+def decide(barriers=None, **reports):
+    return decide_gate("a", 1, reports, {url: list_members(urls) for url, urls in (barriers or {}).items()})
+
+
+def test_report_without_a_saved_list_requires_the_whole_roster():
+    assert decide(a=create_report("ab"), b=create_report("ab")) == Admit()
+    assert decide(a=create_report("ab"), b=create_report(None)) == Wait(frozenset("c"))
+
+
+def test_revoked_member_is_not_required_but_one_that_only_a_peer_knows_is():
+    assert decide(a=create_report(roster="ab"), b=create_report(roster="ab")) == Admit()
+    assert decide(a=create_report("ab", "ab"), b=create_report("abd", "abd")) == Wait(frozenset("d"))
+
+
+def test_higher_term_is_newer_than_a_longer_log_and_a_learner_is_never_newest():
+    reports = {"a": create_report(position=(1, 9)), "b": create_report(position=(2, 3))}
+    assert decide(**reports, c=create_report(position=(2, 4))) == Admit(frozenset("c"))
+    assert decide(**reports, c=create_report(position=(2, 4), is_learner=True)) == Admit(frozenset("b"))
+
+
+def test_claim_to_serve_is_no_answer_without_a_barrier():
+    reports = {"a": create_report(), "b": create_report(is_serving=True), "c": create_report()}
+    assert decide(**reports) == Wait(frozenset("b"))
+    assert decide({"b": "abc"}, **reports) == Admit()
+
+
+def test_only_a_cluster_with_a_majority_of_the_roster_makes_a_member_rejoin():
+    reports = {"a": create_report(), "b": create_report("b", "b", (9, 9), is_serving=True), "c": create_report()}
+    assert decide({"b": "bc"}, **reports) == Rejoin()
+    assert decide({"b": "b"}, **reports) == Admit()
+
+
+def test_silent_voter_stays_while_the_others_have_no_quorum_without_it():
+    serving = create_report(is_serving=True)
+    assert select_silent_member("bc", list_members("abc"), {"a": serving}, 3) is None
+    assert select_silent_member("c", list_members("abc"), {"a": serving, "b": create_report()}, 3) is None
+    assert select_silent_member("c", list_members("abc"), {"a": serving, "b": serving}, 3) == MEMBERS["c"]
