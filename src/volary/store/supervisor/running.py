@@ -74,6 +74,8 @@ class RunningMember:
         self._next_gate_time = 0.0
         self._members_lock = asyncio.Lock()
         self._is_defragmenting = False
+        self._had_other_quorum = False
+        """A majority served without this member at the last reset of its connections."""
         self._read_error_count = 0
         self._next_comparison_time = 0.0
         self._log_anchor: LogAnchor | None = None
@@ -231,8 +233,10 @@ class RunningMember:
         serving_count = sum(report.is_serving for report in (await self._peers.collect_reports()).values())
         if not self._stalled_check_count:
             return None
-        if self._reset_count and serving_count >= get_majority(len(self._peers.get_peer_urls())):
+        has_other_quorum = serving_count >= get_majority(len(self._peers.get_peer_urls()))
+        if has_other_quorum and self._reset_count and self._had_other_quorum:
             return ExitCause.STALLED
+        self._had_other_quorum = has_other_quorum
         self._fence.reset_connections()
         self._stalled_check_count = 0
         self._reset_count += 1
