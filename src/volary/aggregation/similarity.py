@@ -33,13 +33,14 @@ class Comparison(NamedTuple):
     """Under one hash for all versions, so that they compare with earlier buffers."""
 
 
-def compare_updates(inputs: RuleInput, bounds: Bounds) -> Comparison:
+def compare_updates(inputs: RuleInput, bounds: Bounds, tensor_factors: Table | float = 1.0) -> Comparison:
     """The cosines' hash comes from the seal's seed, so no trainer can hide a direction from it."""
     layout, seed, voters = inputs.batch.layout, inputs.seal.seed, inputs.select_voters()
+    scales = bounds.scales * tensor_factors
     sketches, fixed_sketches = inputs.batch.compute_sketches(
-        [seed, _FIXED_SKETCH_SEED], bounds.scales, bounds.limits, [DEFAULT_SKETCH_WIDTH, _FIXED_SKETCH_WIDTH]
+        [seed, _FIXED_SKETCH_SEED], scales, bounds.limits, [DEFAULT_SKETCH_WIDTH, _FIXED_SKETCH_WIDTH]
     )
-    (delta,) = UpdateBatch(layout, [inputs.parent_delta]).compute_sketches(seed, ~layout.is_state)
+    (delta,) = UpdateBatch(layout, [inputs.parent_delta]).compute_sketches(seed, ~layout.is_state * tensor_factors)
     banks = np.unique([get_bank(trainer) for trainer in inputs.trainers], return_inverse=True)[1]
     cosines = compute_cosines(sketches, sketches.select_rows(voters))
     delta_cosines = compute_cosines(sketches, delta)[:, 0]

@@ -33,12 +33,3 @@ def record_conflicts(histories: NDArray[np.void], statistics: Statistics, trusts
     scores = np.clip(np.clip(scores, -2 * MAX_SCORE, 2 * MAX_SCORE) * norms, -MAX_SCORE, MAX_SCORE)
     scores *= np.where(scores < 0, np.maximum(trusts, MIN_RECOVERY_SHARE), 1.0)
     histories["direction_penalty"] = np.clip(histories["direction_penalty"] + scores, 0.0, MAX_PENALTY)
-
-
-def compute_cohesion_factors(statistics: Statistics, byzantine_count: int) -> Table:
-    """Return factors of the weights with which a cohesive minority gains nothing by exceeding the tolerance.
-
-    No penalty accumulates, and the group keeps one trainer's weight, so honest banks can teach a new pattern.
-    """
-    excesses = np.maximum(statistics.cohesions, 1.0)
-    return np.asarray(np.maximum(1 / (excesses * excesses), 1 / max(byzantine_count, 1)))

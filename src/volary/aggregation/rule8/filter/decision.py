@@ -12,11 +12,12 @@ from numpy.typing import NDArray
 
 from volary.aggregation.arrivals import Arrivals, measure_arrivals
 from volary.aggregation.bounds import Bounds, compute_boosts, compute_bounds, skip_bounds
-from volary.aggregation.evidence import score_responses
+from volary.aggregation.evidence import score_alignment, score_responses
 from volary.aggregation.interface import RuleInput
 from volary.aggregation.kernels import Table
 from volary.aggregation.response import add_reference, measure_responses
-from volary.aggregation.rule8.filter.conflict import MAX_PENALTY, compute_cohesion_factors, record_conflicts
+from volary.aggregation.rule8.filter.conflict import MAX_PENALTY, record_conflicts
+from volary.aggregation.rule8.filter.limits import compute_alignment_factors, compute_cohesion_factors
 from volary.aggregation.rule8.filter.similarity import compare_balanced_updates, compute_statistics, count_copies
 from volary.aggregation.state import RuleState, decode_state, encode_histories, read_histories
 from volary.aggregation.trust import Weighting, compute_trusts, compute_votes, compute_weights
@@ -75,9 +76,9 @@ def _weight_updates(
     norms = bounds.relative_norms / boosts
     spent_shares = norms / arrivals.masses
     trusts = compute_trusts(histories, state.elapsed_rounds)
-    group_factors = 1 / np.maximum(count_copies(comparison, trusts * spent_shares, byzantine_count), 1.0)
+    copy_factors = 1 / np.maximum(count_copies(comparison, trusts * spent_shares, byzantine_count), 1.0)
     if inputs.missing_count:  # Attackers may set every typical value, so nobody is scored.
-        return compute_weights(trusts, group_factors, byzantine_count), state
+        return compute_weights(trusts, copy_factors, byzantine_count), state
 
     votes = compute_votes(trusts, norms, byzantine_count)
     statistics = compute_statistics(comparison, votes, trusts * spent_shares, byzantine_count)
@@ -88,8 +89,16 @@ def _weight_updates(
     scores = score_responses(responses, has_response, stale_shares, votes, np.zeros_like(votes)) * spent_shares
     histories["response_penalty"] = np.clip(histories["response_penalty"] + scores, 0.0, MAX_PENALTY)
 
-    group_factors = np.minimum(group_factors, compute_cohesion_factors(statistics, byzantine_count))
-    weighting = compute_weights(compute_trusts(histories, state.elapsed_rounds), group_factors, byzantine_count)
+    influences = np.maximum(record_weights, 1.0) * boosts
+    alignments, spread = score_alignment(comparison, votes, influences, state.alignment_spread, arrivals.round_share)
+    limits = [
+        copy_factors,
+        compute_cohesion_factors(statistics, byzantine_count),
+        compute_alignment_factors(alignments),
+    ]
+    weighting = compute_weights(
+        compute_trusts(histories, state.elapsed_rounds), np.min(limits, axis=0), byzantine_count
+    )
     merged_votes = weighting.weights * norms * record_weights
     references = add_reference(comparison, state.references, histories, arrivals, merged_votes)
-    return weighting, replace(state, references=references)
+    return weighting, replace(state, references=references, alignment_spread=spread)

@@ -1,6 +1,7 @@
-"""Gives each trainer a veto over the entries of lookup tables that few updates change (journal/table-veto.md).
+"""Limits the entries of lookup tables that few updates change (journal/rare-entry-limit.md).
 
-Attackers can be the majority of those updates, for example in the rows of one bank's card products.
+Attackers can be the majority of those updates, for example in the rows of one bank's card products. Their number
+then counts for little, and one trainer of that bank pushes back as hard as the strongest of them.
 
 Invariant: in such an entry, the largest increase and the largest decrease count in full, and all other updates together
 count at most as much as half a typical peak. Sums below that bound, which are nearly all honest ones, stay exact.
@@ -44,4 +45,7 @@ def bound_rare_entries(
         part, scales = batch.layout.slices[index], bounds.scales[:, index]
         peak = np.min(limits[:, index] * scales / masses, where=scales > 0, initial=_MAX_MAGNITUDE)
         bound = np.float32(REMAINDER_PEAK_SHARE * group_count * peak / divisor)
-        mean[part] = extremes[part] + np.clip(mean[part] - extremes[part], -bound, bound)
+        table = mean[part]
+        table -= extremes[part]
+        np.clip(table, -bound, bound, out=table)
+        table += extremes[part]

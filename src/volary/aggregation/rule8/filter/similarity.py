@@ -1,6 +1,5 @@
 """The cosines of a buffer's updates, and the statistics that the filter takes from them."""
 
-import dataclasses
 from typing import NamedTuple
 
 import numpy as np
@@ -40,8 +39,7 @@ def compare_balanced_updates(inputs: RuleInput, bounds: Bounds, budgets: Table) 
     batch = inputs.batch
     norm_bounds = (bounds.scales * np.sqrt(batch.statistics.squared_norms) / budgets[:, None]).max(axis=0)
     factors = divide_or_zero(np.sqrt(np.minimum(np.diff(batch.layout.offsets) / FULL_TENSOR_SIZE, 1.0)), norm_bounds)
-    balanced_bounds = bounds._replace(scales=bounds.scales * factors)
-    return compare_updates(dataclasses.replace(inputs, parent_delta=b""), balanced_bounds)
+    return compare_updates(inputs, bounds, factors)
 
 
 def compute_statistics(comparison: Comparison, votes: Table, trusted_shares: Table, byzantine_count: int) -> Statistics:
