@@ -116,3 +116,12 @@ The state directory has these files:
 | `history-1/` | Earlier versions of a large model | A rollback needs a download |
 | `residual` | Unsent work, between a clean exit and the next start | That work is lost |
 | `acknowledgements.jsonl` | Each signed acknowledgement, for `volary audit`. It grows by about 1 KB per update and may be rotated | Audit cannot check those updates |
+
+## A dense model on a GPU
+
+The goal is 2% of a 20 s work period at 50M parameters. No GPU was available, so **the CUDA path has never run**. It reads each tensor through one page-locked buffer, which lets
+float32 tensors use the sparse rebase, and it copies the [jump check's](sdk-jumps.md) samples without waiting for the device.
+
+`python -m benchmarks.sdk_gpu --device cpu` measures the part that stays on the CPU. Three runs on two busy cores, medians: submit 157 to 186 ms, the lookahead after it 100 to 159 ms, and
+a rebase 102 to 109 ms. With a version every 12 s that is 2.1% to 2.6%, before any transfer, so the goal is probably missed. A profile attributes about 75 ms per period to the
+checksums that tell whether work has begun, and 18 ms to each decoding of a delta, which the background thread could do.
