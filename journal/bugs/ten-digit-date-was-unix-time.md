@@ -37,7 +37,14 @@ The case that cannot be decided goes two ways:
   tenth of its payments. A service that sends dates cannot run without `timestamp_format` anyway: YYMMDDhhmm since 2020 is
   refused, and DDMMYYhhmm on all days but the 13th to the 19th.
 
-**Cost.** Those two cases, which are expected failures in `tests/fraud/test_ten_digit_dates.py`. Dates that are mixed into
+**Refusing every ambiguous case, tried and withdrawn.** Each file was judged alone, and a `Scorer` refused date-like values until
+one of its calls had shown a Unix time. An independent test (by a model) showed the cost: from 26 January 2027 a restarted service would
+refuse its first payments in runs of up to a minute or more, and one partition with a few records would stop a trainer whose other files hold Unix seconds.
+The documented meaning of ten digits is Unix seconds, so neither is a guess. Two parts were kept. A `Scorer` refuses IBM dates at once, since as
+Unix times they are before 2015. And it judges its first 100 distinct values together, which limits a misread stream of dates to 99 scores. Unix seconds
+in steps of 1 s to a day do not reach that refusal.
+
+**Cost.** Those two cases. Dates that are mixed into
 a column of Unix seconds, or are in a small file beside files of Unix seconds, are misread; no option reads such a mix.
 A text column takes one more pass of a regular expression.
 

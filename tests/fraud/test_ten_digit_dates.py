@@ -44,6 +44,41 @@ def test_fractional_unix_seconds_are_no_dates(tmp_path):
     assert len(read_column(tmp_path, TIMESTAMP, [DATE_LIKE_SECOND + index / 4 for index in range(40)])) == 40
 
 
+def test_small_files_of_unix_seconds_are_judged_together(tmp_path):
+    for index in range(10):
+        write_file(tmp_path / f"{index}.csv", [DATE_LIKE_SECOND + 10 * index])
+    data = create_local_data(tmp_path)
+    assert len(read_dataset(tmp_path, TIMESTAMP)) == len(data.load().training) == 10
+    write_file(tmp_path / "new.csv", [DATE_LIKE_SECOND + 1])
+    assert len(data.load().training) == 11
+
+
+def test_refresh_leaves_out_only_the_small_file_of_dates(tmp_path):
+    write_file(tmp_path / "a.csv", ["2018-03-15 12:30"])
+    write_file(tmp_path / "dates.csv", DATES[:5])
+    records = create_local_data(tmp_path).load(skips_invalid_files=True)
+    assert len(records.training) == 1 and ["dates.csv" in error for error in records.errors] == [True]
+
+
+@pytest.mark.parametrize("step_seconds", [1, 7, 60, 300, 3600, 86_400])
+def test_new_scorer_accepts_every_unix_second(tmp_path, step_seconds):
+    model_path = write_model(tmp_path, TIMESTAMP)
+    for start in (DATE_LIKE_SECOND, 1803150000, 1801000000, 1703151230):
+        scorer = Scorer(model_path)
+        for second in range(start, start + 200 * step_seconds, step_seconds):
+            time = datetime.datetime.fromtimestamp(second, datetime.UTC)
+            assert scorer.score_record({"value": second}) == scorer.score_record({"value": time})
+
+
+def test_scorer_refuses_single_dates_once_they_are_conclusive(tmp_path):
+    scorer = Scorer(write_model(tmp_path, TIMESTAMP))
+    for text in DATES[:99]:
+        scorer.score_record({"value": text})
+    for text in DATES[99:]:
+        with pytest.raises(InputError, match="`timestamp_format`"):
+            scorer.score_record({"value": text})
+
+
 def test_small_files_of_dates_are_refused_until_they_are_removed(tmp_path):
     write_file(tmp_path / "a.csv", ["2018-03-15 12:30"])
     for index in range(3):
@@ -69,9 +104,7 @@ def test_file_of_dates_is_refused_beside_unix_seconds(tmp_path, other_values):
 def test_scorer_reads_unix_seconds_and_refuses_a_list_of_dates(tmp_path, convert):
     scorer = Scorer(write_model(tmp_path, TIMESTAMP))
     records = [{"value": convert(DATE_LIKE_SECOND + second)} for second in range(200)]
-    with pytest.raises(InputError, match="`timestamp_format`"):
-        scorer.score_records(records[:60])
-    assert len(scorer.score_records(records)) == 200
+    assert len(scorer.score_records(records[:60])) == 60 and len(scorer.score_records(records)) == 200
     assert scorer.score_record(records[0]) == scorer.score_record({"value": "2027-02-20 19:20"})
     with pytest.raises(InputError, match="`timestamp_format`"):
         scorer.score_records({"value": convert(text)} for text in DATES)
@@ -84,7 +117,7 @@ def test_unix_times_that_are_all_dates_too_need_their_format(tmp_path, values):
     assert len(read_column(tmp_path, TIMESTAMP, values, ReadOptions(timestamp_format="unix"))) == len(values)
 
 
-@pytest.mark.parametrize("value", [DATES[0], "1270301223015", "1270301223015250"])
+@pytest.mark.parametrize("value", ["1270301223015", "1270301223015250"])
 def test_scorer_refuses_one_packed_date(tmp_path, value):
     with pytest.raises(InputError, match="`timestamp_format`"):
         Scorer(write_model(tmp_path, TIMESTAMP)).score_record({"value": value})

@@ -33,7 +33,7 @@ from volary.fraud.input.record_times import TimeColumn, TimeConverter, Unordered
 from volary.fraud.input.schema import DEFAULT_LABEL_COLUMN, FeatureSchema, normalize_column_name
 from volary.fraud.input.schema_review import is_identifier, prepare_new_schema
 from volary.fraud.input.table_files import TableFile
-from volary.fraud.input.ten_digit_dates import AMBIGUOUS_DIGITS, DigitCounter
+from volary.fraud.input.ten_digit_dates import DigitCounter, DigitCounts, create_ambiguity_error, find_ambiguous_files
 from volary.fraud.input.timestamps import convert_timestamps
 from volary.fraud.input.total_rows import RowKind, SummaryDetector
 from volary.protocol.errors import InputError
@@ -152,8 +152,11 @@ def stream_sourced_batches(
     path: Path, schema: FeatureSchema, options: ReadOptions, has_labels: bool, time_column: TimeColumn | None = None
 ) -> Iterator[SourcedBatch]:
     """Yield every record. Without `has_labels` the label column is not read, and every label is unknown."""
-    for file in list_files(path):
-        yield from stream_file(file.path, schema, options, has_labels, time_column)
+    file_counts: dict[Path, dict[str, DigitCounts]] = {file.path: {} for file in list_files(path)}
+    for file_path, digit_counts in file_counts.items():
+        yield from stream_file(file_path, schema, options, has_labels, time_column, digit_counts)
+    for error in find_ambiguous_files(file_counts).values():
+        raise error
 
 
 def _has_valid_value(values: dict[str, str], names: Sequence[str], schema: FeatureSchema, options: ReadOptions) -> bool:
@@ -171,8 +174,14 @@ def _has_valid_value(values: dict[str, str], names: Sequence[str], schema: Featu
 
 
 def stream_file(
-    path: Path, schema: FeatureSchema, options: ReadOptions, has_labels: bool, time_column: TimeColumn | None = None
+    path: Path,
+    schema: FeatureSchema,
+    options: ReadOptions,
+    has_labels: bool,
+    time_column: TimeColumn | None,
+    digit_counts: dict[str, DigitCounts],
 ) -> Iterator[SourcedBatch]:
+    """Fill `digit_counts` by column, for `find_ambiguous_files`."""
     names = [*schema.feature_columns, schema.label_column] if has_labels else [*schema.feature_columns]
     file = TableFile(path, names, options)
 
@@ -245,8 +254,9 @@ def stream_file(
         if len(records.labels):
             yield records
     for name, counter in counters.items():
-        if counter.resembles_dates:
-            raise InputError(f"{describe_path(path)}: column {name!r}: {AMBIGUOUS_DIGITS}")
+        digit_counts[name] = counter.counts
+        if counter.counts.proves_dates:
+            raise create_ambiguity_error(path, name)
     if deferred is not None:
         (last_record, kind), location = deferred, f"{describe_path(path)}: row {deferred[0].row_numbers[0]}"
         if kind == "total":

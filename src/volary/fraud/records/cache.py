@@ -31,6 +31,7 @@ from volary.fraud.input.range_check import DistantCounts, count_distant_values
 from volary.fraud.input.record_times import TimeColumn
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.input.tabular import SourcedBatch, stream_file
+from volary.fraud.input.ten_digit_dates import DigitCounts
 from volary.protocol.errors import InputError
 
 _FORMAT_VERSION = 1
@@ -62,6 +63,7 @@ class _StoredPart(msgspec.Struct, frozen=True, array_like=True):
 class _Index(msgspec.Struct, frozen=True):
     parts: list[_StoredPart]
     distant_counts: list[list[int]]
+    digit_counts: dict[str, DigitCounts]
 
 
 @dataclass(frozen=True)
@@ -125,6 +127,7 @@ class Entry(NamedTuple):
     parts: list[Part]
     distant_counts: DistantCounts
     """Of the records that are not known frauds."""
+    digit_counts: dict[str, DigitCounts]
 
 
 class RecordCache:
@@ -155,7 +158,7 @@ class RecordCache:
         except (OSError, ValueError, OverflowError):
             return None
         parts = [Part(path, stored, len(self._schema.feature_columns)) for stored in index.parts]
-        return Entry(parts, np.array(index.distant_counts, np.int64))
+        return Entry(parts, np.array(index.distant_counts, np.int64), index.digit_counts)
 
     def create_entry(self, file: FileRevision, on_batch: Callable[[], None] = lambda: None) -> Entry:
         """Raise InputError if `file` is invalid, or no longer this revision. `on_batch` may raise to cancel."""
@@ -180,7 +183,9 @@ class RecordCache:
     def _write_entry(self, stream: BinaryIO, data_path: Path, on_batch: Callable[[], None]) -> None:
         parts, column_indices = list[_StoredPart](), self._schema.list_holdout_indices()
         counts = count_distant_values(self._schema, np.empty((0, len(self._schema.numeric_columns)), np.float32))
-        for batches in self._group_batches(data_path, on_batch):
+        digit_counts: dict[str, DigitCounts] = {}
+        file_batches = stream_file(data_path, self._schema, self._options, True, self._time_column, digit_counts)
+        for batches in self._group_batches(file_batches, on_batch):
             for batch in batches:
                 counts += count_distant_values(self._schema, batch.dataset.numeric[~batch.dataset.labels])
             labels = np.concatenate([batch.labels for batch in batches])
@@ -194,13 +199,13 @@ class RecordCache:
             label_counts = legitimate_count, fraud_count, unknown_count
             parts.append(_StoredPart(stream.tell(), label_counts, _compute_checksum(fingerprints, times, label_counts)))
             stream.writelines(array.data for array in (fingerprints, times, words.take(order, axis=0)))
-        index = msgspec.msgpack.encode(_Index(parts, counts.tolist()))
+        index = msgspec.msgpack.encode(_Index(parts, counts.tolist(), digit_counts))
         stream.write(index + len(index).to_bytes(_LENGTH_BYTE_COUNT, "little"))
 
-    def _group_batches(self, data_path: Path, on_batch: Callable[[], None]) -> Iterator[list[SourcedBatch]]:
+    def _group_batches(self, file_batches: Iterable[SourcedBatch], on_batch: Callable[[], None]) -> Iterator[list[SourcedBatch]]:
         max_row_count = _PART_BYTE_COUNT // (4 * len(self._schema.feature_columns) + _KEY_BYTE_COUNT)
         batches: list[SourcedBatch] = []
-        for batch in stream_file(data_path, self._schema, self._options, True, self._time_column):
+        for batch in file_batches:
             on_batch()
             batches.append(batch)
             if sum(len(batch.labels) for batch in batches) >= max_row_count:

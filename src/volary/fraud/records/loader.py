@@ -32,6 +32,7 @@ from volary.fraud.input.record_times import DateOrder, select_time_column
 from volary.fraud.input.sampling import HoldoutSampler, Sample
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.input.tabular import stream_file
+from volary.fraud.input.ten_digit_dates import find_ambiguous_files
 from volary.fraud.input.timestamps import MINUTES_PER_DAY
 from volary.fraud.records.cache import DamagedEntryError, Entry, Part, RecordCache
 from volary.fraud.records.source import RecordSource, TrainingPart, decode_rows
@@ -163,6 +164,12 @@ class LocalData:
                 if errors is None:
                     raise
                 errors.append(str(error))
+        file_counts = {path: entry.digit_counts for path, entry in entries.items()}
+        for path, ambiguity_error in find_ambiguous_files(file_counts).items():
+            if errors is None:
+                raise ambiguity_error
+            errors.append(str(ambiguity_error))
+            del entries[path]
         if errors and not entries:
             raise InputError(errors[0])
         self._range_check.check_total(self.config.path, [entry.distant_counts for entry in entries.values()])
@@ -278,7 +285,7 @@ class LocalData:
                 self._range_check.check_file(file.path, entry.distant_counts)
                 yield from (self._read_held_out(part, split) for part in entry.parts)
                 continue
-            batches = stream_file(file.path, self._schema, self._options, True, settings.time_column)
+            batches = stream_file(file.path, self._schema, self._options, True, settings.time_column, {})
             for batch in self._range_check.check_batches(file.path, batches):
                 keys = RecordKeys(compute_fingerprints(batch.dataset, split.column_indices), batch.times, batch.labels)
                 yield batch.dataset.select_rows(split.assign_roles(keys).is_held_out)
