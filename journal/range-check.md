@@ -14,14 +14,36 @@ These were compared by reasoning on the distributions in `tests/fraud/test_range
 | The mean is over k deviations away | A flag that is set in 1% of the sample and in 60% at this bank is 6 deviations away. A signed column times 100 keeps its mean |
 | The median is a large factor away | A column whose deviation spans magnitudes, and one that is zero in most records |
 | A test of equal distributions | Every honest bank, given enough records |
-| A share of the values is both k deviations and a factor of 15 away | Chosen |
+| A share of the values is both k deviations and a factor of 15 away | The first choice, and now a part of the rule |
 
-Two pairs are used: half of the values beyond two deviations, or a third beyond three. Chebyshev's inequality limits the model's own sample to
+Two pairs were used: half of the values beyond two deviations, or a third beyond three. Chebyshev's inequality limits the model's own sample to
 a quarter and a ninth, whatever its distribution. The first pair catches wide columns, and the second those with many zeros. The factor lies between
 10, which a bank of corporate cards could reach, and 100.
 
 On seven distributions a factor of 100 is refused, and factors of 5 and 1/5 are not. A hundredth is refused on five; it passes where half of the
 values are zero or all are centred on zero, since asinh is linear there. No bank of three generated consortia of 12 is refused by the statistics of any other.
+
+## The fit in another unit
+
+An independent test (by a model) found that rule wrong in both directions. Cents passed once a tenth of the amounts were refunds, or 70% were zero, since either
+inflates the deviation. And a bank was refused if 40% of its authorizations were for zero, or 60% were transit fares.
+
+A wrong unit is a specific hypothesis, so it is now tested as one: the column's mean and deviation are also computed for the factors 100, 1,000 and their
+inverses. It is refused if it misfits by over 1 and 0.7 deviations, and one factor brings it three times closer and within a deviation. The share of distant
+values remains for narrow columns and other faults, with one limit of 80%.
+
+Simulated: 1,500 log-normal columns with up to 90% zeros and 20% refunds, and banks of 100 or 1,000 values whose level differs from the sample's by a factor of up to 2
+(mild) or 6 (strong), as do their spread and their shares of zeros and refunds. The rule was selected on these cases. A cell is the share refused, mild / strong.
+
+| Rule | Right unit | Times 100 | Divided by 100 |
+|---|---|---|---|
+| Two shares of distant values | 0% / 3.3% | 40% / 43% | 17% / 16% |
+| Chosen | 0.1% / 1.7% | 87% / 66% | 83% / 54% |
+| Twice closer is enough | 0.2% / 3.3% | 90% / 75% | 88% / 69% |
+| Also factors of 32 and 316, within half a deviation | 0.3% / 2.9% | 88% / 71% | 86% / 63% |
+
+Two moments cannot tell a frequency from a magnitude: a cashback that is paid in 3% of the sample and 40% of a bank's records is still refused. A file that changes its
+unit halfway is no longer refused. Statistics of the non-zero magnitudes would do better, but existing models lack them.
 
 ## Scope
 

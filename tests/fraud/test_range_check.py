@@ -10,7 +10,7 @@ from tests.fraud.test_local_data import create_data
 from tests.fraud.test_scoring import write_model
 from volary import InputError, Scorer
 from volary.fraud.input.dataset import encode_columns
-from volary.fraud.input.range_check import RangeCheck, count_distant_values
+from volary.fraud.input.range_check import RangeCheck, summarize_columns
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.input.standardization import add_statistics
 from volary.testbed.synthetic import create_generator
@@ -21,6 +21,9 @@ DISTRIBUTIONS = {
     "wide": lambda rng, count: rng.lognormal(4, 1.9, count),
     "uniform": lambda rng, count: rng.uniform(1, 500, count),
     "half zero": lambda rng, count: rng.lognormal(3, 1, count) * (rng.random(count) < 0.5),
+    "very wide": lambda rng, count: rng.lognormal(4, 3, count),
+    "refunds": lambda rng, count: rng.lognormal(3.5, 1.2, count) * rng.choice([1, -1], count, p=[0.85, 0.15]),
+    "mostly zero": lambda rng, count: rng.lognormal(4, 1, count) * (rng.random(count) < 0.2),
     "signed": lambda rng, count: rng.normal(0, 1, count),
     "share": lambda rng, count: rng.random(count),
 }
@@ -38,7 +41,7 @@ def create_schema(sample):
 def is_refused(sample, values):
     schema = create_schema(sample)
     try:
-        RangeCheck(schema, ()).check_counts(count_distant_values(schema, np.arcsinh(values)[:, None]))
+        RangeCheck(schema, ()).check_sums(summarize_columns(schema, np.arcsinh(values)[:, None]))
     except InputError:
         return True
     return False
@@ -60,7 +63,19 @@ def test_factor_of_100_is_refused_and_factor_of_5_is_not(name):
     sample, values = draw_values(name, seed=0), draw_values(name)
     assert is_refused(sample, 100 * values)
     assert not any(is_refused(sample, factor * values) for factor in (0.2, 1, 5))
-    assert name in ("half zero", "signed") or is_refused(100 * sample, values)
+    assert name == "mostly zero" or is_refused(100 * sample, values)
+
+
+@pytest.mark.parametrize(("common_value", "share"), [(0, 0.4), (2.4, 0.6), (5000, 0.4)])
+def test_bank_with_one_common_amount_is_accepted(common_value, share):
+    """Such as card verifications, or transit fares."""
+    values = np.where(np.arange(2000) < share * 2000, common_value, draw_values())
+    assert not is_refused(np.random.default_rng(0).lognormal(3.8, 1.1, 2000), values)
+
+
+@pytest.mark.parametrize("factor", [0, 40, 1e6, 1e300])
+def test_column_that_is_far_in_any_unit_is_refused(factor):
+    assert is_refused(draw_values("narrow", seed=0), factor * draw_values("narrow"))
 
 
 def test_common_flag_missing_column_and_small_input_are_accepted():
@@ -76,9 +91,9 @@ def test_no_generated_bank_is_refused_by_the_statistics_of_another(seed):
     for sample in banks:
         schema = add_statistics(generator.schema, [sample])
         for bank in banks:
-            counts = count_distant_values(schema, bank.numeric)
+            counts = summarize_columns(schema, bank.numeric)
             assert counts[0].any()
-            RangeCheck(schema, ()).check_counts(counts)
+            RangeCheck(schema, ()).check_sums(counts)
 
 
 def test_every_interface_refuses_cents_unless_the_column_is_named(tmp_path):

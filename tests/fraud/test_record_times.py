@@ -22,7 +22,9 @@ SECONDS = np.array(TIMES, "datetime64[s]").astype(np.int64)
 def read_times(directory, values, date_order=None, **options):
     pyarrow.parquet.write_table(pa.table({"amount": range(len(values)), "time": values}), path := directory / "a")
     schema, column = FeatureSchema(numeric_columns=("amount",)), TimeColumn("time", date_order)
-    return np.concatenate([batch.times for batch in stream_file(path, schema, ReadOptions(**options), False, column, {})])
+    return np.concatenate(
+        [batch.times for batch in stream_file(path, schema, ReadOptions(**options), False, column, {})]
+    )
 
 
 @pytest.mark.parametrize(

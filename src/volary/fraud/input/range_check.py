@@ -1,7 +1,7 @@
 """Refusal of a numeric column that is far from the model's statistics, as amounts in cents are.
 
-A value is distant if it is both many deviations and a large factor from the mean. Deviations alone would refuse a
-bank whose flag or count is merely more common, and a factor alone would refuse a column that spans magnitudes.
+A column is refused if it fits far better in another unit, or if nearly all of its values are distant: both two
+deviations and a large factor from the mean. A bank whose flag, zero or small fare is merely more common is neither.
 See journal/range-check.md.
 """
 
@@ -16,35 +16,61 @@ import numpy as np
 from numpy.typing import NDArray
 
 from volary.fraud.input.discovery import describe_path, parse_partitions
-from volary.fraud.input.schema import FeatureSchema, normalize_column_name
+from volary.fraud.input.schema import ColumnStatistics, FeatureSchema, compress_numbers, normalize_column_name
 from volary.fraud.input.standardization import DEFAULT_STATISTICS
 from volary.protocol.errors import InputError
 
 if TYPE_CHECKING:  # `Scorer` needs no file reader.
     from volary.fraud.input.tabular import SourcedBatch
 
-DistantCounts: TypeAlias = NDArray[np.int64]
-"""By numeric column: in row 0 the values that are not missing, and in each other row those beyond one of _LIMITS."""
+ColumnSums: TypeAlias = NDArray[np.float64]
+"""Additive, by numeric column. The rows are the count of values that are not missing, the count of distant values, the
+sums of the compressed values for each of _UNIT_FACTORS, and the sums of their squares."""
 
 MIN_VALUE_COUNT = 100
 _MIN_FILE_VALUE_COUNT = 1000
 """For one file among others."""
-_MIN_FACTOR = 15
-_LIMITS = ((2.0, 1 / 2), (3.0, 1 / 3))
-"""(deviations, largest share of values beyond them). By Chebyshev's inequality the model's own sample, whatever its
-distribution, has at most 1/4 and 1/9."""
+_MAX_SAMPLE_COUNT = 2048
+"""Of one batch."""
+_DISTANT_FACTOR = 15
+_DISTANT_DEVIATIONS = 2
+_MAX_DISTANT_SHARE = 0.8
+_UNIT_FACTORS = (1, 1 / 100, 1 / 1000, 100, 1000)
+_MIN_FIT_RATIO = 3
+_MIN_MISFIT = 1.0
+"""After asinh. A flag of 0 and 1 never reaches it."""
+_MIN_MISFIT_DEVIATIONS = 0.7
 
 
-def count_distant_values(schema: FeatureSchema, numeric: NDArray[np.float32]) -> DistantCounts:
-    """`numeric` is that of a `Dataset`. Hours of the day and columns without statistics count no value."""
-    counts = np.zeros((1 + len(_LIMITS), len(schema.numeric_columns)), np.int64)
-    for index, name in enumerate(schema.numeric_columns):
-        statistics = (schema.statistics or {}).get(name, DEFAULT_STATISTICS)
-        if statistics != DEFAULT_STATISTICS and name not in schema.timestamp_columns:
-            distances = np.abs(numeric[:, index] - np.float32(statistics.mean))
-            limits = [-1, *(max(count * statistics.deviation, math.log(_MIN_FACTOR)) for count, _ in _LIMITS)]
-            counts[:, index] = [np.count_nonzero(distances > limit) for limit in limits]
-    return counts
+def _list_statistics(schema: FeatureSchema) -> list[ColumnStatistics]:
+    return [(schema.statistics or {}).get(name, DEFAULT_STATISTICS) for name in schema.numeric_columns]
+
+
+def summarize_columns(schema: FeatureSchema, numeric: NDArray[np.float32]) -> ColumnSums:
+    """`numeric` is that of a `Dataset`."""
+    weight = max(1.0, len(numeric) / _MAX_SAMPLE_COUNT)
+    if weight > 1:
+        numeric = numeric[np.random.default_rng(0).integers(len(numeric), size=_MAX_SAMPLE_COUNT)]
+    values, (offsets, units) = numeric.astype(np.float64), schema.list_scalings()
+    means, deviations = np.reshape([(item.mean, item.deviation) for item in _list_statistics(schema)], (-1, 2)).T
+    is_distant = np.abs(values - means) > np.maximum(_DISTANT_DEVIATIONS * deviations, math.log(_DISTANT_FACTOR))
+    with np.errstate(over="ignore"):
+        numbers = np.multiply.outer(_UNIT_FACTORS, offsets + units * np.sinh(values))
+    converted = np.nan_to_num(compress_numbers(numbers, offsets, units).astype(np.float64))
+    terms = np.concatenate([[~np.isnan(values), is_distant], converted, converted**2])
+    return np.asarray(weight * terms.sum(axis=1))
+
+
+def _describe_misfit(statistics: ColumnStatistics, sums: NDArray[np.float64]) -> str | None:
+    """`sums` is one column of ColumnSums. A misfit is the distance between two pairs of mean and deviation."""
+    means, squares = np.split(sums[2:] / sums[0], 2)
+    misfits = np.hypot(means - statistics.mean, np.sqrt((squares - means**2).clip(0)) - statistics.deviation)
+    is_unfit = misfits[0] > max(_MIN_MISFIT, _MIN_MISFIT_DEVIATIONS * statistics.deviation)
+    if is_unfit and misfits.min() < min(misfits[0] / _MIN_FIT_RATIO, statistics.deviation):
+        return f"its values would fit if they were multiplied by {_UNIT_FACTORS[misfits.argmin()]:g}"
+    if (distant_share := sums[1] / sums[0]) > _MAX_DISTANT_SHARE:
+        return f"{distant_share:.0%} of its values are far from the typical value"
+    return None
 
 
 class RangeCheck:
@@ -56,42 +82,43 @@ class RangeCheck:
         if unknown := sorted(self._differing_columns - set(map(normalize_column_name, schema.numeric_columns))):
             raise InputError(f"`differing_columns` names {unknown}, which are not numeric columns of the model")
 
-    def check_counts(self, counts: DistantCounts, prefix: str = "", min_value_count: int = MIN_VALUE_COUNT) -> None:
-        for name, (value_count, *distant_counts) in zip(self._schema.numeric_columns, counts.T.tolist(), strict=True):
-            if value_count < min_value_count or normalize_column_name(name) in self._differing_columns:
+    def check_sums(self, sums: ColumnSums, prefix: str = "", min_value_count: int = MIN_VALUE_COUNT) -> None:
+        """Hours of the day and columns without statistics are not checked."""
+        schema = self._schema
+        for name, statistics, column in zip(schema.numeric_columns, _list_statistics(schema), sums.T, strict=True):
+            is_exempt = name in schema.timestamp_columns or normalize_column_name(name) in self._differing_columns
+            if is_exempt or statistics == DEFAULT_STATISTICS or column[0] < min_value_count:
                 continue
-            for distant_count, (_, max_share) in zip(distant_counts, _LIMITS, strict=True):
-                if distant_count > max_share * value_count:
-                    raise InputError(
-                        f"{prefix}column {name!r} does not fit the model's statistics:"
-                        f" {distant_count / value_count:.0%} of its values are far from the typical value,"
-                        f" {self._compute_typical_value(name):.3g}. Convert it to the consortium's unit. If the unit"
-                        " is right, name the column in `differing_columns` (option --differing-column)"
-                    )
+            if problem := _describe_misfit(statistics, column):
+                raise InputError(
+                    f"{prefix}column {name!r} does not fit the model's statistics, whose typical value is"
+                    f" {self._compute_typical_value(name):.3g}: {problem}. Convert it to the consortium's unit. If the"
+                    " unit is right, name the column in `differing_columns` (option --differing-column)"
+                )
 
     def _compute_typical_value(self, name: str) -> float:
         offsets, units = self._schema.list_scalings()
         index, mean = self._schema.numeric_columns.index(name), (self._schema.statistics or {})[name].mean
         return float(offsets[index] + units[index] * math.sinh(min(max(mean, -700), 700)))
 
-    def check_file(self, path: Path, counts: DistantCounts) -> None:
-        """A partition by a feature or by the label is not typical of its bank, so it counts only in the total."""
+    def check_file(self, path: Path, sums: ColumnSums) -> None:
+        """A partition by a feature or by the label is not typical of its bank, so it sums only in the total."""
         columns = map(normalize_column_name, (*self._schema.feature_columns, self._schema.label_column))
         if set(columns).isdisjoint(map(normalize_column_name, parse_partitions(path))):
-            self.check_counts(counts, f"{describe_path(path)}: ", _MIN_FILE_VALUE_COUNT)
+            self.check_sums(sums, f"{describe_path(path)}: ", _MIN_FILE_VALUE_COUNT)
 
-    def check_total(self, data_path: Path, file_counts: Collection[DistantCounts]) -> None:
-        if file_counts:
-            self.check_counts(np.sum(list(file_counts), axis=0), f"{describe_path(data_path)}: ")
+    def check_total(self, data_path: Path, file_sums: Collection[ColumnSums]) -> None:
+        if file_sums:
+            self.check_sums(np.sum(list(file_sums), axis=0), f"{describe_path(data_path)}: ")
 
     def check_batches(self, data_path: Path, batches: Iterable["SourcedBatch"]) -> Iterator["SourcedBatch"]:
         """Yield `batches`. Check each file at its end, and then all of them. Known frauds do not count."""
-        file_counts = []
+        file_sums = []
         for path, file_batches in groupby(batches, attrgetter("path")):
-            counts = []
+            sums = []
             for batch in file_batches:
-                counts.append(count_distant_values(self._schema, batch.dataset.numeric[~batch.dataset.labels]))
+                sums.append(summarize_columns(self._schema, batch.dataset.numeric[~batch.dataset.labels]))
                 yield batch
-            file_counts.append(np.sum(counts, axis=0))
-            self.check_file(path, file_counts[-1])
-        self.check_total(data_path, file_counts)
+            file_sums.append(np.sum(sums, axis=0))
+            self.check_file(path, file_sums[-1])
+        self.check_total(data_path, file_sums)

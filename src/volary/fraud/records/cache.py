@@ -27,7 +27,7 @@ from volary.fraud.input.dataset import Label
 from volary.fraud.input.discovery import FileRevision, describe_path, is_current
 from volary.fraud.input.holdout import Fingerprints, RecordKeys, Times, compute_fingerprints
 from volary.fraud.input.options import ReadOptions
-from volary.fraud.input.range_check import DistantCounts, count_distant_values
+from volary.fraud.input.range_check import ColumnSums, summarize_columns
 from volary.fraud.input.record_times import TimeColumn
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.input.tabular import SourcedBatch, stream_file
@@ -62,7 +62,7 @@ class _StoredPart(msgspec.Struct, frozen=True, array_like=True):
 
 class _Index(msgspec.Struct, frozen=True):
     parts: list[_StoredPart]
-    distant_counts: list[list[int]]
+    column_sums: list[list[float]]
     digit_counts: dict[str, DigitCounts]
 
 
@@ -125,7 +125,7 @@ def _compute_checksum(fingerprints: Fingerprints, times: Times, label_counts: tu
 
 class Entry(NamedTuple):
     parts: list[Part]
-    distant_counts: DistantCounts
+    column_sums: ColumnSums
     """Of the records that are not known frauds."""
     digit_counts: dict[str, DigitCounts]
 
@@ -158,7 +158,7 @@ class RecordCache:
         except (OSError, ValueError, OverflowError):
             return None
         parts = [Part(path, stored, len(self._schema.feature_columns)) for stored in index.parts]
-        return Entry(parts, np.array(index.distant_counts, np.int64), index.digit_counts)
+        return Entry(parts, np.array(index.column_sums, np.float64), index.digit_counts)
 
     def create_entry(self, file: FileRevision, on_batch: Callable[[], None] = lambda: None) -> Entry:
         """Raise InputError if `file` is invalid, or no longer this revision. `on_batch` may raise to cancel."""
@@ -182,12 +182,12 @@ class RecordCache:
 
     def _write_entry(self, stream: BinaryIO, data_path: Path, on_batch: Callable[[], None]) -> None:
         parts, column_indices = list[_StoredPart](), self._schema.list_holdout_indices()
-        counts = count_distant_values(self._schema, np.empty((0, len(self._schema.numeric_columns)), np.float32))
+        sums = summarize_columns(self._schema, np.empty((0, len(self._schema.numeric_columns)), np.float32))
         digit_counts: dict[str, DigitCounts] = {}
         file_batches = stream_file(data_path, self._schema, self._options, True, self._time_column, digit_counts)
         for batches in self._group_batches(file_batches, on_batch):
             for batch in batches:
-                counts += count_distant_values(self._schema, batch.dataset.numeric[~batch.dataset.labels])
+                sums += summarize_columns(self._schema, batch.dataset.numeric[~batch.dataset.labels])
             labels = np.concatenate([batch.labels for batch in batches])
             order = np.random.default_rng(len(parts)).permutation(len(labels))
             order = order[labels[order].argsort(kind="stable")]
@@ -199,10 +199,12 @@ class RecordCache:
             label_counts = legitimate_count, fraud_count, unknown_count
             parts.append(_StoredPart(stream.tell(), label_counts, _compute_checksum(fingerprints, times, label_counts)))
             stream.writelines(array.data for array in (fingerprints, times, words.take(order, axis=0)))
-        index = msgspec.msgpack.encode(_Index(parts, counts.tolist(), digit_counts))
+        index = msgspec.msgpack.encode(_Index(parts, sums.tolist(), digit_counts))
         stream.write(index + len(index).to_bytes(_LENGTH_BYTE_COUNT, "little"))
 
-    def _group_batches(self, file_batches: Iterable[SourcedBatch], on_batch: Callable[[], None]) -> Iterator[list[SourcedBatch]]:
+    def _group_batches(
+        self, file_batches: Iterable[SourcedBatch], on_batch: Callable[[], None]
+    ) -> Iterator[list[SourcedBatch]]:
         max_row_count = _PART_BYTE_COUNT // (4 * len(self._schema.feature_columns) + _KEY_BYTE_COUNT)
         batches: list[SourcedBatch] = []
         for batch in file_batches:

@@ -158,7 +158,7 @@ class LocalData:
         for file in self.loaded_files:
             try:
                 entry = self._cache.open_entry(file) or self._cache.create_entry(file, self._check_stop)
-                self._range_check.check_file(file.path, entry.distant_counts)
+                self._range_check.check_file(file.path, entry.column_sums)
                 entries[file.path] = entry
             except InputError as error:
                 if errors is None:
@@ -172,7 +172,7 @@ class LocalData:
             del entries[path]
         if errors and not entries:
             raise InputError(errors[0])
-        self._range_check.check_total(self.config.path, [entry.distant_counts for entry in entries.values()])
+        self._range_check.check_total(self.config.path, [entry.column_sums for entry in entries.values()])
         return [part for entry in entries.values() for part in entry.parts]
 
     def list_unchanged_files(self) -> list[FileRevision]:
@@ -282,7 +282,7 @@ class LocalData:
         split = state.create_split(self._schema)
         for file in list_files(self.config.path):
             if (entry := self._cache.open_entry(file)) is not None:
-                self._range_check.check_file(file.path, entry.distant_counts)
+                self._range_check.check_file(file.path, entry.column_sums)
                 yield from (self._read_held_out(part, split) for part in entry.parts)
                 continue
             batches = stream_file(file.path, self._schema, self._options, True, settings.time_column, {})

@@ -15,7 +15,7 @@ from volary.fraud.input.columns import CellError
 from volary.fraud.input.dataset import Dataset, allocate_dataset
 from volary.fraud.input.numbers import convert_number
 from volary.fraud.input.options import DecimalCategories
-from volary.fraud.input.range_check import MIN_VALUE_COUNT, RangeCheck, count_distant_values
+from volary.fraud.input.range_check import MIN_VALUE_COUNT, RangeCheck, summarize_columns
 from volary.fraud.input.schema import compress_numbers, compute_column_salts, hash_salted_keys, normalize_column_name
 from volary.fraud.input.ten_digit_dates import AMBIGUOUS_DIGITS, CallChecker
 from volary.fraud.input.timestamps import check_timestamp_format, convert_timestamp
@@ -114,8 +114,8 @@ class Scorer:
         numeric_count = len(self._units)
         numbers = np.array([row[:numeric_count] for row in rows], np.float64).reshape(len(rows), numeric_count)
         if len(rows) >= MIN_VALUE_COUNT:
-            counts = count_distant_values(self.schema, compress_numbers(numbers, self._offsets, self._units))
-            self._range_check.check_counts(counts)
+            sums = summarize_columns(self.schema, compress_numbers(numbers, self._offsets, self._units))
+            self._range_check.check_sums(sums)
         return numbers, np.array([row[numeric_count:] for row in rows], np.uint64).reshape(len(rows), len(self._salts))
 
     def _convert_record(self, record: Record, index: int, timestamps: dict[str, list[Any]]) -> list[float]:
