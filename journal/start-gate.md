@@ -32,7 +32,8 @@ or that q unfenced replicas answer.
 
 **Silent members.** Case 2 would wait for a replica that has been down for days. So the leader removes a member whose
 supervisor has not answered for 10 s, if etcd's quorum remains a majority of the roster: 3 voters become 2, and 5 become 4.
-Every commit is still on a majority of the roster, which blobs and signatures count separately anyway. A learner is
+Every commit is still on a majority of the roster, except while a second replica of 5 replaces its ID. Blobs and signatures count the
+roster, and not etcd's members, so a confirmation always needs a majority of the roster. A learner is
 promoted only after a majority has saved its ID, so that some intact list always leads to it.
 
 | Option | Result |
@@ -57,6 +58,10 @@ defragmentation or snapshot.
   fails, since a joining etcd resolves every member's URL. Two tests had passed only through that hole.
 - **A learner's log is ignored** until it requests its promotion. It can be ahead of every voter after a power loss, and
   cannot be elected, so the voters would wait for it forever.
+- **A log that etcd cannot open is ignored** after three exits with no external cause. It is one of the faulty minority, and the others
+  would otherwise wait for it forever. A full disk is no such case: the store waits, and names that replica.
+- **A sole voter does not wait for its learner.** The first version did, and a store of one replica could then not revoke a second one
+  that never ran. An existing test found this only under load, when the list was saved before the restart.
 - **A founder that was never started** passes the gate too. Its disk may have been reverted to just after `init`.
 - **Clones.** Before it answers the gate, a peer calls the requester's URL and compares a random ID of the process.
 
@@ -64,7 +69,7 @@ defragmentation or snapshot.
 waits for all replicas, with no code for the mixed state. **Wrong guess:** that the loopback URLs could be migrated once all
 *members* were upgraded. An old replica that had been removed as silent then could not rejoin. The migration waits for the whole
 roster. A run under load upgraded 3 replicas from 0.7.0 with wipes of old and new replicas, a power loss and 13 s absences in
-between: each step was ready within 4.5 s, and all 400 acknowledged updates were merged.
+between: in two runs each step was ready within 5.0 s, and all 764 acknowledged updates were merged.
 
 ### The model
 
@@ -95,6 +100,28 @@ Real processes on one machine, seconds from the start of the process until `read
 | The absent one returns | 2.0 | 2.2 |
 
 The revert beside a stopped holder now serves nothing for the 45 s, and keeps the update.
+
+### Availability in the fault scenarios
+
+Real processes on one shared machine, 5 replicas, one run each. "Light" has 16 trainers at periods of 2 to 30 s. On 2 cores the replicas
+alone saturate the CPU, and a restart takes 10 to 20 s. Promises 1, 2, 3 and 5 held in every run below.
+
+| Scenario | Cores | Removals | Longest gap | Test bed's limits |
+|---|---|---|---|---|
+| `combined_faults.toml` | 4 | 1 | 9.9 s | Met |
+| `combined_faults.toml` | 2 | 3 | 24.6 s | A replica with corrupt blobs was `repairing` for over 60 s, and the last fault did not finish |
+| `combined_faults.toml`, light | 2 | 4 | 42.2 s | A reverted replica was not ready within 60 s |
+| `faults.toml`, light | 2 | 2 | 19.6 s | The replica with corrupt blobs was not `ready` within 60 s, twice |
+| `random_faults.toml`, light, seed 9201 | 2 | 0 | 8.1 s | Met |
+
+No removal stopped the store. It costs the removed replica a rejoin: after the partition of 25 s it was ready in 18.1 s, and the other
+partitioned replica in 9.3 s. The gap of 42.2 s is the price of the gate itself: a slow restart overlapped a partition of two others, so the
+third waited for its end, where 0.7.0 would have started after 15 s. That run also showed a needless restart of a member just after the
+quorum returned, which is fixed. `faults.toml` at its full load on 2 cores missed several recovery limits, and was stopped early. The fault
+`unreachable_payload` started four of five replicas, which is exactly the schedule that loses a write. Its holder now takes part in the cold
+start without its payloads.
+
+The test bed's check of promise 5 still counts a waiting replica as up, so it is stricter than the promise.
 
 ### Limits
 

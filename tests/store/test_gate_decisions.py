@@ -1,5 +1,7 @@
 """The cases of the start gate that its model does not generate: rosters, terms, learners and other clusters."""
 
+from msgspec.structs import replace
+
 from volary.store.supervisor.gate import Admit, Rejoin, Wait, decide_gate, select_silent_member
 from volary.store.supervisor.messages import DirectoryState, EtcdMember, Report
 from volary.store.supervisor.wal import LogPosition
@@ -33,6 +35,14 @@ def test_report_without_a_saved_list_requires_the_whole_roster():
 def test_revoked_member_is_not_required_but_one_that_only_a_peer_knows_is():
     assert decide(a=create_report(roster="ab"), b=create_report(roster="ab")) == Admit()
     assert decide(a=create_report("ab", "ab"), b=create_report("abd", "abd")) == Wait(frozenset("d"))
+
+
+def test_learner_is_required_unless_there_is_only_one_voter():
+    def add_learner(report):
+        return replace(report, members=(*report.members, EtcdMember(3, "c", is_learner=True)))
+
+    assert decide(a=add_learner(create_report("ab")), b=create_report("ab")) == Wait(frozenset("c"))
+    assert decide(a=add_learner(create_report("a", "ac"))) == Admit()
 
 
 def test_higher_term_is_newer_than_a_longer_log_and_a_learner_is_never_newest():

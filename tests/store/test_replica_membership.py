@@ -213,6 +213,7 @@ async def test_second_replica_that_never_ran_can_be_revoked(tmp_path, is_restart
         await edit_roster(cluster, lambda roster: add_members(roster, {"new/replica": new_replica}), replica_index=0)
         if is_learner:
             await apply_operation(cluster.replicas[0].supervisor._gateway, AddLearner(new_replica.peer_url))
+            await cluster.replicas[0].supervisor._member.save_members()
         if is_restarted:
             await cluster.stop_replica(0)
             await cluster.start_replicas(0)

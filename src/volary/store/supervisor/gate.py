@@ -73,10 +73,14 @@ def collect_required_urls(own_url: str, reports: Mapping[str, Report]) -> frozen
 
 
 def _list_saved_urls(report: Report) -> frozenset[str]:
-    """A revoked replica cannot answer. Without a saved list, any replica may be a member."""
+    """A revoked replica cannot answer. Without a saved list, any replica may be a member.
+
+    The learner of a sole voter commits nothing without that voter, and may have to be revoked if it never runs.
+    """
     if report.members is None:
         return report.peer_urls
-    return report.peer_urls.intersection(member.peer_url for member in report.members)
+    voters = [member for member in report.members if not member.is_learner]
+    return report.peer_urls.intersection(member.peer_url for member in (voters if len(voters) == 1 else report.members))
 
 
 def _get_voter_position(report: Report) -> LogPosition:
