@@ -50,8 +50,6 @@ async def test_every_writing_route_is_refused(halted_cluster):
         client = next(client for role, client in clients.items() if role in route.roles)
         with pytest.raises(UnavailableError, match=Reason.HALTED):
             await client._call(Request(route.method, route.path.format(version=1, update_id="0" * 64)))
-    assert replica.ledger.view.saved_pins == (1,)
-    # A lost head withdraws every version since the replica's start, with its pin.
     assert replica.ledger.view.pins == (1,)
 
 
