@@ -39,6 +39,7 @@ ALLOWED_ROLES = {
     ("PUT", "/v1/verifications"): {Role.REPLICA, Role.AGGREGATOR},
     ("GET", "/v1/roster"): ALL_ROLES,
     ("PUT", "/v1/roster"): {Role.ADMIN},
+    ("PUT", "/v1/lost-rosters"): ALL_ROLES,
     ("PUT", "/v1/pins/0"): {Role.ADMIN},
     ("DELETE", "/v1/pins/0"): {Role.ADMIN},
     ("POST", "/v1/rollbacks"): {Role.ADMIN},

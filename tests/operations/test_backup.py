@@ -12,7 +12,7 @@ from safetensors.numpy import load_file
 
 from tests.support.cluster import run_cluster
 from tests.support.interruption import run_interrupted
-from tests.support.restore import create_backup, stop_replicas
+from tests.support.restore import create_backup, forge_version, restore_store, stop_replicas
 from tests.support.trainers import download_model, roll_back
 from volary.configuration import save_config
 from volary.protocol.blobs import BlobKind
@@ -146,6 +146,21 @@ def test_forged_snapshot_is_found_and_not_exported(store, run_volary):
     assert list_findings(run_volary, backup) == {"wrong_version"}
     run_volary(f"export observer.toml model --backup {backup}")
     assert np.array_equal(read_export(store, "model"), store.call(download_model(store)))
+
+
+@pytest.mark.parametrize("cluster", [{"replica_count": 3}], indirect=True)
+def test_version_that_one_replica_forged_is_found_and_neither_exported_nor_restored(store, run_volary):
+    store.call(store.commit_versions(2))
+    store.call(store.replicas[0].ledger.refresh())
+    store.call(store.replicas[0].archive.repair_deltas())
+    model, backup = store.call(download_model(store)), store.call(create_backup(store))
+    assert forge_version(store, backup) == 3
+    assert list_findings(run_volary, backup) == {"not_verified"}
+    with pytest.raises(IntegrityError, match="no quorum's certificate"):
+        run_volary(f"export observer.toml model --backup {backup} --version 3")
+    report = store.call(restore_store(store, backup))
+    assert report.last_version == 2 and "no source has a quorum's certificate" in report.losses[-1]
+    assert np.array_equal(store.call(download_model(store)), model)
 
 
 def test_backup_of_another_consortium_is_refused(store, run_volary, tmp_path):

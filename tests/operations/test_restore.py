@@ -352,6 +352,13 @@ def test_clocks_that_were_all_ahead_lower_no_number(store, monkeypatch, tmp_path
     present_witness(store, witness)
 
 
+def test_commands_of_another_user_are_refused(store, run_volary, monkeypatch):
+    monkeypatch.setattr("os.geteuid", lambda: store.configs[0].data_directory.stat().st_uid + 1)
+    for command in ("prepare store.toml prepared", "install store.toml epoch"):
+        with pytest.raises(InputError, match="runuser"):
+            run_volary(f"store restore {command}")
+
+
 def test_wrong_inputs_are_named_and_change_nothing(store, run_volary, tmp_path):
     with run_cluster(tmp_path / "other", tensors={"weight": np.ones(4, np.float32)}) as other:
         other.call(other.commit_versions(5))

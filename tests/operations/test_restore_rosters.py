@@ -5,12 +5,14 @@ import errno
 import shutil
 from pathlib import Path
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from tests.support.cluster import OBSERVER_ID
 from tests.support.restore import create_backup, lose_disks, prepare_replicas, restore_store, revert_disk, sign_epoch
 from tests.support.trainers import RecordedTrainer, poll_until
+from volary.client.transport import Request
 from volary.configuration import save_config
 from volary.identity.certificates import read_fingerprint
 from volary.identity.pem import load_authority
@@ -28,6 +30,7 @@ from volary.operations.administration import change_roster
 from volary.protocol.blobs import BlobKind
 from volary.protocol.errors import InputError, Reason, RefusalError
 from volary.protocol.roster import Role
+from volary.trainer.state import read_replica_list
 
 pytestmark = pytest.mark.integration
 
@@ -153,6 +156,59 @@ def test_other_admins_changes_are_restored_from_its_log(consortium, run_volary, 
     assert consortium.roster.members == {key: member for key, member in members.items() if key != OBSERVER_ID}
 
 
+@pytest.mark.parametrize("remedy", ["merge", "restore"])
+def test_running_trainer_supplies_revocations_that_no_disk_or_log_has(consortium, run_volary, remedy):
+    cluster = consortium.cluster
+    old_key = consortium.call(cluster.connect(OBSERVER_ID))
+    with RecordedTrainer(cluster, 2):
+        consortium.revoke(TRAINER_ID)
+        consortium.replace_key(OBSERVER_ID)
+        members = consortium.roster.members
+        poll_until(
+            lambda: (
+                read_replica_list(cluster.directory / "state/bank2/trainer").roster_number == consortium.roster.number
+            )
+        )
+        shutil.rmtree(consortium.get_log_path(FIRST_ID))
+        assert consortium.restore_backup().roster_changes == []
+        poll_until(lambda: cluster.replicas[0].ledger.view.list_unmerged_rosters())
+    consortium.call(cluster.stop_replica(0))
+    consortium.call(cluster.start_replicas(0))
+    for client in (old_key, consortium.call(cluster.connect(TRAINER_ID))):
+        with pytest.raises(RefusalError, match=Reason.NOT_A_MEMBER):
+            consortium.call(client.poll_head())
+    consortium.call(cluster.commit_versions())
+    admin = consortium.call(cluster.connect(FIRST_ID))
+    assert "lost_revocations" in [problem.code for problem in consortium.call(admin.get_status()).health.problems]
+    with pytest.raises(InputError, match="store restore merge"):
+        consortium.revoke("bank0/trainer")
+    run_volary("store restore merge second.toml") if remedy == "merge" else consortium.call(restore_store(cluster))
+    assert consortium.roster.members == members
+    assert consortium.call(admin.get_status()).lost_roster_hashes == ()
+    consortium.revoke("bank0/trainer")
+
+
+def test_presented_roster_revokes_nobody_unless_it_is_lost_and_a_current_admin_signed_it(consortium):
+    first_roster, revoked_admin = consortium.roster, Signer(consortium.credentials[SECOND_ID])
+    consortium.revoke(SECOND_ID)
+    consortium.add_member("bank4/trainer")
+    consortium.restore_backup()
+    consortium.add_member("bank5/trainer")
+    client, admin = consortium.call(consortium.cluster.connect(OBSERVER_ID)), Signer(consortium.credentials[FIRST_ID])
+    without_trainer = replace(revoke_members(first_roster, [TRAINER_ID]), number=10)
+
+    def present_roster(signed):
+        consortium.call(client._call(Request("PUT", "/v1/lost-rosters", msgspec.json.encode(signed))))
+
+    for signer in (revoked_admin, Signer(consortium.credentials[OBSERVER_ID])):
+        with pytest.raises(RefusalError, match=Reason.SIGNATURE_INVALID):
+            present_roster(signer.sign(without_trainer))
+    for signed in AdminLog.open_chain(consortium.credentials[FIRST_ID], "").read_rosters():
+        present_roster(signed)
+    present_roster(admin.sign(replace(without_trainer, epoch=consortium.roster.epoch)))
+    assert consortium.cluster.replicas[0].ledger.view.lost_revocations.fingerprints == frozenset()
+
+
 def test_merge_reports_what_it_cannot_repeat(consortium, run_volary):
     consortium.call(consortium.cluster.commit_versions())
     for command in ("pin second.toml 2", "rollback second.toml 0", "consortium set second.toml --max-staleness 77"):
@@ -226,7 +282,7 @@ def test_admin_cannot_start_or_drop_an_epoch_through_the_api(consortium):
 def test_running_trainer_follows_rosters_after_it_saw_lost_ones(consortium):
     cluster = consortium.cluster
     with RecordedTrainer(cluster, 3) as trainer:
-        consortium.revoke(OBSERVER_ID, SECOND_ID)
+        consortium.add_member("bank4/trainer", admin_id=SECOND_ID)
         consortium.replace_key(cluster.replica_ids[0], SECOND_ID)
         version = consortium.call(cluster.commit_versions()).head.version
         poll_until(lambda: trainer.synchronize() == version)

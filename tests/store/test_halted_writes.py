@@ -45,7 +45,7 @@ async def test_every_writing_route_is_refused(halted_cluster):
     groups = _create_route_groups(replica, Metrics(replica.status_reporter.get_status))
     routes = [route for group in groups for route in group.list_routes() if route.method != "GET"]
     routes = [route for route in routes if not route.path.startswith(ALLOWED_PATHS)]
-    assert len(routes) >= 8
+    assert len(routes) >= 9
     for route in routes:
         client = next(client for role, client in clients.items() if role in route.roles)
         with pytest.raises(UnavailableError, match=Reason.HALTED):

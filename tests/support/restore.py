@@ -4,9 +4,19 @@ import asyncio
 import secrets
 import shutil
 
+from msgspec.structs import replace
+
 from volary.operations.restore import RestoreRequest, sign_restore
-from volary.store.recovery.backup import write_backup
+from volary.protocol.blobs import BlobKind
+from volary.protocol.chain import VersionRecord
+from volary.protocol.encoding import compute_hash, encode_object
+from volary.protocol.statements import StepStatement
+from volary.store.ledger.view import HEAD_KEY, encode_versioned
+from volary.store.metadata.interface import Entry, ReadResult
+from volary.store.recovery.backup import open_backup, write_backup
+from volary.store.recovery.epoch_directory import write_blob
 from volary.store.recovery.installation import install_epoch, prepare_restore
+from volary.store.recovery.ledger_copy import write_ledger_copy
 
 
 def create_path(cluster, prefix):
@@ -57,6 +67,29 @@ async def restore_store(cluster, *sources, indices=None, **options):
     report = await asyncio.to_thread(run_procedure)
     await cluster.start_replicas(*indices)
     return report
+
+
+def forge_version(cluster, directory):
+    """Append a version to the data in `directory`, as one replica can. Return its number."""
+    history = open_backup(directory)
+    parent, ledger = history.read_manifest(history.head_version), history.ledger
+    seal = replace(parent.seal, version=parent.version + 1)
+    record = encode_object(VersionRecord())
+    manifest = replace(
+        parent, version=seal.version, parent=ledger.head.hash, record_hash=compute_hash(record), seal=seal
+    )
+    for data in (record, encode_object(manifest)):
+        write_blob(directory, BlobKind.CHAIN, data)
+    head = replace(ledger.head, version=seal.version, hash=compute_hash(encode_object(manifest)))
+    statement = cluster.replicas[0].signer.sign(StepStatement(0, head.version, head.hash))
+    head = replace(head, certificate=replace(head.certificate, statement=statement))
+    content = ledger.get_content()
+    entries = [
+        Entry(HEAD_KEY, encode_versioned(head), item.revision) if item.key == HEAD_KEY else item
+        for item in content.entries
+    ]
+    write_ledger_copy(directory / "ledger", ReadResult(content.revision, entries))
+    return head.version
 
 
 async def revert_disk(cluster, action, index=0):

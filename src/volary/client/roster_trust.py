@@ -14,7 +14,7 @@ import msgspec
 
 from volary.client.responses import decode_json
 from volary.identity.certificates import read_fingerprint
-from volary.identity.roster import validate_roster_change
+from volary.identity.roster import compute_roster_hash, validate_roster_change
 from volary.identity.signatures import MissingQuorumError, SignatureError, Verifier
 from volary.protocol.blobs import BlobKind, verify_blob
 from volary.protocol.encoding import decode_object
@@ -52,6 +52,8 @@ class RosterTrust:
         self.trusted: TrustedRoster | None = None
         self.signed_roster: Signed | None = None
         """Of `trusted`, unless that was loaded from a file."""
+        self.superseded_roster: Signed | None = None
+        """The last one of the previous epoch, if the restore may have lost it."""
         self._verifier = verifier
         self._read_path = read_path
         self._list_urls = list_urls
@@ -101,6 +103,8 @@ class RosterTrust:
             await self._verify_succession(self.trusted, signed, roster, fetch_blob)
         candidate = TrustedRoster.from_roster(roster)
         if self.trusted is None or candidate.number > self.trusted.number or candidate == self.trusted:
+            if (previous := self.signed_roster) and self.trusted and self.trusted.number < roster.epoch_number:
+                self.superseded_roster = None if compute_roster_hash(previous) == roster.parent else previous
             self.trusted, self.signed_roster = candidate, signed
         return roster
 

@@ -362,6 +362,12 @@ class StoreClient:
         if signed is None or compute_roster_hash(signed) != roster_hash:
             signed = decode_object(await fetch_blob(BlobKind.CHAIN, roster_hash), Signed)
         roster = await self._trust.adopt_roster(signed, fetch_blob)
+        if superseded := self._trust.superseded_roster:
+            with contextlib.suppress(RefusalError):
+                await self._call(
+                    Request("PUT", "/v1/lost-rosters", msgspec.json.encode(superseded), _SLOW_CALL_SECONDS)
+                )
+            self._trust.superseded_roster = None
         self._roster_hash = roster_hash
         if self.roster is not None and roster.number < min(self.roster.number, self.replica_list.roster_number):
             return

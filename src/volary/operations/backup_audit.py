@@ -8,16 +8,18 @@ from volary.identity.certificates import read_identity
 from volary.identity.signatures import Verifier
 from volary.operations.audit import AuditReport, read_acknowledgements
 from volary.operations.chain_checker import ChainChecker, Finding, FindingCode
+from volary.operations.history_selection import find_certified_version
 from volary.operations.model_files import write_version
 from volary.operations.roster_sources import collect_rosters
 from volary.operations.version_coverage import UnverifiedRange
 from volary.protocol.blobs import BlobKind
 from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError
 from volary.protocol.messages import Acknowledgement
-from volary.protocol.roster import Role, Roster
+from volary.protocol.roster import Role
 from volary.protocol.verification import VERIFIER_ROLES, VerificationReport, describe_alarm, find_unverified_versions
 from volary.protocol.version_ranges import VersionRanges, collect_ranges, format_ranges, subtract_ranges
 from volary.store.recovery.backup import open_backup, read_description
+from volary.store.recovery.epochs import RosterTree
 from volary.store.recovery.history import History
 
 
@@ -28,7 +30,7 @@ def audit_backup(directory: Path, verifier: Verifier, state_directories: Sequenc
     """
     history = open_backup(directory)
     report = AuditReport(history.head_version, history.hashes[history.head_version])
-    rosters = read_authorized_rosters(history, verifier)
+    rosters = (tree := _read_rosters(history, verifier)).rosters
     report.roster_count = len(rosters)
     with contextlib.closing(ChainChecker()) as checker:
         for version, name in history.hashes.items():
@@ -47,18 +49,25 @@ def audit_backup(directory: Path, verifier: Verifier, state_directories: Sequenc
         for version in history.find_wrong_versions()
     ]
     _check_completeness(history, read_description(directory).complete_versions, report)
+    if (certified_version := find_certified_version(history, tree, verifier)) < history.head_version:
+        message = f"no quorum's certificate covers the versions after {certified_version}"
+        # A running replica stores further versions while its ledger is being copied.
+        if certified_version < min(history.ledger.head.version, history.head_version) and not report.findings:
+            report.findings.append(Finding(FindingCode.NOT_VERIFIED, None, message))
+        else:
+            report.warnings.append(message)
     _check_reports(history, verifier, report)
     report.verdict = "failed" if report.findings else "incomplete" if report.unverified_ranges else "passed"
     return report
 
 
-def read_authorized_rosters(history: History, verifier: Verifier) -> dict[str, Roster]:
-    """Return by hash the head's roster and its ancestors. Raise IntegrityError unless admins signed them."""
+def _read_rosters(history: History, verifier: Verifier) -> RosterTree:
+    """Raise IntegrityError unless the head's roster descends from this consortium's first."""
     name = history.find_head_roster()
-    rosters = collect_rosters([history.sources.require_blob(BlobKind.CHAIN, name)], history.read_chain_blob, verifier)
-    if name not in rosters.rooted_names:
+    blobs = [history.sources.require_blob(BlobKind.CHAIN, name), *history.sources.list_saved_rosters()]
+    if name not in (rosters := collect_rosters(blobs, history.read_chain_blob, verifier)).rooted_names:
         raise IntegrityError("the backup's rosters are incomplete, or belong to another consortium or model")
-    return rosters.tree.rosters
+    return rosters.tree
 
 
 def _check_completeness(history: History, backed_up_versions: VersionRanges, report: AuditReport) -> None:
@@ -103,16 +112,18 @@ def export_backup(directory: Path, verifier: Verifier, output: Path, version: in
     Release 0.7.0 could withdraw the number of a pin. Such a file gets no version in its metadata.
     """
     history = open_backup(directory)
-    read_authorized_rosters(history, verifier)
+    certified_version = find_certified_version(history, _read_rosters(history, verifier), verifier)
     if is_best:
         if (best := history.ledger.evaluation.get_status().best) is None:
             raise InputError("the backup names no best version")
         version = best.version
-    version = history.find_newest_complete_version() if version is None else version
+    version = history.find_newest_complete_version(certified_version) if version is None else version
     if (is_withdrawn := history.is_lost(version)) and version not in history.ledger.saved_pins:
         raise RefusalError(Reason.NOT_RETAINED, f"version {version} was lost, and its number names no model")
     if version not in history.complete_versions:
         versions = subtract_ranges(collect_ranges(history.complete_versions), history.lost_versions)
         raise InputError(f"version {version} is not in the backup, which holds {format_ranges(versions)}")
+    if version > certified_version:
+        raise IntegrityError(f"no quorum's certificate in the backup covers version {version}")
     write_version(output, history.read_manifest(version), history.genesis, history.build_model(version), is_withdrawn)
     return f"{'the withdrawn ' if is_withdrawn else ''}version {version}"

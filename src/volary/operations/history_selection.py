@@ -70,6 +70,19 @@ def _select_certified_history(sources: Sources, tree: RosterTree, verifier: Veri
     return history, [f"version {newest.head_version}, for which no source has a quorum's certificate; {advice}"]
 
 
+def find_certified_version(history: History, tree: RosterTree, verifier: Verifier) -> int:
+    """Return the newest version of `history` that no single replica can have forged."""
+    if not any(roster.requires_certificates for roster in tree.rosters.values()):
+        return history.head_version
+    heads = (
+        ledger.head for ledger in history.sources.ledgers if history.hashes.get(ledger.head.version) == ledger.head.hash
+    )
+    return max(
+        (head.version for head in heads if _find_certifying_roster(head, history.sources, tree, verifier) is not None),
+        default=0,
+    )
+
+
 def _find_certifying_roster(head: LedgerHead, sources: Sources, tree: RosterTree, verifier: Verifier) -> int | None:
     """Return the number of the roster whose quorum or authority has signed `head`. Version 0 needs neither."""
     if head.version == 0:

@@ -1,4 +1,4 @@
-"""Compares the store's rosters with an admin's log. A restore by another admin may have lost this admin's changes."""
+"""Compares the store's rosters with an admin's log, and with those that clients have presented after a restore."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -42,10 +42,11 @@ async def find_lost_changes(client: StoreClient, log: AdminLog, other_logs: Sequ
     unsaved_rosters.reverse()
     saved_rosters = [decode_object(signed.body, Roster) for signed in saved.values()]
     lost_rosters = [roster for roster in saved_rosters if roster.number > common_number]
-    if not lost_rosters and not other_logs:
+    presented = [await client.get_blob(BlobKind.CHAIN, name) for name in (await client.get_status()).lost_roster_hashes]
+    if not (lost_rosters or other_logs or presented):
         return LostChanges(current, current, [], unsaved_rosters, [])
     others = [signed for other in other_logs for signed in other.read_rosters()]
-    blobs = map(encode_object, [*saved.values(), *unsaved_rosters, *others])
+    blobs = [*map(encode_object, [*saved.values(), *unsaved_rosters, *others]), *presented]
     tree = collect_rosters(blobs, lambda _: None, client.verifier).tree
     if (name := compute_roster_hash(current_signed)) not in tree.rosters:
         raise InputError(f"the store's roster {current.number} does not follow from the rosters in {log.directory}")
@@ -92,7 +93,7 @@ async def check_no_change_is_lost(client: StoreClient, log: AdminLog) -> None:
     changes = await find_lost_changes(client, log)
     if differences := [*list_differences(changes.current, changes.merged), *changes.manual_steps]:
         raise InputError(
-            f"the store lacks roster changes that are in {log.directory} ({'; '.join(differences)}); "
+            f"the store lacks roster changes that {log.directory} or a client holds ({'; '.join(differences)}); "
             "run `volary store restore merge`"
         )
     changes.update_log(log)

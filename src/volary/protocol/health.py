@@ -97,6 +97,9 @@ def _find_outage(status: Status) -> Iterator[Problem]:
 
 
 def _find_alarms(status: Status) -> Iterator[Problem]:
+    if status.lost_roster_hashes:
+        detail = "the store refuses those certificates; an admin must run `volary store restore merge`"
+        yield Problem(ProblemCode.LOST_REVOCATIONS, Severity.WARNING, "a restore has lost revocations", detail)
     for member_id, versions in status.mismatched_versions.items():
         detail = "either that member or the store is wrong; run `volary audit` as another aggregator or replica"
         yield Problem(ProblemCode.MISMATCH, Severity.CRITICAL, describe_alarm(member_id, versions), detail)

@@ -226,6 +226,8 @@ class Status(msgspec.Struct, frozen=True):
     """None from release 0.5.0."""
     unpin_counts: tuple[tuple[int, int], ...] | None = None
     """The versions that were unpinned last, each with its number of unpins. None from release 0.6.0."""
+    lost_roster_hashes: tuple[Hash, ...] = ()
+    """Clients have presented these after a restore. They revoke certificates that the current roster lists."""
     withdrawn_pins: tuple[int, ...] = ()
     """Pinned versions whose numbers release 0.7.0 has withdrawn. The store retains their parameters until an unpin."""
     authority_expiry_time: float | None = None

@@ -30,6 +30,7 @@ class ProblemCode(StrEnum):
     REPLICA_NOT_READY = "replica_not_ready"
     UNRECOVERABLE = "unrecoverable"
     UNDER_REPLICATED = "under_replicated"
+    LOST_REVOCATIONS = "lost_revocations"
     MISMATCH = "mismatch"
     VERIFICATION_BEHIND = "verification_behind"
     QUALITY = "quality"

@@ -1,4 +1,4 @@
-"""The endpoints that only admins call."""
+"""The endpoints for admins' changes."""
 
 from dataclasses import dataclass
 
@@ -15,11 +15,12 @@ from volary.store.api.messages import (
     parse_fields,
     read_message,
 )
-from volary.store.api.routes import Route
+from volary.store.api.routes import ANY_ROLE, Route
 from volary.store.commit.readmissions import Readmissions
 from volary.store.commit.rollbacks import Rollbacks
 from volary.store.commit.roster_changes import RosterChanges
 from volary.store.ledger.transactions import Ledger
+from volary.store.recovery.lost_revocations import LostRosterReceiver
 from volary.store.retention.archive import Archive
 
 
@@ -28,12 +29,14 @@ class AdministrationApi:
     ledger: Ledger
     readmissions: Readmissions
     roster_changes: RosterChanges
+    lost_rosters: LostRosterReceiver
     archive: Archive
     rollbacks: Rollbacks
 
     def list_routes(self) -> list[Route]:
         return [
             Route("PUT", "/v1/roster", self._put_roster, [Role.ADMIN], is_write=True),
+            Route("PUT", "/v1/lost-rosters", self._put_lost_roster, ANY_ROLE, is_write=True),
             Route("PUT", "/v1/pins/{version}", self._pin_version, [Role.ADMIN], is_write=True),
             Route("DELETE", "/v1/pins/{version}", self._unpin_version, [Role.ADMIN], is_write=True),
             Route("POST", "/v1/rollbacks", self._seal_rollback, [Role.ADMIN], is_write=True),
@@ -43,6 +46,10 @@ class AdministrationApi:
         signed = await read_message(request, Signed, MAX_ROSTER_BYTES)
         await self.readmissions.prepare_roster_change(signed)
         await self.roster_changes.change_roster(signed)
+        return create_empty_response()
+
+    async def _put_lost_roster(self, request: web.Request, caller: Identity) -> web.Response:
+        await self.lost_rosters.receive_roster(await read_message(request, Signed, MAX_ROSTER_BYTES))
         return create_empty_response()
 
     async def _pin_version(self, request: web.Request, caller: Identity) -> web.Response:

@@ -27,6 +27,7 @@ class Membership:
     def __init__(self, path: Path, initial_roster: Signed, verifier: Verifier) -> None:
         self._path = path
         self.listeners: list[Callable[[], None]] = []
+        self._denied_fingerprints = frozenset[str]()
         self._set_roster(load_roster(path, verifier) or encode_object(initial_roster))
         self._saved_data = self.data
         self._chain_id = initial_roster.chain_id
@@ -50,6 +51,13 @@ class Membership:
             save_roster(self._path, data)
             self._saved_data = data
 
+    def deny_certificates(self, fingerprints: frozenset[str]) -> None:
+        """Treat these as unlisted, whatever the roster says."""
+        if fingerprints != self._denied_fingerprints:
+            self._denied_fingerprints = fingerprints
+            for listener in self.listeners:
+                listener()
+
     def leave_epoch(self, later_data: bytes) -> NoReturn:
         """`later_data` is a roster of a later epoch, which the caller has verified."""
         write_file_atomically(self._path.with_name(LATER_ROSTER_NAME), later_data)
@@ -70,4 +78,5 @@ class Membership:
 
     def has_certificate(self, member_id: str, role: Role, fingerprint: str) -> bool:
         member = self.roster.members.get(member_id)
-        return member is not None and member.role is role and fingerprint in member.fingerprints
+        is_listed = member is not None and member.role is role and fingerprint in member.fingerprints
+        return is_listed and fingerprint not in self._denied_fingerprints

@@ -6,7 +6,7 @@ Submits never write a key that seals or commits compare, so neither can starve t
 """
 
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence, Set
 
 import msgspec
 
@@ -24,6 +24,7 @@ from volary.store.ledger.view import (
     HEAD_KEY,
     INBOX_PREFIX,
     KEY_PREFIX,
+    LOST_REVOCATIONS_KEY,
     PINS_KEY,
     ROSTER_KEY,
     RULE_VERSION_KEY,
@@ -36,6 +37,7 @@ from volary.store.ledger.view import (
     InboxValue,
     LedgerHead,
     LedgerView,
+    LostRevocations,
     StepCertificate,
     VoterRemoval,
     encode_versioned,
@@ -342,6 +344,15 @@ class Ledger:
         """`member_id` is not in the view's roster."""
         return await self._write(
             self.view.require_unchanged(ROSTER_KEY), (WITHDRAWAL_PREFIX + member_id, encode_object(None))
+        )
+
+    async def add_lost_revocations(self, roster_hash: str, fingerprints: Set[str]) -> bool:
+        lost = self.view.lost_revocations
+        value = LostRevocations(
+            tuple(dict.fromkeys([*lost.roster_hashes, roster_hash])), lost.fingerprints | fingerprints
+        )
+        return await self._write(
+            self.view.require_unchanged(LOST_REVOCATIONS_KEY), (LOST_REVOCATIONS_KEY, encode_object(value))
         )
 
     async def halt_store(self, seen_version: int) -> bool:

@@ -28,6 +28,7 @@ ROSTER_KEY = KEY_PREFIX + "roster"
 VOTER_REMOVAL_KEY = KEY_PREFIX + "voter_removal"
 CONTROL_KEY = KEY_PREFIX + "control"
 LOSSES_KEY = KEY_PREFIX + "losses"
+LOST_REVOCATIONS_KEY = KEY_PREFIX + "lost_revocations"
 PINS_KEY = KEY_PREFIX + "pins"
 UNPINS_KEY = KEY_PREFIX + "unpins"
 """Written only together with PINS_KEY."""
@@ -92,6 +93,13 @@ class Loss(msgspec.Struct, frozen=True):
     earlier_ranges: VersionRanges = ()
 
 
+class LostRevocations(msgspec.Struct, frozen=True):
+    """Certificates that the rosters `roster_hashes` had revoked before a restore lost them."""
+
+    roster_hashes: tuple[str, ...] = ()
+    fingerprints: frozenset[str] = frozenset()
+
+
 class InboxValue(msgspec.Struct, frozen=True, array_like=True):
     update_id: str
     sequence: int
@@ -141,6 +149,7 @@ class LedgerView:
         self.head = LedgerHead(-1, "", 0)
         self.control = self._saved_control = Control()
         self.voter_removal = VoterRemoval()
+        self.lost_revocations = LostRevocations()
         self.losses: tuple[Loss, ...] = ()
         """In ascending order of epoch."""
         self.saved_pins: tuple[int, ...] = ()
@@ -235,6 +244,8 @@ class LedgerView:
             self.saved_rule_version = decode_object(entry.value, int)
         elif entry.key == LOSSES_KEY:
             self.losses = decode_object(entry.value, tuple[Loss, ...])
+        elif entry.key == LOST_REVOCATIONS_KEY:
+            self.lost_revocations = decode_object(entry.value, LostRevocations)
         elif entry.key == PINS_KEY:
             self.saved_pins = decode_object(entry.value, tuple[int, ...])
         elif entry.key == UNPINS_KEY:
@@ -287,6 +298,14 @@ class LedgerView:
     def check_writable(self) -> None:
         if self.control.is_halted:
             raise RefusalError(Reason.HALTED, "the store lost confirmed data; an admin must run `volary store restore`")
+
+    def list_unmerged_rosters(self) -> tuple[str, ...]:
+        """Return the hashes of the lost rosters, unless the current one has all their revocations."""
+        lost = self.lost_revocations
+        is_listed = lost.fingerprints and any(
+            not lost.fingerprints.isdisjoint(member.fingerprints) for member in self.roster.members.values()
+        )
+        return lost.roster_hashes if is_listed else ()
 
     def get_lost_versions(self) -> VersionRanges:
         return merge_ranges(

@@ -91,6 +91,7 @@ class StatusReporter:
             trainer_count=trainer_count,
             replicas=tuple(sorted(replicas, key=lambda health: health.member_id)),
             pinned_versions=self.ledger.view.pins,
+            lost_roster_hashes=self.ledger.view.list_unmerged_rosters(),
             withdrawn_pins=tuple(filter(self.ledger.view.is_version_lost, self.ledger.view.saved_pins)),
             unpin_counts=self.ledger.view.unpin_counts,
             refused_proposals={},

@@ -5,6 +5,7 @@ name only when it is complete and durable.
 """
 
 import contextlib
+import math
 import shutil
 import tempfile
 import time
@@ -109,7 +110,9 @@ def write_backup(data_directory: Path, path: Path) -> BackupSummary:
     with create_backup_directory(path, description) as staging:
         description.unreadable_paths = copy_files([data_directory], staging, is_running=age_seconds is None)
         history = History(Sources([staging]))
-        version = history.find_newest_complete_version()
+        version = history.find_newest_complete_version(
+            history.ledger.head.version if history.ledger.is_initialized else math.inf
+        )
         description.complete_versions = collect_ranges(history.complete_versions)
     pins = set(history.ledger.saved_pins)
     return BackupSummary(

@@ -91,7 +91,7 @@ class RosterTree:
         self._revoked_keys = set[str]().union(*(revocations[name] for name in self.leaf_names))
 
     def _find_parent(self, roster: Roster) -> str | None:
-        if roster.parent is None or roster.parent in self.rosters:
+        if roster.parent is None or self.rosters.get(roster.parent, roster).number < roster.number:
             return roster.parent
         earlier = [(name, item) for name, item in self.rosters.items() if item.number < roster.number]
         names = [name for name, item in earlier if item.epoch == roster.epoch]
@@ -140,7 +140,11 @@ class RosterTree:
         return merged_roster
 
     def _merge_member(self, other: Member | None, member: Member) -> Member | None:
-        fingerprints = [*member.fingerprints, *(other.fingerprints if other and other.role is member.role else ())]
+        others = other.fingerprints if other and other.role is member.role else ()
+        origins = {self._origins[item] for item in member.fingerprints}
+        # The last ones stay: the renewals of `member`, in preference to the certificates of a separate addition.
+        separate = [item for item in others if self._origins[item] not in origins]
+        fingerprints = [*separate, *member.fingerprints, *others]
         accepted = [item for item in dict.fromkeys(fingerprints) if not self.is_revoked(item)]
         return replace(member, fingerprints=tuple(accepted[-MAX_FINGERPRINT_COUNT:])) if accepted else None
 

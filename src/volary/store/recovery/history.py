@@ -109,8 +109,12 @@ class History:
     def is_lost(self, version: int) -> bool:
         return any(first <= version <= last for first, last in self.lost_versions)
 
-    def find_newest_complete_version(self) -> int:
-        if not (versions := [version for version in self.complete_versions if not self.is_lost(version)]):
+    def find_newest_complete_version(self, max_version: float = math.inf) -> int:
+        if not (
+            versions := [
+                version for version in self.complete_versions if version <= max_version and not self.is_lost(version)
+            ]
+        ):
             raise InputError("no version can be rebuilt: the snapshots or their chunks are missing")
         return max(versions)
 

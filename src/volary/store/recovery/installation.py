@@ -42,7 +42,7 @@ NONCE_NAME = "restore"
 INITIAL_LEDGER_NAME = "initial-ledger"
 """The epoch's first ledger. The replica deletes it once the metadata store has one, so an epoch starts only once."""
 _RETIRED_PREFIX = "retired-"
-_KEPT_NAMES = ("lock", "lost+found", NONCE_NAME, LATER_ROSTER_NAME)
+_KEPT_NAMES = ("lock", "ballast", "lost+found", NONCE_NAME, LATER_ROSTER_NAME)
 
 
 def _read_nonce(directory: Path) -> str | None:

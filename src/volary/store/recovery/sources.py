@@ -109,6 +109,9 @@ class Sources:
 
     def list_saved_rosters(self) -> list[bytes]:
         """Return the rosters that a ledger names or a replica has saved. Their signatures are not checked."""
-        blobs = [self.read_blob(BlobKind.CHAIN, ledger.roster_hash) for ledger in self.ledgers]
+        names = {
+            name for ledger in self.ledgers for name in (ledger.roster_hash, *ledger.lost_revocations.roster_hashes)
+        }
+        blobs = [self.read_blob(BlobKind.CHAIN, name) for name in sorted(names)]
         blobs += [read_file_if_readable(item / name) for item in self._directories for name in ROSTER_NAMES]
         return list(filter(None, blobs))

@@ -82,6 +82,7 @@ def _create_route_groups(replica: Replica, metrics: Metrics) -> list[RouteGroup]
             ledger=replica.ledger,
             readmissions=Readmissions(replica.ledger, replica.committer, replica.verifier),
             roster_changes=replica.roster_changes,
+            lost_rosters=replica.lost_rosters,
             rollbacks=Rollbacks(replica.ledger, replica.chain, replica.archive, replica.list_replica_health),
             archive=replica.archive,
         ),

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import fcntl
 import logging
+import os
 from collections.abc import AsyncIterator, Callable, Iterator
 from pathlib import Path
 from typing import NoReturn
@@ -92,6 +93,11 @@ async def run_store(config: StoreConfig, on_start: Callable[[Replica], None]) ->
 
 def lock_stopped_replica(config: StoreConfig) -> contextlib.AbstractContextManager[None]:
     _check_role(config)
+    if (path := config.data_directory).exists() and (owner_id := path.stat().st_uid) != os.geteuid():
+        # The replica could not read the files that another user creates.
+        raise InputError(
+            f"{path} belongs to user ID {owner_id}; run this command as that user, with `runuser -u USER --`"
+        )
     return _lock_directory(config.data_directory)
 
 

@@ -40,6 +40,7 @@ from volary.store.quorum.confirmation import Confirmations
 from volary.store.quorum.model_hashes import ModelHashes
 from volary.store.recovery.halt import WitnessChecker
 from volary.store.recovery.ledger_copy import LedgerCopier
+from volary.store.recovery.lost_revocations import LostRosterReceiver
 from volary.store.retention.archive import Archive
 from volary.store.retention.chain_repair import ChainRepair
 from volary.store.retention.collection import PayloadCollector
@@ -123,6 +124,7 @@ class Replica:
             lambda bodies: self.confirmations.answer_statements(bodies),
         )
         self.witnesses = WitnessChecker(ledger, chain, self.outcomes, self.verifier)
+        self.lost_rosters = LostRosterReceiver(ledger, blobs, self.membership, self.verifier)
         self.submissions = Submissions(layout, ledger, self.outcomes, blobs)
         self.uploads = Uploads()
         self.verifications = Verifications(config.retention.update_versions, ledger, chain, self.verifier)

@@ -129,6 +129,7 @@ class ReplicaTasks:
                 replica.publisher.is_caught_up = True
                 logger.info("serving", extra={"version": replica.ledger.view.head.version})
             await replica.ledger.refresh(barrier=False)
+            replica.lost_rosters.apply_revocations()
         except RETRYABLE_ERRORS:
             await asyncio.sleep(POLL_INTERVAL)
             raise
@@ -162,6 +163,7 @@ class ReplicaTasks:
             with contextlib.suppress(*RETRYABLE_ERRORS):
                 await repair()
         await replica.ledger.refresh()
+        replica.lost_rosters.apply_revocations()
         await replica.publisher.publish_head()
 
     async def _check_resources(self) -> None:
