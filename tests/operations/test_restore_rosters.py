@@ -1,6 +1,7 @@
 """Roster changes that a backup lacks: which of them `store restore sign` and `merge` bring back."""
 
 import asyncio
+import contextlib
 import errno
 import shutil
 from pathlib import Path
@@ -156,11 +157,12 @@ def test_other_admins_changes_are_restored_from_its_log(consortium, run_volary, 
     assert consortium.roster.members == {key: member for key, member in members.items() if key != OBSERVER_ID}
 
 
-@pytest.mark.parametrize("remedy", ["merge", "restore"])
-def test_running_trainer_supplies_revocations_that_no_disk_or_log_has(consortium, run_volary, remedy):
+@pytest.mark.parametrize(("is_restarted", "remedy"), [(False, "merge"), (True, "restore")])
+def test_trainer_supplies_revocations_that_no_disk_or_log_has(consortium, run_volary, is_restarted, remedy):
     cluster = consortium.cluster
     old_key = consortium.call(cluster.connect(OBSERVER_ID))
-    with RecordedTrainer(cluster, 2):
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(RecordedTrainer(cluster, 2))
         consortium.revoke(TRAINER_ID)
         consortium.replace_key(OBSERVER_ID)
         members = consortium.roster.members
@@ -170,7 +172,11 @@ def test_running_trainer_supplies_revocations_that_no_disk_or_log_has(consortium
             )
         )
         shutil.rmtree(consortium.get_log_path(FIRST_ID))
+        if is_restarted:
+            stack.close()
         assert consortium.restore_backup().roster_changes == []
+        if is_restarted:
+            stack.enter_context(RecordedTrainer(cluster, 2))
         poll_until(lambda: cluster.replicas[0].ledger.view.list_unmerged_rosters())
     consortium.call(cluster.stop_replica(0))
     consortium.call(cluster.start_replicas(0))

@@ -18,7 +18,7 @@ from volary.identity.roster import compute_roster_hash, validate_roster_change
 from volary.identity.signatures import MissingQuorumError, SignatureError, Verifier
 from volary.protocol.blobs import BlobKind, verify_blob
 from volary.protocol.encoding import decode_object
-from volary.protocol.errors import RefusalError, UnavailableError, VolaryError
+from volary.protocol.errors import IntegrityError, RefusalError, UnavailableError, VolaryError
 from volary.protocol.quorum import Quorum
 from volary.protocol.roster import Role, Roster, Signed
 
@@ -51,7 +51,7 @@ class RosterTrust:
         """`read_path(url, path)` sends one GET request to one replica."""
         self.trusted: TrustedRoster | None = None
         self.signed_roster: Signed | None = None
-        """Of `trusted`, unless that was loaded from a file."""
+        """Of `trusted`, unless that was loaded from a file without it."""
         self.superseded_roster: Signed | None = None
         """The last one of the previous epoch, if the restore may have lost it."""
         self._verifier = verifier
@@ -88,6 +88,15 @@ class RosterTrust:
         with contextlib.suppress(VolaryError):
             signed = decode_json(await self._read_path(url, "/v1/roster"), Signed)
             await self.adopt_roster(signed, self.create_blob_reader(url))
+
+    def load_roster(self, signed: Signed) -> None:
+        """Accept a saved copy of `trusted`, or of an earlier roster that may not have been presented yet."""
+        with contextlib.suppress(IntegrityError):
+            roster, _ = self._verifier.verify(signed, Roster, Role.ADMIN)
+            if TrustedRoster.from_roster(roster) == self.trusted:
+                self.signed_roster = signed
+            else:
+                self.superseded_roster = signed
 
     def create_blob_reader(self, url: str) -> FetchBlob:
         async def fetch_blob(kind: BlobKind, name: str) -> bytes:

@@ -128,6 +128,10 @@ class StoreClient:
     def replica_list(self) -> ReplicaList:
         return msgspec.structs.replace(self._replica_list, trusted_roster=self._trust.trusted)
 
+    @property
+    def signed_roster(self) -> Signed | None:
+        return self._trust.signed_roster
+
     async def __aenter__(self) -> Self:
         self._transport = self._create_transport()
         return self
@@ -374,8 +378,11 @@ class StoreClient:
         self.roster = roster
         self.replace_replica_list(self.replica_list.apply_roster(roster))
 
-    def replace_replica_list(self, replica_list: ReplicaList) -> None:
+    def replace_replica_list(self, replica_list: ReplicaList, saved_roster: Signed | None = None) -> None:
+        """`saved_roster` is an earlier process's `signed_roster`."""
         self._replica_list, self._trust.trusted = replica_list, replica_list.trusted_roster
+        if saved_roster is not None:
+            self._trust.load_roster(saved_roster)
         self.replicas.replace_urls(*replica_list.select_urls(self._configured_urls))
 
     async def confirm_roster(self) -> None:

@@ -95,6 +95,7 @@ async def follow_roster(shared: SharedState, relay: Relay | None, confirmed: asy
             await client.follow_roster(roster_hash, relay.fetch_blob if relay and client.roster else None)
         except RefusalError as error:
             raise convert_missing_blob(error) from error
+        await asyncio.to_thread(shared.directory.save_roster, client.signed_roster)
         return roster_hash
 
     async def confirm_periodically() -> None:

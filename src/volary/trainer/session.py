@@ -217,5 +217,5 @@ def _create_client(config: TrainerConfig, directory: StateDirectory) -> StoreCli
         client = StoreClient(config, timeout, directory.record.witness)
     except IntegrityError as error:
         raise directory.create_owner_error(f"another consortium: {error}") from error
-    client.replace_replica_list(directory.record.get_replica_list())
+    client.replace_replica_list(directory.record.get_replica_list(), directory.read_roster())
     return client

@@ -79,7 +79,7 @@ class SharedState:
             self._observer(event)
 
     async def save_record(self, **changes: object) -> None:
-        """Make the client's witness durable, and with it the replica list, which a new epoch resets."""
+        """Make the client's witness durable, and with it the replica list."""
         async with self._record_lock:
             record = msgspec.structs.replace(
                 self.directory.record,

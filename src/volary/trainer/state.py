@@ -14,7 +14,14 @@ import numpy as np
 from volary.client.download import LocalModel, Position
 from volary.client.replica_list import ReplicaList
 from volary.codec.layout import FloatArray, Layout
-from volary.files import TEMPORARY_SUFFIX, create_directory, is_data_lost, sync_directory, write_file_atomically
+from volary.files import (
+    TEMPORARY_SUFFIX,
+    create_directory,
+    is_data_lost,
+    read_file_if_readable,
+    sync_directory,
+    write_file_atomically,
+)
 from volary.forks import close_on_fork
 from volary.protocol.chain import Genesis
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
@@ -28,6 +35,7 @@ logger = logging.getLogger(__name__)
 ACKNOWLEDGEMENTS_FILE_NAME = "acknowledgements.jsonl"
 
 _RECORD_FILE_NAME = "record"
+_ROSTER_FILE_NAME = "roster"
 _MARKER_PREFIX = "update-"
 """An empty file with this prefix and the update's ID verifies the outbox's header. Release 0.6.0 wrote none."""
 _HASH_LENGTH = 64
@@ -196,6 +204,18 @@ class StateDirectory:
         if record != self.record:
             write_file_atomically(self.path / _RECORD_FILE_NAME, _encode_record(record))
             self.record = record
+
+    def read_roster(self) -> Signed | None:
+        """Return the last roster that was saved, unless it is damaged. A restore of the store may have lost it."""
+        with contextlib.suppress(IntegrityError):
+            return decode_object(read_file_if_readable(self.path / _ROSTER_FILE_NAME) or b"", Signed)
+        return None
+
+    def save_roster(self, signed: Signed | None) -> None:
+        """Training does not depend on the file, so it continues if the disk is full."""
+        with contextlib.suppress(OSError):
+            if signed is not None and signed != self.read_roster():
+                write_file_atomically(self.path / _ROSTER_FILE_NAME, encode_object(signed))
 
     def get_last_sequence(self) -> int:
         """Return the highest sequence number that the record knows the store to have accepted."""

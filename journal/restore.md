@@ -1,0 +1,119 @@
+# Backups and restores
+
+## The problem
+
+Release 0.7.0 had no backup command. An operator copied `data_directory`, put it back after a disaster, and the store
+resumed as if nothing had happened. It then *inferred* what it had lost: from signed heads that clients presented, from
+branch points and sampled hashes in each head, and from heads that admins had saved. `store recover` skipped the lost
+numbers at 8 a second, withdrew those that were already reused, and replayed saved rosters.
+
+Each fix to that inference produced another case. Fourteen of the store's 25 known issues, and dozens of files in `bugs/`,
+came from it. The common cause was that old data could serve before anyone knew that it was old. The procedure took
+three sections of the manual and five commands.
+
+## The invariant
+
+Restored data serves only in a new epoch, which the authority signs, whose numbers exceed every earlier one, and whose
+roster has every known revocation. A halt only records evidence, and withdraws nothing.
+
+## Gaps in the numbers, or a successor chain
+
+| | Gap in one chain | Successor chain | Filled gap |
+|---|---|---|---|
+| A reader sees | Version 4,200, then 1,799,531,415,587 | Version 4,200, then 0 of another `chain_id` | Every number |
+| Promise 2 | Holds | Holds per chain only. Two files say `version=100` | Holds |
+| Running trainers | Continue, as after a rollback | Need a new configuration and state directory, at 300 banks | Continue |
+| Pins, outcomes, audit | Stay in the chain | Stay in the old chain, which no longer serves | Stay |
+| Cost | 25 files, +213 and -88 lines, with the roster's epoch | No change to the chain. A client-side migration was not built | One manifest for each number that *may* have been used |
+
+A filled gap needs a bound on the lost history. Only the clock gives one, and at 1,000 numbers a second a day-old
+backup needs 86 million manifests. The successor is the least invasive in the store, and the most for users.
+
+The gap was less invasive than feared, for two reasons. The epoch's first version is an ordinary rollback, so trainers,
+retention and the evaluation already knew that its parameters do not follow from its parent. And retention already
+skipped "lost" ranges. What did break was every `range(first, last)`, the index's row count, and its checksum, whose
+product overflowed SQLite's integers. The first run found one place that the search had missed: the index added the
+number of staged rows to its highest version.
+
+One integer is the epoch's identifier, its first version and its first roster's number. Every existing rule of the form
+"the higher roster wins" then orders epochs too, in replicas and clients, and no message changed its type.
+
+The price is 13-digit version numbers after a restore. Seconds instead of milliseconds would give 10 digits, but small
+stores commit several versions a second, and would overtake the clock.
+
+## Offline, in three steps
+
+An online restore, in which the admin pushes an epoch to running replicas, would be one command. It was rejected without
+being built. A wiped replica knows only the first roster, so it could not authenticate a later admin. And a single command
+with `authority.key` could then replace a healthy store, without the banks that host it.
+
+`prepare` works like the promise of Paxos: the replica stops serving, and reports its data with a nonce. `install`
+consumes the nonce. The epoch's roster lists exactly the prepared replicas, and etcd bootstraps only with all of them. So
+of two epochs that share a replica at most one starts, and an old epoch cannot be installed again. It also means that
+a revoked replica is never revived, and that a lost renewal of a replica's certificate needs no special case.
+
+Each replica keeps a checksummed copy of the ledger in a plain file, at most 1 s old. A backup is therefore a file copy in
+the right order, the same for a running and a stopped replica, and needs no quorum. The first version of `prepare` read only
+that copy, and lost an update that was acknowledged just before the stop. It now adds the later writes from the database.
+
+## The models
+
+`tests/store/test_epoch_model.py` explores every state within its bounds, and calls the real decision functions.
+The order was not the planned one: the decisions were written first, and the models second.
+
+**Numbers.** Two replicas, two disk losses, three preparations and two signed epochs, with cancellation, interrupted
+installation, an old epoch that keeps running, and an admin's clock that is a day behind, right or a day ahead.
+
+| Variant | States | Result |
+|---|---|---|
+| As built | 93,278 | No violation |
+| Highest known number + 1,000,000, like etcd's `--bump-revision` | 642 | A replica publishes a lower number when one backup is restored twice |
+| No nonce | 53 | Two models share a number, since an epoch starts twice |
+| Every clock a day ahead in the first restore | 887 | A lower number. This remains: readers refuse it and halt the store, which records the number |
+
+**Rosters.** Two admins revoke, renew and add one member again, between backups and restores that lack the other admin's
+log. With both logs, no revoked certificate may be listed and no member lost. The test runs 5 steps. Runs of 7 steps found
+three faults in the merge, none of which an example-based test had found:
+
+1. A member that was revoked and added again with a new key looked like a renewal across an epoch's first roster, and was
+   revoked with the old key. A renewal must now keep a certificate.
+2. A restore that listed a renewed certificate, without knowing its origin, looked like a deliberate readmission, and cancelled
+   the member's revocation. Only the original certificate now does.
+3. A member that two branches had added with different keys lost the key in use, since a member has at most two.
+
+A grow-only set of revoked keys in each roster was the alternative. It would not cover revocations under 0.7.0, grows by
+every yearly renewal, and misses a renewal of a revoked member in another branch.
+
+## Revocations that no file has
+
+The admin's directory may be as old as the backup. Running trainers still hold the newest roster, so they present it when
+they see a new epoch. Halting on that evidence would have been simpler, but costs a second restore at every bank. The store
+instead refuses the revoked certificates, and asks for `merge`. A restarted trainer has saved too little of the roster for this.
+
+## One lying replica
+
+A replica's prepared directory is as untrusted as its answers. `sign` continues only from a head with a quorum's certificate,
+and rebuilds the model from the oldest snapshot, comparing every later one. If a ledger is ahead of its files, no surviving
+version may have a certificate, and the admin must name one with `--version`.
+
+## Results
+
+Real processes on three shared cores, with four SDK trainers that were not restarted, except after the upgrade. Each case ran once.
+Every run checked that no reader's numbers fell, that no number had two hashes or parameter digests, that the pin
+exported the same bytes, and that a trainer revoked after the backup was refused. All held.
+
+| Replicas | Disaster | Last seen, restored | First merge after the start |
+|---|---|---|---|
+| 1 | Disk lost, online backup, restored twice | 59, 23 | 4.5 s, 5.6 s |
+| 3 | Two disks lost, the survivor was paused for 3 versions | 28, 25 | 10.7 s |
+| 3 | All lost, `cp -r` of a running replica | 21, 13 | 11.5 s |
+| 3 | Two disks lost under 0.7.0, restored with this release | 28, 28 | 9.0 s |
+| 5 | Four disks lost | 18, 18 | 11.4 s |
+
+FULL_SIZE
+
+## Limits
+
+- `sign` and the offline audit read the whole chain, and keep one hash for each version in memory. Backups are not incremental.
+- The epoch's replicas keep their IDs and URLs. With none of their keys left, create a new consortium from `export --backup`.
+- If the manifest of version n + 1 is on no disk and no ledger names n, nothing proves that n was committed, and it is given up too.
