@@ -73,7 +73,7 @@ installation, an old epoch that keeps running, and an admin's clock that is a da
 
 **Rosters.** Two admins revoke, renew and add one member again, between backups and restores that lack the other admin's
 log. With both logs, no revoked certificate may be listed and no member lost. The test runs 5 steps. Runs of 7 steps found
-three faults in the merge, none of which an example-based test had found:
+three faults in the merge, none of which an example-based test had found. The last run passed in 454,736 states.
 
 1. A member that was revoked and added again with a new key looked like a renewal across an epoch's first roster, and was
    revoked with the old key. A renewal must now keep a certificate.
@@ -86,9 +86,9 @@ every yearly renewal, and misses a renewal of a revoked member in another branch
 
 ## Revocations that no file has
 
-The admin's directory may be as old as the backup. Running trainers still hold the newest roster, so they present it when
+The admin's directory may be as old as the backup. Trainers save the newest roster, and present it when
 they see a new epoch. Halting on that evidence would have been simpler, but costs a second restore at every bank. The store
-instead refuses the revoked certificates, and asks for `merge`. A restarted trainer has saved too little of the roster for this.
+instead refuses the revoked certificates, and asks for `merge`.
 
 ## One lying replica
 
@@ -110,7 +110,14 @@ exported the same bytes, and that a trainer revoked after the backup was refused
 | 3 | Two disks lost under 0.7.0, restored with this release | 28, 28 | 9.0 s |
 | 5 | Four disks lost | 18, 18 | 11.4 s |
 
-FULL_SIZE
+| Embedded store, one run each | `backup` | `sign` | `install` | Start to first merge |
+|---|---|---|---|---|
+| 50M parameters, 8 versions in the backup, restored twice | 2.6 s | 5.6 and 5.7 s | 4.7 and 5.4 s | 7.9 and 23.5 s, the second beside a test run |
+| 50,000 synthetic versions of 100 outcomes, 452 MB | 4.3 s | 11.2 s | 5.1 s | 51 s, nearly all to rebuild the index |
+
+`sign` first took 81 s on the long chain, since it wrote and fsynced the same empty delta for every version. A backup with all 33 snapshots
+of the default retention at 50M parameters, about 7 GB, was not timed. The epoch's directory holds only the snapshots that
+deltas cannot replace.
 
 ## Limits
 

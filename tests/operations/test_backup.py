@@ -21,6 +21,7 @@ from volary.protocol.encoding import compute_hash, decode_object, encode_object
 from volary.protocol.errors import InputError, IntegrityError
 from volary.store.config import RetentionConfig
 from volary.store.recovery.backup import open_backup
+from volary.store.recovery.ledger_copy import read_ledgers
 from volary.store.server.process import initialize_store, serve_store
 
 pytestmark = pytest.mark.integration
@@ -104,6 +105,28 @@ def test_backups_under_load_are_complete_while_retention_deletes_and_packs(store
     for path, version in store.call(back_up_under_load()).items():
         assert json.loads(run_volary(f"audit observer.toml --backup {path} --json"))["findings"] == []
         assert open_backup(path).find_newest_complete_version() >= version
+
+
+@pytest.mark.parametrize("cluster", [{"retention": SHORT_RETENTION}], indirect=True)
+def test_backup_is_complete_although_retention_outruns_its_first_pass(store, monkeypatch):
+    async def replace_snapshots():
+        delta_hash = (await store.commit_versions()).manifest.delta_hash
+        while (store.configs[0].data_directory / "blobs/delta" / delta_hash).exists():
+            await store.commit_versions(4)
+            await store.replicas[0].archive.apply_retention()
+        await store.replicas[0].ledger_copier.copy_ledger()
+
+    def read_ledgers_late(*arguments):
+        monkeypatch.undo()
+        store.call(replace_snapshots())
+        return read_ledgers(*arguments)
+
+    store.call(store.commit_versions(2))
+    monkeypatch.setattr("volary.store.recovery.backup.read_ledgers", read_ledgers_late)
+    history = open_backup(store.call(create_backup(store)))
+    assert np.array_equal(
+        history.build_model(history.find_newest_complete_version()), store.call(download_model(store))
+    )
 
 
 @pytest.mark.parametrize("cluster", [{"replica_count": 1}, {"replica_count": 3}], indirect=True)

@@ -34,6 +34,7 @@ from volary.store.recovery.sources import (
 DESCRIPTION_NAME = "backup"
 _FRESHNESS_TIMEOUT = 5 * MAX_COPY_AGE_SECONDS
 _POLL_INTERVAL = 0.05
+_MAX_PASS_COUNT = 4
 
 
 class Participant(msgspec.Struct, frozen=True):
@@ -108,8 +109,12 @@ def write_backup(data_directory: Path, path: Path) -> BackupSummary:
     read_description(data_directory)
     age_seconds, description = _wait_for_ledger_copy(data_directory / LEDGER_COPY_NAME), BackupDescription()
     with create_backup_directory(path, description) as staging:
-        description.unreadable_paths = copy_files([data_directory], staging, is_running=age_seconds is None)
-        history = History(Sources([staging]))
+        # The replica may lack the head's files yet, or replace a snapshot during the copy. A further pass adds those.
+        for _ in range(_MAX_PASS_COUNT):
+            description.unreadable_paths = copy_files([data_directory], staging, is_running=age_seconds is None)
+            history = History(Sources([staging]))
+            if history.complete_versions >= {max(0, history.ledger.head.version), *history.ledger.saved_pins}:
+                break
         version = history.find_newest_complete_version(
             history.ledger.head.version if history.ledger.is_initialized else math.inf
         )

@@ -48,7 +48,8 @@ def _split_by_size(blobs: Iterable[bytes]) -> Iterator[list[bytes]]:
 
 
 def write_blob(directory: Path, kind: BlobKind, data: Buffer) -> None:
-    write_file_atomically(get_blob_directory(directory, kind) / compute_hash(data), data)
+    if not (path := get_blob_directory(directory, kind) / compute_hash(data)).exists():
+        write_file_atomically(path, data)
 
 
 def write_snapshot(directory: Path, manifest_hash: str, snapshot: Snapshot, chunks: Iterable[Buffer]) -> None:
