@@ -6,6 +6,7 @@ import shutil
 
 from msgspec.structs import replace
 
+from tests.support.cluster import wait_until
 from volary.operations.restore import RestoreRequest, sign_restore
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import VersionRecord
@@ -104,3 +105,14 @@ async def revert_disk(cluster, action, index=0):
     copy.rename(directory)
     await cluster.start_replicas(index)
     return result
+
+
+async def wait_until_ready(cluster):
+    await wait_until(lambda: all(replica.get_health().state == "ready" for replica in cluster.replicas.values()))
+
+
+async def wait_for_copies(cluster, version):
+    await wait_until(lambda: all(replica.ledger.view.head.version >= version for replica in cluster.replicas.values()))
+    for replica in cluster.replicas.values():
+        await replica.chain.catch_up()
+        await replica.archive.repair_deltas()
