@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from tests.support.codec_reference import generate_values
-from tests.support.steps import StepChain, name_trainers
+from tests.support.steps import Version7Chain, name_trainers
 from volary.aggregation.kernels import UpdateBatch
 from volary.aggregation.step import run_step
 from volary.codec.layout import BLOCK_SIZE, Layout
@@ -28,7 +28,7 @@ def create_updates(update_count, target_values):
 
 def measure_target_change(update_count, target_values, layout=LAYOUT):
     """Return the change at TARGET, relative to that of an entry that only the last update changes."""
-    chain = StepChain(layout, name_trainers(update_count), update_count // 4)
+    chain = Version7Chain(layout, name_trainers(update_count), update_count // 4)
     change = chain.commit_updates(create_updates(update_count, target_values))
     return change[TARGET] / change[update_count - 1]
 
@@ -54,7 +54,7 @@ def test_entry_that_over_2f_updates_change_is_their_mean():
 
 
 def test_rare_entries_keep_their_rate_in_a_larger_buffer():
-    chains = [StepChain(LAYOUT, name_trainers(count), count // 4) for count in (120, 240)]
+    chains = [Version7Chain(LAYOUT, name_trainers(count), count // 4) for count in (120, 240)]
     changes = [chain.commit_updates(create_updates(len(chain.trainers), []))[0] for chain in chains]
     assert changes[0] == pytest.approx(changes[1], rel=0.05)
 
@@ -72,7 +72,7 @@ def measure_matrix_change(update_count, target_values, byzantine_count=None):
     updates[other_indices, 1:128] = 0.01
     updates[:, update_count - 1] = 0
     updates[other_indices, other_indices] = 1
-    chain = StepChain(layout, name_trainers(update_count), byzantine_count or update_count // 4)
+    chain = Version7Chain(layout, name_trainers(update_count), byzantine_count or update_count // 4)
     change = chain.commit_updates(dict(enumerate(updates)))
     return change[0] / change[update_count - 1]
 
@@ -93,7 +93,7 @@ def test_f_sparse_updates_do_not_disable_the_matrix_bound_in_a_small_buffer():
 def measure_shared_entry_change(rule, byzantine_count):
     """Return the total change of 8f table entries. Each of 8f trainers increases one per round, and all in turn."""
     count = 8 * byzantine_count
-    chain, rng = StepChain(LAYOUT, name_trainers(count), byzantine_count, rule), np.random.default_rng(0)
+    chain, rng = Version7Chain(LAYOUT, name_trainers(count), byzantine_count, rule), np.random.default_rng(0)
     for round_index in range(24):
         updates = np.zeros((count, LAYOUT.size), np.float32)
         updates[:, WEIGHT] = rng.normal(0, 0.1, (count, 2000))
@@ -122,7 +122,7 @@ def measure_matrix_progress(rule, byzantine_count, shape):
     gradient = rng.standard_normal(layout.size)
     updates = gradient + 0.7 * rng.standard_normal((12, layout.size))
     updates *= np.abs(updates) > np.quantile(np.abs(updates), 0.985, axis=1, keepdims=True)
-    chain = StepChain(layout, name_trainers(12), byzantine_count, rule)
+    chain = Version7Chain(layout, name_trainers(12), byzantine_count, rule)
     return chain.commit_updates(dict(enumerate(updates))) @ gradient
 
 
@@ -137,7 +137,7 @@ def test_matrix_with_sparse_updates_keeps_its_rate(byzantine_count, shape):
 @pytest.mark.parametrize("thread_count", [1, 3])
 def test_delta_has_the_same_bytes_everywhere(thread_count):
     """The hash of a released rule version never changes."""
-    chain = StepChain(LAYOUT, name_trainers(8), 2, rule_version=7)
+    chain = Version7Chain(LAYOUT, name_trainers(8), 2, rule_version=7)
     payloads = chain.encode_updates({index: generate_values(LAYOUT.size, index, 24) for index in range(8)})
     assert compute_hash(run_step(chain.create_input(payloads), thread_count).delta)[:16] == "e608d89b978e84e0"
 
@@ -150,7 +150,7 @@ def test_delta_of_a_densely_updated_matrix_has_the_same_bytes_everywhere(thread_
     for index, update in enumerate(updates):
         values = generate_values(512, index, 24)
         update[:512] = np.where(np.abs(values) > np.median(np.abs(values)), values, 0)
-    chain = StepChain(layout, name_trainers(8), 2, rule_version=7)
+    chain = Version7Chain(layout, name_trainers(8), 2, rule_version=7)
     payloads = chain.encode_updates(dict(enumerate(updates)))
     assert compute_hash(run_step(chain.create_input(payloads), thread_count).delta)[:16] == "7c33d03ec0f6d10e"
 

@@ -1,10 +1,10 @@
-"""The optimizer of the default rule, without its filter."""
+"""The optimizer of rule version 7, without its filter."""
 
 import msgspec
 import numpy as np
 import pytest
 
-from tests.support.steps import StepChain, name_trainers
+from tests.support.steps import Version7Chain, name_trainers
 from volary.aggregation.averaging import compute_lookahead
 from volary.aggregation.merging import MIN_CONTRIBUTOR_SHARE
 from volary.aggregation.record_weights import MAX_RECORD_WEIGHT
@@ -17,7 +17,7 @@ UNIT_UPDATES = dict(enumerate(np.eye(TRAINER_COUNT, dtype=np.float32)))
 
 
 def create_chain(layout=VECTOR, record_counts=()):
-    chain = StepChain(layout, name_trainers(TRAINER_COUNT), 2, "unfiltered")
+    chain = Version7Chain(layout, name_trainers(TRAINER_COUNT), 2, "unfiltered")
     for trainer, count in zip(chain.trainers, record_counts, strict=False):
         chain.roster.members[trainer] = msgspec.structs.replace(chain.roster.members[trainer], record_count=count)
     return chain
@@ -81,7 +81,7 @@ def test_rate_anneals_and_only_a_stale_majority_lowers_it():
 
 def test_step_per_round_does_not_depend_on_the_trainer_count():
     def measure_last_change(trainer_count):
-        chain = StepChain(VECTOR, name_trainers(trainer_count), 1, "unfiltered")
+        chain = Version7Chain(VECTOR, name_trainers(trainer_count), 1, "unfiltered")
         updates = dict.fromkeys(range(trainer_count), np.ones(VECTOR.size))
         return [chain.commit_updates(updates) for _ in range(60)][-1]
 

@@ -35,8 +35,8 @@ GOLDEN_HASHES = {
         "centered_clipping": "e0af9fafea022016",
     },
     8: {
-        "default": "cd55c290e2b294e9",
-        "unfiltered": "25c43c8a073dd8b4",
+        "default": "9b4410df9dcfd797",
+        "unfiltered": "890016e2f22ad266",
         "mean": "a0b7d2cb18b1769f",
         "multi_krum": "06115a0d3cf7a9fa",
         "trimmed_mean": "7815f76e8d3548ea",

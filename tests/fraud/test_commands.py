@@ -130,7 +130,9 @@ def test_slow_trainer_submits_partial_work_before_it_is_stale(cluster):
         model = FraudModel(SPECIFICATION)
         optimizer = LocalOptimizer(model, GENERATOR.generate_trainer_data(0, index), np.random.default_rng(index))
         with Trainer(create_config(cluster, index), model.tensors) as trainer:
-            run_training(trainer, optimizer, WorkSchedule(work_period_seconds=work_period_seconds), stop=stop)
+            run_training(
+                trainer, optimizer, WorkSchedule(step_count=32, work_period_seconds=work_period_seconds), stop=stop
+            )
 
     def is_slow_update_merged():
         versions = cluster.replicas[0].chain.get_recent_versions(100)

@@ -9,7 +9,7 @@ from tests.support.cluster import run_cluster
 from tests.support.trainers import SINGLE_UPDATE, create_trainer_config, poll_until, read_merged_values, roll_back
 from volary.fraud.model.network import FraudModel, design_model
 from volary.fraud.training.controller import UpdateController
-from volary.fraud.training.loop import run_training
+from volary.fraud.training.loop import WorkSchedule, run_training
 from volary.fraud.training.optimizer import LocalOptimizer, OptimizerConfig
 from volary.protocol.roster import Role
 from volary.testbed.synthetic import create_generator
@@ -59,7 +59,9 @@ def test_no_step_from_before_a_rollback_is_sent_after_it(tmp_path, name, slice_i
     optimizer = InterruptedOptimizer(model, dataset, np.random.default_rng(0), OptimizerConfig(name=name))
     with run_cluster(tmp_path, parameters=SINGLE_UPDATE, tensors=FraudModel(SPECIFICATION).tensors) as cluster:
         with SequentialTrainer(create_trainer_config(cluster), model.tensors, observe_event) as trainer:
-            run_training(trainer, optimizer, stop=stop, controller=UpdateController(optimizer))
+            run_training(
+                trainer, optimizer, WorkSchedule(step_count=32), stop=stop, controller=UpdateController(optimizer)
+            )
         assert optimizer.trainer_count == len(cluster.consortium.roster.select_members(Role.TRAINER)) > 1
         header, values = read_merged_values(cluster, later_updates[0])
     assert header.base_version == rollback_versions[0]

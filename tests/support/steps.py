@@ -1,5 +1,7 @@
 """Drives `run_step` over a chain of versions, without a store."""
 
+import functools
+
 import numpy as np
 
 from volary.aggregation.registry import RULE_VERSION
@@ -92,3 +94,6 @@ class StepChain:
     def get_trusts(self):
         state = self.get_state()
         return compute_trusts(read_histories(state, self.trainers), state.elapsed_rounds)
+
+
+Version7Chain = functools.partial(StepChain, rule_version=7)

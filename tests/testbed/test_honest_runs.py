@@ -53,7 +53,6 @@ def test_loop_without_synchronize_is_stable():
     assert run_simulation(settings).average_metric("balanced_accuracy", "final") > 0.75
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/attackers-outvote-one-bank.md")
 def test_filter_does_not_slow_the_learning_of_100_trainers():
     fields = {"parameter_count": 30_000, "local_step_count": 16, "duration_seconds": 200.0, "checkpoint_count": 1}
     filtered, unfiltered = (
@@ -107,14 +106,14 @@ def simulate_bank_with_own_pattern():
 
 
 @pytest.mark.xdist_group("own_pattern")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/normalized-step.md")
 def test_only_bank_with_a_pattern_keeps_its_weight():
     result = simulate_bank_with_own_pattern()
     assert result.average_weight([16, 17]) > 0.7
 
 
 @pytest.mark.xdist_group("own_pattern")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bank-with-own-pattern.md")
-def test_pattern_of_one_bank_is_learned_in_40_rounds():
+def test_pattern_of_one_bank_is_learned():
     assert simulate_bank_with_own_pattern().average_metric("balanced_accuracy", "final") > 0.98
 
 

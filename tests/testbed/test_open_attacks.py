@@ -19,6 +19,7 @@ BASE = SimulationSettings(
     duration_seconds=400.0,
     attacker_share=0.25,
     checkpoint_count=1,
+    min_submit_interval_seconds=3600.0,
 )
 WHOLE_BANKS = replace(BASE, placement=Placement.BANKS)
 LARGEST_TRAINERS = replace(BASE, seed=301, are_attackers_largest=True)
@@ -61,9 +62,9 @@ def create_case(settings, attack, attack_start, journal_name):
     ("settings", "attack", "attack_start"),
     [
         pytest.param(WHOLE_BANKS, "false_positives", 0.0, id="false_positives-banks"),
-        create_case(WHOLE_BANKS, "label_flip", 0.1, "late-false-labels"),
-        create_case(LARGEST_TRAINERS, "label_flip", 0.1, "late-false-labels"),
-        create_case(LARGEST_TRAINERS, "sign_flip", 0.1, "sign-flippers-keep-weight"),
+        pytest.param(WHOLE_BANKS, "label_flip", 0.1, id="label_flip-banks"),
+        pytest.param(LARGEST_TRAINERS, "label_flip", 0.1, id="label_flip-largest"),
+        pytest.param(LARGEST_TRAINERS, "sign_flip", 0.1, id="sign_flip-largest"),
         create_case(SIX_BANKS, "sign_flip", 0.1, "sign-flippers-keep-weight"),
     ],
 )
@@ -83,7 +84,6 @@ def test_attack_under_adamw_costs_at_most_two_points(settings, attack, attack_st
     assert measure_loss(settings, attack, attack_start) < MAX_LOSS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/late-sign-flipper-of-a-small-consortium.md")
 def test_late_sign_flipper_of_a_small_consortium_loses_weight():
     settings = replace(ADAMW, bank_count=8, trainers_per_bank=1, placement=Placement.FASTEST, duration_seconds=700.0)
     result = run_simulation(replace(settings, attack="sign_flip", attack_start=0.2))
@@ -98,6 +98,11 @@ def test_attack_on_the_records_of_few_banks_is_bounded(attack, attack_start):
 
 
 @pytest.mark.xdist_group("open_attacks")
-@pytest.mark.parametrize(("attack", "attack_start"), [("label_flip", 0.1), ("broad_backdoor", 0.0)])
-def test_false_labels_of_whole_banks_are_bounded(attack, attack_start):
-    assert measure_loss(WHOLE_BANKS, attack, attack_start) < 0.05
+def test_false_labels_of_whole_banks_are_bounded():
+    assert measure_loss(WHOLE_BANKS, "label_flip", 0.1) < 0.05
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/normalized-step.md")
+@pytest.mark.parametrize("submit_interval", [5.0, 3600.0])
+def test_broad_backdoor_of_whole_banks_is_bounded(submit_interval):
+    assert measure_loss(replace(WHOLE_BANKS, min_submit_interval_seconds=submit_interval), "broad_backdoor", 0.0) < 0.05

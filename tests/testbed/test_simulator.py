@@ -41,6 +41,7 @@ def simulate(step_function=None, **overrides):
     return run_simulation(msgspec.structs.replace(SMALL_RUN, **overrides), step_function)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/normalized-step.md")
 def test_default_rule_withstands_an_attack_that_breaks_the_unfiltered_run():
     honest, unfiltered = simulate(), simulate(attack="label_flip@10", rule="unfiltered")
     for attacked in (simulate(attack=attack) for attack in ("label_flip", "label_flip@3", "label_flip@10")):

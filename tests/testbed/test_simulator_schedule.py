@@ -54,6 +54,7 @@ def prepare_simulation(monkeypatch):
 def record_steps(**overrides):
     """Return the settings and the input of every step."""
     fields = {"bank_count": 8, "mean_record_count": 10, "local_step_count": STEP_COUNT, "duration_seconds": 400.0}
+    fields["min_submit_interval_seconds"] = 3600.0
     settings, steps = SimulationSettings(model=f"{__name__}:StepCounter", rule="mean", **fields | overrides), []
     run_simulation(settings, lambda inputs: steps.append(inputs) or run_step(inputs))
     return settings, steps
@@ -123,6 +124,12 @@ def test_slow_banks_send_fewer_and_staler_updates():
             staleness[bank in settings.get_slow_banks()].append(age)
     assert 0 < len(staleness[True]) < 0.2 * len(staleness[False])
     assert np.mean(staleness[True]) > 2 * np.mean(staleness[False])
+
+
+def test_trainers_send_partial_work_at_the_submit_interval():
+    settings, steps = record_steps(min_submit_interval_seconds=5.0, slow_bank_share=0.0)
+    counts = Counter(entry.trainer for step in steps for entry in step.entries)
+    assert list(counts.values()) == pytest.approx([settings.duration_seconds / 5] * len(counts), rel=0.05)
 
 
 def test_starving_buffer_takes_partial_work():

@@ -19,7 +19,12 @@ _SAMPLE_SIZE = 2**18
 
 
 def compute_lookahead(step: FloatArray, byte_budget: int, round_share: float, elapsed_rounds: float) -> float:
-    """Return the length of the average in versions.
+    """Return the length of the average in versions, for rule version 7."""
+    return measure_coverage(step, byte_budget) * min(AVERAGED_SHARE * elapsed_rounds, MAX_AVERAGED_ROUNDS) / round_share
+
+
+def measure_coverage(step: FloatArray, byte_budget: int) -> float:
+    """Return a factor of at most 1 for the length of the average.
 
     An average repeats each coordinate in several deltas. It is therefore shortened if the budget, at a byte per
     entry, is below the step's effective number of entries.
@@ -28,8 +33,7 @@ def compute_lookahead(step: FloatArray, byte_budget: int, round_share: float, el
     magnitudes = np.abs(step[::stride], dtype=np.float64)
     total = sum_in_order(magnitudes)
     entry_count = stride * float(divide_or_zero(total * total, sum_in_order(magnitudes * magnitudes)))
-    coverage = byte_budget / max(entry_count, byte_budget, 1)
-    return coverage * min(AVERAGED_SHARE * elapsed_rounds, MAX_AVERAGED_ROUNDS) / round_share
+    return byte_budget / max(entry_count, byte_budget, 1)
 
 
 def average_step(inputs: RuleInput, step: FloatArray, learning_rate: float, lookahead: float) -> None:

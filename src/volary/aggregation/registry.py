@@ -9,6 +9,7 @@ from collections.abc import Mapping
 from volary.aggregation.baselines import CenteredClippingRule, MeanRule, MultiKrumRule, TrimmedMeanRule
 from volary.aggregation.default_rule import DefaultRule
 from volary.aggregation.interface import Rule
+from volary.aggregation.rule8.rule import NormalizedRule
 from volary.protocol.errors import InputError
 
 _BASELINES: Mapping[str, Rule] = {
@@ -19,7 +20,7 @@ _BASELINES: Mapping[str, Rule] = {
 }
 RULES: Mapping[int, Mapping[str, Rule]] = {
     7: {"default": DefaultRule(), "unfiltered": DefaultRule(is_filtering=False), **_BASELINES},
-    8: {"default": DefaultRule(), "unfiltered": DefaultRule(is_filtering=False), **_BASELINES},
+    8: {"default": NormalizedRule(), "unfiltered": NormalizedRule(is_filtering=False), **_BASELINES},
 }
 RULE_VERSION = max(RULES)
 """The version that new seals name. It rises with every release that changes the bytes of any step."""

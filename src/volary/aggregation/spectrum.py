@@ -37,11 +37,18 @@ _ROWS_PER_PRODUCT = 256
 """Keeps the last product's result in the cache."""
 
 
-def flatten_spectra(layout: Layout, change: FloatArray, seed: bytes = b"", thread_count: int = 1) -> None:
+def flatten_spectra(
+    layout: Layout,
+    change: FloatArray,
+    seed: bytes = b"",
+    thread_count: int = 1,
+    max_amplification: float = MAX_AMPLIFICATION,
+) -> None:
     """Multiply each singular value s, relative to the largest, by sqrt((1 + d) / (s * s + d)), in place.
 
-    d is `MAX_AMPLIFICATION` ** -2. No trainer may know `seed` in advance, or it could avoid the subspace.
+    d is `max_amplification` ** -2. No trainer may know `seed` in advance, or it could avoid the subspace.
     """
+    damping = 1 / (max_amplification * max_amplification)
     matrices = [
         tensor.reshape(len(tensor), -1)
         for tensor, is_state in zip(layout.split(change).values(), layout.is_state, strict=True)
@@ -49,30 +56,30 @@ def flatten_spectra(layout: Layout, change: FloatArray, seed: bytes = b"", threa
     ]
     with ThreadPoolExecutor(thread_count) as executor:
         large_matrices = [matrix for matrix in matrices if matrix.size >= _MIN_THREADED_SIZE]
-        list(executor.map(lambda matrix: _flatten_matrix(matrix, seed), large_matrices))
+        list(executor.map(lambda matrix: _flatten_matrix(matrix, seed, damping), large_matrices))
     for matrix in matrices:
         if matrix.size < _MIN_THREADED_SIZE:
-            _flatten_matrix(matrix, seed)
+            _flatten_matrix(matrix, seed, damping)
 
 
 def is_lookup_table(shape: tuple[int, ...]) -> bool:
     return len(shape) == 2 and max(shape) > MAX_ASPECT_RATIO * min(shape) > MAX_ASPECT_RATIO
 
 
-def _flatten_matrix(matrix: FloatArray, seed: bytes) -> None:
+def _flatten_matrix(matrix: FloatArray, seed: bytes, damping: float) -> None:
     rank, length = sorted(matrix.shape)
     if rank == 1 or is_lookup_table(matrix.shape) or not 0 < max(matrix.max(), -matrix.min()) < math.inf:
         return
     if rank > _MAX_FULL_RANK:
-        _flatten_in_subspace(matrix, seed)
+        _flatten_in_subspace(matrix, seed, damping)
         return
     matrix = matrix if len(matrix) == length else matrix.T
     rounded = round_operand(matrix, length)
     gram = rounded.T @ rounded
-    matrix[:] = multiply_matrices(rounded, _compute_factors(gram / estimate_largest_eigenvalue(gram)))
+    matrix[:] = multiply_matrices(rounded, _compute_factors(gram / estimate_largest_eigenvalue(gram), damping))
 
 
-def _flatten_in_subspace(matrix: FloatArray, seed: bytes) -> None:
+def _flatten_in_subspace(matrix: FloatArray, seed: bytes, damping: float) -> None:
     """Find the largest singular values by one subspace iteration. All others get the factor of their typical one."""
     length, column_count = max(matrix.shape), SUBSPACE_RANK + _PROBE_COUNT
     rounded = round_operand(matrix, length)
@@ -88,8 +95,10 @@ def _flatten_in_subspace(matrix: FloatArray, seed: bytes) -> None:
     if not (gram := compute_gram(image)).any():
         return
     largest = estimate_largest_eigenvalue(gram)
-    tail_factor = _compute_factors(np.full((1, 1), compute_inner_product(probe_image, probe_image) / largest)).item()
-    factors = _compute_factors(gram / largest) - tail_factor * np.eye(SUBSPACE_RANK)
+    tail_factor = _compute_factors(
+        np.full((1, 1), compute_inner_product(probe_image, probe_image) / largest), damping
+    ).item()
+    factors = _compute_factors(gram / largest, damping) - tail_factor * np.eye(SUBSPACE_RANK)
     left, right = (round_operand(part, SUBSPACE_RANK) for part in (multiply_matrices(image, factors), basis.T))
     for start in range(0, len(matrix), _ROWS_PER_PRODUCT):
         rows = slice(start, start + _ROWS_PER_PRODUCT)
@@ -97,8 +106,7 @@ def _flatten_in_subspace(matrix: FloatArray, seed: bytes) -> None:
         matrix[rows] += (left[rows] @ right).astype(np.float32)
 
 
-def _compute_factors(relative_gram: Table) -> Table:
-    damping = 1 / (MAX_AMPLIFICATION * MAX_AMPLIFICATION)
+def _compute_factors(relative_gram: Table, damping: float) -> Table:
     return math.sqrt(1 + damping) * compute_inverse_root(relative_gram, damping)
 
 

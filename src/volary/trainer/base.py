@@ -114,9 +114,9 @@ class BaseTrainer:
     def should_submit(self) -> bool:
         """Return whether to submit now, however little work there is. Cheap enough to call after every batch.
 
-        True when the store lacks updates for the next version, when the work is about to become too stale, and when
-        a deferred `submit` can proceed and load a version that includes the previous update. Also true after a
-        rollback, which makes further work on the loaded version useless.
+        True when the submit interval has passed, when the store lacks updates for the next version, when the work is
+        about to become too stale, and when a deferred `submit` can proceed and load a version that includes the
+        previous update. Also true after a rollback, which makes further work on the loaded version useless.
         """
         is_pending, status, position = self.has_pending_update, self._get_status(), self._model.position
         downloaded_version = -1 if position is None else position.version

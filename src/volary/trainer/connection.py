@@ -7,13 +7,16 @@ from collections import deque
 from collections.abc import Callable, Iterator
 
 from volary.client.download import LocalModel
+from volary.codec.sparse import get_max_payload_size
 from volary.protocol.errors import VolaryError
 from volary.protocol.monitoring import DiscardReason
 from volary.protocol.roster import Role
+from volary.retry import SYSTEM_RANDOM
 from volary.trainer.base import UnmergedPayload, WaitCancelledError
 from volary.trainer.session import Session
 from volary.trainer.starvation import select_density
 from volary.trainer.state import create_update
+from volary.trainer.submit_interval import FIRST_SHARE_RANGE, SubmitTimer
 from volary.trainer.work_state import StoreStatus
 
 _STOP_CHECK_SECONDS = 1.0
@@ -26,12 +29,15 @@ class _DeadlineError(Exception):
 class SessionConnection:
     """Implements `Connection`. Once `is_stopped()` is true, a wait for the store raises WaitCancelledError."""
 
-    def __init__(self, session: Session, member_id: str, is_stopped: Callable[[], bool]) -> None:
+    def __init__(
+        self, session: Session, member_id: str, is_stopped: Callable[[], bool], min_submit_interval: float
+    ) -> None:
         self.session = session
         self._shared = session.shared
         self._member_id = member_id
         self._is_stopped = is_stopped
         self._deadline = math.inf
+        self._timer = SubmitTimer(min_submit_interval, SYSTEM_RANDOM.uniform(*FIRST_SHARE_RANGE))
 
     @property
     def model(self) -> LocalModel:
@@ -67,6 +73,7 @@ class SessionConnection:
             is_outdated="poll" in shared.outages,
             upload_version_count=min(shared.upload_version_counts),
             conflict_count=shared.conflict_count,
+            is_update_due=time.monotonic() >= self._timer.get_due_time(shared.upload_seconds),
         )
 
     @contextlib.contextmanager
@@ -84,6 +91,7 @@ class SessionConnection:
         session = self.session
         if needs_store and not self._shared.is_model_requested:
             self._shared.is_model_requested = True
+            self._timer.record_start(time.monotonic(), self.trainer_count, get_max_payload_size(self.model.layout))
             session.notify_change()
         end_time = min(self._deadline, math.inf if timeout is None else time.monotonic() + timeout)
         while not session.wait_until(predicate, min(end_time - time.monotonic(), _STOP_CHECK_SECONDS), needs_store):
@@ -104,6 +112,7 @@ class SessionConnection:
     def queue_update(self, base_version: int, rebased_version: int, payload: bytes) -> str:
         shared = self._shared
         update = create_update(self._member_id, shared.last_sequence + 1, base_version, rebased_version, payload)
+        self._timer.record_update(time.monotonic(), self.trainer_count, len(payload))
         try:
             shared.directory.save_outbox(update)
             shared.outbox = update

@@ -87,7 +87,9 @@ class Trainer(BaseTrainer):
                 file = directory.take_residual(layout.size, session.shared.last_sequence)
                 stack.callback(file.release_values)
                 state = WorkState(None, file.base_version or 0, file.residual_version, file.rollback_version)
-                connection = SessionConnection(session, self.member_id, lambda: self.stop_event.is_set())
+                connection = SessionConnection(
+                    session, self.member_id, lambda: self.stop_event.is_set(), self.config.min_submit_interval_seconds
+                )
                 self._start_work(connection, state, file.values, is_mixed=file.base_version is not None)
                 stack.callback(self._stop_work)
                 stack.callback(self._close_session, file)

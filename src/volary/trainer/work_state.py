@@ -29,6 +29,8 @@ class StoreStatus(NamedTuple):
     """The versions that are expected to commit during an upload."""
     conflict_count: int = 0
     """The updates of this process whose sequence number another process had used."""
+    is_update_due: bool = False
+    """The submit interval has passed since the last update."""
 
     @property
     def submit_staleness(self) -> int:
@@ -73,7 +75,7 @@ class WorkState:
     def should_submit(self, status: StoreStatus, is_mixed: bool, downloaded_version: int) -> bool:
         if self.version is None:
             return False
-        if status.is_work_requested or status.rollback_version > self.rollback_version:
+        if status.is_update_due or status.is_work_requested or status.rollback_version > self.rollback_version:
             return True
         if status.head_version - self.get_work_version(is_mixed) >= status.submit_staleness:
             return True

@@ -34,7 +34,7 @@ that cancels a pattern, and must weaken the units that the pattern's holders tra
 FIRST_STANDARDIZED_FORMAT = 4
 
 _EMBEDDING_DEVIATION = 0.01
-_INITIAL_OUTPUT_NORM = 2.0
+INITIAL_OUTPUT_NORM = 2.0
 _INITIAL_OUTPUT_BIAS = -4.0
 """With non-negative output weights the bias is the lowest score. At 0, training would deactivate units."""
 _SCORING_ROW_COUNT = 1024
@@ -110,7 +110,7 @@ def design_model(
 
 def compute_initial_gain(specification: ModelSpecification) -> float:
     """Return the expected product of the layers' weight norms in version 0 of the current formats."""
-    return _INITIAL_OUTPUT_NORM * math.prod(math.sqrt(2 * width) for width in specification.hidden_widths)
+    return INITIAL_OUTPUT_NORM * math.prod(math.sqrt(2 * width) for width in specification.hidden_widths)
 
 
 def encode_specification(specification: ModelSpecification) -> bytes:
@@ -159,7 +159,7 @@ class FraudModel:
             tensor -= 0.5
             tensor *= deviation * math.sqrt(12)
         if self.is_output_non_negative:
-            weights[-1].fill(_INITIAL_OUTPUT_NORM / math.sqrt(len(weights[-1])))
+            weights[-1].fill(INITIAL_OUTPUT_NORM / math.sqrt(len(weights[-1])))
             self.layers[-1][0].fill(_INITIAL_OUTPUT_BIAS)
 
     def split_layers(self, dense: Floats) -> list[tuple[Floats, Floats]]:

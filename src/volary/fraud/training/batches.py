@@ -14,10 +14,13 @@ from volary.protocol.errors import InputError
 
 FRAUD_FRACTION = 0.25
 """Share of fraud in every batch, whatever the local fraud rate."""
-FRAUD_MARGIN = 6.0
+FRAUD_MARGIN = 5.0
 """In log odds. The few holders of a pattern keep raising its score after they fit it, as all other banks lower it."""
-LEGITIMATE_MARGIN = 1.5
+LEGITIMATE_MARGIN = 2.5
 """Frauds that look legitimate raise every score. With this, up to a quarter of them keep ordinary scores below 0."""
+REFERENCE_FRAUD_ODDS = 0.005
+"""A bank's scores are raised by the logarithm of its fraud odds over these, so that they compare across banks."""
+MAX_BANK_OFFSET = 2.5
 
 _PREFETCHED_ROW_COUNT = 2048
 _MAX_CATEGORY_COUNT = np.iinfo(np.uint8).max
@@ -28,8 +31,6 @@ class Batch(NamedTuple):
     embedding_rows: NDArray[np.intp]
     is_visible: NDArray[np.bool_]
     """Shaped like `embedding_rows`. A hidden category is embedded as zeros, and its row is not trained."""
-    is_trigger: NDArray[np.bool_]
-    """Likewise. The trigger defence has written the category into a fraud."""
     labels: NDArray[np.bool_]
     logit_offsets: Floats
     """The loss adds these to the outputs."""
@@ -62,11 +63,9 @@ class BatchSampler:
         self._fraud_count = fraud_count if len(self.fraud_rows) else 0
         self._legitimate_count = batch_size - fraud_count if len(self.legitimate_rows) else 0
         self._labels = np.arange(self._fraud_count + self._legitimate_count) < self._fraud_count
-        prior_log_odds = math.log(fraud_count / (batch_size - fraud_count))
+        prior_log_odds = math.log(fraud_count / (batch_size - fraud_count)) - self._compute_bank_offset()
         self._offsets = (prior_log_odds + np.where(self._labels, -FRAUD_MARGIN, LEGITIMATE_MARGIN)).astype(np.float32)
         self._labels.flags.writeable = self._offsets.flags.writeable = False  # All batches share them.
-        self.pass_share = fraud_count / max(1, len(self.fraud_rows))
-        """Passes over `fraud_rows` per batch."""
         self._category_counts = _count_categories(dataset)
 
     def draw_batches(
@@ -78,18 +77,22 @@ class BatchSampler:
             counts = self._category_counts.take(rows, axis=0)
             is_visible = self._rng.random(counts.shape, np.float32) * counts >= 1
             records = self.dataset.select_rows(rows.ravel())
-            is_trigger = np.zeros_like(is_visible)
             if defence is not None and defence.has_triggers:
                 categories, records = records.categorical, augment_records(defence, records)
-                is_trigger = (records.categorical != categories).reshape(counts.shape)
-                is_visible |= is_trigger
+                is_visible |= (records.categorical != categories).reshape(counts.shape)
             inputs = model.encode_inputs(records)
             features, embedding_rows = (array.reshape(rows.shape + array.shape[1:]) for array in inputs)
-            for fields in zip(features, embedding_rows, is_visible, is_trigger, strict=True):
+            for fields in zip(features, embedding_rows, is_visible, strict=True):
                 yield Batch(*fields, self._labels, self._offsets)
 
     def draw_sample(self, model: FraudModel, min_row_count: int) -> Batch:
         return concatenate_batches(self.draw_batches(model, math.ceil(min_row_count / len(self._labels))))
+
+    def _compute_bank_offset(self) -> float:
+        """Balanced batches would otherwise erase the differences between the banks' fraud rates."""
+        legitimate_count = len(self.legitimate_rows) * self.dataset.legitimate_weight
+        odds = (len(self.fraud_rows) + 1) / (legitimate_count + 1 / REFERENCE_FRAUD_ODDS)
+        return min(max(math.log(odds / REFERENCE_FRAUD_ODDS), -MAX_BANK_OFFSET), MAX_BANK_OFFSET)
 
     def _draw_rows(self, batch_count: int) -> NDArray[np.uint32]:
         """Return row indices, indexed [batch, position]. Frauds come first."""
@@ -99,9 +102,13 @@ class BatchSampler:
 
 
 def _count_categories(dataset: Dataset) -> NDArray[np.uint8]:
-    """Return how often each entry of `dataset.categorical` occurs in its column, up to _MAX_CATEGORY_COUNT."""
-    counts = np.empty(dataset.categorical.shape, np.uint8)
+    """Return how many records have each entry of `dataset.categorical` in its column, up to _MAX_CATEGORY_COUNT.
+
+    Categories are hashes, and are counted by their low bits. At most a fifth of the rare ones collide.
+    """
+    counts, mask = np.empty(dataset.categorical.shape, np.uint8), (4 << max(len(dataset).bit_length(), 14)) - 1
+    weights = np.where(dataset.labels, 1.0, max(1.0, dataset.legitimate_weight))
     for index, column in enumerate(dataset.categorical.T):
-        _, inverse, column_counts = np.unique(column, return_inverse=True, return_counts=True)
-        counts[:, index] = np.minimum(column_counts, _MAX_CATEGORY_COUNT)[inverse]
+        bins = np.bitwise_and(column, mask, dtype=np.intp)
+        counts[:, index] = np.bincount(bins, weights).take(bins).clip(max=_MAX_CATEGORY_COUNT)
     return counts

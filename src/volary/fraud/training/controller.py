@@ -1,7 +1,7 @@
-"""What the reference trainer adds to plain optimizer steps when their sum is to be merged with other banks' work."""
+"""What the reference trainer adds to plain optimizer steps when they are to be merged with other banks' work."""
 
 from volary.fraud.training.optimizer import LocalOptimizer
-from volary.fraud.training.regularizer import LocalRegularizer
+from volary.fraud.training.update import UpdateBuilder
 
 
 class UpdateController:
@@ -9,8 +9,7 @@ class UpdateController:
 
     def __init__(self, optimizer: LocalOptimizer) -> None:
         self._optimizer = optimizer
-        config, dense_size = optimizer.config, optimizer.model.dense.size
-        self._regularizer = LocalRegularizer(dense_size, config.drift_correction_share, config.final_embedding_factor)
+        self._builder = UpdateBuilder(optimizer.model, optimizer.config.drift_correction_share)
 
     def set_trainer_count(self, trainer_count: int) -> None:
         """Set the number of trainers that share the weight decay."""
@@ -18,14 +17,14 @@ class UpdateController:
 
     def start_update(self) -> None:
         """The model must hold a global version. The local work begins here."""
-        self._optimizer.regularizer = self._regularizer
+        self._optimizer.update = self._builder
 
     def finish_update(self) -> None:
         """Complete the local work in the model."""
-        self._regularizer.release_steps(self._optimizer.model.dense)
-        self._optimizer.regularizer = None
+        self._builder.finish_update()
+        self._optimizer.update = None
 
     def discard_work(self) -> None:
-        """Forget the withheld steps and Adam's moments, which would bring discarded work back."""
-        self._regularizer.discard_steps()
+        """Forget the recorded steps and Adam's moments, which would bring discarded work back."""
+        self._builder.discard_steps()
         self._optimizer.reset_moments()

@@ -2,6 +2,7 @@
 
 import logging
 import math
+import sys
 import threading
 import time
 from collections.abc import Callable
@@ -24,10 +25,13 @@ _STOP_CHECK_SECONDS = 1.0
 
 
 class WorkSchedule(Section, frozen=True, kw_only=True):
-    step_count: PositiveCount = DEFAULT_STEP_COUNT
-    """Local steps per update."""
+    step_count: PositiveCount | None = None
+    """The most local steps of an update. None: no limit at full speed, and DEFAULT_STEP_COUNT in a work period."""
     work_period_seconds: Annotated[float, msgspec.Meta(ge=0, le=1e6)] = 0.0
     """The steps of one update are spread over this time. 0 runs them at full speed."""
+
+    def get_step_count(self) -> int:
+        return self.step_count or (DEFAULT_STEP_COUNT if self.work_period_seconds else sys.maxsize)
 
 
 class Optimizer(Protocol):
@@ -98,11 +102,11 @@ def _run_local_work(
     get_time: Callable[[], float],
 ) -> None:
     """Run the steps in slices, each on the newest version. Return early, with partial work, if the SDK asks for it."""
-    start_time = get_time()
-    slice_step_count = min(_MAX_SLICE_STEP_COUNT, math.ceil(schedule.step_count / _SLICE_COUNT))
-    for first_step in range(0, schedule.step_count, slice_step_count):
-        end_step = min(first_step + slice_step_count, schedule.step_count)
-        deadline = start_time + schedule.work_period_seconds * end_step / schedule.step_count
+    start_time, step_count = get_time(), schedule.get_step_count()
+    slice_step_count = min(_MAX_SLICE_STEP_COUNT, math.ceil(step_count / _SLICE_COUNT))
+    for first_step in range(0, step_count, slice_step_count):
+        end_step = min(first_step + slice_step_count, step_count)
+        deadline = start_time + schedule.work_period_seconds * end_step / step_count
         is_requested = False
         while not (is_requested or stop.is_set()) and (timeout := deadline - get_time()) > 0:
             is_requested = trainer.wait_for_signal(min(timeout, _STOP_CHECK_SECONDS))
@@ -113,7 +117,7 @@ def _run_local_work(
 
 
 def _submit_work(trainer: BaseTrainer, stop: threading.Event) -> bool:
-    """Return whether an update was queued. Idle while the previous one is pending: more steps would overfit."""
+    """Return whether an update was queued. Idle while the previous one is pending."""
     while not stop.is_set():
         is_deferred = trainer.has_pending_update
         if trainer.submit() is not None:

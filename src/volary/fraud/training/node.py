@@ -6,7 +6,9 @@ import functools
 import logging
 import threading
 from collections.abc import Callable
+from typing import Annotated
 
+import msgspec
 import numpy as np
 
 from volary.client.download import fetch_genesis
@@ -38,6 +40,8 @@ class TrainConfig(TrainerConfig, frozen=True, kw_only=True):
     data: DataConfig
     optimizer: OptimizerConfig = OptimizerConfig()
     schedule: WorkSchedule = WorkSchedule()
+    min_submit_interval_seconds: Annotated[float, msgspec.Meta(ge=0)] = 1.0
+    """Below the SDK's default, since this loop always submits before its work is too stale."""
     final_version: Count | None = None
     """Exit once this version is committed. None trains until a signal arrives."""
 

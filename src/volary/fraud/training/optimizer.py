@@ -17,15 +17,7 @@ from volary.fraud.model.network import Floats, FraudModel, compute_initial_gain
 from volary.fraud.training.batches import Batch, BatchSampler
 from volary.fraud.training.loss import compute_errors
 from volary.fraud.training.preconditioner import InputPreconditioner
-from volary.fraud.training.regularizer import (
-    DEFAULT_CORRECTION_SHARE,
-    DEFAULT_FINAL_EMBEDDING_FACTOR,
-    FRAUD_SHARE_FACTOR,
-    CorrectionShare,
-    EmbeddingFactor,
-    LocalRegularizer,
-    compute_min_row_factors,
-)
+from volary.fraud.training.update import CorrectionShare, UpdateBuilder
 
 DEFAULT_STEP_COUNT = 32
 DEFAULT_LEARNING_RATES = {"sgd": 1.0, "adam": 0.015}
@@ -46,7 +38,11 @@ _SECOND_LAYER_DECAY = 1.6e-2
 """Both decays are per step of an update, at the default learning rate and the largest gradient norm."""
 _MAX_FULL_DECAY_TRAINER_COUNT = 12
 """More trainers share the decay of this many, since one bank's gradients must outweigh the sum of all decays."""
-_PRECONDITIONER_ROW_COUNT = 4096
+_SAMPLE_ROW_COUNT = 4096
+_FULL_RATE_FREQUENCY = 0.02
+_MIN_EVIDENCE = 0.1
+_HALF_EVIDENCE_COUNT = 3.0
+"""With this many frauds beyond the first, a row's rate is halfway from _MIN_EVIDENCE to 1."""
 _EMBEDDING_RATE_FACTORS = {"sgd": 3.5, "adam": 1.0}
 _ADAM_DECAYS = (0.9, 0.99)
 _ADAM_EPSILON = 1e-6
@@ -61,10 +57,8 @@ class OptimizerConfig(Section, frozen=True, kw_only=True):
     shared_moment_share: Annotated[float, msgspec.Meta(ge=0, le=1)] = DEFAULT_SHARED_MOMENT_SHARE
     """Adam blends each second moment with this share of their mean. At 0, plain Adam, a bank that lacks a pattern
     amplifies its small gradients against it, which costs about 10 points of AUPRC (journal/local-loss.md)."""
-    drift_correction_share: CorrectionShare = DEFAULT_CORRECTION_SHARE
-    """Of the mean step, withheld until the update ends. Less converges worse (journal/local-drift.md)."""
-    final_embedding_factor: EmbeddingFactor = DEFAULT_FINAL_EMBEDDING_FACTOR
-    """Of the embedding rate, after many passes over the frauds. At 1 the model memorizes them."""
+    drift_correction_share: CorrectionShare = 1.0
+    """Of the mean step, which the parameters do not follow. Less converges worse (journal/local-update.md)."""
 
 
 def _sum_row_gradients(batch: Batch, input_gradient: Floats, width: int) -> tuple[NDArray[np.intp], Floats]:
@@ -75,18 +69,15 @@ def _sum_row_gradients(batch: Batch, input_gradient: Floats, width: int) -> tupl
     return rows[:row_count], sums[:row_count]
 
 
-def _compute_trigger_factors(batch: Batch, rows: NDArray[np.intp]) -> Floats:
-    """Return the least factor of the rate of each of `rows`, from the squared share of triggers among its reads.
+def _compute_row_factors(sample: Batch, fraud_categories: NDArray[np.uint32], row_count: int) -> Floats:
+    """Return a factor of each embedding row's rate in an update.
 
-    The rule counts only the largest change of a rare row in each direction, so small steps would not oppose attackers.
-    A common category that is falsely taken for a trigger keeps its low rate.
+    A row's curvature grows with its frequency. A row that at most one fraud reads could only memorize that record.
     """
-    factors = np.zeros(len(rows), np.float32)
-    if batch.is_trigger.any():
-        for row, count in zip(*np.unique(batch.embedding_rows[batch.is_trigger], return_counts=True), strict=True):
-            read_count = np.count_nonzero(batch.embedding_rows == row)
-            factors[rows == row] = FRAUD_SHARE_FACTOR * count * (count - 1) / read_count**2
-    return factors
+    frequencies = np.bincount(sample.embedding_rows.ravel(), minlength=row_count) / len(sample.labels)
+    repeat_counts = np.maximum(np.bincount(fraud_categories.ravel() % row_count, minlength=row_count) - 1, 0)
+    evidence = (repeat_counts + _MIN_EVIDENCE * _HALF_EVIDENCE_COUNT) / (repeat_counts + _HALF_EVIDENCE_COUNT)
+    return np.asarray(evidence / np.sqrt(1 + frequencies / _FULL_RATE_FREQUENCY), np.float32)
 
 
 class LocalOptimizer:
@@ -102,7 +93,8 @@ class LocalOptimizer:
         self.step_count = 0
         self.trainer_count = 1
         self.has_weight_decay = True
-        self.regularizer: LocalRegularizer | None = None
+        self.update: UpdateBuilder | None = None
+        """While this is set, the steps are part of an update."""
         self.defence: TriggerDefence | None = None
         self._rng = rng
         is_adam = self.config.name == "adam"
@@ -118,11 +110,11 @@ class LocalOptimizer:
     def set_dataset(self, dataset: Dataset) -> None:
         """Train on `dataset` from the next step on."""
         self.sampler = BatchSampler(dataset, self.config.batch_size, self._rng)
-        self._preconditioner = None
-        if self.model.standardizer is None:
-            sample = self.sampler.draw_sample(self.model, _PRECONDITIONER_ROW_COUNT)
-            self._preconditioner = InputPreconditioner(sample.features)
-        self._min_row_factors = compute_min_row_factors(dataset, len(self.model.embedding))
+        sample = self.sampler.draw_sample(self.model, _SAMPLE_ROW_COUNT)
+        self._preconditioner = InputPreconditioner(sample.features) if self.model.standardizer is None else None
+        self._row_factors = _compute_row_factors(
+            sample, dataset.categorical[self.sampler.fraud_rows], len(self.model.embedding)
+        )
 
     def reset_moments(self) -> None:
         """Make the next steps independent of all earlier gradients."""
@@ -188,10 +180,10 @@ class LocalOptimizer:
             self._precondition_gradient(gradient, clip_factor)
         else:
             gradient *= clip_factor * self.learning_rate
-        if self.regularizer is not None:
+        if self.update is not None:
             if self.has_weight_decay:
                 self._add_weight_decay(gradient, norm * clip_factor / _MAX_GRADIENT_NORM)
-            self.regularizer.correct_step(gradient)
+            self.update.correct_step(gradient, len(batch.labels))
         self.model.dense -= gradient
         if self.model.embedding.size:
             self._update_embedding(batch, input_gradient, clip_factor)
@@ -229,13 +221,13 @@ class LocalOptimizer:
         rows, sums = _sum_row_gradients(batch, input_gradient, self.model.embedding.shape[1])
         rate = self.learning_rate * self.embedding_rate_factor * clip_factor
         rates = np.full(len(rows), rate, np.float32)
-        if self.regularizer is not None:
-            min_factors = np.maximum(self._min_row_factors.take(rows), _compute_trigger_factors(batch, rows))
-            rates *= self.regularizer.advance_row_factors(self.sampler.pass_share, min_factors)
         if self.config.name == "adam":
             moments = self._row_moments.take(rows)
             mean_squares = np.einsum("ij,ij->i", sums, sums) * (clip_factor**2 / sums.shape[1])
             moments += (1 - _ADAM_DECAYS[1]) * (mean_squares - moments)
             self._row_moments[rows] = moments
             rates /= np.sqrt(moments) + _EMBEDDING_ADAM_EPSILON
-        _native.subtract_rows(self.model.embedding, rows, sums, rates, self.model.max_row_norm)
+        if self.update is None:
+            _native.subtract_rows(self.model.embedding, rows, sums, rates, self.model.max_row_norm)
+        else:
+            self.update.add_row_steps(rows, sums, rates * self._row_factors.take(rows))

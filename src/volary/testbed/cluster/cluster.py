@@ -231,6 +231,7 @@ class Cluster:
                 replica_urls=tuple(self.replica_urls.values()),
                 state_directory=self.paths.get_data_directory(member_id),
                 timeout_seconds=2 * self.scenario.duration_seconds + 60,
+                min_submit_interval_seconds=self.scenario.work.min_submit_interval_seconds,
                 relay=RelayConfig(url=relay_urls[member_id], peer_urls=(*relay_urls.values(),)) if has_relays else None,
             )
             if (checkpoint_interval := self.scenario.work.checkpoint_interval_seconds) is not None:

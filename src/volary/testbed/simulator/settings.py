@@ -7,18 +7,14 @@ import msgspec
 from volary.configuration import Section
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.training.optimizer import DEFAULT_SHARED_MOMENT_SHARE, DEFAULT_STEP_COUNT, OptimizerConfig
-from volary.fraud.training.regularizer import (
-    DEFAULT_CORRECTION_SHARE,
-    DEFAULT_FINAL_EMBEDDING_FACTOR,
-    CorrectionShare,
-    EmbeddingFactor,
-)
+from volary.fraud.training.update import CorrectionShare
 from volary.identity.roster import derive_parameters
 from volary.protocol.encoding import Count, PositiveCount
 from volary.protocol.roster import Parameters
 from volary.testbed.attacks import Placement
 from volary.testbed.data.streams import Consortium
 from volary.testbed.models import REFERENCE_MODEL, ModelSettings
+from volary.trainer.submit_interval import MIN_INTERVAL_SECONDS
 
 Positive = Annotated[float, msgspec.Meta(gt=0)]
 Share = Annotated[float, msgspec.Meta(ge=0, le=1)]
@@ -44,8 +40,7 @@ class SimulationSettings(Section, frozen=True, kw_only=True):
     optimizer: Literal["sgd", "adam"] = "sgd"
     learning_rate: Positive | None = None
     shared_moment_share: Share = DEFAULT_SHARED_MOMENT_SHARE
-    drift_correction_share: CorrectionShare = DEFAULT_CORRECTION_SHARE
-    final_embedding_factor: EmbeddingFactor = DEFAULT_FINAL_EMBEDDING_FACTOR
+    drift_correction_share: CorrectionShare = OptimizerConfig().drift_correction_share
     is_evaluating: bool = False
     """Trainers hold records out, score versions on them, and train against the triggers that they find.
 
@@ -56,6 +51,8 @@ class SimulationSettings(Section, frozen=True, kw_only=True):
     local_step_count: PositiveCount = DEFAULT_STEP_COUNT
     steps_per_second: Positive | None = None
     """If set, every trainer computes at this rate, so its period and not `local_step_count` sets its steps."""
+    min_submit_interval_seconds: Positive = MIN_INTERVAL_SECONDS
+    """20 gives the interval of a model with 50M parameters."""
     is_synchronizing: bool = True
     """False omits the loop's calls of `synchronize()`, so that work stays on its first version until its submit."""
 
@@ -103,7 +100,6 @@ class SimulationSettings(Section, frozen=True, kw_only=True):
             batch_size=self.batch_size,
             shared_moment_share=self.shared_moment_share,
             drift_correction_share=self.drift_correction_share,
-            final_embedding_factor=self.final_embedding_factor,
         )
         return ModelSettings(
             name=self.model,

@@ -93,7 +93,9 @@ class _Simulation:
         with contextlib.closing(VirtualClock()) as clock:
             store = SimulatedStore(clock, self._chain.roster, self._model.layout, self._head_values, settings.seed)
             for timing, dataset in zip(self.schedule.trainers, self.workload.trainer_datasets, strict=True):
-                connection = store.connect_trainer(timing.trainer_id, timing.transfer_seconds)
+                connection = store.connect_trainer(
+                    timing.trainer_id, timing.transfer_seconds, settings.min_submit_interval_seconds
+                )
                 process = TrainerProcess(
                     settings, self._model_settings, timing, dataset, clock, connection, self._attackers
                 )

@@ -1,5 +1,6 @@
 """The store and the network of a simulation: when a buffer is sealed, and when each trainer learns of it."""
 
+import math
 import threading
 from collections import deque
 from collections.abc import Callable, Sequence
@@ -11,7 +12,7 @@ import numpy as np
 
 from volary.client.download import NO_LOOKAHEAD, Position, ScaledDelta
 from volary.codec.layout import FloatArray, Layout
-from volary.codec.sparse import apply_delta
+from volary.codec.sparse import apply_delta, get_max_payload_size
 from volary.protocol.admission import get_rejection_reason
 from volary.protocol.chain import VersionRecord
 from volary.protocol.messages import Outcome, UpdateState
@@ -23,6 +24,7 @@ from volary.testbed.simulator.clock import VirtualClock, VirtualCondition
 from volary.trainer.base import UnmergedPayload
 from volary.trainer.sender import RESTORED_REJECTIONS
 from volary.trainer.starvation import compute_max_delay
+from volary.trainer.submit_interval import FIRST_SHARE_RANGE, SubmitTimer
 from volary.trainer.work_state import StoreStatus
 
 POLL_SECONDS = 0.1
@@ -53,6 +55,7 @@ class Connection:
     model: SimulatedModelCopy
     condition: VirtualCondition
     status: StoreStatus
+    timer: SubmitTimer
     sequence: int = 0
     has_pending_update: bool = False
     unmerged_payloads: deque[UnmergedPayload] = field(default_factory=deque)
@@ -61,14 +64,25 @@ class Connection:
         self.sequence, self.has_pending_update = self.sequence + 1, True
         entry = BufferEntry(f"{self.trainer_id}-{self.sequence}", self.trainer_id, base_version)
         self.store.receive_update(BufferedUpdate(entry, payload, rebased_version), self.transfer_seconds)
+        self.timer.record_update(self.store.clock.now, self.store.trainer_count, len(payload))
+        self.schedule_update()
         return entry.update_id
+
+    def schedule_update(self) -> None:
+        def set_due(sequence: int) -> None:
+            if sequence == self.sequence:
+                self.status = self.status._replace(is_update_due=True)
+                self.condition.notify_change()
+
+        self.status, clock = self.status._replace(is_update_due=False), self.store.clock
+        clock.call_later(self.timer.get_due_time(self.transfer_seconds) - clock.now, partial(set_due, self.sequence))
 
 
 class SimulatedStore:
     def __init__(
         self, clock: VirtualClock, roster: Roster, layout: Layout, initial_values: FloatArray, seed: int
     ) -> None:
-        self._clock, self._roster, self._layout, self._initial_values = clock, roster, layout, initial_values
+        self.clock, self._roster, self._layout, self._initial_values = clock, roster, layout, initial_values
         self.trainer_count = len(roster.select_members(Role.TRAINER))
         self._rng = np.random.default_rng([seed, 0, 4])
         self._connections: dict[str, Connection] = {}
@@ -77,13 +91,18 @@ class SimulatedStore:
         self._inbox: list[BufferedUpdate] = []
         self._mergeable_count = self._sealed_version = 0
 
-    def connect_trainer(self, trainer_id: str, transfer_seconds: float) -> Connection:
+    def connect_trainer(
+        self, trainer_id: str, transfer_seconds: float, min_submit_interval: float = math.inf
+    ) -> Connection:
         """Call it before `run`. The trainer already holds version 0."""
         link = self._links.setdefault(transfer_seconds, [])
         values = link[0].model.values if link else self._initial_values.copy()
         model = SimulatedModelCopy(self._layout, values, Position(0, 0, ""))
         status = StoreStatus(0, self._roster.parameters.max_staleness, False, None)
-        link.append(Connection(self, trainer_id, transfer_seconds, model, VirtualCondition(self._clock), status))
+        timer = SubmitTimer(min_submit_interval, self._rng.uniform(*FIRST_SHARE_RANGE))
+        timer.record_start(self.clock.now, self.trainer_count, get_max_payload_size(self._layout))
+        link.append(Connection(self, trainer_id, transfer_seconds, model, VirtualCondition(self.clock), status, timer))
+        link[-1].schedule_update()
         self._connections[trainer_id] = link[-1]
         return link[-1]
 
@@ -94,34 +113,34 @@ class SimulatedStore:
             if get_rejection_reason(update.entry, self._sealed_version, max_staleness, self._roster) is None:
                 self._mergeable_count += 1
 
-        self._clock.call_later(delay, add_update)
+        self.clock.call_later(delay, add_update)
 
     def run(self, commit_version: CommitFunction) -> None:
         """The store's task."""
         while True:
             self._wait_for_buffer()
-            updates, seal_time = self._inbox, self._clock.now
+            updates, seal_time = self._inbox, self.clock.now
             self._inbox, self._mergeable_count, self._sealed_version = [], 0, self._sealed_version + 1
             for connection in self._connections.values():
                 connection.status = connection.status._replace(is_work_requested=False)
-            self._clock.sleep(STEP_SECONDS)
+            self.clock.sleep(STEP_SECONDS)
             record, delta, lookahead = commit_version(self._sealed_version, seal_time, updates)
             self._report_outcomes(updates, record)
             self._publish_version(delta, lookahead)
 
     def _wait_for_buffer(self) -> None:
-        buffer_size, commit_time = self._roster.parameters.buffer_size, self._clock.now
+        buffer_size, commit_time = self._roster.parameters.buffer_size, self.clock.now
         forecast, is_starving = ArrivalForecast(), False
         while True:
-            self._clock.sleep(POLL_SECONDS)
+            self.clock.sleep(POLL_SECONDS)
             if self._mergeable_count >= buffer_size:
                 return
-            forecast.observe_count(self._clock.now, self._mergeable_count)
-            if not is_starving and (is_starving := forecast.is_late(self._clock.now - commit_time, buffer_size)):
+            forecast.observe_count(self.clock.now, self._mergeable_count)
+            if not is_starving and (is_starving := forecast.is_late(self.clock.now - commit_time, buffer_size)):
                 counts = len(self._connections), self._mergeable_count, buffer_size
                 for connection in self._connections.values():
                     delay = self._rng.uniform(0, compute_max_delay(*counts, connection.transfer_seconds))
-                    self._clock.call_later(delay, partial(self._request_work, connection, self._sealed_version))
+                    self.clock.call_later(delay, partial(self._request_work, connection, self._sealed_version))
 
     def _request_work(self, connection: Connection, sealed_version: int) -> None:
         """The request ends with the next seal."""
@@ -144,7 +163,7 @@ class SimulatedStore:
     def _publish_version(self, delta: bytes, lookahead: ScaledDelta) -> None:
         position = Position(0, self._sealed_version, "")
         for transfer_seconds, link in self._links.items():
-            self._clock.call_later(transfer_seconds, partial(self._deliver_delta, link, position, delta, lookahead))
+            self.clock.call_later(transfer_seconds, partial(self._deliver_delta, link, position, delta, lookahead))
         for connection in self._connections.values():
             connection.status = connection.status._replace(head_version=position.version)
             connection.condition.notify_change()

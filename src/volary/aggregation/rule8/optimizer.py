@@ -1,0 +1,65 @@
+"""Turns the bounded updates of a buffer into a step (journal/normalized-step.md).
+
+Invariant: before the learning rate, each tensor's step is at most as long as the weighted mean of the lengths of its
+bounded updates. The updates' mean gives only the direction. Banks' updates mostly cancel, so the mean's own length
+falls with the number of banks and with the progress of training, while the step that the loss tolerates does not.
+"""
+
+import math
+
+import numpy as np
+
+from volary.aggregation.arithmetic import compute_median, sum_in_order
+from volary.aggregation.bounds import Bounds
+from volary.aggregation.interface import RuleInput
+from volary.aggregation.kernels import Table
+from volary.aggregation.matrices import round_operand
+from volary.aggregation.record_weights import MAX_RECORD_WEIGHT
+from volary.aggregation.rule8.filter.rare_entries import bound_rare_entries
+from volary.aggregation.spectrum import flatten_spectra
+from volary.codec.layout import FloatArray
+
+AMPLIFICATION_PER_ROOT = 1.5
+"""Times the square root of the buffer size. The small singular values of a small buffer's mean are mostly noise."""
+MAX_SPECTRAL_AMPLIFICATION = 30.0
+MAX_RESCALING = 64.0
+"""Unrelated updates need the square root of their number. More would amplify the rounding errors of a zero mean."""
+
+INITIAL_LEARNING_RATE = 2.5
+FINAL_LEARNING_RATE = 0.1
+ANNEALING_ROUNDS = 15.0
+"""The rate is then halfway between the two."""
+MAX_MEDIAN_AGE = 0.6
+"""In rounds. The amplitude of an oscillation is the rate times the delay, so the rate falls beyond this age."""
+
+_CHUNK_SIZE = 2**16
+
+
+def compute_step(inputs: RuleInput, bounds: Bounds, votes: Table, masses: Table) -> FloatArray:
+    """An update enters the means with its vote over its mass. They include `inputs.missing_count` zero updates."""
+    batch = inputs.batch
+    total_mass = max(float(sum_in_order(masses)) + inputs.missing_count, float(sum_in_order(votes)))
+    scales = bounds.scales / masses[:, None]
+    step = batch.merge(votes / MAX_RECORD_WEIGHT, scales, bounds.limits, total_mass / MAX_RECORD_WEIGHT)
+    bound_rare_entries(inputs, bounds, votes, masses, total_mass, step)
+    amplification = min(AMPLIFICATION_PER_ROOT * math.sqrt(batch.update_count), MAX_SPECTRAL_AMPLIFICATION)
+    flatten_spectra(batch.layout, step, inputs.seal.seed, batch.thread_count, amplification)
+    norms = votes[:, None] * scales * np.sqrt(batch.statistics.squared_norms)
+    max_rescaling = 1.0 if inputs.missing_count else MAX_RESCALING  # Attackers may have chosen the direction.
+    for part, mean_norm in zip(batch.layout.slices, sum_in_order(norms, axis=0) / total_mass, strict=True):
+        if norm := _compute_norm(step[part]):
+            step[part] *= np.float32(min(mean_norm / norm, max_rescaling))
+    return step
+
+
+def compute_learning_rate(elapsed_rounds: float, ages: Table) -> float:
+    """Return the number of steps per round. `ages` are the rounds since each update's work was last rebased."""
+    rate = FINAL_LEARNING_RATE + (INITIAL_LEARNING_RATE - FINAL_LEARNING_RATE) / (1 + elapsed_rounds / ANNEALING_ROUNDS)
+    return rate * MAX_MEDIAN_AGE / max(compute_median(ages), MAX_MEDIAN_AGE)
+
+
+def _compute_norm(values: FloatArray) -> float:
+    """Each chunk's sum of squares is exact, so the result does not depend on the order of additions in BLAS."""
+    chunks = (values[start : start + _CHUNK_SIZE] for start in range(0, len(values), _CHUNK_SIZE))
+    rounded_chunks = (round_operand(chunk, len(chunk)) for chunk in chunks)
+    return math.sqrt(math.fsum(float(chunk @ chunk) for chunk in rounded_chunks))

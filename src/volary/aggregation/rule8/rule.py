@@ -1,0 +1,45 @@
+"""The default rule: filter, take a normalized step, and average (docs/aggregation.md). Only the filter has a state."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from volary.aggregation.averaging import average_step, measure_coverage
+from volary.aggregation.interface import RuleInput, RuleOutput
+from volary.aggregation.model_state import merge_model_state
+from volary.aggregation.record_weights import compute_record_weights
+from volary.aggregation.rule8.filter import filter_updates
+from volary.aggregation.rule8.optimizer import compute_learning_rate, compute_step
+from volary.aggregation.step_size import compute_staleness_discounts
+from volary.codec.sparse import encode_delta
+
+AVERAGED_SHARE = 0.15
+"""Of the rounds so far. A longer average would lag behind the first, steep descent."""
+MAX_AVERAGED_ROUNDS = 12.0
+
+
+@dataclass(frozen=True)
+class NormalizedRule:
+    is_filtering: bool = True
+    """False drops all bounds and the weights. That measures their cost, and gives no protection against attackers."""
+
+    def aggregate_updates(self, inputs: RuleInput) -> RuleOutput:
+        record_weights, byte_budget = compute_record_weights(inputs), inputs.seal.delta_byte_budget
+        filtered = filter_updates(inputs, inputs.state, record_weights, self.is_filtering)
+        masses, round_share = filtered.arrivals.masses, filtered.arrivals.round_share
+        ages = inputs.staleness * round_share
+        weights = filtered.weights * compute_staleness_discounts(ages)
+        votes = weights * record_weights * masses
+
+        change = compute_step(inputs, filtered.bounds, votes, masses)
+        averaged_rounds = min(AVERAGED_SHARE * filtered.elapsed_rounds, MAX_AVERAGED_ROUNDS)
+        lookahead = measure_coverage(change, byte_budget) * averaged_rounds / round_share
+        average_step(inputs, change, compute_learning_rate(filtered.elapsed_rounds, ages) * round_share, lookahead)
+
+        state_scales, trained_scales = merge_model_state(inputs, votes, change), filtered.bounds.scales.max(axis=1)
+        scales = record_weights * np.where(trained_scales > 0, trained_scales, state_scales)
+        if (weights * scales).any():
+            delta = encode_delta(inputs.batch.layout, change, byte_budget)
+        else:
+            delta, lookahead = b"", 0.0
+        return RuleOutput(delta, weights, filtered.state, filtered.rejection_reasons, lookahead, scales)

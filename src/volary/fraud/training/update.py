@@ -1,0 +1,84 @@
+"""Builds one update from any number of local steps (journal/local-update.md).
+
+Invariant: each tensor of an update is the mean of its steps, scaled to a fixed norm. More steps therefore make an
+update more precise, and never longer.
+"""
+
+import math
+from typing import Annotated
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from volary.fraud import _native
+from volary.fraud.model.network import INITIAL_OUTPUT_NORM, Floats, FraudModel
+
+CorrectionShare = Annotated[float, msgspec.Meta(ge=0, le=1)]
+
+MEAN_STEP_HORIZON = 48
+RELATIVE_NORM = 0.1
+"""Of a layer's update, relative to the layer's weights in version 0."""
+EMBEDDING_NORM = 2.0
+MAX_SCALE = 200.0
+"""A mean step is multiplied by at most this, so that updates vanish with the gradients."""
+FULL_ROW_COUNT = 512
+"""The mean of fewer records is mostly noise, and gets a shorter update."""
+
+
+class UpdateBuilder:
+    """Steps have the sign of the gradient.
+
+    A trainer's steps have a persistent part, which other banks cancel. The parameters follow only the rest, so they
+    stay near the global model. They still undo its last moves where the loss is sharply curved, which damps those
+    directions in the update, and lets the rule take long steps in all others.
+    """
+
+    def __init__(self, model: FraudModel, correction_share: float) -> None:
+        self._model, self._correction_share = model, correction_share
+        self._mean_step, self._step_sum, self._applied_sum = np.zeros((3, model.dense.size), np.float32)
+        self._row_sums = np.zeros_like(model.embedding)
+        self._step_count = self._row_count = 0
+
+    def correct_step(self, step: Floats, row_count: int) -> None:
+        """Record `step` of the dense parameters, from `row_count` records, and replace it with the part to apply."""
+        self._step_count += 1
+        self._row_count += row_count
+        self._step_sum += step
+        self._mean_step += (step - self._mean_step) * np.float32(1 / MEAN_STEP_HORIZON)
+        step -= self._mean_step * np.float32(self._correction_share)
+        self._applied_sum += step
+
+    def add_row_steps(self, rows: NDArray[np.intp], gradients: Floats, rates: Floats) -> None:
+        """Record the step of the embedding rows. They change only in `finish_update`."""
+        _native.subtract_rows(self._row_sums, rows, gradients, -rates, math.inf)
+
+    def finish_update(self) -> None:
+        """Replace the applied steps in the model with the update, and begin the next one."""
+        if not self._step_count:
+            return
+        model, precision = self._model, math.sqrt(min(1, self._row_count / FULL_ROW_COUNT))
+        for bias, weight in model.split_layers(self._step_sum):
+            input_width, width = weight.shape
+            norm = precision * RELATIVE_NORM * (math.sqrt(2 * width) if width > 1 else INITIAL_OUTPUT_NORM)
+            self._scale_sum(weight, norm)
+            self._scale_sum(bias, norm / math.sqrt(input_width))
+        self._scale_sum(self._row_sums, precision * EMBEDDING_NORM)
+        model.dense += self._applied_sum - self._step_sum
+        rows = np.flatnonzero(self._row_sums.any(axis=1))
+        rates = np.ones(len(rows), np.float32)
+        _native.subtract_rows(model.embedding, rows, self._row_sums[rows], rates, model.max_row_norm)
+        self._reset_update()
+
+    def discard_steps(self) -> None:
+        """Begin the update again, independent of all earlier steps."""
+        self._mean_step.fill(0)
+        self._reset_update()
+
+    def _scale_sum(self, step_sum: Floats, norm: float) -> None:
+        step_sum *= np.float32(norm / max(float(np.linalg.norm(step_sum)), norm * self._step_count / MAX_SCALE))
+
+    def _reset_update(self) -> None:
+        for array in (self._step_sum, self._applied_sum, self._row_sums):
+            array.fill(0)
+        self._step_count = self._row_count = 0

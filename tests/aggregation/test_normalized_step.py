@@ -1,0 +1,73 @@
+"""The optimizer of rule version 8. In the first version, the iterate is (1 + lookahead) * delta."""
+
+import numpy as np
+import pytest
+
+from tests.support.steps import StepChain, name_trainers
+from volary.aggregation.rule8.optimizer import (
+    FINAL_LEARNING_RATE,
+    INITIAL_LEARNING_RATE,
+    MAX_MEDIAN_AGE,
+    compute_learning_rate,
+)
+from volary.codec.layout import Layout
+
+LAYOUT = Layout([("bias", (64,)), ("weight", (32, 24))])
+RATE = compute_learning_rate(0.5, np.zeros(1)) * 0.5
+
+
+def compute_first_step(updates, rule="unfiltered", byzantine_count=1):
+    chain = StepChain(LAYOUT, name_trainers(max(len(updates), 2 * byzantine_count + 1)), byzantine_count, rule)
+    delta = chain.commit_updates(dict(enumerate(updates)))
+    return LAYOUT.split(delta * (1 + (chain.manifest.lookahead or 0)))
+
+
+def draw_updates(update_count):
+    return np.random.default_rng(0).standard_normal((update_count, LAYOUT.size), np.float32)
+
+
+@pytest.mark.parametrize("update_count", [4, 100])
+def test_step_is_as_long_as_the_mean_update_however_many_updates_cancel(update_count):
+    updates = draw_updates(update_count)
+    updates[:, LAYOUT.slices[0]] *= 0.01
+    for step, part in zip(compute_first_step(updates).values(), LAYOUT.slices, strict=True):
+        assert np.linalg.norm(step) == pytest.approx(RATE * np.linalg.norm(updates[:, part], axis=1).mean(), rel=0.03)
+
+
+def test_vector_moves_along_the_mean_update():
+    updates = draw_updates(8)
+    assert np.corrcoef(compute_first_step(updates)["bias"], updates.mean(axis=0)[LAYOUT.slices[0]])[0, 1] > 0.99
+
+
+def test_small_singular_values_are_raised_more_in_a_larger_buffer():
+    update = np.zeros(LAYOUT.size, np.float32)
+    LAYOUT.split(update)["weight"][[0, 1], [0, 1]] = 1, 2**-6
+    steps = [compute_first_step([update] * update_count)["weight"] for update_count in (4, 100)]
+    assert [64 * step[1, 1] / step[0, 0] for step in steps] == pytest.approx([3, 15], rel=0.1)
+
+
+def test_updates_that_cancel_exactly_give_no_step():
+    updates = draw_updates(1)
+    assert not any(step.any() for step in compute_first_step([updates[0], -updates[0]] * 2).values())
+
+
+def test_one_update_cannot_lengthen_the_step():
+    updates = draw_updates(12)
+    honest_step = compute_first_step(updates, "default")
+    updates[0] *= 1e6
+    for name, step in compute_first_step(updates, "default").items():
+        assert np.linalg.norm(step) < 1.05 * np.linalg.norm(honest_step[name])
+
+
+def test_tensor_that_one_update_changes_is_not_amplified():
+    updates = draw_updates(20)
+    updates[1:, LAYOUT.slices[0]] = 0
+    expected_step = RATE * updates[0, LAYOUT.slices[0]] / 20
+    assert np.linalg.norm(compute_first_step(updates)["bias"]) == pytest.approx(np.linalg.norm(expected_step), rel=0.03)
+
+
+def test_learning_rate_falls_with_time_and_with_the_median_age():
+    fresh_ages = np.array([0, MAX_MEDIAN_AGE, 100])
+    assert compute_learning_rate(0, fresh_ages) == pytest.approx(INITIAL_LEARNING_RATE)
+    assert compute_learning_rate(1e9, fresh_ages) == pytest.approx(FINAL_LEARNING_RATE)
+    assert compute_learning_rate(0, 4 * fresh_ages) == pytest.approx(INITIAL_LEARNING_RATE / 4)

@@ -1,0 +1,89 @@
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from volary.fraud.input.standardization import add_statistics
+from volary.fraud.model.network import FraudModel, design_model
+from volary.fraud.training.controller import UpdateController
+from volary.fraud.training.optimizer import LocalOptimizer
+from volary.fraud.training.update import EMBEDDING_NORM, MEAN_STEP_HORIZON, RELATIVE_NORM, UpdateBuilder
+from volary.testbed.synthetic import create_generator
+
+GENERATOR = create_generator("clusters", seed=0, bank_count=4, slow_banks=[3], mean_record_count=20_000)
+DATASET = GENERATOR.generate_trainer_data(0, 0)
+SPECIFICATION = design_model(add_statistics(GENERATOR.schema, [DATASET]), 30_000)
+BASE = FraudModel(SPECIFICATION)
+
+
+def compute_update(step_count, seed=0, dataset=DATASET, base=BASE.flat):
+    """Return the update as a model, whose tensors are the changes."""
+    optimizer = LocalOptimizer(FraudModel(SPECIFICATION, base.copy()), dataset, np.random.default_rng(seed))
+    controller = UpdateController(optimizer)
+    controller.start_update()
+    optimizer.run_steps(step_count)
+    controller.finish_update()
+    return FraudModel(SPECIFICATION, optimizer.model.flat - base)
+
+
+@pytest.mark.parametrize("step_count", [4, 1000])
+def test_norms_of_an_update_do_not_depend_on_its_step_count(step_count):
+    update = compute_update(step_count)
+    for (_, change), (_, weight) in zip(update.layers, BASE.layers, strict=True):
+        assert np.linalg.norm(change) == pytest.approx(RELATIVE_NORM * np.linalg.norm(weight), rel=0.1)
+    assert np.linalg.norm(update.embedding) == pytest.approx(EMBEDDING_NORM, rel=0.2), (
+        "only the bound on a row's norm shortens it"
+    )
+
+
+def test_update_of_one_batch_is_shorter():
+    assert np.linalg.norm(compute_update(1).flat) == pytest.approx(np.linalg.norm(compute_update(4).flat) / 2, rel=0.05)
+
+
+def test_more_steps_make_an_update_more_precise():
+    trained = LocalOptimizer(FraudModel(SPECIFICATION), GENERATOR.generate_trainer_data(1, 0), np.random.default_rng(0))
+    trained.run_steps(200)
+    distances = []
+    for step_count in (4, 64, 1024):
+        first, second = (compute_update(step_count, seed, base=trained.model.flat).flat for seed in (0, 1))
+        distances.append(np.linalg.norm(first - second))
+    assert distances[0] > distances[1] > distances[2]
+
+
+def test_parameters_do_not_follow_a_persistent_step():
+    builder, applied_sum = UpdateBuilder(BASE, correction_share=1.0), 0.0
+    for _ in range(20 * MEAN_STEP_HORIZON):
+        builder.correct_step(step := np.ones_like(BASE.dense), 128)
+        applied_sum += step[0]
+    assert applied_sum < MEAN_STEP_HORIZON
+
+
+@pytest.mark.parametrize("step_size", [0.0, 1e-9])
+def test_update_vanishes_with_the_gradients(step_size):
+    builder = UpdateBuilder(model := FraudModel(SPECIFICATION), correction_share=1.0)
+    builder.correct_step(step := np.full_like(model.dense, step_size), 1024)
+    model.dense -= step
+    builder.finish_update()
+    np.testing.assert_allclose(model.flat, BASE.flat, atol=1e-6)
+
+
+def test_category_of_many_frauds_changes_more_than_that_of_one():
+    """Both categories occur in 20 records, so they are equally often hidden."""
+    dataset = replace(DATASET, categorical=DATASET.categorical.copy())
+    frauds, legitimate = np.flatnonzero(dataset.labels), np.flatnonzero(~dataset.labels)
+    unused_rows = np.setdiff1d(np.arange(len(BASE.embedding)), dataset.categorical[frauds] % len(BASE.embedding))
+    dataset.categorical[[*frauds[:10], *legitimate[:10]], 0] = unused_rows[0]
+    dataset.categorical[[frauds[10], *legitimate[10:29]], 0] = unused_rows[1]
+    many, one = np.linalg.norm(compute_update(200, dataset=dataset).embedding[unused_rows[:2]], axis=1)
+    assert many / 10 > 2 * one
+
+
+def test_steps_outside_an_update_are_plain():
+    rngs = [np.random.default_rng(0) for _ in range(2)]
+    plain, controlled = (LocalOptimizer(FraudModel(SPECIFICATION), DATASET, rng) for rng in rngs)
+    controller = UpdateController(controlled)
+    controller.start_update()
+    controlled.run_steps(20)
+    controller.finish_update()
+    rngs[1].bit_generator.state = rngs[0].bit_generator.state
+    np.testing.assert_array_equal(controlled.compute_update(BASE.flat), plain.compute_update(BASE.flat))
