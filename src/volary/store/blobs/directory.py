@@ -90,8 +90,11 @@ class BlobDirectory:
         self._corrupt_file_count += 1
 
     def write_blobs(self, blobs: Sequence[Blob]) -> None:
-        """Store `blobs` durably. An existing copy is replaced, since it may be corrupt."""
-        model_size = sum(len(blob.data) for blob in blobs if blob.kind in (BlobKind.DELTA, BlobKind.CHUNK))
+        """Store `blobs` durably. An existing copy is replaced, since it may be corrupt, and needs no free space."""
+        model_blobs = [blob for blob in blobs if blob.kind in (BlobKind.DELTA, BlobKind.CHUNK)]
+        model_size = sum(
+            len(blob.data) for blob in model_blobs if not os.path.exists(self.root / blob.kind / blob.name)
+        )
         if model_size and not self.has_space_for(model_size):
             raise OSError(errno.ENOSPC, f"{model_size} more bytes would use up the reserve of {self.root}")
         if envelopes := [(blob.name, blob.data) for blob in blobs if blob.kind is BlobKind.UPDATE]:
