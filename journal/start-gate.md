@@ -111,8 +111,9 @@ alone saturate the CPU, and a restart takes 10 to 20 s. Promises 1, 2, 3 and 5 h
 | `combined_faults.toml` | 4 | 1 | 9.9 s | Met |
 | `combined_faults.toml` | 2 | 3 | 24.6 s | A replica with corrupt blobs was `repairing` for over 60 s, and the last fault did not finish |
 | `combined_faults.toml`, light | 2 | 4 | 42.2 s | A reverted replica was not ready within 60 s |
-| `faults.toml`, light | 2 | 2 | 19.6 s | The replica with corrupt blobs was not `ready` within 60 s, twice |
+| `faults.toml`, light | 2 | At least 2 | 19.6 s | The replica with corrupt blobs was not `ready` within 60 s, twice |
 | `random_faults.toml`, light, seed 9201 | 2 | 0 | 8.1 s | Met |
+| `random_faults.toml`, seed 9202 | 4 | 0 | 15.9 s | Met |
 
 No removal stopped the store. It costs the removed replica a rejoin: after the partition of 25 s it was ready in 18.1 s, and the other
 partitioned replica in 9.3 s. The gap of 42.2 s is the price of the gate itself: a slow restart overlapped a partition of two others, so the
