@@ -185,7 +185,8 @@ def renew_certificates(
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
     """Issue new certificates to members. The previous one is accepted until `revoke --old-certificates`."""
-    if ExpiryMonitor(admin_certificate := load_admin_config(config).credentials.certificate).is_expired:
+    admin_certificate = (credentials := load_admin_config(config).credentials).certificate
+    if ExpiryMonitor(credentials).is_expired:
         extend_certificates(config, [admin_certificate])
     grant = Grant(bank, role, validity_days=validity_days)
     _enroll_applicants(config, timeout, requests, grant, Enrollment.renew_applicants)

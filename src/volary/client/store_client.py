@@ -110,7 +110,7 @@ class StoreClient:
         self.roster: Roster | None = None
         self._roster_hash: str | None = None
         self._context = create_client_context(config.credentials)
-        self._expiry = ExpiryMonitor(config.credentials.certificate)
+        self._expiry = ExpiryMonitor(config.credentials)
         self._witnessed_failure_count = -1
         self._payload_indices = itertools.count()
         self._upload_path: UploadPath | None = None

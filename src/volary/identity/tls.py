@@ -23,7 +23,7 @@ def create_client_context(credentials: Credentials) -> ssl.SSLContext:
 
 
 def _create_context(protocol: int, credentials: Credentials) -> ssl.SSLContext:
-    ExpiryMonitor(credentials.certificate, is_warning_due=True).check_expiry()
+    ExpiryMonitor(credentials, is_warning_due=True).check_expiry()
     context = ssl.SSLContext(protocol)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.verify_flags |= ssl.VERIFY_X509_STRICT

@@ -62,7 +62,7 @@ class ReplicaTasks:
             run_periodically(self._discover_roster, 1.0),
             run_periodically(replica.ledger_copier.copy_if_due, POLL_INTERVAL, replica.ledger.changed),
             run_periodically(trim_heap, TRIM_INTERVAL),
-            run_periodically(ExpiryMonitor(replica.config.credentials.certificate).log_expiry, EXPIRY_INTERVAL),
+            run_periodically(ExpiryMonitor(replica.config.credentials).log_expiry, EXPIRY_INTERVAL),
             run_periodically(self._when_ready(replica.publisher.publish_head), POLL_INTERVAL, replica.ledger.changed),
             run_periodically(self._when_ready(replica.scheduler.advance_chain), POLL_INTERVAL, replica.ledger.changed),
             run_periodically(self._when_ready(replica.repair.repair_pending_payloads), REPAIR_INTERVAL),
