@@ -19,8 +19,22 @@ Renumbering downwards stays, for a store that was restored from a backup.
 | **Drop on a used number** | All three cases pass. One unacknowledged update is lost after a restore, which promise 1 allows |
 
 The tokens only decided whether a restarted trainer may resume below the head while the store requests work. They missed a reverted memory snapshot, and twice had bugs of
-their own. Now every start waits for the head, so promise 2 holds without inference. The cost falls on promise 5: a restarted slow trainer that the buffer needs must
+their own. The first replacement made every start wait for the head. That broke promise 5: a restarted slow trainer that the buffer needs had to
 download all missed deltas first, at up to 6 s each at 2 Mbit/s.
+
+## Resuming below the head
+
+| Option | Verdict |
+|---|---|
+| Send saved work while the first call waits | Not built. A crash leaves none, and it fills only one buffer |
+| Train on the saved version, and return None until the head has arrived | Not built. The examples compare the result with a number, and the test bed counts a lower base version as a decrease |
+| Return the head's number for older weights | Not built. The number would be false |
+| Tokens that prove a bound in the record to be current | Deleted. Each saved head created and deleted two files |
+| **The bound itself in shared memory** | Built. One write of 48 bytes per version, with no fsync |
+
+A backup or a reverted disk cannot lower a bound that is not on the disk, so no inode or ctime is needed. The mark and the record name the same random run ID, which
+excludes a directory that has run elsewhere in between. A reverted memory snapshot does lower it. That is noticed by a later sequence number at the store, or by the step
+of the wall clock against the monotonic one. It is missed if the trainer sent no update since and restarts before the clock is corrected. Only simulated clock steps were tested.
 
 ## The work state
 

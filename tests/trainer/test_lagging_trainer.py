@@ -8,9 +8,11 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.cluster import run_cluster
+from tests.support.live_copies import copy_live_directory
 from tests.support.trainers import SINGLE_UPDATE, RecordedTrainer, poll_until
 from volary.protocol.messages import UpdateState
 from volary.store.commit import pacing
+from volary.trainer import version_mark
 from volary.trainer.base import WaitCancelledError
 from volary.trainer.events import OutcomeEvent
 from volary.trainer.follower import ModelFollower
@@ -18,14 +20,12 @@ from volary.trainer.follower import ModelFollower
 pytestmark = pytest.mark.integration
 
 MAX_STALENESS = 6
-WAITS_FOR_THE_HEAD = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a restart cannot be told from a restore, after which no version is safe"
-)
 
 
 @pytest.fixture
 def cluster(tmp_path, monkeypatch):
     """Downloads of deltas wait while `is_link_down`, and the store requests work only if `is_starving`."""
+    monkeypatch.setattr("volary.trainer.trainer.RESUME_TIMEOUT_SECONDS", 0)
     monkeypatch.setattr("volary.trainer.starvation.MAX_DELAY_SECONDS", 0)
     fetch_blob = ModelFollower._fetch_blob
 
@@ -81,8 +81,11 @@ def overwrite_files(backup, directory):
 
 @pytest.mark.parametrize("restore_files", [replace_directory, overwrite_files])
 def test_old_copy_waits_for_the_head_even_if_the_store_starves(cluster, restore_files):
-    trainer = restore_old_copy(cluster, restore_files)
-    for _ in range(2):  # The first start saves a new record.
+    assert_waits_for_the_head(cluster, restore_old_copy(cluster, restore_files))
+
+
+def assert_waits_for_the_head(cluster, trainer):
+    for _ in range(2):
         with trainer:
             wait_for_request(cluster, trainer)
             assert try_synchronize(trainer) is None
@@ -91,10 +94,59 @@ def test_old_copy_waits_for_the_head_even_if_the_store_starves(cluster, restore_
         assert trainer.synchronize() == 1
 
 
-@pytest.mark.parametrize(
-    ("lag", "is_restarted"),
-    [(MAX_STALENESS, False), pytest.param(MAX_STALENESS, True, marks=WAITS_FOR_THE_HEAD)],
-)
+@pytest.fixture
+def shared_memory(tmp_path, monkeypatch):
+    monkeypatch.setattr(version_mark, "SHARED_MEMORY_DIRECTORY", directory := tmp_path / "shared-memory")
+    directory.mkdir()
+    return directory
+
+
+@pytest.mark.parametrize("memory_state", ["kept", "cleared", "unavailable"])
+def test_reverted_disk_waits_for_the_head_even_if_the_store_starves(cluster, shared_memory, memory_state):
+    trainer = restore_old_copy(cluster, replace_directory)
+    if memory_state != "kept":
+        shutil.rmtree(shared_memory)
+    if memory_state == "cleared":
+        shared_memory.mkdir()
+    assert_waits_for_the_head(cluster, trainer)
+
+
+def test_backup_of_a_running_trainer_waits_for_the_version_that_it_loaded_later(cluster):
+    with RecordedTrainer(cluster, 1) as trainer:
+        trainer.synchronize()
+    with trainer:
+        backup = copy_live_directory(trainer.config.state_directory, cluster.directory / "backup")
+        cluster.call(cluster.commit_versions())
+        poll_until(lambda: trainer.synchronize() == 1)
+    replace_directory(backup, trainer.config.state_directory)
+    cluster.is_link_down = True
+    assert_waits_for_the_head(cluster, trainer)
+
+
+@pytest.mark.parametrize("evidence", ["clock", "update"])
+def test_reverted_memory_waits_for_the_head_even_if_the_store_starves(cluster, shared_memory, monkeypatch, evidence):
+    with RecordedTrainer(cluster, 1) as trainer:
+        trainer.synchronize()
+    directories = trainer.config.state_directory, shared_memory
+    snapshots = [shutil.copytree(path, cluster.directory / "snapshot" / path.name) for path in directories]
+    with trainer:
+        if evidence == "update":
+            trainer.synchronize()
+            trainer.flat += 1
+            trainer.submit()
+        else:
+            cluster.call(cluster.commit_versions())
+        poll_until(lambda: trainer.synchronize() == 1)
+    for snapshot, directory in zip(snapshots, directories, strict=True):
+        replace_directory(snapshot, directory)
+    if evidence == "clock":
+        get_offset = version_mark.get_clock_offset
+        monkeypatch.setattr(version_mark, "get_clock_offset", lambda: get_offset() + 2)
+    cluster.is_link_down = True
+    assert_waits_for_the_head(cluster, trainer)
+
+
+@pytest.mark.parametrize(("lag", "is_restarted"), [(1, True), (MAX_STALENESS, True), (MAX_STALENESS, False)])
 def test_trainer_up_to_max_staleness_behind_fills_a_starving_buffer(cluster, lag, is_restarted):
     def fall_behind():
         cluster.is_link_down = True

@@ -98,6 +98,44 @@ def test_restarted_trainer_waits_for_the_head(cluster, monkeypatch, is_old_copy)
         assert trainer.synchronize() == 1
 
 
+@pytest.mark.parametrize("is_old_copy", [False, True])
+def test_restarted_trainer_resumes_behind_the_head_unless_its_directory_is_old(cluster, monkeypatch, is_old_copy):
+    monkeypatch.setattr("volary.trainer.trainer.RESUME_TIMEOUT_SECONDS", 0)
+    with RecordedTrainer(cluster, 0 if is_old_copy else 1) as trainer:
+        trainer.synchronize()
+    cluster.call(cluster.commit_versions())
+    fetch_blob = ModelFollower._fetch_blob
+
+    async def fetch_blob_slowly(*arguments):
+        await asyncio.sleep(0.5 if is_old_copy else 60)
+        return await fetch_blob(*arguments)
+
+    monkeypatch.setattr(ModelFollower, "_fetch_blob", fetch_blob_slowly)
+    with trainer:
+        assert trainer.synchronize() == int(is_old_copy)
+
+
+def test_crash_during_a_catch_up_resumes_at_no_lower_version(cluster, monkeypatch, tmp_path):
+    monkeypatch.setattr("volary.trainer.trainer.RESUME_TIMEOUT_SECONDS", 0)
+    with RecordedTrainer(cluster, 1) as trainer:
+        trainer.synchronize()
+    withheld_name = cluster.call(cluster.commit_versions(2)).manifest.delta_hash
+    last_name = cluster.call(cluster.commit_versions()).manifest.delta_hash
+    fetch_blob = ModelFollower._fetch_blob
+
+    async def fetch_blob_slowly(follower, kind, name, size):
+        await asyncio.sleep(60 if name in (withheld_name, last_name) else 0.2)
+        return await fetch_blob(follower, kind, name, size)
+
+    monkeypatch.setattr(ModelFollower, "_fetch_blob", fetch_blob_slowly)
+    with trainer:
+        poll_until(lambda: trainer.synchronize() == 1)
+        state_at_crash = copy_live_directory(trainer.config.state_directory, tmp_path / "crashed")
+    withheld_name = None
+    with RecordedTrainer(cluster, 1, state_directory=state_at_crash) as trainer:
+        assert trainer.synchronize() in (1, 2)
+
+
 def test_seeded_parameters_are_not_downloaded(cluster):
     cluster.call(cluster.commit_versions())
     trainer = RecordedTrainer(cluster, 1, replica_urls=(cluster.link.url,))

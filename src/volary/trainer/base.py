@@ -101,15 +101,16 @@ class BaseTrainer:
 
         The parameters also receive the version's lookahead, a multiple of its delta that never counts as work.
         Call it before every batch: it costs microseconds except after a new version or a submit. The first call waits
-        for the head, and later calls wait only if the download is more than S/2 versions behind it, or S while the
-        store lacks updates.
+        for the head, unless a commit needs this restarted trainer. Later calls wait only if the download is more than
+        S/2 versions behind it, or S while the store lacks updates.
         `discard_work` drops the unsubmitted work and the residual, which leaves exactly the global model.
         """
         status = self._get_status()
         if discard_work:
             self._discard_work(Discard(DiscardReason.REQUESTED), status)
             return self._load_version(status.head_version)
-        return self._load_version(status.head_version if self.version is None else 0, has_lookahead=True)
+        min_version = self._select_first_version(status.head_version) if self.version is None else 0
+        return self._load_version(min_version, has_lookahead=True)
 
     def should_submit(self) -> bool:
         """Return whether to submit now, however little work there is. Cheap enough to call after every batch.
@@ -188,6 +189,15 @@ class BaseTrainer:
     def _get_status(self) -> StoreStatus:
         return self._connection.get_status()
 
+    def _select_first_version(self, head_version: int) -> int:
+        """Return the lowest version that the first `synchronize` accepts. It may wait for that version's lookahead."""
+        self._connection.wait_until(lambda: self._has_downloaded(head_version))
+        return head_version
+
+    def _has_downloaded(self, version: int) -> bool:
+        position = self._model.position
+        return position is not None and position.version >= version and self._model.lookahead is not None
+
     def _start_work(
         self,
         connection: Connection,
@@ -230,7 +240,7 @@ class BaseTrainer:
             required_version = max(min_version, status.head_version - max_lag, status.rollback_version)
             if position is None or position.version < required_version:
                 return False
-            return not has_lookahead or model.lookahead is not None or self.version == position.version
+            return not has_lookahead or model.lookahead is not None or self.version in (None, position.version)
 
         def get_lookahead() -> ScaledDelta:
             return (model.lookahead or NO_LOOKAHEAD) if has_lookahead else NO_LOOKAHEAD

@@ -233,6 +233,7 @@ class ModelFollower:
         self._has_unsaved_changes, version = True, None
         if (position := self._model.position) is not None and position.version > self._applied_version:
             self._applied_version = version = position.version
+            self._shared.version_mark.raise_version(version)
             self._shared.emit_event(AppliedEvent(position.version, position.hash))
         self._shared.clear_outage("download")
         self._shared.notify_change()

@@ -28,6 +28,7 @@ from volary.trainer.shared import SharedState
 from volary.trainer.signals import defer_signals
 from volary.trainer.starvation import follow_starvation
 from volary.trainer.state import StateDirectory
+from volary.trainer.version_mark import VersionMark
 
 logger = logging.getLogger(__name__)
 
@@ -56,6 +57,8 @@ class Session:
         """When a wait last raised UnavailableError. A repeated call waits for `timeout_seconds` again."""
         self._follower: ModelFollower | None = None
         self._stop_requested = asyncio.Event()
+        self._resources = contextlib.ExitStack()
+        """The user's thread needs them until `stop`, also after an error of the background thread."""
         self.shared = SharedState(_create_client(config, directory), directory, observer, reporter.health)
 
     def start(self, parameters: ParameterAdapter) -> None:
@@ -74,6 +77,7 @@ class Session:
         self._call_in_loop(self._stop_requested.set)
         if self._thread.is_alive():
             self._thread.join()
+        self._resources.close()
 
     def release_model(self) -> None:
         """Free the large buffers after `stop`. The ended tasks are in reference cycles, which are collected late."""
@@ -168,10 +172,14 @@ class Session:
         head = await shared.call_store("poll", shared.client.poll_head)
         directory.check_genesis(head.manifest.genesis_hash)
         # Saved work belongs to one sequence number, and the store accepts one update for each.
+        run_id = directory.record.run_id
         if directory.record.witness.head is None or not await self._is_known_sequence(head.response.last_sequence):
+            run_id = None
             directory.discard_residual()  # Before the record is saved, after which the directory counts as current.
         shared.last_sequence = head.response.last_sequence
-        await shared.save_record(genesis_hash=head.manifest.genesis_hash)
+        shared.version_mark = VersionMark(self._config.credentials.certificate.read_bytes(), run_id, head.head.version)
+        self._resources.callback(shared.version_mark.close)
+        await shared.save_record(genesis_hash=head.manifest.genesis_hash, run_id=shared.version_mark.run_id)
         shared.head = head
         shared.emit_event(ReadEvent(head.head.version, head.head.hash, head.head.epoch))
 

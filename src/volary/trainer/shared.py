@@ -18,6 +18,7 @@ from volary.trainer.base import UnmergedPayload
 from volary.trainer.events import Event, Observer
 from volary.trainer.health import TrainerHealth
 from volary.trainer.state import StateDirectory, Update
+from volary.trainer.version_mark import VersionMark
 
 logger = logging.getLogger(__name__)
 
@@ -29,6 +30,7 @@ class SharedState:
 
     head: VerifiedHead
     """The newest head, once it is durable."""
+    version_mark: VersionMark
 
     def __init__(
         self, client: StoreClient, directory: StateDirectory, observer: Observer | None, health: TrainerHealth

@@ -52,6 +52,8 @@ class TrainerRecord(msgspec.Struct, frozen=True):
     replica_list: ReplicaList | None = None
     last_sequence: int = 0
     """The store's last sequence number of this trainer, which an empty or old directory has no acknowledgement of."""
+    run_id: str | None = None
+    """Of the last process, for `VersionMark`."""
     content_hash: str | None = None
     """The last field, so the file ends with the hash of its other bytes. Releases up to 0.6.0 saved none."""
 

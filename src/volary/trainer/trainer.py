@@ -34,6 +34,7 @@ from volary.trainer.work_state import WorkState
 
 logger = logging.getLogger(__name__)
 
+RESUME_TIMEOUT_SECONDS = 5.0
 _CLOSE_TIMEOUT_SECONDS = 5.0
 
 
@@ -184,6 +185,17 @@ class Trainer(BaseTrainer):
         with self._connection.limit_waits(timeout):
             return super().flush()
         return None
+
+    def _select_first_version(self, head_version: int) -> int:
+        """A restarted trainer on a slow link resumes below the head, but only while the store requests its work."""
+        wait_until = self._connection.wait_until
+        if not wait_until(lambda: self._has_downloaded(head_version), RESUME_TIMEOUT_SECONDS):
+            wait_until(lambda: self._has_downloaded(head_version) or self._get_status().is_work_requested)
+        return head_version if self._has_downloaded(head_version) else self._session.shared.version_mark.version
+
+    def _record_version(self, version: int) -> None:
+        self._session.shared.version_mark.raise_version(version)
+        super()._record_version(version)
 
     def _score_due_version(self) -> None:
         if self._reporter.score_due_version(self._model.layout):
