@@ -72,11 +72,29 @@ such as the merchant's recent chargebacks, or in a block list.
 |---|---|
 | The clock | An export that is a year old counts as final, though its last months were pending when it was written |
 | The file's time | Copying changes it, and a file that is never rewritten never matures |
-| The newest record | Chosen. It is the 99.9th percentile, so that one wrong date moves nothing |
+| The newest record | Chosen. It is the 99.9th percentile, so that one wrong date moves nothing. Times five years after the 90th percentile are ignored: with 0.3% of the dates at 9999-12-31, every pending label was final |
 
 A fixed default of 120 days would refuse every trial with a few weeks of complete labels. Pending labels leave evidence, though: the last days lack frauds. So the default is waived for a short
 history without that deficit. It misses a bank of which most frauds are reported at once. The decision is stored. Otherwise a growing history would move the window back into trained
 records, and a directory that is being rewritten would look short for a moment and make pending labels final.
+
+## Confirmed frauds need a counterpart
+
+At first only the confirmed frauds of the maturity period trained. An independent test (by a model) showed that whatever is new in that period, such as a channel, then occurs only in frauds.
+The holdout is earlier, so its figure does not move. Now each pending week also trains a hashed share of its other records as legitimate, which gives it the final records' fraud rate,
+and the newest 4% are repeated in both classes. Some of those records are unreported frauds, which costs a little without drift. Training all pending records as legitimate is the "random, no maturity" row above.
+
+Simulated, with the generator of the table above, labels 30 to 90 days late, seeds 1 to 3, one design and no tuning. The new channel is harmless, and has 30% of the last 80 days.
+A cell is the next three weeks' AUPRC (the worst run's), the new pattern's recall, and predicted over actual frauds.
+
+| | Frauds alone | With counterparts |
+|---|---|---|
+| 365 days | .57 (.51), .96, 1.06 | .55 (.50), .88, 1.03 |
+| 365 days, new channel | .35 (.30), .31, 15.1 | .54 (.48), .95, 1.01 |
+| 140 days | .48 (.45), .99, 1.08 | .51 (.50), .91, 1.06 |
+| 140 days, new channel | .33 (.31), .37, 14.6 | .51 (.49), .97, 1.11 |
+
+With 140 days, the holdout has only four days of final labels, and its AUPRC was 10 to 16 points above the future's.
 
 ## Changes of the split
 

@@ -76,20 +76,38 @@ def test_recent_records_train_at_once_but_without_their_identifiers(tmp_path):
     np.testing.assert_array_equal(records.holdout.categorical[:, 0], hash_categories("merchant", held_out_indices))
 
 
-def test_newest_frauds_are_repeated_in_training_blocks(tmp_path):
+def test_newest_records_of_each_class_are_repeated_in_training_blocks(tmp_path):
     write_days(tmp_path, range(100))
     counts = Counter(list_indices(load_records(tmp_path).training))
-    repeated = [index for index, count in counts.items() if count > 1]
-    frauds = sorted(index for index in counts if index % 10 == 0)
-    assert sorted(repeated) == frauds[-(len(frauds) // 25) :] and set(counts.values()) == {1, 5}
+    assert set(counts.values()) == {1, 5}
+    for is_fraud in (False, True):
+        indices = sorted(index for index in counts if (index % 10 == 0) == is_fraud)
+        assert [index for index in indices if counts[index] > 1] == indices[-(len(indices) // 25) :]
+
+
+@pytest.mark.parametrize("is_null", [False, True])
+def test_each_pending_week_trains_with_the_usual_fraud_rate(tmp_path, is_null):
+    """Otherwise a category that is new in those weeks would be learned as fraud."""
+
+    def create_labels(indices):
+        is_fraud = (indices % np.where(indices < 24_000, 10, 30) == 0) & (indices < 27_000)
+        return pa.array(is_fraud, mask=is_null & ~is_fraud & (indices >= 18_000))
+
+    write_days(tmp_path, range(300), is_fraud=create_labels)
+    records = load_records(tmp_path)
+    legitimate, frauds = (np.array(list_indices(records.source.read_block(label, 30_000))) for label in (False, True))
+    assert len(legitimate) == records.source.legitimate_count and max(get_indices(records.holdout)) < 18_000
+    counts = [np.histogram(indices, [18_000, 23_500, 24_500, 26_300])[0] for indices in (legitimate, frauds)]
+    assert (counts[0] / counts[1]).tolist() == pytest.approx([9] * 3, rel=0.3)
+    assert max(legitimate) < 27_700 and not get_indices(records.holdout) & {*legitimate, *frauds}
 
 
 @pytest.mark.parametrize(("configured_days", "days"), [(None, 120), (45, 45)])
-def test_recent_legitimate_labels_wait_while_recent_frauds_train(tmp_path, configured_days, days):
+def test_recent_frauds_train_while_the_weeks_without_a_confirmed_fraud_wait(tmp_path, configured_days, days):
     write_days(tmp_path, range(300), is_fraud=report_late(30, 300))
     records, mature_count = load_records(tmp_path, label_maturity_days=configured_days), 100 * (300 - days)
     indices, is_fraud = np.array(list_indices(records.training)), records.training.labels
-    assert mature_count - 100 < max(indices[~is_fraud]) < mature_count and max(indices[is_fraud]) > 26_900
+    assert max(indices[~is_fraud]) < 27_700 and max(indices[is_fraud]) > 26_900
     assert mature_count - 100 < max(get_indices(records.holdout)) < mature_count
     assert records.source.fraud_rate == pytest.approx(0.1, abs=0.001)
     assert records.training.legitimate_weight * np.sum(~is_fraud) / np.sum(is_fraud) == pytest.approx(9, abs=0.1)
@@ -140,10 +158,11 @@ def test_window_ends_where_unknown_labels_begin(tmp_path, is_gradual):
     assert records.source.fraud_rate == pytest.approx(0.1, abs=0.003)
 
 
-def test_few_wrong_or_missing_dates_move_nothing(tmp_path):
+@pytest.mark.parametrize("copy_count", [1, 500])
+def test_few_wrong_or_missing_dates_move_nothing(tmp_path, copy_count):
     write_days(tmp_path, range(300))
     times = ["9999-12-31 00:00", "1900-01-01 00:00", ""]
-    write_records(tmp_path / "data/b.csv", range(30_000, 30_003), time=times)
+    write_records(tmp_path / "data/b.csv", range(30_000, 30_000 + 3 * copy_count), time=times * copy_count)
     assert 17_900 < max(get_indices(load_records(tmp_path).holdout)) < 18_000
 
 

@@ -62,6 +62,17 @@ class TimeWindow(NamedTuple):
     """The holdout is drawn from this time up to `HoldoutSplit.mature_end`."""
 
 
+class PendingShares(NamedTuple):
+    """By period, the share of the pending records that train as legitimate, as the confirmed frauds' counterpart."""
+
+    starts: Times
+    shares: NDArray[np.float64]
+
+    def select_records(self, keys: RecordKeys) -> NDArray[np.bool_]:
+        shares = np.append(0, self.shares).take(self.starts.searchsorted(keys.times, "right"))
+        return np.asarray(mix_bits(keys.fingerprints) < shares * 2.0**64)
+
+
 class Roles(NamedTuple):
     is_reserved: NDArray[np.bool_]
     is_held_out: NDArray[np.bool_]
@@ -79,6 +90,8 @@ class HoldoutSplit:
     """None reserves `fraction` of all records, whatever their time."""
     mature_end: int = UNLIMITED_TIME
     """From this time on, a record that is labelled legitimate may still be reported as fraud."""
+    pending_shares: PendingShares | None = None
+    """Its periods are after `mature_end`."""
 
     def assign_roles(self, keys: RecordKeys) -> Roles:
         share = self.fraction if self.window is None else WINDOW_RESERVED_SHARE
@@ -88,8 +101,10 @@ class HoldoutSplit:
         if len(self.trained_fingerprints):
             is_reserved[is_reserved] = ~is_member(keys.fingerprints[is_reserved], self.trained_fingerprints)
         is_final = (keys.labels != np.uint8(Label.UNKNOWN)) & (keys.times < self.mature_end)
-        is_training = ~is_reserved & (is_final | (keys.labels == np.uint8(Label.FRAUD)))
-        return Roles(is_reserved, is_reserved & is_final, is_training)
+        is_usable = is_final | (keys.labels == np.uint8(Label.FRAUD))
+        if self.pending_shares is not None and not is_usable.all():
+            is_usable |= self.pending_shares.select_records(keys)
+        return Roles(is_reserved, is_reserved & is_final, ~is_reserved & is_usable)
 
     def is_held_out(self, dataset: Dataset) -> NDArray[np.bool_]:
         """For records without times."""

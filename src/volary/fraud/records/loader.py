@@ -188,6 +188,7 @@ class LocalData:
             raise InputError(MISSING_TIMES_PROBLEM)
         state = plan_state(self._settings, self.state, self._schema, timeline, lambda: map(Part.read_keys, parts))
         split, sampler = state.create_split(self._schema), HoldoutSampler()
+        split = replace(split, pending_shares=timeline.plan_pending_shares(split.mature_end) if timeline else None)
         training_parts, reserved_parts = [], []
         latest_time, record_count, final_counts = state.latest_time, 0, np.zeros(len(Label), np.int64)
         for part in parts:
@@ -195,8 +196,9 @@ class LocalData:
             keys = part.read_keys()
             roles = split.assign_roles(keys)
             ranges = [slice(run.start, run.stop) for run in map(part.get_range, Label)]
-            legitimate_count, fraud_count = (int(np.count_nonzero(roles.is_training[rows])) for rows in ranges[:2])
-            training_parts.append(TrainingPart(part, (legitimate_count, fraud_count)))
+            training_parts.append(
+                TrainingPart(part, [int(np.count_nonzero(roles.is_training[rows])) for rows in ranges])
+            )
             reserved_parts.append(keys.fingerprints[roles.is_reserved])
             is_fraud = keys.labels == np.uint8(Label.FRAUD)
             sampler.add_records(keys.fingerprints, is_fraud, np.flatnonzero(roles.is_held_out), record_count)
@@ -255,7 +257,7 @@ class LocalData:
         """Return the next records of both classes, in about `sample_byte_count`. Frauds get up to a quarter."""
         row_byte_count = sum(array.nbytes for array in allocate_dataset(self._schema, 1).get_arrays())
         row_count = max(4, self.config.sample_byte_count // row_byte_count)
-        legitimate = source.read_block(False, row_count - row_count // 4)
+        legitimate = source.read_block(False, row_count - row_count // 4, repeats_newest=True)
         frauds = source.read_block(True, row_count // 4, repeats_newest=True)
         block = concatenate_datasets([legitimate, frauds])
         if not (len(legitimate) and len(frauds)):

@@ -1,5 +1,6 @@
 """Every training record of a trainer, as shuffled blocks of one class."""
 
+import itertools
 import math
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -24,8 +25,8 @@ _VERIFIED_ROW_COUNT = 8192
 
 class TrainingPart(NamedTuple):
     part: Part
-    training_counts: tuple[int, int]
-    """Of legitimate and fraud records."""
+    training_counts: Sequence[int]
+    """By label. A record whose label is unknown trains as legitimate, if at all."""
 
 
 def decode_rows(schema: FeatureSchema, part: Part, rows: Rows, labels: NDArray[np.bool_]) -> Dataset:
@@ -56,8 +57,8 @@ class RecordSource:
         fraud_rate: float,
         rng: np.random.Generator,
     ) -> None:
-        self.legitimate_count = sum(part.training_counts[Label.LEGITIMATE] for part in parts)
         self.fraud_count = sum(part.training_counts[Label.FRAUD] for part in parts)
+        self.legitimate_count = sum(sum(part.training_counts) for part in parts) - self.fraud_count
         self.fraud_rate = fraud_rate
         """Among the records whose labels are final. Recent frauds train too, so the counts can give a higher rate."""
         self._schema = schema
@@ -99,24 +100,26 @@ class RecordSource:
 
     def _read_next_block(self, label: Label, max_row_count: int) -> tuple[Dataset, Times]:
         """The block is empty only if its class is."""
+        stored_labels = [label] if label == Label.FRAUD else [label, Label.UNKNOWN]
         block_count = math.ceil((self.legitimate_count, self.fraud_count)[label] / max_row_count)
         datasets, times = [allocate_dataset(self._schema, 0)], [np.empty(0, np.int32)]
         while block_count and not any(map(len, datasets)):
             if not self._remaining_blocks.get((label, block_count)):
                 self._remaining_blocks[label, block_count] = self._rng.permutation(block_count).tolist()
             block_index = self._remaining_blocks[label, block_count].pop()
-            for (part, training_counts), phase in zip(self._parts, self._phases.tolist(), strict=True):
-                class_range, offset = part.get_range(label), int(phase * block_count)
+            phased_parts = zip(self._parts, self._phases.tolist(), strict=True)
+            for ((part, training_counts), phase), stored_label in itertools.product(phased_parts, stored_labels):
+                class_range, offset = part.get_range(stored_label), int(phase * block_count)
                 start, end = (
                     (index * len(class_range) + offset) // block_count for index in (block_index, block_index + 1)
                 )
-                if training_counts[label] and start < end:
+                if training_counts[stored_label] and start < end:
                     rows = part.read_rows([class_range[start:end]])
-                    labels = np.full(end - start, label, np.uint8)
-                    if training_counts[label] < len(class_range):
+                    labels = np.full(end - start, stored_label, np.uint8)
+                    if training_counts[stored_label] < len(class_range):
                         roles = self._split.assign_roles(RecordKeys(rows.fingerprints, rows.times, labels))
                         indices = np.flatnonzero(roles.is_training)
                         rows, labels = rows.select_rows(indices), labels[indices]
-                    datasets.append(decode_rows(self._schema, part, rows, labels.view(np.bool_)))
+                    datasets.append(decode_rows(self._schema, part, rows, labels == np.uint8(Label.FRAUD)))
                     times.append(rows.times)
         return concatenate_datasets(datasets), np.concatenate(times)

@@ -9,7 +9,14 @@ from dataclasses import dataclass
 import numpy as np
 
 from volary.fraud.input.dataset import Label, Labels
-from volary.fraud.input.holdout import MISSING_TIME, UNLIMITED_TIME, WINDOW_RESERVED_SHARE, Times, TimeWindow
+from volary.fraud.input.holdout import (
+    MISSING_TIME,
+    UNLIMITED_TIME,
+    WINDOW_RESERVED_SHARE,
+    PendingShares,
+    Times,
+    TimeWindow,
+)
 
 DEFAULT_MATURITY_DAYS = 120
 """The card networks' usual limit for a dispute."""
@@ -20,6 +27,9 @@ MISSING_TIMES_PROBLEM = "`label_maturity_days` needs a `time_column` in which mo
 _DAY = 24 * 60
 _NEWEST_QUANTILE = 0.999
 """Not the maximum, which one wrong date would move."""
+_MAX_DAYS_AHEAD = 5 * 365
+"""Of the 90th percentile. A later time is a placeholder, such as 9999-12-31, or a mistake."""
+_PENDING_PERIOD_DAYS = 7
 _MIN_MATURE_SHARE = 0.25
 _TAIL_DAYS = (7, 30)
 """Whole weeks, or nearly, since the fraud rate depends on the hour and the weekday."""
@@ -88,6 +98,21 @@ class Timeline:
         max_share = np.quantile(shares[legitimate_counts > 0], 0.25) + _UNLABELLED_SHARE_TOLERANCE
         return int([*starts[1:], UNLIMITED_TIME][np.flatnonzero(shares <= max_share)[-1]])
 
+    def plan_pending_shares(self, mature_end: int) -> PendingShares | None:
+        """Return the shares that give each week after `mature_end` the fraud rate of the final records.
+
+        If its confirmed frauds trained alone, whatever is new in that week would be learned as a sign of fraud.
+        """
+        start = int(self.times.searchsorted(mature_end))
+        legitimate_count, fraud_count = np.bincount(self.labels[:start], minlength=len(Label))[: Label.UNKNOWN]
+        if not fraud_count or start == len(self.times):
+            return None
+        period = _PENDING_PERIOD_DAYS * _DAY
+        indices = (self.times[start:].astype(np.int64) - mature_end) // period
+        frauds = np.bincount(indices, self.labels[start:] == Label.FRAUD)
+        shares = frauds * (legitimate_count / fraud_count) / np.maximum(1, np.bincount(indices) - frauds)
+        return PendingShares((mature_end + period * np.arange(len(shares))).astype(np.int32), shares)
+
     def plan_window(self, fraction: float, mature_end: int) -> TimeWindow | None:
         """Return the newest mature records as the window, after a gap of as many. None: the times order too few."""
         is_final = (self.labels != Label.UNKNOWN) & (self.times < mature_end)
@@ -110,4 +135,6 @@ def create_timeline(times: Times, labels: Labels, stride: int = 1) -> Timeline |
     """Return None unless most records have a time."""
     rows = np.flatnonzero(times != MISSING_TIME)
     rows = rows[times[rows].argsort()]
+    if len(rows):
+        rows = rows[times[rows] <= np.int64(times[rows[len(rows) * 9 // 10]]) + _MAX_DAYS_AHEAD * _DAY]
     return Timeline(times[rows], labels[rows], stride) if 2 * len(rows) > len(times) else None
