@@ -99,11 +99,22 @@ def test_liars_cannot_accumulate_their_bias_to_hide_a_slow_fall():
     assert status.best.version <= 10
 
 
-def test_liars_cannot_raise_the_quality_of_a_fluctuating_model_step_by_step():
+def evaluate_fluctuating_model_with_rising_lies():
     consortium = Consortium()
     for progress in np.linspace(0, 1, 100).tolist():
         status = consortium.evaluate_versions(consortium.rng.normal(0.5, 0.03, TRAINER_COUNT), lie=(progress, 0.0))
-    auprcs = [quality.auprc for quality in status.versions]
+    return consortium, status, [quality.auprc for quality in status.versions]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="false holdout reports move the published AUPRC")
+def test_liars_cannot_raise_the_quality_of_a_fluctuating_model_step_by_step():
+    _, status, auprcs = evaluate_fluctuating_model_with_rising_lies()
+    assert np.mean(auprcs[80:]) < np.mean(auprcs[20:40]) + 0.01
+    assert status.best.auprc < status.versions[0].auprc + 0.03
+
+
+def test_bias_of_liars_is_bounded_and_does_not_accumulate():
+    consortium, _, auprcs = evaluate_fluctuating_model_with_rising_lies()
     # Within the honest range a lie biases each figure, but the bias does not carry over to the next one.
     assert np.mean(auprcs[80:]) == pytest.approx(np.mean(auprcs[70:80]), abs=0.01)
     assert np.abs(np.array(auprcs) - 0.5).max() < 0.25 * np.ptp(consortium.offsets)

@@ -37,6 +37,18 @@ def test_parameters_rise_with_the_started_trainers_and_never_need_another(initia
     assert previous == (roster.parameters.buffer_size, roster.parameters.max_byzantine_count)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="f follows the number of trainers that have started")
+def test_f_covers_a_tenth_of_the_enrolled_trainers_that_starts_first():
+    roster, compromised = grow_roster(Parameters(4, 1), 5, 95), create_trainers(10, "new")
+    assert select_parameters(roster, create_trainers(5) | compromised).max_byzantine_count >= len(compromised)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a trainer counts from its first update on")
+def test_trainers_that_send_one_update_and_leave_stop_no_commit():
+    roster, running = grow_roster(Parameters(4, 1), 5, 195), create_trainers(5)
+    assert select_parameters(roster, running | create_trainers(20, "new")).buffer_size <= len(running)
+
+
 def test_second_enrolment_and_revocation_keep_the_minimum():
     roster = add_members(grow_roster(Parameters(8, 2), 20, 50), create_trainers(50, "later"))
     assert select_parameters(roster, create_trainers(20)) == Parameters(8, 2)
