@@ -1,6 +1,10 @@
 """`volary adapt` and `volary compare`, for a bank that has one pattern of the shared version's two, and its own."""
 
 import json
+import os
+import subprocess
+import sys
+import time
 
 import lightgbm
 import numpy as np
@@ -9,15 +13,20 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import safetensors.numpy
+from typer.testing import CliRunner
 
 from tests.fraud.test_scoring import run_command
 from volary import InputError, Scorer
+from volary.cli.main import create_app
+from volary.fraud.adaptation.adaptation import adapt_file
 from volary.fraud.adaptation.boosting import convert_booster
+from volary.fraud.adaptation.records import BankRecords, sample_records
 from volary.fraud.input.dataset import encode_columns
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.model.files import save_model
 from volary.fraud.model.network import FraudModel, design_model
 from volary.fraud.model.trees import TREE_DEPTH, encode_tree_features
+from volary.fraud.records.loader import DataConfig, LocalData
 from volary.fraud.training.optimizer import LocalOptimizer, OptimizerConfig
 from volary.model_origin import read_model_file
 from volary.operations.model_files import load_initial_model
@@ -66,13 +75,71 @@ def directory(tmp_path_factory):
     return directory
 
 
-def test_adapted_model_gains_the_own_pattern_and_keeps_the_foreign_one(directory):
+@pytest.mark.parametrize("seed", range(8))
+def test_adapted_model_gains_the_own_pattern_and_keeps_the_foreign_one(directory, seed):
     def measure_recall(model_name, pattern):
         data_path = write_records(directory / "new.parquet", 2, [pattern])
         return json.loads(run_command("evaluate", directory / model_name, data_path, "--json"))["recall"]
 
-    assert measure_recall("shared", "own") < 0.1 and measure_recall("adapted", "own") > 0.7
-    assert measure_recall("adapted", "foreign") > measure_recall("shared", "foreign") - 0.15 > 0.65
+    rng = np.random.default_rng(seed)
+    config = DataConfig(path=directory / "bank.parquet", time_column="time", label_maturity_days=0)
+    records = sample_records(LocalData(config, SCHEMA, rng), SCHEMA, rng)
+    (directory / "seeded").write_bytes(adapt_file(directory / "shared", records, rng).content)
+    assert measure_recall("shared", "own") < 0.1 and measure_recall("seeded", "own") > 0.7
+    assert measure_recall("seeded", "foreign") > measure_recall("shared", "foreign") - 0.15 > 0.65
+
+
+def test_category_that_is_newer_than_the_final_labels_does_not_count_as_fraud(directory, tmp_path):
+    columns = generate_columns(1, ["common", "own"], 40_000)
+    columns["merchant"][30_000::3] = 777
+    pq.write_table(pa.table(columns), tmp_path / "bank.parquet")
+    options = "--time-column", "time", "--label-maturity-days", "24"
+    run_command("adapt", directory / "shared", tmp_path / "bank.parquet", tmp_path / "adapted", *options)
+    scorer, later = Scorer(tmp_path / "adapted"), generate_columns(2, ["own"], 2000, fraud_rate=0)
+    known, new = (encode_columns(SCHEMA, later | {"merchant": np.full(2000, key)}) for key in (3, 777))
+    assert scorer.score_dataset(new).mean() < scorer.score_dataset(known).mean() + 0.5
+
+
+def test_records_that_trained_an_adapted_model_do_not_measure_it(directory):
+    """`adapted` has a split by time, and the comparison a random one."""
+    with pytest.raises(InputError, match="has trained on"):
+        run_command("compare", directory / "bank.parquet", directory / "shared", directory / "adapted")
+    run_command("compare", directory / "bank.parquet", directory / "adapted", *TIME_OPTIONS)
+    arguments = ["evaluate", str(directory / "adapted"), str(directory / "bank.parquet")]
+    assert "has trained on" in CliRunner().invoke(create_app("evaluate"), arguments).stderr
+
+
+def test_repeated_values_are_not_taken_for_trained_records(directory, tmp_path):
+    for seed in (1, 2):
+        columns = generate_columns(seed, ["own"]) | {"amount": np.ones(20_000), "merchant": np.ones(20_000, int)}
+        pq.write_table(pa.table(columns | {name: columns[name].round() for name in PATTERNS}), tmp_path / f"{seed}.pq")
+    run_command("adapt", directory / "shared", tmp_path / "1.pq", tmp_path / "adapted", *TIME_OPTIONS)
+    report = run_command("compare", tmp_path / "2.pq", tmp_path / "adapted", "--training-data", tmp_path / "1.pq")
+    assert "own LightGBM" in report
+
+
+@pytest.mark.parametrize("legitimate_weight", [0.4, 1, 7.5])
+def test_calibration_restores_the_fraud_rate_of_a_sample(legitimate_weight):
+    rows = encode_columns(SCHEMA, generate_columns(1, ["common"]))
+    scores, weights = rows.numeric[:, 0], np.where(rows.labels, 1, legitimate_weight)
+    calibration = BankRecords(rows, rows, legitimate_weight, None, False).fit_calibration(scores)
+    assert weights @ calibration.compute_probabilities(scores) == pytest.approx(rows.labels.sum(), rel=0.05)
+
+
+def test_sigterm_deletes_the_temporary_copy_of_the_records(directory, tmp_path):
+    data_path = write_records(tmp_path / "bank.parquet", 1, ["own"], 200_000)
+    (temporary := tmp_path / "temporary").mkdir()
+    command = [sys.executable, "-m", "volary", "adapt", directory / "shared", data_path, tmp_path / "adapted"]
+    with subprocess.Popen(command, env=os.environ | {"TMPDIR": str(temporary)}) as process:
+        while process.poll() is None and not any(temporary.glob("volary-records-*/records")):
+            time.sleep(0.001)
+        process.terminate()
+    assert process.returncode and not any(temporary.iterdir()) and not (tmp_path / "adapted").exists()
+
+
+def test_output_inside_the_data_directory_is_refused(directory):
+    with pytest.raises(InputError, match="would be read as records"):
+        run_command("adapt", directory / "shared", directory, directory / "inside")
 
 
 def test_every_interface_gives_the_same_scores(directory):

@@ -3,13 +3,17 @@
 import json
 from pathlib import Path
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from tests.fraud.test_adaptation import SCHEMA, write_records
-from volary import InputError
+from volary import InputError, Scorer
 from volary.client.store_client import StoreClient
+from volary.configuration import save_config
 from volary.fraud.model.network import FraudModel, design_model, encode_specification
+from volary.fraud.records.loader import DataConfig, LocalData
+from volary.operations.following import lock_history
 
 MODEL = FraudModel(design_model(SCHEMA, 10_000))
 CLUSTER_OPTIONS = {"tensors": MODEL.tensors, "application": encode_specification(MODEL.specification)}
@@ -62,3 +66,39 @@ def test_model_of_an_undone_version_is_replaced(run_volary, follow_once):
     run_volary("rollback admin.toml 1")
     assert follow_once() == "promoted"
     assert len(list(Path("deployed.history").glob("*-version-3.safetensors"))) == 1
+
+
+@pytest.mark.parametrize(
+    ("targets", "expected"), [((1, 3), "promoted"), ((1, 2), "not_better"), ((2, 3), "not_better")]
+)
+def test_every_rollback_since_the_deployed_version_counts(run_volary, follow_once, targets, expected):
+    """Version 2 is deployed. The first rollback is version 3."""
+    assert follow_once() == "promoted"
+    for version in targets:
+        run_volary(f"rollback admin.toml {version}")
+    assert follow_once() == expected
+
+
+def test_calibration_needs_untrained_records_and_outlasts_a_promotion(cluster, run_volary, follow_once):
+    assert follow_once() == "promoted"
+    save_config(Path("trainer.toml"), cluster.get_client_config(cluster.trainer_ids[0]))
+    client_text = Path("trainer.toml").read_text()
+
+    def calibrate_deployed_model(name, **options):
+        data = DataConfig(path=Path("records"), **options)
+        LocalData(data, SCHEMA, np.random.default_rng(0), Path(name)).load()
+        keys = "".join(f"{key} = {value!r}\n" for key, value in options.items())
+        Path("trainer.toml").write_text(f'state_directory = "{name}"\n{client_text}\n[data]\npath = "records"\n{keys}')
+        run_volary("calibrate deployed trainer.toml deployed.calibrated")
+
+    with pytest.raises(InputError, match="has trained on"):
+        calibrate_deployed_model("random")
+    calibrate_deployed_model("time", time_column="time", label_maturity_days=0)
+    Path("deployed.calibrated").replace("deployed")
+    assert follow_once("--tolerance 1") == "promoted" and Scorer("deployed").calibration is not None
+
+
+def test_second_follower_of_one_file_is_refused(follow_once):
+    Path("deployed.history").mkdir()
+    with lock_history(Path("deployed")), pytest.raises(InputError, match="another `volary follow`"):
+        follow_once()

@@ -8,8 +8,8 @@ import numpy as np
 import typer
 from threadpoolctl import threadpool_limits
 
-from volary.cli.common import JsonOption, print_json, print_table
-from volary.cli.data_options import add_data_options, create_data_config
+from volary.cli.common import JsonOption, interrupt_on_sigterm, print_json, print_table
+from volary.cli.data_options import add_data_options, check_outside_data, create_data_config
 from volary.cli.scoring import DataArgument, ModelArgument, OutputArgument, guard_output
 from volary.evaluation.comparison import Estimate
 from volary.files import write_file_atomically
@@ -28,11 +28,13 @@ _SPLIT_DESCRIPTIONS = {
 
 
 @add_data_options
+@interrupt_on_sigterm()
 def adapt_to_bank(
     data_options: dict[str, Any], model_path: ModelArgument, data_path: DataArgument, output_path: OutputArgument
 ) -> None:
     """Write this bank's own model: a blend of the version, a fine-tuned copy and trees of the bank's records."""
     config, rng = create_data_config(data_path, data_options), np.random.default_rng(0)
+    check_outside_data(output_path, data_path)
     with guard_output(output_path, model_path, data_path):
         output_path.parent.stat()
     schema = Scorer(model_path).schema
@@ -49,6 +51,7 @@ def adapt_to_bank(
 
 
 @add_data_options
+@interrupt_on_sigterm()
 def compare_on_records(
     data_options: dict[str, Any],
     data_path: DataArgument,
@@ -69,7 +72,7 @@ def compare_on_records(
     if plot_path and not importlib.util.find_spec("matplotlib"):
         raise InputError("--plot needs matplotlib, which the extra `full` installs")
     options = ComparisonOptions(alert_rate, daily_alert_count, training_path, score_column, amount_column)
-    scorers = {str(path): Scorer(path) for path in model_paths}
+    scorers = {path: Scorer(path) for path in model_paths}
     comparison = compare_files(scorers, create_data_config(data_path, data_options), options)
     (print_json if as_json else _print_comparison)(comparison)
     if plot_path:

@@ -51,6 +51,11 @@ def add_data_options(command: Callable[..., None]) -> Callable[..., None]:
     return run_command
 
 
+def check_outside_data(output_path: Path, data_path: Path) -> None:
+    if output_path.resolve().is_relative_to(data_path.resolve()) and data_path.is_dir():
+        raise InputError(f"the output {output_path} is inside {data_path}, where it would be read as records")
+
+
 def create_data_config(path: Path, options: dict[str, Any]) -> DataConfig:
     try:
         return msgspec.convert(options | {"path": path}, DataConfig)

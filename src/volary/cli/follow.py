@@ -3,7 +3,6 @@
 import contextlib
 import functools
 import logging
-import signal
 import time
 from pathlib import Path
 from typing import Annotated, Any
@@ -16,17 +15,18 @@ from volary.cli.common import (
     DEFAULT_TIMEOUT_SECONDS,
     NodeConfigArgument,
     TimeoutOption,
+    interrupt_on_sigterm,
     report_system_errors,
     run_as_member,
 )
-from volary.cli.data_options import add_data_options, create_data_config
+from volary.cli.data_options import add_data_options, check_outside_data, create_data_config
 from volary.cli.scoring import OutputArgument, guard_output
 from volary.configuration import load_config
-from volary.files import create_directory, lock_directories
+from volary.files import create_directory
 from volary.fraud.records.loader import DataConfig
 from volary.fraud.training.node import TrainConfig
 from volary.logs import configure_logging
-from volary.operations.following import ModelFollower, get_history_directory
+from volary.operations.following import ModelFollower, get_history_directory, lock_history
 from volary.operations.node_files import read_state_directory
 from volary.protocol.errors import InputError, VolaryError
 
@@ -34,6 +34,7 @@ logger = logging.getLogger(__name__)
 
 
 @add_data_options
+@interrupt_on_sigterm()
 def follow_consortium(
     data_options: dict[str, Any],
     config_path: NodeConfigArgument,
@@ -48,17 +49,17 @@ def follow_consortium(
     if not interval + tolerance >= 0:
         raise InputError("--interval or --tolerance is nan, expected a number")
     data_config = _load_data_config(config_path, data_path, data_options)
+    check_outside_data(output_path, data_config.path)
     with guard_output(output_path, config_path, data_config.path):
         output_path.parent.stat()
-        create_directory(directory := get_history_directory(output_path))
+        create_directory(get_history_directory(output_path))
     call_store: Any = functools.partial(run_as_member, config_path, timeout)
     follower = ModelFollower(call_store, data_config, output_path, tolerance)
     configure_logging()
-    with report_system_errors(), lock_directories([directory]), threadpool_limits(1, "blas"):
+    with report_system_errors(), lock_history(output_path), threadpool_limits(1, "blas"):
         if once:
             typer.echo(follower.update_deployment())
             return
-        signal.signal(signal.SIGTERM, signal.default_int_handler)
         with contextlib.suppress(KeyboardInterrupt):
             while True:
                 try:

@@ -38,6 +38,7 @@ from volary.fraud.input.record_times import DateOrder, TimeColumn, UnorderedTime
 from volary.fraud.input.tabular import stream_sourced_batches
 from volary.fraud.model.files import save_model_with_metadata
 from volary.fraud.model.network import Floats
+from volary.fraud.model.trained_frauds import TrainedFraudCheck
 from volary.fraud.records.loader import LocalData
 from volary.fraud.records.timeline import MAX_MATURITY_DAYS
 from volary.fraud.scoring.calibration import CALIBRATION_KEY, Calibration, fit_calibration
@@ -133,6 +134,7 @@ def evaluate_files(
     """Report AUPRC and recall at a fixed false-positive rate on the records whose labels are final."""
     options, scorer = parse_read_options(context), Scorer(model_path)
     range_check = RangeCheck(scorer.schema, differing_columns or ())
+    trained_check = TrainedFraudCheck(model_path, scorer.model)
 
     def score_final_records(column: TimeColumn | None) -> tuple[Floats, NDArray[np.bool_], int]:
         batches = stream_sourced_batches(data_path, scorer.schema, options, True, column)
@@ -142,7 +144,7 @@ def evaluate_files(
             for batch in range_check.check_batches(data_path, batches):
                 times.extend(batch.times.data)
                 labels.extend(batch.labels.data)
-                yield batch.dataset
+                yield trained_check.add_records(batch.dataset)
 
         scores, is_fraud = score_batches(scorer, stream_datasets())
         is_final = find_final_labels(
@@ -159,6 +161,8 @@ def evaluate_files(
         if label_maturity_days is None:
             typer.echo(f"warning: every label counts as final, since the records have no order: {error}", err=True)
         scores, is_fraud, pending_count = score_final_records(None)
+    if problem := trained_check.find_problem():
+        typer.echo(f"warning: {problem}", err=True)
     ranking = rank_scores(scores, is_fraud)
     threshold = round_threshold(ranking.find_threshold(false_positive_rate))
     report = {
@@ -233,7 +237,9 @@ def calibrate_model(
 
     config, scorer = load_config(config_path, TrainConfig), Scorer(model_path)
     data = LocalData(config.data, scorer.schema, np.random.default_rng(), config.state_directory)
-    scores, labels = score_batches(scorer, data.stream_holdout())
+    trained_check = TrainedFraudCheck(model_path, scorer.model)
+    scores, labels = score_batches(scorer, map(trained_check.add_records, data.stream_holdout()))
+    trained_check.raise_problem()
     metadata = derive_metadata(model_path, scorer.metadata)
     metadata[CALIBRATION_KEY] = msgspec.json.encode(fit_calibration(scores, labels)).decode()
     with guard_output(output_path, model_path, config.data.path), guard_output(output_path, config_path):

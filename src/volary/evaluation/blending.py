@@ -26,6 +26,8 @@ _RIDGE_WEIGHT = 5.0
 _SHARED_ODDS_FACTORS = (1.0, 1 / 4, 1 / 16, 1 / 256)
 _MAX_LOCAL_LOSS = 0.01
 """Of AUPRC, below the bank's own model."""
+_SAMPLING_MARGIN = 0.4
+"""Divided by the square root of the fraud count: a loss that chance explains costs no foreign pattern."""
 _NEWTON_STEP_COUNT = 50
 _MIN_STEP_SIZE = 1e-6
 
@@ -61,8 +63,8 @@ def check_class_counts(labels: NDArray[np.bool_], description: str) -> None:
 def fit_blend(component_scores: Sequence[FloatArray], labels: NDArray[np.bool_], legitimate_weight: float) -> Blend:
     """No component may have trained on the records. A legitimate record stands for `legitimate_weight` records.
 
-    The shared version's odds count less only where they would make the bank worse off than the last component,
-    which is the model that it could train alone.
+    The shared version's odds count less only where they would make the bank significantly worse off than the last
+    component, which is the model that it could train alone.
     """
     if not all(np.isfinite(scores).all() for scores in component_scores):
         raise InputError("the model gives scores that are not finite")
@@ -76,17 +78,18 @@ def fit_blend(component_scores: Sequence[FloatArray], labels: NDArray[np.bool_],
         slope = bias = 0.0
     prior_weights = [slope] + [0.0] * (len(component_scores) - 1)
     fitted = _fit_logistic(component_scores, labels, weights, prior_weights, _RIDGE_WEIGHT)
-    shared_auprc = measure_auprc(component_scores[0])
-    min_auprc = max(shared_auprc, measure_auprc(component_scores[-1]) - _MAX_LOCAL_LOSS)
     blends = []
     for factor in _SHARED_ODDS_FACTORS:
         offset = -math.log1p(factor)
         shared = LinearScore((slope,), bias + offset + math.log(factor))
         blends.append(Blend(LinearScore(fitted.weights, fitted.bias + offset), shared))
     auprcs = [measure_auprc(blend.compute_scores(component_scores)) for blend in blends]
-    if slope > 0 and max(auprcs) < shared_auprc:
+    tolerance = _MAX_LOCAL_LOSS + _SAMPLING_MARGIN / math.sqrt(labels.sum())
+    min_auprc = min(measure_auprc(component_scores[-1]), max(auprcs)) - tolerance
+    index = next(index for index, auprc in enumerate(auprcs) if auprc >= min_auprc)
+    if slope > 0 and auprcs[index] < measure_auprc(component_scores[0]):
         return Blend(LinearScore(tuple(prior_weights), bias - math.log(2)), blends[0].shared)
-    return next(blend for blend, auprc in zip(blends, auprcs, strict=True) if auprc >= min(min_auprc, max(auprcs)))
+    return blends[index]
 
 
 def _fit_logistic(

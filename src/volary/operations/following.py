@@ -3,9 +3,11 @@
 Invariant: the deployed file changes only by one rename, to a model that is already in the history directory.
 """
 
+import contextlib
+import fcntl
 import logging
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Protocol, TypeVar
@@ -19,10 +21,13 @@ from volary.fraud.adaptation.adaptation import adapt_file
 from volary.fraud.adaptation.records import BankRecords, sample_records
 from volary.fraud.input.discovery import FileRevision, list_files
 from volary.fraud.input.schema import FeatureSchema
+from volary.fraud.model.trained_frauds import TrainedFraudCheck
 from volary.fraud.records.loader import DataConfig, LocalData
 from volary.fraud.scoring.scorer import Scorer
 from volary.model_origin import CONSORTIUM_KEY
 from volary.operations.certified_exports import export_certified_version
+from volary.protocol.chain import Manifest
+from volary.protocol.encoding import decode_object
 from volary.protocol.errors import InputError, UnavailableError
 
 logger = logging.getLogger(__name__)
@@ -37,8 +42,8 @@ class StoreCaller(Protocol):
 @dataclass(frozen=True)
 class StoreState:
     candidate_version: int
-    undone_versions: range
-    """By the last rollback."""
+    rollback_version: int
+    """The newest, or 0."""
     alarms: tuple[str, ...]
 
 
@@ -49,18 +54,39 @@ async def fetch_store_state(client: StoreClient) -> StoreState:
     alarms = [str(alarm.kind) for alarm in status.evaluation.active_alarms] + ["mismatch"] * bool(
         status.mismatched_versions
     )
-    rollback_version = head.response.rollback_version
-    rollback = (await fetch_manifest(client, rollback_version)).rollback if rollback_version else None
-    undone_versions = range(rollback.version + 1, rollback_version) if rollback else range(0)
-    return StoreState(head.head.version if best_version is None else best_version, undone_versions, tuple(alarms))
+    version = head.head.version if best_version is None else best_version
+    return StoreState(version, head.response.rollback_version, tuple(alarms))
+
+
+async def fetch_is_undone(client: StoreClient, version: int, rollback_version: int) -> bool:
+    """Return whether the parameters of `rollback_version`, the newest rollback, do not descend from `version`."""
+    if rollback_version <= version or (rollback := (await fetch_manifest(client, rollback_version)).rollback) is None:
+        return False
+    ancestor, rollbacks = rollback.version, []
+    async for page in client.iterate_manifests(version + 1, ancestor):
+        manifests = (decode_object(encoded, Manifest) for encoded in page)
+        rollbacks += [(item.version, item.rollback.version) for item in manifests if item.rollback]
+    for own_version, restored_version in reversed(rollbacks):
+        ancestor = restored_version if own_version <= ancestor else ancestor
+    return ancestor < version
 
 
 def get_history_directory(deployed_path: Path) -> Path:
     return deployed_path.with_name(f"{deployed_path.name}.history")
 
 
+@contextlib.contextmanager
+def lock_history(deployed_path: Path) -> Iterator[None]:
+    with (get_history_directory(deployed_path) / "lock").open("ab") as file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError as error:
+            raise InputError(f"another `volary follow` keeps {deployed_path} current") from error
+        yield
+
+
 class ModelFollower:
-    """One process at a time may use the history directory, which must exist."""
+    """The caller must hold `lock_history`."""
 
     def __init__(self, call_store: StoreCaller, data_config: DataConfig, deployed_path: Path, tolerance: float) -> None:
         self._call_store = call_store
@@ -85,14 +111,14 @@ class ModelFollower:
             self._downloaded_version = version
         candidate, rng = Scorer(self._candidate_path), np.random.default_rng(0)
         records = self._sample_records(candidate.schema, rng)
-        deployed_auprc = self._measure_deployed_model(candidate, records, state)
-        adaptation = adapt_file(self._candidate_path, records, rng)
+        deployed_auprc, is_calibrated = self._measure_deployed_model(candidate, records, state)
+        adaptation = adapt_file(self._candidate_path, records, rng, is_calibrated)
         fields = {"version": version, "auprc": adaptation.auprcs["adapted"], "deployed_auprc": deployed_auprc}
         if deployed_auprc is not None and adaptation.auprcs["adapted"] <= deployed_auprc - self._tolerance:
             self._last_inputs = inputs
             return self._log_outcome("not_better", **fields)
         state = self._call_store(fetch_store_state)
-        if state.alarms or version in state.undone_versions:
+        if state.alarms or self._is_undone(version, state):
             return self._log_outcome("alarm", alarms=state.alarms or ("rollback",))
         self._promote_model(version, adaptation.content)
         self._last_inputs = inputs
@@ -101,10 +127,15 @@ class ModelFollower:
     def _sample_records(self, schema: FeatureSchema, rng: np.random.Generator) -> BankRecords:
         return sample_records(LocalData(self._data_config, schema, rng, self._directory / "state"), schema, rng)
 
-    def _measure_deployed_model(self, candidate: Scorer, records: BankRecords, state: StoreState) -> float | None:
-        """Return None if any candidate may replace it."""
+    def _is_undone(self, version: int, state: StoreState) -> bool:
+        return self._call_store(lambda client: fetch_is_undone(client, version, state.rollback_version))
+
+    def _measure_deployed_model(
+        self, candidate: Scorer, records: BankRecords, state: StoreState
+    ) -> tuple[float | None, bool]:
+        """Return its AUPRC, or None if any candidate may replace it, and whether it is calibrated."""
         if not self._deployed_path.exists():
-            return None
+            return None, False
         deployed = Scorer(self._deployed_path)
         if (deployed.schema, deployed.metadata.get(CONSORTIUM_KEY)) != (
             candidate.schema,
@@ -112,9 +143,14 @@ class ModelFollower:
         ):
             raise InputError(f"{self._deployed_path} is a model of another consortium or schema; choose another file")
         version = deployed.metadata.get("parent_version") or deployed.metadata.get("version", "")
-        if version.isdecimal() and int(version) in state.undone_versions:
-            return None
-        return records.measure_auprc(deployed.score_dataset(records.validation))
+        is_calibrated = deployed.calibration is not None
+        if version.isdecimal() and self._is_undone(int(version), state):
+            return None, is_calibrated
+        trained_check = TrainedFraudCheck(self._deployed_path, deployed.model)
+        trained_check.add_records(records.validation)
+        if problem := trained_check.find_problem():
+            logger.warning("%s", problem)
+        return records.measure_auprc(records.score_validation(deployed.score_dataset)), is_calibrated
 
     def _promote_model(self, version: int, content: bytes) -> None:
         name = f"{time.strftime('%Y%m%dT%H%M%SZ', time.gmtime())}-version-{version}.safetensors"

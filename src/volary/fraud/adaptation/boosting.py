@@ -1,7 +1,6 @@
 """Trains a bank's own trees with LightGBM."""
 
 import math
-import os
 from typing import Any
 
 import lightgbm
@@ -17,7 +16,6 @@ _MAX_TREE_COUNT = 400
 _EARLY_STOPPING_TREE_COUNT = 20
 _FOLD_COUNT = 5
 _BINNING_ROW_COUNT = 20_000
-_MAX_THREAD_COUNT = 4
 _BUCKET_COUNT_RANGE = (2**8, 2**21)
 _PARAMETERS = {
     "objective": "binary",
@@ -30,6 +28,7 @@ _PARAMETERS = {
     "feature_fraction": 0.5,
     "max_delta_step": 2,
     "max_bin": 127,
+    "num_threads": 1,  # OpenMP's threads spin, so on busy cores four are over 100 times slower than one.
     "deterministic": True,
     "force_col_wise": True,
     "verbose": -1,
@@ -54,7 +53,7 @@ def train_trees(records: BankRecords, rng: np.random.Generator) -> TreeModel:
         weight=np.where(validation.labels, fraud_weight, 1),
     )
     booster = lightgbm.train(
-        _PARAMETERS | {"num_threads": min(_MAX_THREAD_COUNT, len(os.sched_getaffinity(0)))},
+        _PARAMETERS,
         lightgbm.Dataset(
             features, training.labels, reference=_create_bins(features, training.labels, rng), params=_PARAMETERS
         ),

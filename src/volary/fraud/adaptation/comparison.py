@@ -20,6 +20,7 @@ from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.input.tabular import SourcedBatch, stream_sourced_batches
 from volary.fraud.input.timestamps import MINUTES_PER_DAY
 from volary.fraud.model.network import Floats
+from volary.fraud.model.trained_frauds import TrainedFraudCheck
 from volary.fraud.records.loader import DataConfig, LocalData
 from volary.fraud.scoring.scorer import Scorer
 from volary.protocol.errors import InputError
@@ -47,7 +48,7 @@ class Comparison(msgspec.Struct, frozen=True):
     models: dict[str, ModelMetrics]
 
 
-def compare_files(scorers: Mapping[str, Scorer], config: DataConfig, options: ComparisonOptions) -> Comparison:
+def compare_files(scorers: Mapping[Path, Scorer], config: DataConfig, options: ComparisonOptions) -> Comparison:
     """The baseline has the columns of the first model."""
     schema, rng = next(iter(scorers.values())).schema, np.random.default_rng(0)
     data = LocalData(msgspec.structs.replace(config, path=options.training_path or config.path), schema, rng)
@@ -67,7 +68,13 @@ def compare_files(scorers: Mapping[str, Scorer], config: DataConfig, options: Co
             raise InputError(f"{name!r} is the label column") from error
         return map_records(column_schema, lambda dataset: dataset.numeric[:, 0])
 
-    scores = {name: map_records(scorer.schema, scorer.score_dataset) for name, scorer in scorers.items()}
+    def score_records(path: Path, scorer: Scorer) -> Floats:
+        trained_check = TrainedFraudCheck(path, scorer.model)
+        scores = map_records(scorer.schema, lambda dataset: scorer.score_dataset(trained_check.add_records(dataset)))
+        trained_check.raise_problem()
+        return scores
+
+    scores = {str(path): score_records(path, scorer) for path, scorer in scorers.items()}
     scores[BASELINE_NAME] = map_records(schema, train_trees(training_records, rng).compute_scores)
     if options.score_column:
         scores[f"column {options.score_column}"] = read_column(options.score_column)

@@ -5,11 +5,13 @@ from dataclasses import dataclass, fields
 from typing import Any, Literal
 
 import msgspec
+import numpy as np
 from numpy.typing import NDArray
 
 from volary.codec.layout import Layout
 from volary.evaluation.blending import Blend
 from volary.fraud.input.dataset import Dataset
+from volary.fraud.input.holdout import Fingerprints
 from volary.fraud.model.network import Floats, FraudModel, ModelSpecification
 from volary.fraud.model.trees import TreeModel
 from volary.model_origin import SHARED_PREFIX
@@ -17,6 +19,8 @@ from volary.protocol.errors import InputError
 from volary.tensor_files import select_prefixed
 
 COMPONENT_NAMES = ("shared", "fine_tuned", "trees")
+
+_TRAINED_FRAUDS_TENSOR = "trained/frauds"
 
 
 class AdaptationMetadata(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -36,6 +40,8 @@ class AdaptedModel:
     fine_tuned: FraudModel
     trees: TreeModel
     blend: Blend
+    trained_frauds: Fingerprints
+    """Sorted. Those of the frauds on which `fine_tuned` and `trees` have trained."""
 
     @property
     def specification(self) -> ModelSpecification:
@@ -51,7 +57,7 @@ class AdaptedModel:
             f"{prefix}/{name}": tensor
             for prefix, component in zip(COMPONENT_NAMES, self.components, strict=True)
             for name, tensor in component.tensors.items()
-        }
+        } | {_TRAINED_FRAUDS_TENSOR: self.trained_frauds}
 
     def compute_scores(self, dataset: Dataset) -> Floats:
         return self.blend.compute_scores([component.compute_scores(dataset) for component in self.components])
@@ -79,4 +85,7 @@ def decode_adapted_model(
         raise InputError(f"the trees have the tensors {sorted(tree_tensors)}, expected {sorted(expected_names)}")
     trees = TreeModel(**tree_tensors)
     trees.check_tensors(specification.schema)
-    return AdaptedModel(shared, fine_tuned, trees, blend)
+    frauds = tensors.get(_TRAINED_FRAUDS_TENSOR)
+    if frauds is None or frauds.ndim != 1 or frauds.dtype != np.uint64:
+        raise InputError(f"expected the tensor {_TRAINED_FRAUDS_TENSOR!r} as a vector of uint64")
+    return AdaptedModel(shared, fine_tuned, trees, blend, frauds)

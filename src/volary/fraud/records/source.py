@@ -81,14 +81,19 @@ class RecordSource:
     def has_substitutions(self) -> bool:
         return bool(len(self._identifier_columns))
 
-    def read_block(self, is_fraud: bool, max_row_count: int, repeats_newest: bool = False) -> Dataset:
+    def read_block(
+        self, is_fraud: bool, max_row_count: int, repeats_newest: bool = False, is_final_only: bool = False
+    ) -> Dataset:
         """Return about `max_row_count` records or fewer. Blocks of one size cover each record once per pass.
 
         With a window, `repeats_newest` appends copies of the newest records, so that a year of older ones does not
-        outweigh a new pattern (journal/holdout-split.md).
+        outweigh a new pattern (journal/holdout-split.md). `is_final_only` omits the frauds that are newer than every
+        final legitimate label.
         """
         dataset, times = self._read_next_block(Label(is_fraud), max_row_count)
         order = self._rng.permutation(len(times))
+        if is_final_only:
+            order = order[times[order] < self._split.mature_end]
         if repeats_newest and self._split.window is not None and (count := int(_NEWEST_SHARE * len(times))):
             order = np.concatenate([order, np.tile(times.argpartition(-count)[-count:], NEWEST_COPY_COUNT)])
         dataset, times = dataset.select_rows(order), times[order]
