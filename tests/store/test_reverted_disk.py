@@ -49,7 +49,7 @@ async def test_cold_start_waits_for_the_holder_beyond_every_timeout(tmp_path, re
         for replica in reverted + outdated:
             await replica.wait_for_reason(f"waiting for {holder.member_id}, which")
             assert replica.supervisor.pid is None
-            await replica.kill()
+        await asyncio.gather(*(replica.kill() for replica in cluster))
         cluster.settings = settings
         for replica in cluster:
             replica.start()
