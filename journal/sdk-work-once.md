@@ -53,7 +53,10 @@ members of PyTorch, and [a barrier satisfied it](bugs/distributed-ranks-diverge.
 | Hooks that are installed on import | Not built. They would hang every job in which one rank lacks the import |
 | **`DistributedTrainer` on every rank** | Built. Rank 0 broadcasts each call's result over gloo, and the tensors after a write |
 
-A `TorchTrainer` on rank 0 still works with the loop's own broadcast. Without one it now only warns, where it used to raise in some cases. FSDP is refused: gathering its shards
+A `TorchTrainer` on rank 0 still works with the loop's own broadcast. A warning in place of the old check let the ranks diverge, so it now observes
+PyTorch's `broadcast` and `send` operators through `torch.library`, and a training pass raises unless every written tensor was sent. A tensor is recognized by its address, or by its
+first 16 values in a flat or pickled copy. That closes the three old gaps: a barrier, a trainer that is given `model.module`, and buffers. A count of bytes would accept a
+broadcast batch, and a dispatch mode would have to stay active outside its block. FSDP is refused: gathering its shards
 would make every rebase a collective operation on the whole model. Two gloo ranks are tested; NCCL is not.
 
 ## Memory of a closed trainer

@@ -2,6 +2,8 @@
 
 import contextlib
 import copy
+import types
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -65,25 +67,101 @@ def train_with_distributed_trainer(config, is_wrapper_passed):
         np.testing.assert_equal(read_values(model.parameters()), expected)
 
 
+def wrap_module(**options):
+    return torch.nn.parallel.DistributedDataParallel(create_module(), **options)
+
+
+def run_documented_broadcast(trainer, model):
+    blocks = (Path(__file__).parents[2] / "docs/sdk.md").read_text().split("```")
+    [code] = [block.removeprefix("python") for block in blocks[1::2] if "distributed.broadcast" in block]
+    exec(code, {"torch": torch, "trainer": trainer, "model": model, "rank": dist.get_rank()})
+
+
 def train_with_own_broadcast(config):
     """Only rank 0 has a trainer."""
-    model = torch.nn.parallel.DistributedDataParallel(create_module()[:])
-    model.module.register_buffer("expanded", torch.zeros(4))
-    model.module.register_buffer("column", torch.zeros(4))
+    model = wrap_module(broadcast_buffers=False)
     optimizer, rank = torch.optim.SGD(model.parameters(), 0.1), dist.get_rank()
     if rank:
         with pytest.raises(InputError, match="DistributedTrainer on every rank"), TorchTrainer(config, model):
             pytest.fail("the trainer started")
     with TorchTrainer(config, model) if rank == 0 else contextlib.nullcontext() as trainer:
         for step in range(1, STEP_COUNT + 1):
-            if trainer:
-                trainer.synchronize()
-            for tensor in (*model.parameters(), *model.buffers()):
-                dist.broadcast(tensor.detach(), 0)
-            assert_equal_ranks(read_values(model.parameters()))
+            run_documented_broadcast(trainer, model)
+            assert_equal_ranks(read_values(model.state_dict().values()))
             take_step(model, optimizer)
             if trainer and step % STEPS_PER_UPDATE == 0:
                 assert trainer.submit() and trainer.flush().weight
+
+
+def broadcast_each_tensor(tensors, group=None):
+    for tensor in tensors:
+        dist.broadcast(tensor.detach(), 0, group)
+
+
+def send_each_tensor(tensors):
+    for tensor in tensors:
+        dist.recv(tensor.detach(), 0) if dist.get_rank() else dist.send(tensor.detach(), 1)
+
+
+def broadcast_flat_copy(tensors):
+    dist.broadcast(vector := torch.nn.utils.parameters_to_vector(tensors).detach(), 0)
+    torch.nn.utils.vector_to_parameters(vector, tensors)
+
+
+def fail_forward_pass(*_):
+    """Runs after the trainer's hook. A forward pass of one rank alone would deadlock the ranks."""
+    raise AssertionError("the forward pass was not refused")
+
+
+def check_missing_broadcasts(config):
+    """Each incomplete copy is refused, and each complete one is accepted."""
+    model, group, features = wrap_module(broadcast_buffers=False), dist.new_group(), torch.randn(8, 4)
+    run_documented_broadcast(types.SimpleNamespace(synchronize=int), model)
+    tensors = [*model.parameters(), *(buffer for buffer in model.buffers() if buffer.is_floating_point())]
+    incomplete_copies = [
+        lambda: None,
+        dist.barrier,
+        lambda: dist.broadcast(torch.randn(1000), 0),
+        lambda: broadcast_each_tensor(model.parameters()),
+        lambda: broadcast_each_tensor(tensors[1:]),
+    ]
+    complete_copies = [
+        lambda: broadcast_each_tensor(tensors, group),
+        lambda: send_each_tensor(tensors),
+        lambda: broadcast_flat_copy(tensors),
+        lambda: dist.broadcast_object_list([model.state_dict()], 0),
+        lambda: dist._broadcast_coalesced(group, [tensor.detach() for tensor in tensors], 2**20),
+    ]
+    for module in (model, torch.compile(model, backend="eager"), model.module):
+        called = model if module is model.module else module
+        with TorchTrainer(config, module) if dist.get_rank() == 0 else contextlib.nullcontext() as trainer:
+            for copy_some, copy_all in zip(incomplete_copies, complete_copies, strict=True):
+                if trainer:
+                    trainer.synchronize()
+                    assert trainer.submit() and trainer.flush()
+                    copy.deepcopy(model.module)(features)
+                copy_some()
+                if trainer:
+                    with (
+                        model.module[0].register_forward_pre_hook(fail_forward_pass),
+                        pytest.raises(InputError, match="no broadcast followed"),
+                    ):
+                        called(features)
+                copy_all()
+                called(features).sum().backward()
+        assert not model._forward_pre_hooks and not model.module._forward_pre_hooks
+
+
+def check_training_in_evaluation_mode(config):
+    model = wrap_module(broadcast_buffers=False).eval()
+    if dist.get_rank() == 0:
+        with TorchTrainer(config, model) as trainer:
+            trainer.synchronize()
+            with torch.no_grad():
+                model(torch.randn(8, 4))
+            loss = model(torch.randn(8, 4)).sum()
+            with pytest.raises(InputError, match="no broadcast followed"):
+                loss.backward()
 
 
 def check_score_function(config):
@@ -131,7 +209,7 @@ def cluster(tmp_path, monkeypatch):
     torch.manual_seed(0)
     save_initial_model(create_module(), tmp_path / "model.safetensors")
     tensors = safetensors.numpy.load_file(tmp_path / "model.safetensors")
-    with run_cluster(tmp_path, parameters=SINGLE_UPDATE, tensors=tensors) as cluster:
+    with run_cluster(tmp_path, parameters=SINGLE_UPDATE, tensors=tensors, bank_submits_per_second=1000) as cluster:
         yield cluster
 
 
@@ -147,6 +225,12 @@ def test_ranks_stay_equal_and_the_version_learns(tmp_path, cluster, function, ar
     calls = [(function, create_trainer_config(cluster), *arguments)]
     torch.multiprocessing.spawn(run_rank, (tmp_path, calls), RANK_COUNT)
     assert np.allclose(cluster.layout.split(cluster.call(download_model(cluster)))["1.weight"], 1, atol=0.1)
+
+
+def test_training_without_a_broadcast_is_refused(tmp_path, cluster):
+    config = create_trainer_config(cluster)
+    calls = [(function, config) for function in (check_missing_broadcasts, check_training_in_evaluation_mode)]
+    torch.multiprocessing.spawn(run_rank, (tmp_path, calls), RANK_COUNT)
 
 
 def test_errors_and_score_functions_block_no_rank(tmp_path, cluster):

@@ -27,6 +27,7 @@ from volary.tensor_files import APPLICATION_KEY, encode_tensors
 from volary.trainer.config import TrainerConfig
 from volary.trainer.events import Observer
 from volary.trainer.parameters import ParameterAdapter, PendingValues
+from volary.trainer.torch_broadcasts import ADVICE, BroadcastCheck, install_broadcast_check
 from volary.trainer.torch_constants import encode_constants, is_constant, load_constants, read_bytes
 from volary.trainer.torch_eager import call_uncompiled
 from volary.trainer.torch_hooks import install_hooks
@@ -197,30 +198,36 @@ class TorchTrainer(Trainer):
         is_jump_check_enabled: bool = True,
     ) -> None:
         self._module, self._module_parameters = module, ModuleParameters(module)
+        self._broadcast_check: BroadcastCheck | None = None
         super().__init__(config, self._module_parameters, observer, is_jump_check_enabled=is_jump_check_enabled)
 
     def __enter__(self) -> Self:
-        self._check_ranks()
+        has_other_ranks, wrapper = self._has_unsynchronized_ranks(), find_distributed_wrapper(self._module)
+        if has_other_ranks and wrapper is not None and (rank := wrapper.process_group.rank()):
+            raise InputError(f"TorchTrainer was opened on rank {rank}, so the ranks would diverge: {ADVICE}")
         super().__enter__()
         try:
             self._module_parameters.load_application(self.genesis.application)
             if self._jump_check is not None:
                 self._resources.enter_context(install_hooks(self._module, self._jump_check))
+            if has_other_ranks:
+                self._broadcast_check = self._resources.enter_context(install_broadcast_check(self._module))
         except BaseException as error:
             self.__exit__(type(error))
             raise
         return self
 
-    def _check_ranks(self) -> None:
-        if not (dist.is_available() and dist.is_initialized() and dist.get_world_size() > 1):
-            return
-        advice = "open volary.trainer.torch_distributed.DistributedTrainer on every rank"
-        if (wrapper := find_distributed_wrapper(self._module)) is not None and (rank := wrapper.process_group.rank()):
-            raise InputError(f"TorchTrainer was opened on rank {rank}, so the ranks would diverge: {advice}")
-        logger.warning("TorchTrainer changes only its own rank: broadcast the tensors before each step, or %s", advice)
+    def _has_unsynchronized_ranks(self) -> bool:
+        return dist.is_available() and dist.is_initialized() and dist.get_world_size() > 1
+
+    def _record_version(self, version: int) -> None:
+        super()._record_version(version)
+        if self._broadcast_check is not None:
+            self._broadcast_check.expect_broadcast()
 
     def _stop_work(self) -> None:
         super()._stop_work()
+        self._broadcast_check = None
         self._module_parameters.reader.release_memory()
 
     def _discard_work(self, discard: Discard, status: StoreStatus) -> None:

@@ -43,8 +43,9 @@ class _Reply(NamedTuple):
 class _RankZeroTrainer(TorchTrainer):
     write_count = 0
 
-    def _check_ranks(self) -> None:
+    def _has_unsynchronized_ranks(self) -> bool:
         """`DistributedTrainer` copies each write to the other ranks."""
+        return False
 
     def _record_version(self, version: int) -> None:
         super()._record_version(version)
