@@ -121,6 +121,9 @@ async def generate_load(run, indices, options, history_path, wait_for_start):
             identities.append(Identity(index, await stack.enter_async_context(client), payload, history, add_idle))
             add_idle(identities[-1])
             clients.append(client)
+        await clients[0].get_roster()
+        for client in clients[1:]:  # A running trainer has the roster already.
+            client.replace_replica_list(clients[0].replica_list)
         await map_concurrently(Identity.connect, identities, concurrency=CONNECT_CONCURRENCY)
         start_time = await asyncio.to_thread(wait_for_start)
         await map_concurrently(Identity.connect, identities, concurrency=CONNECT_CONCURRENCY)

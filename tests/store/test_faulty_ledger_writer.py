@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import functools
 
 import pytest
 from msgspec.structs import replace
@@ -46,10 +47,15 @@ async def store_chain_blob(liar, value):
 
 
 async def assert_no_head_is_signed(cluster, cause):
+    async def has_refused_for_cause(replica):
+        """A head below the indexed one first makes the replica rebuild its index."""
+        await replica.ledger.refresh()
+        with pytest.raises(UnavailableError) as error:
+            await replica.chain_verifier.verify_head()
+        return cause in str(error.value)
+
     for index in (1, 2):
-        await cluster.replicas[index].ledger.refresh()
-        with pytest.raises(UnavailableError, match=cause):
-            await cluster.replicas[index].chain_verifier.verify_head()
+        await wait_until(functools.partial(has_refused_for_cause, cluster.replicas[index]))
     with pytest.raises(UnavailableError):
         await (await cluster.connect(cluster.admin_id, timeout=0)).poll_head()
 
