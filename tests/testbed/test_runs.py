@@ -86,6 +86,10 @@ def test_shaped_replicated_run_accounts_for_every_update(tmp_path):
     assert (report["trainer_count"], report["fault_count"]) == (10, 4)
     assert report["auprc"] > 5 * report["curve"][0]["auprc"]
     assert report["central_auprc"] > report["best_single_bank_auprc"]
+    for name in ("auprc", "central_auprc"):
+        bank_auprcs = [bank[name] for bank in report["banks"].values()]
+        assert len(set(bank_auprcs)) > 1
+        assert min(bank_auprcs) - 0.1 < report[name] < max(bank_auprcs) + 0.1
     assert all(link["sent_bytes"] and link["received_bytes"] for link in report["links"].values())
     assert (tmp_path / "output/auprc.png").read_bytes().startswith(b"\x89PNG")
     assert not (tmp_path / "output/state").exists()

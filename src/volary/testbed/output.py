@@ -28,6 +28,7 @@ class RunPaths:
         self.baselines = self.state / "baselines.json"
         self.test_data = self.state / "test-data"
         self.frauds = self.state / "frauds"
+        self.test_banks = self.state / "test-banks.npy"
         self.pattern_frauds = self.state / "pattern-frauds"
         self.late_rows = self.state / "late-rows"
         self.coalitions = self.state / "coalitions"

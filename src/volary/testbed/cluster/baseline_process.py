@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import msgspec
+import numpy as np
 
 from volary.fraud.input.dataset import concatenate_datasets
 from volary.testbed.data.dataset_files import map_dataset
@@ -21,7 +22,8 @@ def write_baselines(output_directory: str) -> None:
         for bank in sorted(paths.datasets.iterdir())
     }
     pattern_frauds = map_dataset(paths.pattern_frauds) if paths.pattern_frauds.exists() else None
+    test_banks = np.load(paths.test_banks) if paths.test_banks.exists() else None
     baselines = compute_baselines(
-        load_model_settings(paths), bank_datasets, map_dataset(paths.test_data), pattern_frauds
+        load_model_settings(paths), bank_datasets, map_dataset(paths.test_data), pattern_frauds, test_banks
     )
     paths.baselines.write_bytes(msgspec.json.encode(baselines))

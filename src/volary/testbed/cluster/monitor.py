@@ -16,7 +16,6 @@ from volary.codec.layout import FloatArray
 from volary.codec.snapshot import describe_snapshot
 from volary.codec.sparse import apply_delta
 from volary.files import write_file_atomically
-from volary.fraud.evaluation.metrics import Metrics
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest, VersionRecord
 from volary.protocol.encoding import compute_hash, decode_object
@@ -31,7 +30,7 @@ from volary.testbed.checking.history import (
 )
 from volary.testbed.data.workload import Workload
 from volary.testbed.models import create_model
-from volary.testbed.models.metrics import measure_model
+from volary.testbed.models.metrics import ModelMetrics, measure_model
 
 MONITOR_ID = "testbed/monitor"
 
@@ -42,7 +41,7 @@ EVALUATION_CPU_SHARE = 0.1
 
 class Evaluation(msgspec.Struct, frozen=True):
     version: int
-    metrics: Metrics
+    metrics: ModelMetrics
 
 
 async def record_outcome(client: StoreClient, history: HistoryWriter, update_id: str) -> int | None:
@@ -136,11 +135,13 @@ class ChainMonitor:
                     min_version = max(min_version, await record_outcome(self._client, self._history, update_id) or 0)
                 await self.wait_for_version(min_version)
 
-    def _evaluate_values(self, values: FloatArray) -> Metrics:
+    def _evaluate_values(self, values: FloatArray) -> ModelMetrics:
         """The lock is needed because the thread of a cancelled evaluation keeps running."""
         with self._evaluation_lock:
             self._model.write_values(values)
-            return measure_model(self._model, self._workload.test_data, self._workload.pattern_frauds)
+            return measure_model(
+                self._model, self._workload.test_data, self._workload.pattern_frauds, self._workload.test_banks
+            )
 
     def _handle_version(self, entry: ChainEntry, delta: bytes | None) -> None:
         """Called when `values` has become the model of `entry`."""

@@ -7,6 +7,8 @@ from functools import cached_property
 from pathlib import Path
 
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
 from volary.fraud.input.dataset import Dataset, concatenate_datasets
 from volary.fraud.input.schema import FeatureSchema
@@ -37,6 +39,8 @@ class Workload:
     """The pattern that a backdoor attack hides. Files carry no patterns."""
     pattern_frauds: Dataset | None = None
     """Further test frauds, for the recall of single patterns."""
+    test_banks: NDArray[np.int64] | None = None
+    """The index in `topology.trainers_by_bank` of each test row's bank. A test file does not name it."""
     load_late_rows: Callable[[str], Dataset] | None = None
     record_counts: dict[str, int] = dataclasses.field(default_factory=dict)
     """Of the trainers whose data `save_workload` has read."""
@@ -95,6 +99,7 @@ def _generate_workload(scenario: Scenario) -> Workload:
         topology=topology,
         model_settings=_create_model_settings(scenario, schema),
         test_data=generator.generate_test_data(scenario.data.test_record_count),
+        test_banks=generator.get_test_banks(scenario.data.test_record_count),
         load_trainer_data=load_trainer_data,
         load_late_rows=load_late_rows if scenario.data.late_pattern_seconds else None,
         pattern_frauds=generate_pattern_frauds(generator) if isinstance(generator, SkewedGenerator) else None,
@@ -133,6 +138,8 @@ def save_workload(workload: Workload, paths: RunPaths) -> None:
     """Write what the trainers and the baselines read."""
     paths.model_settings.write_bytes(msgspec.json.encode(workload.model_settings))
     save_dataset(paths.test_data, workload.test_data)
+    if workload.test_banks is not None:
+        np.save(paths.test_banks, workload.test_banks)
     if workload.pattern_frauds is not None:
         save_dataset(paths.pattern_frauds, workload.pattern_frauds)
     frauds = []

@@ -10,7 +10,6 @@ from rich.console import Console
 from volary.client.store_client import StoreClient
 from volary.codec.layout import FloatArray
 from volary.codec.sparse import apply_delta
-from volary.fraud.evaluation.metrics import Metrics
 from volary.protocol.errors import UnavailableError
 from volary.testbed.checking.history import ChainEntry
 from volary.testbed.cluster.auditor import Auditor
@@ -23,7 +22,7 @@ from volary.testbed.machines.injection import sleep_until
 from volary.testbed.machines.plan import Plan
 from volary.testbed.machines.results import MachineResult, shorten_update_ids
 from volary.testbed.models import create_model
-from volary.testbed.models.metrics import measure_model
+from volary.testbed.models.metrics import ModelMetrics, measure_model
 from volary.testbed.runner import open_optional_auditor, run_in_background
 
 _EVALUATOR_COUNT = 4
@@ -45,9 +44,11 @@ class _Evaluator:
         elif delta:
             apply_delta(self._model.layout, self._values, delta)
 
-    def compute_metrics(self) -> Metrics:
+    def compute_metrics(self) -> ModelMetrics:
         self._model.write_values(self._values)
-        return measure_model(self._model, self._workload.test_data, self._workload.pattern_frauds)
+        return measure_model(
+            self._model, self._workload.test_data, self._workload.pattern_frauds, self._workload.test_banks
+        )
 
 
 class QueueingMonitor(ChainMonitor):

@@ -45,7 +45,7 @@ def load_baselines(prepared_directory: Path) -> Baselines:
         }
         with threadpool_limits(1):
             baselines = compute_baselines(
-                workload.model_settings, datasets, workload.test_data, workload.pattern_frauds
+                workload.model_settings, datasets, workload.test_data, workload.pattern_frauds, workload.test_banks
             )
         write_file_atomically(path, msgspec.json.encode(baselines))
     return msgspec.json.decode(path.read_bytes(), type=Baselines)

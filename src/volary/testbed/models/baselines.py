@@ -8,11 +8,11 @@ from dataclasses import replace
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
-from volary.fraud.evaluation.metrics import Metrics
 from volary.fraud.input.dataset import Dataset, concatenate_datasets
 from volary.testbed.models.interface import Model, ModelSettings
-from volary.testbed.models.metrics import measure_auprc, measure_model
+from volary.testbed.models.metrics import ModelMetrics, measure_auprc, measure_model
 from volary.testbed.models.registry import create_model
 
 _MAX_CLASS_ROW_COUNT = 5_000_000
@@ -29,8 +29,8 @@ _FINALIST_COUNT = 3
 
 
 class Baselines(msgspec.Struct, frozen=True):
-    central: Metrics
-    best_single_bank: Metrics
+    central: ModelMetrics
+    best_single_bank: ModelMetrics
     best_bank: str
 
 
@@ -92,11 +92,15 @@ def select_finalists(settings: ModelSettings, bank_datasets: Mapping[str, Datase
 
 
 def compute_baselines(
-    settings: ModelSettings, bank_datasets: Mapping[str, Dataset], test: Dataset, pattern_frauds: Dataset | None = None
+    settings: ModelSettings,
+    bank_datasets: Mapping[str, Dataset],
+    test: Dataset,
+    pattern_frauds: Dataset | None = None,
+    test_banks: NDArray[np.int64] | None = None,
 ) -> Baselines:
-    def evaluate_banks(*banks: str) -> Metrics:
+    def evaluate_banks(*banks: str) -> ModelMetrics:
         model = train_baseline(settings, [bank_datasets[bank] for bank in banks], test)
-        return measure_model(model, test, pattern_frauds)
+        return measure_model(model, test, pattern_frauds, test_banks)
 
     finalists = {bank: evaluate_banks(bank) for bank in select_finalists(settings, bank_datasets, test)}
     best_bank = max(finalists, key=lambda bank: finalists[bank].auprc)

@@ -77,6 +77,7 @@ def _list_summary_rows(report: Report) -> list[tuple[str, str]]:
     attacker_text = f", attackers {attacker_weight} ({report.attack})" if report.attackers else ""
     return [
         ("AUPRC", f"{report.auprc:.3f} ({baselines})"),
+        ("AUPRC by bank", _describe_banks(report)),
         ("Balanced accuracy", f"{report.balanced_accuracy:.3f}"),
         ("Banks' holdouts", _describe_evaluation(report.federated_evaluation)),
         ("Time to target", f"{time_to_target} ({TARGET_SHARE:.0%} of central AUPRC, reached and held)"),
@@ -85,6 +86,14 @@ def _list_summary_rows(report: Report) -> list[tuple[str, str]]:
         ("Submit to commit", format_figure(report.submit_to_commit_p99_seconds, ".2f", " s (p99)")),
         ("Mean weight", f"honest {honest_weight}{attacker_text}"),
     ]
+
+
+def _describe_banks(report: Report) -> str:
+    shares = [bank.auprc / bank.central_auprc for bank in report.banks.values()]
+    if not shares:
+        return "not measured"
+    count = sum(share >= TARGET_SHARE for share in shares)
+    return f"{count} of {len(shares)} banks at {TARGET_SHARE:.0%} of central or more, the lowest at {min(shares):.0%}"
 
 
 def _describe_evaluation(summary: EvaluationSummary) -> str:

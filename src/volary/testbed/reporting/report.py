@@ -49,6 +49,14 @@ class LinkUsage(msgspec.Struct, frozen=True):
     received_bytes: int
 
 
+class BankResult(msgspec.Struct, frozen=True):
+    """On the bank's own test records."""
+
+    auprc: float
+    central_auprc: float
+    has_attackers: bool
+
+
 class Report(msgspec.Struct, frozen=True, kw_only=True):
     """A figure without samples is None."""
 
@@ -80,6 +88,7 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     central_auprc: float
     central_rare_pattern_recall: float | None
     best_single_bank_auprc: float
+    banks: dict[str, BankResult]
     target_auprc: float
     seconds_to_target: float | None
     seconds_to_90_percent: float | None
@@ -166,6 +175,11 @@ def create_report(scenario: Scenario, workload: Workload, measurements: Measurem
         central_auprc=baselines.central.auprc,
         central_rare_pattern_recall=_compute_recall(baselines.central, workload.rare_patterns),
         best_single_bank_auprc=baselines.best_single_bank.auprc,
+        banks={
+            bank: BankResult(auprc, baselines.central.bank_auprcs[index], not attackers.isdisjoint(trainer_ids))
+            for index, (bank, trainer_ids) in enumerate(topology.trainers_by_bank.items())
+            if (auprc := metrics.bank_auprcs.get(index)) is not None
+        },
         target_auprc=target_auprc,
         seconds_to_target=find_time_to_target(curve, target_auprc),
         seconds_to_90_percent=find_time_to_target(curve, _HIGH_TARGET_SHARE * baselines.central.auprc),
