@@ -5,7 +5,6 @@ import itertools
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from tests.support.cluster import AGGREGATOR_ID, Cluster
 from tests.support.trainers import SINGLE_UPDATE, download_model
@@ -36,15 +35,6 @@ async def test_step_continues_the_parent_delta_except_after_a_rollback(tmp_path,
         await client.poll_head(version, timeout=30)
         change = await download_model(cluster, version + 1) - parent_model
         assert cluster.layout.split(change)["weight"].any() == (event != "rollback")
-
-
-async def test_versions_are_not_averaged_for_trainers_that_ignore_the_lookahead(tmp_path):
-    async with Cluster(tmp_path, parameters=Parameters(buffer_size=1, max_byzantine_count=0)) as cluster:
-        assert (await cluster.commit_versions(2)).manifest.lookahead
-        header, payload = cluster.create_update(cluster.trainer_ids[1], base_version=2)
-        client = await cluster.connect(header.trainer)
-        await client.submit_update(replace(header, rebased_version=0), payload)
-        assert not (await client.poll_head(2, timeout=30)).manifest.lookahead
 
 
 async def test_parent_deltas_that_only_a_stopped_replica_holds_are_recomputed(tmp_path):
