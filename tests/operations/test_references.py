@@ -54,9 +54,11 @@ def test_configuration_example_loads(tmp_path, index, config_type):
 
 @pytest.mark.parametrize("path", sorted((ROOT / "deploy").glob("*.service")), ids=lambda path: path.name)
 def test_unit_runs_an_existing_command(path):
-    name = re.search(r"^ExecStart=/opt/volary/bin/(volary .*) /etc/volary/\S+$", path.read_text(), re.MULTILINE)[1]
+    name, paths = re.search(
+        r"^ExecStart=/opt/volary/bin/(volary .*) (/etc/volary/.+)$", path.read_text(), re.M
+    ).groups()
     command = list_commands(typer.main.get_command(create_app()))[name]
-    assert sum(option.required for option in command.params) == 1
+    assert sum(option.required for option in command.params) == len(paths.split())
 
 
 def test_help_explains_every_argument_and_option():

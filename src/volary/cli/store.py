@@ -1,5 +1,6 @@
 """`volary store`."""
 
+import asyncio
 import gc
 from pathlib import Path
 from typing import Annotated
@@ -15,6 +16,7 @@ from volary.protocol.roster import Role
 from volary.store.config import StoreConfig
 from volary.store.recovery.backup import write_backup
 from volary.store.server.bootstrap import get_founding_record_path
+from volary.store.server.probe import read_local_state
 from volary.store.server.process import initialize_store, run_store
 
 ConfigArgument = Annotated[Path, typer.Argument(metavar="CONFIG", help="The node's TOML file.")]
@@ -24,6 +26,7 @@ def register_commands(app: typer.Typer) -> None:
     group = typer.Typer(no_args_is_help=True, help="Run a store replica.")
     group.command("init")(initialize_replica)
     group.command("run")(run_replica)
+    group.command("probe")(probe_replica)
     group.command("backup")(back_up_replica)
     group.add_typer(create_restore_commands(), name="restore")
     app.add_typer(group, name="store")
@@ -53,6 +56,18 @@ def run_replica(config_path: ConfigArgument) -> None:
         gc.set_threshold(10_000, 5, 5)
 
     run_until_signal(lambda: run_store(config, tune_collector))
+
+
+def probe_replica(
+    config_path: ConfigArgument,
+    requires_ready: Annotated[bool, typer.Option("--ready", help="Also exit with 1 unless it is `ready`.")] = False,
+    timeout: Annotated[float, typer.Option(min=0.1, max=3600, help="Seconds to wait for the answer.")] = 15,
+) -> None:
+    """Print the state of the replica on this machine. Exits with 1 if it does not answer; it needs no quorum."""
+    config = load_node_config(config_path, StoreConfig, Role.REPLICA)
+    state, explanation = asyncio.run(read_local_state(config, timeout))
+    typer.echo(f"{state}: {explanation}" if explanation else state)
+    raise typer.Exit(int(requires_ready and state != "ready"))
 
 
 def back_up_replica(

@@ -1,0 +1,60 @@
+# One release holds one bank's nodes of one model. See docs/kubernetes.md.
+
+# Required. Build it from the Containerfile, for example as registry.example/volary:1.
+image: ""
+imagePullSecrets: []
+
+# The user and group of the processes, and the group of the volumes.
+userId: 10001
+
+replica:
+  enabled: false
+  # Runs no replica, so that `kubectl exec` can run `volary store init` or `restore` on its volumes.
+  maintenance: false
+  # A Secret with the keys authority.crt, store.crt and store.key.
+  secretName: ""
+  # Further keys of store.toml, as TOML text.
+  config: ""
+  storageClassName: ""
+  dataSize: 400Gi
+  # Holds the genesis directory and the founding record.
+  genesisSize: 1Gi
+  service:
+    type: ClusterIP
+    # The ports of this replica's `url` and `peer_url` in the roster.
+    port: 7443
+    peerPort: 2380
+    annotations: {}
+    loadBalancerSourceRanges: []
+  resources:
+    requests: {cpu: "4", memory: 4Gi}
+  env: []
+  nodeSelector: {}
+  tolerations: []
+
+# The trainers' `replica_urls`.
+replicaUrls: []
+
+# By name. Each entry overrides keys of trainerDefaults. Together they share their downloads through relays.
+#   trainer-1:
+#     secretName: trainer-1
+#     dataClaimName: transactions
+trainers: {}
+
+trainerDefaults:
+  # A Secret with the keys authority.crt, NAME.crt and NAME.key.
+  secretName: ""
+  # A PersistentVolumeClaim with the records. It is mounted read-only at /data, and must be readable by userId.
+  dataClaimName: ""
+  # Further keys of the trainer's file, as TOML text. It must set data.path.
+  config: |
+    [data]
+    path = "/data"
+  storageClassName: ""
+  stateSize: 20Gi
+  resources:
+    requests: {cpu: "1", memory: 2Gi}
+  # For example HTTPS_PROXY.
+  env: []
+  nodeSelector: {}
+  tolerations: []
