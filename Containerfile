@@ -16,7 +16,7 @@ FROM ${BASE_IMAGE}
 # LightGBM needs libgomp. As process 1, tini forwards SIGTERM and reaps the children of a killed process.
 RUN apt-get update && apt-get install --yes --no-install-recommends libgomp1 tini && rm -r /var/lib/apt/lists \
     && useradd --uid 10001 --user-group --no-create-home --shell /usr/sbin/nologin volary \
-    && install -d -o volary -g volary -m 700 /etc/volary /var/lib/volary
+    && install -d -o volary -g volary /etc/volary /var/lib/volary
 COPY --from=build /opt/volary /opt/volary
 ENV PATH=/opt/volary/bin:$PATH
 USER 10001:10001

@@ -54,7 +54,7 @@ NO_COPIES = mock.patch.object(source, "NEWEST_COPY_COUNT", 0)
 VARIANTS = {
     "random, no maturity": ({"time_column": ""}, []),
     "window waits": ({}, [NO_GAP, NO_COPIES, mock.patch.object(holdout, "WINDOW_RESERVED_SHARE", 1 - 1e-9)]),
-    "half trains": ({}, [NO_GAP, NO_COPIES, mock.patch.object(source, "MAX_ATTRIBUTE_VALUE_COUNT", TERMINAL_COUNT)]),
+    "half trains": ({}, [NO_GAP, NO_COPIES, mock.patch.object(source, "find_identifier_columns", lambda *_: [])]),
     "+ without identifiers": ({}, [NO_GAP, NO_COPIES]),
     "+ gap": ({}, [NO_COPIES]),
     "+ newest frauds repeated": ({}, []),

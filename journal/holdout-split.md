@@ -78,6 +78,26 @@ A fixed default of 120 days would refuse every trial with a few weeks of complet
 history without that deficit. It misses a bank of which most frauds are reported at once. The decision is stored. Otherwise a growing history would move the window back into trained
 records, and a directory that is being rewritten would look short for a moment and make pending labels final.
 
+## Episodes in a column with few values
+
+The count of values was only a proxy for "knowledge that expires". In an independent test (by a model), one of 30 channels had 60% fraud for a while, then the next. A column now also
+counts as an identifier if over 5% of the older frauds had a value whose fraud rate was then significantly over three times its newest rate. Hiding every category would be simpler,
+but a lasting new pattern in a channel or a country would then wait up to 176 days.
+
+Simulated, 84 days, two seeds, thresholds set once. A cell is the holdout's AUPRC / the next three weeks'.
+
+| Episodes last | By the count alone | Also by ended episodes | 40 channels |
+|---|---|---|---|
+| 7 days | .36 / .27 | .27 / .28 | .33 / .33 |
+| 28 days | .52 / .27 | .26 / .26 | .29 / .31 |
+
+A column's first episode still counts as a lasting pattern.
+
+## Rewritten directories
+
+The window is a fifth of the final records, and never moves back. A real trainer whose directory was deleted and rewritten from the newest file thus moved it to the last day: the holdout
+fell from 641 records to 39, and stayed there. The window's start now advances no further than its end has, unless `holdout_fraction` is lowered.
+
 ## Confirmed frauds need a counterpart
 
 At first only the confirmed frauds of the maturity period trained. An independent test (by a model) showed that whatever is new in that period, such as a channel, then occurs only in frauds.

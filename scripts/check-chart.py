@@ -95,7 +95,7 @@ class Pod:
         self.user_command = f"""setpriv --reuid {context["runAsUser"]} --regid {context["runAsGroup"]} --no-new-privs
             --groups {context["fsGroup"]} --bounding-set -all env -i PATH=/opt/volary/bin:/usr/bin""".split()
         directories = create_volumes(name, manifests)
-        options = ["--proc", "/proc", "--dev", "/dev", "--dir", "/etc", "--dir", "/opt", "--dir", "/var/lib"]
+        options = ["--proc", "/proc", "--dev", "/dev", "--dir", "/etc/volary", "--dir", "/opt", "--dir", "/var/lib"]
         options += ["--ro-bind", "hosts", "/etc/hosts", "--ro-bind", str(PREFIX), "/opt/volary"]
         for path in ("/usr", "/bin", "/lib", "/lib64", sys.base_prefix):
             options += ["--dir", str(Path(path).parent), "--ro-bind-try", path, path]

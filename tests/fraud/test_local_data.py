@@ -248,3 +248,13 @@ def test_training_pauses_without_files_and_resumes(tmp_path):
         write_records(path, range(1000, 2000))
         trainer.wait_for_records(range(1000, 2000))
         assert (trainer.optimizer.model.flat != parameters).any()
+
+
+def test_file_that_would_fill_the_disk_is_left_out_before_it_is_written(tmp_path, monkeypatch):
+    usage = shutil.disk_usage(tmp_path)._replace(total=20_000_000, free=1_100_000)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
+    write_records(tmp_path / "data/a.parquet", range(1000))
+    write_records(tmp_path / "data/b.parquet", range(1000, 20_000))
+    records = create_data(tmp_path / "data", tmp_path / "state").load(skips_invalid_files=True)
+    assert max(get_indices(records.training)) < 1000
+    assert ["No space left" in error for error in records.errors] == [True]

@@ -62,6 +62,37 @@ def test_window_never_moves_back_into_trained_records(tmp_path):
     assert holdout and not holdout & training
 
 
+def test_window_keeps_its_records_while_the_directory_is_rewritten_from_the_newest_file(tmp_path):
+    path = write_days(tmp_path, range(40))
+    write_days(tmp_path, range(40, 50), "b.parquet")
+    expected = get_indices(load_records(tmp_path).holdout)
+    path.unlink()
+    load_records(tmp_path)
+    write_days(tmp_path, range(40))
+    holdout = get_indices(load_records(tmp_path).holdout)
+    assert holdout <= expected and len(holdout) > 0.98 * len(expected)
+
+
+@pytest.mark.parametrize(
+    ("get_rates", "is_identifier"),
+    [
+        (lambda days, channels: 0.01 + 0.6 * (channels == days // 28), True),
+        (lambda days, channels: 0.01 + 0.6 * (channels == days // 7), True),
+        (lambda days, channels: 0.01 + 0.6 * (channels == 3), False),
+        (lambda days, channels: 0.01 + 0.9 * (channels == 3) * (days > 60), False),
+        (lambda days, channels: np.where(days < 50, 0.2, 0.02), False),
+    ],
+    ids=["long episodes", "short episodes", "lasting pattern", "new pattern", "falling rate"],
+)
+def test_column_with_few_values_is_an_identifier_if_its_episodes_end(tmp_path, get_rates, is_identifier):
+    def create_labels(indices):
+        return np.random.default_rng(0).random(len(indices)) < get_rates(indices // 100, indices % 15)
+
+    write_days(tmp_path, range(84), is_fraud=create_labels, channel=lambda indices: indices % 15)
+    records = load_records(tmp_path, replace(TIME_SCHEMA, categorical_columns=("channel",)), label_maturity_days=0)
+    assert records.source.has_substitutions == is_identifier
+
+
 def test_recent_records_train_at_once_but_without_their_identifiers(tmp_path):
     write_days(tmp_path, range(50))
     records = load_records(tmp_path, replace(TIME_SCHEMA, categorical_columns=("merchant", "channel")))

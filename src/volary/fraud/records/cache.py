@@ -8,9 +8,11 @@ and rows. Within it, records are grouped by label and shuffled, so any run of on
 """
 
 import contextlib
+import errno
 import importlib.metadata
 import os
 import secrets
+import shutil
 import zlib
 from collections.abc import Callable, Collection, Iterable, Iterator
 from dataclasses import dataclass
@@ -36,6 +38,8 @@ from volary.protocol.errors import InputError
 
 _FORMAT_VERSION = 1
 _PART_BYTE_COUNT = 32 << 20
+_RESERVED_BYTE_COUNT = 64 << 20
+"""Or a twentieth of a smaller disk. It stays free, since the trainer exits if it cannot save an update."""
 _KEY_BYTE_COUNT = 12
 _LENGTH_BYTE_COUNT = 8
 
@@ -197,6 +201,9 @@ class RecordCache:
             words = np.block([[data.numeric.view(np.uint32), data.categorical] for data in datasets])
             legitimate_count, fraud_count, unknown_count = np.bincount(labels, minlength=len(Label)).tolist()
             label_counts = legitimate_count, fraud_count, unknown_count
+            usage = shutil.disk_usage(self._directory)
+            if usage.free - words.nbytes - _KEY_BYTE_COUNT * len(labels) < min(_RESERVED_BYTE_COUNT, usage.total // 20):
+                raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
             parts.append(_StoredPart(stream.tell(), label_counts, _compute_checksum(fingerprints, times, label_counts)))
             stream.writelines(array.data for array in (fingerprints, times, words.take(order, axis=0)))
         index = msgspec.msgpack.encode(_Index(parts, sums.tolist(), digit_counts))

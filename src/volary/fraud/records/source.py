@@ -12,9 +12,8 @@ from volary.fraud.input.dataset import NO_PATTERN, Dataset, Label, allocate_data
 from volary.fraud.input.holdout import MISSING_TIME, HoldoutSplit, RecordKeys, Times, compute_fingerprints
 from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.records.cache import Part, Rows
+from volary.fraud.records.identifiers import find_identifier_columns
 
-MAX_ATTRIBUTE_VALUE_COUNT = 32
-"""A categorical column with more values counts as an identifier, such as a merchant's or a terminal's."""
 NEWEST_COPY_COUNT = 4
 
 _NEWEST_SHARE = 0.04
@@ -71,11 +70,11 @@ class RecordSource:
         self._donors = np.empty((0, 0), np.uint32)
         self._identifier_columns = np.empty(0, np.intp)
         if split.window is not None and self.legitimate_count:
-            categories = self._read_next_block(Label.LEGITIMATE, _DONOR_ROW_COUNT)[0].categorical
+            legitimate, times = self._read_next_block(Label.LEGITIMATE, _DONOR_ROW_COUNT)
+            frauds, fraud_times = self._read_next_block(Label.FRAUD, _DONOR_ROW_COUNT)
             self._remaining_blocks.clear()
-            value_counts = np.array([len(np.unique(column)) for column in categories.T])
-            self._identifier_columns = np.flatnonzero(value_counts > MAX_ATTRIBUTE_VALUE_COUNT)
-            self._donors = categories[:, self._identifier_columns]
+            self._identifier_columns = find_identifier_columns(legitimate, times, frauds, fraud_times)
+            self._donors = legitimate.categorical[:, self._identifier_columns]
 
     @property
     def has_substitutions(self) -> bool:

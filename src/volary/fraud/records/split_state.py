@@ -53,6 +53,8 @@ class SplitState(msgspec.Struct, frozen=True, kw_only=True):
     configured_maturity_days: float | None = None
     maturity_days: float | None = None
     """The period that was applied, if the records had times."""
+    window_end: int = MISSING_TIME
+    """The latest time that was final so far."""
     identified_end: int = MISSING_TIME
     """Records before this time may have trained with their identifiers."""
     latest_time: int = MISSING_TIME
@@ -197,12 +199,22 @@ def _plan_times(settings: SplitState, previous: SplitState | None, timeline: Tim
     maturity_days = timeline.select_maturity_days(settings.configured_maturity_days, is_waived)
     mature_end = timeline.find_mature_end(maturity_days)
     window = timeline.plan_window(settings.fraction, mature_end)
+    window_end = min(mature_end, timeline.newest_time)
     identified_end = MISSING_TIME if previous is None else timeline.newest_time
     if previous is not None and _has_same_times(previous, settings):
         identified_end = min(identified_end, previous.latest_time + 1)
         if previous.window and settings.fraction:
-            window = TimeWindow(*map(max, window or previous.window, previous.window))
+            window_end = max(window_end, previous.window_end)
+            # It cannot move back, so it must not shrink while the older files of a directory are being rewritten.
+            max_shift = window_end - previous.window_end if settings.fraction >= previous.fraction else UNLIMITED_TIME
+            times = zip(window or previous.window, previous.window, strict=True)
+            window = TimeWindow(*(min(max(new, old), old + max_shift) for new, old in times))
             identified_end = previous.identified_end
     return msgspec.structs.replace(
-        settings, window=window, mature_end=mature_end, maturity_days=maturity_days, identified_end=identified_end
+        settings,
+        window=window,
+        window_end=window_end,
+        mature_end=mature_end,
+        maturity_days=maturity_days,
+        identified_end=identified_end,
     )
