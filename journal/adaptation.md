@@ -42,6 +42,18 @@ The product's code gives 56.0 / 50.8 and 41.0 / 42.8 on nearly the same banks, w
 - Calibrating the shared version on its top fifth of scores, since missed frauds flatten the fit, gained 0.2 points and
   worsened the worst foreign recall. It was removed.
 
+## Faults that an independent test found
+| Fault | Evidence | Remedy |
+|---|---|---|
+| Chance still lowered the shared odds | Foreign recall of 0.42 to 0.81 over eight seeds, with about 60 held-out frauds. If no factor reached the trees, the smallest won by any margin | The tolerance gains 0.4 / sqrt(frauds), and also applies against the best factor. Twelve runs: 0.81 to 0.84. Two ended 2.0 to 2.5 points below the trees, where a quarter of the odds would have cost 8 points of foreign recall |
+| Frauds of the pending period trained without its legitimate records | A category that first appeared then counted as fraud: AUPRC 0.83 on later records, and the holdout showed 0.91 | Only final labels train: 0.91. The bank's newest patterns come from the shared version |
+| `compare` and `calibrate` used another split than `adapt` had | 0.975 for a model that has 0.95 on new records, and a claim that the records were later | The file lists the fingerprints of its trained frauds. Comparing the options instead would miss changed files, and `evaluate` |
+| LightGBM's four OpenMP threads spin | Four processes on four cores: over 12 s for what one thread does in 0.07 s | One thread. Scoring the holdout, the largest cost, uses four ordinary threads instead |
+| `follow` knew only the last rollback, and dropped a calibration | A second rollback hid the first | It follows the chain's rollbacks, and calibrates again |
+
+Fitting the shared version's odds as a constant plus an exponential, so that missed frauds do not flatten them, changed foreign recall by under one point.
+On tuning seed 11 of `benchmarks/adaptation.py`, a quarter of the shared odds would gain 1.3 points of AUPRC and lose 3.5 of foreign recall; none would gain 1.8 and lose 23.
+
 ## Format
 Trees are stored as complete binary trees in arrays. Scoring then needs no LightGBM, parses no model text, and ONNX needs only
 standard operators. Categories enter as out-of-fold fraud rates by hash bucket, which the same operators can look up.

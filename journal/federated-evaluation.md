@@ -63,8 +63,11 @@ figures that are measurements, and the reason why no decision uses them.
 Neither design raised a false alarm. The gain in detection on the tuned seeds (89 against 82 of 128) did not hold: here it is 53 against 56 of 76, and the best version is 0.1 to 0.3 points worse.
 We keep the design for its invariants. The figures are closer to what the holdouts measure, but mostly farther from the pooled test set's, which ranks all banks' records together.
 
-The benchmark's table in the manual was run again, on new simulations with a later learning rule. Alarms for a backdoor within 2 minutes went from 8 to 7 of 16, and any alarm from 14 to 12. The trigger search and its
-alarm are unchanged, but the earlier design was not replayed on those simulations, so the cause is not established.
+The benchmark's table in the manual was run again, on new simulations with a later learning rule. Alarms for a backdoor within 2 minutes went from 8 to 7 of 16, and any alarm from 14 to 12. That is no regression.
+Release 0.7.0, replayed on the four simulations of seed 2444, misses the same two backdoors under both kinds of reports. Its alarms first seemed 20 to 60 s earlier, but the search is random:
+over nine of its seeds on one simulation, the mean delay was 143 s (118 to 172) against 145 s (97 to 247) now.
+
+The test that liars cannot raise the published level by one point is a strict expected failure: they raise it by 3.6. Only a trainer's earlier reports could expose such a lie, and a figure that uses them is chained again.
 
 On real processes, five trainers and a store of 0.7.0 were upgraded in turn. The store kept its best version and figures, showed `not_compared` until the trainers were upgraded and had downloaded that version,
 and kept the surviving figure and `export --best` through a rollback.

@@ -25,9 +25,14 @@ updates that the sealing replica has not seen. While f is below the ceiling, it 
 ## What it does not give
 - If the compromised tenth of the enrolled trainers starts first, it is more than a tenth of those that have started. `consortium set -f` applies the full f at once.
 - Trainers that send one update and stop still count. K is 40% of them, so commits stop if more than 60% stay away, as with any crash.
+- Both limits were looked at again, and have strict expected failures. Among n started trainers any F of the enrolled tenth can be compromised, so a guarantee
+  needs K > 2F before the first newcomer merges. Limiting newcomers to the old f per buffer would keep it, but would merge one of 600 new trainers per version.
 
 ## Results
 Real processes on two loaded cores, one run: one command enrolled 1,200 trainers of 300 banks in 22 s, with one roster. The five running trainers kept committing 58 versions a minute
 with K = 4, and the audit passed.
+
+On five replicas, 100 of 120 newly enrolled trainers sent their first update at one instant. K and f went from 4 and 1 to 40 and 10, and the audit had no finding. When they left after up to three updates,
+the commits stopped and `status` was critical, until `consortium set -K 4 -f 1`.
 
 The limit of 10,000 members is twice the goal for scale. It is not a measured capacity: a roster of 40,000 stalled, and none between the two was run.

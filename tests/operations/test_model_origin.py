@@ -78,6 +78,9 @@ def test_verify_accepts_only_what_the_replicas_certified(cluster, exported, run_
     assert "has the parameters of version 2" in run_volary(f"verify model.safetensors --authority {authority}")
     with pytest.raises(InputError, match="--authority"):
         run_volary("verify model.safetensors")
+    calibration = {"calibration": '{"scores": [0], "probabilities": [0]}'}
+    safetensors.numpy.save_file(exported.tensors, "calibrated", exported.metadata | calibration)
+    assert "No signature covers its calibration" in run_volary(f"verify calibrated --authority {authority}")
 
     tensors = {name: 1.5 * values for name, values in exported.tensors.items()}
     model_hash = describe_snapshot(0, cluster.layout.flatten(tensors)).model_hash

@@ -30,8 +30,10 @@ def verify_origin(
         f"{path} {relation} version {origin.version} of {origin.consortium} (hash {origin.hash}), which a majority of"
         f" the replicas of roster {origin.roster_number} signed."
     )
+    if origin.is_adapted or origin.is_calibrated:
+        typer.echo(f"No signature covers its {'adaptation' if origin.is_adapted else 'calibration'}.")
     if origin.parent_file_hash:
-        typer.echo(f"No signature covers what the bank added. Its parent file has the hash {origin.parent_file_hash}.")
+        typer.echo(f"Its parent file has the hash {origin.parent_file_hash}.")
 
 
 def register_commands(app: typer.Typer) -> None:

@@ -8,6 +8,7 @@ import msgspec
 from volary.client.download import download_version
 from volary.client.store_client import StoreClient
 from volary.codec.snapshot import describe_snapshot
+from volary.fraud.scoring.calibration import CALIBRATION_KEY
 from volary.identity.quorum import verify_model_certificate
 from volary.identity.signatures import Verifier
 from volary.model_origin import ADAPTATION_KEY, CONSORTIUM_KEY, PARENT_FILE_HASH_KEY, read_model_file
@@ -22,6 +23,7 @@ class VerifiedOrigin(msgspec.Struct, frozen=True):
     hash: str
     roster_number: int
     is_adapted: bool
+    is_calibrated: bool
     parent_file_hash: str | None
 
 
@@ -54,5 +56,6 @@ def verify_model_file(path: Path, verifier: Verifier) -> VerifiedOrigin:
         hash=statement.hash,
         roster_number=roster.number,
         is_adapted=ADAPTATION_KEY in file.metadata,
+        is_calibrated=CALIBRATION_KEY in file.metadata,
         parent_file_hash=file.metadata.get(PARENT_FILE_HASH_KEY),
     )
