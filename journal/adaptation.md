@@ -45,12 +45,14 @@ The product's code gives 56.0 / 50.8 and 41.0 / 42.8 on nearly the same banks, w
 ## Faults that an independent test found
 | Fault | Evidence | Remedy |
 |---|---|---|
-| Chance still lowered the shared odds | Foreign recall of 0.42 to 0.81 over eight seeds, with about 60 held-out frauds. If no factor reached the trees, the smallest won by any margin | The tolerance gains 0.4 / sqrt(frauds), and also applies against the best factor. Twelve runs: 0.81 to 0.84. Two ended 2.0 to 2.5 points below the trees, where a quarter of the odds would have cost 8 points of foreign recall |
+| Chance still lowered the shared odds | Foreign recall of 0.42 to 0.81 over eight seeds, with about 60 held-out frauds. If no factor reached the trees, the smallest won by any margin | The tolerance gains 0.3 / sqrt(frauds), and also applies against the best factor. Twelve runs: 0.81 to 0.84. Two ended 2.0 to 2.5 points below the trees, where a quarter of the odds would have cost 8 points of foreign recall |
 | Frauds of the pending period trained without its legitimate records | A category that first appeared then counted as fraud: AUPRC 0.83 on later records, and the holdout showed 0.91 | Only final labels train: 0.91. The bank's newest patterns come from the shared version |
 | `compare` and `calibrate` used another split than `adapt` had | 0.975 for a model that has 0.95 on new records, and a claim that the records were later | The file lists the fingerprints of its trained frauds. Comparing the options instead would miss changed files, and `evaluate` |
 | LightGBM's four OpenMP threads spin | Four processes on four cores: over 12 s for what one thread does in 0.07 s | One thread. Scoring the holdout, the largest cost, uses four ordinary threads instead |
 | `follow` knew only the last rollback, and dropped a calibration | A second rollback hid the first | It follows the chain's rollbacks, and calibrates again |
 
+That margin was first 0.4 for every shared version. On ULB (tuning seeds 1 to 4), an untrained one then kept its full odds, and the result was 2 to 14 points below the trees.
+The margin is now scaled by the shared version's AUPRC over the trees': 7 of 8 runs are within 2 points, and one with 32 held-out frauds is 5.3 below.
 Fitting the shared version's odds as a constant plus an exponential, so that missed frauds do not flatten them, changed foreign recall by under one point.
 On tuning seed 11 of `benchmarks/adaptation.py`, a quarter of the shared odds would gain 1.3 points of AUPRC and lose 3.5 of foreign recall; none would gain 1.8 and lose 23.
 

@@ -26,8 +26,9 @@ _RIDGE_WEIGHT = 5.0
 _SHARED_ODDS_FACTORS = (1.0, 1 / 4, 1 / 16, 1 / 256)
 _MAX_LOCAL_LOSS = 0.01
 """Of AUPRC, below the bank's own model."""
-_SAMPLING_MARGIN = 0.4
-"""Divided by the square root of the fraud count: a loss that chance explains costs no foreign pattern."""
+_SAMPLING_MARGIN = 0.3
+"""Divided by the square root of the fraud count: a loss that chance explains costs no foreign pattern.
+It shrinks with the shared version's AUPRC, since an untrained version has no pattern to keep."""
 _NEWTON_STEP_COUNT = 50
 _MIN_STEP_SIZE = 1e-6
 
@@ -84,10 +85,11 @@ def fit_blend(component_scores: Sequence[FloatArray], labels: NDArray[np.bool_],
         shared = LinearScore((slope,), bias + offset + math.log(factor))
         blends.append(Blend(LinearScore(fitted.weights, fitted.bias + offset), shared))
     auprcs = [measure_auprc(blend.compute_scores(component_scores)) for blend in blends]
-    tolerance = _MAX_LOCAL_LOSS + _SAMPLING_MARGIN / math.sqrt(labels.sum())
-    min_auprc = min(measure_auprc(component_scores[-1]), max(auprcs)) - tolerance
+    shared_auprc, own_auprc = measure_auprc(component_scores[0]), measure_auprc(component_scores[-1])
+    margin = _SAMPLING_MARGIN / math.sqrt(labels.sum()) * min(1, shared_auprc / own_auprc)
+    min_auprc = min(own_auprc, max(auprcs)) - _MAX_LOCAL_LOSS - margin
     index = next(index for index, auprc in enumerate(auprcs) if auprc >= min_auprc)
-    if slope > 0 and auprcs[index] < measure_auprc(component_scores[0]):
+    if slope > 0 and auprcs[index] < shared_auprc:
         return Blend(LinearScore(tuple(prior_weights), bias - math.log(2)), blends[0].shared)
     return blends[index]
 
