@@ -4,22 +4,40 @@ from unittest import mock
 
 import numpy as np
 
+from volary.aggregation import filtering
 from volary.aggregation.bounds import skip_bounds
+from volary.aggregation.rule8.filter import FilterResult
+from volary.aggregation.state import decode_state
 from volary.aggregation.step import run_step
+from volary.protocol.encoding import encode_object
 
 
-def create_step(path, replacement):
-    return mock.patch(f"volary.aggregation.{path}", replacement)(run_step)
+def create_step(replacements):
+    step = run_step
+    for path, replacement in replacements.items():
+        step = mock.patch(f"volary.aggregation.{path}", replacement)(step)
+    return step
 
 
-def skip_direction_score(comparison, votes, *_):
-    return np.full_like(votes, -1.0), 0.0
+def filter_like_rule_version_7(inputs, encoded_state, record_weights, is_filtering):
+    state = decode_state(encoded_state, len(inputs.roster_trainers), inputs.seal.max_byzantine_count)
+    *fields, state = filtering.filter_updates(inputs, state, record_weights, is_filtering)
+    return FilterResult(*fields, state.elapsed_rounds, encode_object(state))
 
 
-run_without_bounds = create_step("filtering.compute_bounds", lambda batch, _, boosts, *__: skip_bounds(batch, boosts))
-run_without_boosts = create_step("bounds.BOOST_NOISE_SHARE", 0.0)
-run_without_copy_rule = create_step("filtering.compute_copy_factors", lambda _, shares, __: np.ones_like(shares))
-run_without_rare_entry_bound = create_step("default_rule.bound_rare_entries", lambda *_: None)
-run_without_opposition = create_step("filtering.score_opposition", skip_direction_score)
-run_without_alignment = create_step("filtering.score_alignment", skip_direction_score)
-run_without_response = create_step("filtering.score_responses", lambda responses, *_: np.zeros_like(responses))
+DECISION = "rule8.filter.decision"
+NO_RARE_ENTRY_LIMIT = {"rule8.optimizer.bound_rare_entries": lambda *_: None}
+
+run_without_bounds = create_step(
+    {f"{DECISION}.compute_bounds": lambda batch, _, boosts, *__: skip_bounds(batch, boosts)}
+)
+run_without_boosts = create_step({"bounds.BOOST_NOISE_SHARE": 0.0})
+run_without_copy_rule = create_step({f"{DECISION}.count_copies": lambda _, shares, __: np.zeros_like(shares)})
+run_without_cohesion_limit = create_step(
+    {f"{DECISION}.compute_cohesion_factors": lambda pair, _: np.ones_like(pair[0])}
+)
+run_without_alignment_limit = create_step({f"{DECISION}.compute_alignment_factors": np.ones_like})
+run_without_conflict = create_step({f"{DECISION}.record_conflicts": lambda *_: None})
+run_without_response = create_step({f"{DECISION}.score_responses": lambda responses, *_: np.zeros_like(responses)})
+run_without_rare_entry_limit = create_step(NO_RARE_ENTRY_LIMIT)
+run_with_previous_filter = create_step({"rule8.rule.filter_updates": filter_like_rule_version_7, **NO_RARE_ENTRY_LIMIT})
