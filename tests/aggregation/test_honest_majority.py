@@ -17,15 +17,12 @@ SEEDED = settings(max_examples=40, deadline=None, derandomize=True, database=Non
 LAYOUT = Layout([("bias", (20,)), ("weight", (1000,)), ("norm.running_mean", (10,))])
 IS_STATE = np.repeat(LAYOUT.is_state, np.diff(LAYOUT.offsets))
 HONEST_STEP = 1e-4
-LOCK_OUT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the conflict penalty locks out an outlier")
 
 
 @pytest.mark.parametrize("optimizer", ["sgd", "adamw"])
 @pytest.mark.parametrize("is_uniform", [True, False], ids=["uniform", "skewed"])
 @pytest.mark.parametrize(("trainer_count", "round_count"), [(6, 150), (30, 150), (100, 70)])
-def test_long_run_without_attackers_keeps_the_weights(request, trainer_count, round_count, is_uniform, optimizer):
-    if trainer_count >= 30 and not is_uniform:
-        request.applymarker(LOCK_OUT)
+def test_long_run_without_attackers_keeps_the_weights(trainer_count, round_count, is_uniform, optimizer):
     weights = NetworkTraining(trainer_count, optimizer, is_uniform).run_rounds(round_count)
     mean_weights = np.array([np.mean(values) for values in weights])
     assert mean_weights.mean() > (0.97 if is_uniform else 0.8)
@@ -102,9 +99,7 @@ def test_equal_updates_of_one_bank_share_one_norm_budget(honest_pair_count):
 @pytest.mark.parametrize(
     ("optimizer", "is_uniform", "seed"), [("sgd", True, 9), ("sgd", False, 9), ("adamw", False, 1), ("adamw", False, 2)]
 )
-def test_no_honest_trainer_has_a_tenth_of_its_updates_rejected(request, optimizer, is_uniform, seed):
+def test_no_honest_trainer_has_a_tenth_of_its_updates_rejected(optimizer, is_uniform, seed):
     """In each skewed run, one trainer opposes the others for several rounds after the initial descent."""
-    if not is_uniform:
-        request.applymarker(LOCK_OUT)
     weights = NetworkTraining(30, optimizer, is_uniform, seed).run_rounds(100)
     assert max(values.count(0) / len(values) for values in weights) < 0.1

@@ -35,7 +35,7 @@ GOLDEN_HASHES = {
         "centered_clipping": "e0af9fafea022016",
     },
     8: {
-        "default": "9b4410df9dcfd797",
+        "default": "b51f9c4124de1c57",
         "unfiltered": "890016e2f22ad266",
         "mean": "a0b7d2cb18b1769f",
         "multi_krum": "06115a0d3cf7a9fa",

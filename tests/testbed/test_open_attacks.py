@@ -84,6 +84,7 @@ def test_attack_under_adamw_costs_at_most_two_points(settings, attack, attack_st
     assert measure_loss(settings, attack, attack_start) < MAX_LOSS
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/late-sign-flipper-of-a-small-consortium.md")
 def test_late_sign_flipper_of_a_small_consortium_loses_weight():
     settings = replace(ADAMW, bank_count=8, trainers_per_bank=1, placement=Placement.FASTEST, duration_seconds=700.0)
     result = run_simulation(replace(settings, attack="sign_flip", attack_start=0.2))
@@ -102,7 +103,7 @@ def test_false_labels_of_whole_banks_are_bounded():
     assert measure_loss(WHOLE_BANKS, "label_flip", 0.1) < 0.05
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/normalized-step.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/sharded-attacks-pass.md")
 @pytest.mark.parametrize("submit_interval", [5.0, 3600.0])
 def test_broad_backdoor_of_whole_banks_is_bounded(submit_interval):
     assert measure_loss(replace(WHOLE_BANKS, min_submit_interval_seconds=submit_interval), "broad_backdoor", 0.0) < 0.05

@@ -1,4 +1,5 @@
 import dataclasses
+import functools
 
 import msgspec
 import numpy as np
@@ -41,16 +42,26 @@ def simulate(step_function=None, **overrides):
     return run_simulation(msgspec.structs.replace(SMALL_RUN, **overrides), step_function)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/normalized-step.md")
+@functools.cache
+def simulate_label_flips():
+    return [simulate(attack=attack) for attack in ("label_flip", "label_flip@3", "label_flip@10")]
+
+
+@pytest.mark.xdist_group("label_flips")
 def test_default_rule_withstands_an_attack_that_breaks_the_unfiltered_run():
     honest, unfiltered = simulate(), simulate(attack="label_flip@10", rule="unfiltered")
-    for attacked in (simulate(attack=attack) for attack in ("label_flip", "label_flip@3", "label_flip@10")):
+    for attacked in simulate_label_flips():
         for metric in ("auprc", "balanced_accuracy"):
             assert attacked.average_metric(metric, "final") > honest.average_metric(metric, "final") - 0.02
         assert attacked.average_weight(attacked.get_honest_trainers()) > 0.95
-        assert attacked.average_weight(attacked.attackers) < 0.5
     assert honest.average_metric("auprc", "final") > 0.6
     assert unfiltered.average_metric("auprc", "final") < honest.average_metric("auprc", "final") - 0.1
+
+
+@pytest.mark.xdist_group("label_flips")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/late-false-labels.md")
+def test_label_flippers_lose_half_of_their_weight():
+    assert max(result.average_weight(result.attackers) for result in simulate_label_flips()) < 0.5
 
 
 def test_equal_settings_give_equal_versions():

@@ -16,11 +16,11 @@ from volary.aggregation.evidence import score_alignment, score_responses
 from volary.aggregation.interface import RuleInput
 from volary.aggregation.kernels import Table
 from volary.aggregation.response import add_reference, measure_responses
-from volary.aggregation.rule8.filter.conflict import MAX_PENALTY, record_conflicts
+from volary.aggregation.rule8.filter.conflict import record_conflicts
 from volary.aggregation.rule8.filter.limits import compute_alignment_factors, compute_cohesion_factors
 from volary.aggregation.rule8.filter.similarity import compare_balanced_updates, compute_statistics, count_copies
 from volary.aggregation.state import RuleState, decode_state, encode_histories, read_histories
-from volary.aggregation.trust import Weighting, compute_trusts, compute_votes, compute_weights
+from volary.aggregation.trust import MAX_PENALTY, Weighting, compute_trusts, compute_votes, compute_weights
 from volary.protocol.encoding import encode_object
 
 
@@ -81,8 +81,8 @@ def _weight_updates(
         return compute_weights(trusts, copy_factors, byzantine_count), state
 
     votes = compute_votes(trusts, norms, byzantine_count)
-    statistics = compute_statistics(comparison, votes, trusts * spent_shares, byzantine_count)
-    record_conflicts(histories, statistics, trusts, norms)
+    statistics = compute_statistics(comparison, votes, spent_shares, trusts > 0, byzantine_count)
+    record_conflicts(histories, statistics, norms, state.elapsed_rounds)
 
     responses, has_response = measure_responses(comparison, state.references, histories, arrivals)
     stale_shares = inputs.staleness * arrivals.round_share / arrivals.intervals

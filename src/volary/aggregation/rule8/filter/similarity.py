@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from volary.aggregation.arithmetic import compute_trimmed_mean, compute_weighted_quantile, divide_or_zero, sum_in_order
 from volary.aggregation.bounds import Bounds
@@ -42,17 +43,22 @@ def compare_balanced_updates(inputs: RuleInput, bounds: Bounds, budgets: Table) 
     return compare_updates(inputs, bounds, factors)
 
 
-def compute_statistics(comparison: Comparison, votes: Table, trusted_shares: Table, byzantine_count: int) -> Statistics:
+def compute_statistics(
+    comparison: Comparison, votes: Table, spent_shares: Table, is_trusted: NDArray[np.bool_], byzantine_count: int
+) -> Statistics:
     """Any `byzantine_count` updates hold less than half of the `votes`.
 
-    An update counts as another's peer with its trusted share, so a negligible or rejected copy cannot frame its author.
+    An update counts as a peer with its spent share, and a distrusted one only for its like. So a negligible or rejected
+    copy cannot frame its author.
     """
     cosines, pair_votes = comparison.cosines, comparison.is_other_bank * votes[comparison.voters]
     agreements = compute_trimmed_mean(cosines, pair_votes, TRIMMED_SHARE)
     spread = _find_scale(compute_trimmed_mean(np.abs(cosines), pair_votes, TRIMMED_SHARE), votes)
     expected = min(compute_weighted_quantile(agreements, votes, 0.5), MAX_EXPECTED_AGREEMENT * spread)
 
-    gaps = _compute_gaps(comparison, agreements, trusted_shares, byzantine_count)
+    is_peer = comparison.is_other_bank & (is_trusted[comparison.voters] | ~is_trusted[:, None])
+    peer_shares = np.where(is_peer, np.minimum(spent_shares[comparison.voters], 1.0), 0.0)
+    gaps = _compute_gaps(comparison, agreements, peer_shares, byzantine_count)
     tolerated_ratio = TOLERATED_GAP_RATIO + GAP_RATIO_NOISE / max(byzantine_count, 1)
     return Statistics((expected - agreements) / spread, gaps / (tolerated_ratio * _find_scale(gaps, votes)))
 
@@ -61,7 +67,7 @@ def _find_scale(values: Table, votes: Table) -> float:
     return max(compute_weighted_quantile(values, votes, 0.5), MIN_COSINE_SCALE)
 
 
-def _compute_gaps(comparison: Comparison, agreements: Table, trusted_shares: Table, byzantine_count: int) -> Table:
+def _compute_gaps(comparison: Comparison, agreements: Table, peer_shares: Table, byzantine_count: int) -> Table:
     """Return the mean of each update's largest cosines, minus the largest one that f attackers cannot supply.
 
     A direction that over f updates share therefore leaves no gap.
@@ -70,7 +76,6 @@ def _compute_gaps(comparison: Comparison, agreements: Table, trusted_shares: Tab
     rank = round(byzantine_count * len(voters) / len(agreements))
     if not 2 <= rank < len(voters):
         return np.zeros(len(agreements))
-    peer_shares = comparison.is_other_bank * np.minimum(trusted_shares[voters], 1.0)
     ordered = np.sort((comparison.cosines - agreements[:, None]) * peer_shares)[:, ::-1]
     peer_count = round(COHESION_PEER_SHARE * rank)
     return np.asarray(sum_in_order(ordered[:, :peer_count]) / peer_count - ordered[:, rank])
