@@ -1,6 +1,8 @@
 """The store's status shows a running trainer's split and the problems of its data."""
 
 import json
+import threading
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -10,6 +12,7 @@ from tests.fraud.test_commands import GENERATOR, cluster, create_config, start_t
 from tests.fraud.test_commands import write_records as write_columns
 from tests.support.cluster import wait_until
 from volary.fraud.records.loader import DataConfig
+from volary.fraud.training.loop import WorkSchedule, run_training
 
 pytestmark = pytest.mark.integration
 
@@ -37,3 +40,16 @@ def test_status_follows_invalid_deleted_and_restored_files(cluster, tmp_path):  
         wait_for_problem(["no_records"])
         (tmp_path / path.name).replace(directory / "b.parquet")
         wait_for_problem([])
+
+
+def test_paused_trainer_submits_its_last_work_and_no_empty_update():
+    trainer, stop, submit_counts = mock.Mock(discard_count=0), threading.Event(), []
+
+    def run_steps(_):
+        submit_counts.append(trainer.submit.call_count)
+        if len(submit_counts) == 7:
+            stop.set()
+
+    optimizer, schedule = mock.Mock(run_steps=run_steps), WorkSchedule(step_count=1)
+    run_training(trainer, optimizer, schedule, stop=stop, is_paused=lambda: 2 <= len(submit_counts) < 6)
+    assert submit_counts == [0, 1, 2, 2, 2, 2, 3]

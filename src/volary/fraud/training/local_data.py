@@ -76,6 +76,9 @@ class StreamingOptimizer:
         self._data.stop.set()
         self._executor.shutdown()
 
+    def is_paused(self) -> bool:
+        return self._source is None
+
     def _request_records(self) -> None:
         self._drawn_row_count = 0
         self._next_records = self._executor.submit(self._wait_for_records)

@@ -62,8 +62,12 @@ def run_training(
     stop: threading.Event | None = None,
     controller: Controller | None = None,
     get_time: Callable[[], float] = time.monotonic,
+    is_paused: Callable[[], bool] = lambda: False,
 ) -> None:
-    """Train until `stop` is set. An outage of the store delays the loop but does not end it."""
+    """Train until `stop` is set. An outage of the store delays the loop but does not end it.
+
+    While `is_paused`, the optimizer runs no step, so there is no update to submit.
+    """
     schedule, stop = schedule or WorkSchedule(), stop or threading.Event()
     discard_count = trainer.discard_count
 
@@ -80,9 +84,12 @@ def run_training(
             if controller is not None:
                 controller.set_trainer_count(trainer.trainer_count)
                 controller.start_update()
+            was_paused = is_paused()
             _run_local_work(trainer, synchronize_work, optimizer, schedule, stop, get_time)
             if controller is not None:
                 controller.finish_update()
+            if was_paused and is_paused():
+                continue
             # Only a completed submit leaves exactly a version in the parameters, without local work.
             if _submit_work(trainer, stop) and monitor is not None and trainer.version is not None:
                 monitor.check_version(trainer.version)

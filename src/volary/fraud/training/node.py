@@ -108,5 +108,12 @@ def _train_model(config: TrainConfig, stop: threading.Event, on_ready: Callable[
         on_ready()
         with contextlib.suppress(WaitCancelledError):
             logger.info("training starts", extra={"version": trainer.synchronize(), **fields})
-            run_training(trainer, streaming_optimizer, config.schedule, stop=stop, controller=controller)
+            run_training(
+                trainer,
+                streaming_optimizer,
+                config.schedule,
+                stop=stop,
+                controller=controller,
+                is_paused=streaming_optimizer.is_paused,
+            )
         logger.info("training stops", extra={"version": trainer.version, "step_count": optimizer.step_count})
