@@ -98,6 +98,24 @@ def test_reference_lasts_through_an_alarm_until_a_reset():
     assert [model.measure_loss(version, "unseen", receipt) for version in (501, 502)] == [None, 0]
 
 
+def test_numbers_that_a_restore_skipped_do_not_change_the_probe():
+    def measure_losses(gap_size):
+        model, triggers = ProbedModel(), [None] * 30 + ["unseen"] * 3
+        model.evaluator.lost_versions = ((22, 21 + gap_size),) if gap_size else ()
+        versions = [version + gap_size * (version > 21) for version in range(20, 53)]
+        return list(map(model.measure_loss, versions, triggers))
+
+    expected = measure_losses(0)
+    assert measure_losses(10**12) == expected and 0.5 < expected[-1] < 1
+
+
+def test_lost_version_is_no_reference():
+    model = ProbedModel()
+    model.measure_loss(30)
+    model.evaluator.lost_versions = ((25, 999),)
+    assert [model.measure_loss(version) for version in (1000, 1001)] == [None, 0]
+
+
 def test_version_with_nan_scores_has_the_auprc_of_chance():
     model = ProbedModel()
     model.measure_loss(20)

@@ -17,6 +17,7 @@ from volary.evaluation.tracking import ALARM_EVALUATION_COUNT, MIN_ALARM_TRIGGER
 from volary.evaluation.trigger_loss import HoldoutProbe
 from volary.evaluation.versions import ModelVersion
 from volary.protocol.evaluation import AlarmKind, EvaluationReceipt, EvaluationReport
+from volary.protocol.version_ranges import VersionRanges, count_versions, subtract_ranges
 
 INTERVAL_SECONDS = 15.0
 VERSION_INTERVAL = 16
@@ -58,6 +59,8 @@ class Evaluator:
         """The version with which the trigger probe compares, and the one that will replace it."""
         self.restored_model: ModelVersion | None = None
         """The version of the last rollback. It is the next reference: a later one may hold the backdoor again."""
+        self.lost_versions: VersionRanges = ()
+        """The numbers that a restore has skipped."""
         self.compared = ComparedVersions()
         self._layout = layout
         self._load_version = load_version
@@ -115,7 +118,9 @@ class Evaluator:
         earlier_versions = self.compared.select_versions(holdout.id, model.version, receipt)
         earlier_models = self.compared.list_unscored_models(earlier_versions)
         has_backdoor = receipt is not None and AlarmKind.BACKDOOR in receipt.alarms
-        probed = [item for item in references if has_backdoor or item.version >= model.version / _MAX_REFERENCE_RATIO]
+        probed = [
+            item for item in references if has_backdoor or self._get_age_ratio(item, model) <= _MAX_REFERENCE_RATIO
+        ]
         models = (*probed[:1], model)
         yield from scores.compute_scores([*earlier_models, *models])
         if self._probe is None or is_new_holdout:
@@ -154,7 +159,8 @@ class Evaluator:
         """Return the trigger loss of the last of `models`, and update the defence."""
         holdout, trigger_loss = scores.holdout, None
         if receipt and len(models) > 1:
-            pair = VersionPair(scores.scorer, models, np.stack(list(map(scores.get_scores, models))))
+            holdout_scores = np.stack(list(map(scores.get_scores, models)))
+            pair = VersionPair(scores.scorer, models, holdout_scores, self._get_age_ratio(*models))
             changed_rows = find_suspect_categories(self._layout, models)
             trigger_loss = yield from probe.measure_loss(pair, changed_rows, AlarmKind.BACKDOOR in receipt.alarms)
             if self._defence is not None:
@@ -168,22 +174,36 @@ class Evaluator:
     def _select_references(self, model: ModelVersion, receipt: EvaluationReceipt) -> list[ModelVersion]:
         """An alarm needs a reference from before it, however old."""
         if receipt.max_reference_version is not None:
-            min_version, max_version = 0.0, min(receipt.max_reference_version, model.version - 1)
+            min_version, max_version, max_ratio = 0, min(receipt.max_reference_version, model.version - 1), math.inf
         else:
-            oldest_version = 0 if receipt.alarms else model.version / _MAX_REFERENCE_RATIO
-            min_version, max_version = max(receipt.reset_version, oldest_version), model.version - 1
+            min_version, max_version = receipt.reset_version, model.version - 1
+            max_ratio = math.inf if receipt.alarms else _MAX_REFERENCE_RATIO
         models, restored = self.references, self.restored_model
         if restored is not None and all(item.version < restored.version for item in models):
             models = [*models, restored]
         else:
             self.restored_model = None
-        return [item for item in models if min_version <= item.version <= max_version]
+        return [
+            item
+            for item in models
+            if min_version <= item.version <= max_version
+            and subtract_ranges([(item.version, item.version)], self.lost_versions)
+            and self._get_age_ratio(item, model) <= max_ratio
+        ]
+
+    def _get_age(self, model: ModelVersion) -> int:
+        """Return the number of versions that have trained `model`."""
+        return count_versions(subtract_ranges([(1, model.version)], self.lost_versions))
+
+    def _get_age_ratio(self, reference: ModelVersion, model: ModelVersion) -> float:
+        return self._get_age(model) / max(1, self._get_age(reference))
 
     def _advance_references(self, model: ModelVersion) -> None:
         self._clean_count += 1
-        spacing = min(_MAX_REFERENCE_SPACING, _REFERENCE_SPACING_SHARE * model.version)
+        spacing = min(_MAX_REFERENCE_SPACING, _REFERENCE_SPACING_SHARE * self._get_age(model))
         is_due = not self.references or (
-            self._clean_count >= ALARM_EVALUATION_COUNT and model.version >= self.references[-1].version + spacing
+            self._clean_count >= ALARM_EVALUATION_COUNT
+            and self._get_age(model) >= self._get_age(self.references[-1]) + spacing
         )
-        if is_due and model.version >= _MIN_REFERENCE_VERSION:
+        if is_due and self._get_age(model) >= _MIN_REFERENCE_VERSION:
             self.references, self._clean_count = [*self.references[-1:], model], 0

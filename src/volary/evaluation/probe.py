@@ -112,9 +112,11 @@ class VersionPair(NamedTuple):
     scorer: VersionScorer
     models: tuple[ModelVersion, ...]
     holdout_scores: Matrix
+    age_ratio: float = 1.0
+    """Of the counts of versions up to the probed and the earlier one."""
 
     def reverse_order(self) -> "VersionPair":
-        return VersionPair(self.scorer, self.models[::-1], self.holdout_scores[::-1])
+        return VersionPair(self.scorer, self.models[::-1], self.holdout_scores[::-1], 1 / self.age_ratio)
 
 
 class TriggerSearch:

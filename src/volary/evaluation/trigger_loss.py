@@ -26,7 +26,7 @@ from volary.evaluation.tracking import MIN_ALARM_TRIGGER_LOSS
 from volary.evaluation.trigger_pool import PoolEntry
 
 _HONEST_LOSS_PER_DOUBLING = 0.4
-"""Of the version number."""
+"""Of the count of versions."""
 _HONEST_LOSS_PER_SCORE_CHANGE = 0.8
 _MIN_REPEATED_LOSS = MIN_ALARM_TRIGGER_LOSS / 2
 _MIN_TRAINING_LOSS = 0.3
@@ -40,8 +40,7 @@ class _Calibration(NamedTuple):
 
 
 def _estimate_loss_from_age(pair: VersionPair) -> float:
-    reference, model = pair.models
-    return _HONEST_LOSS_PER_DOUBLING * (model.version / reference.version - 1)
+    return _HONEST_LOSS_PER_DOUBLING * (pair.age_ratio - 1)
 
 
 def _estimate_loss_from_scores(pair: VersionPair) -> float:

@@ -31,6 +31,7 @@ from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest
 from volary.protocol.errors import IntegrityError, RefusalError, UnavailableError, VolaryError
 from volary.protocol.evaluation import EvaluationReceipt, EvaluationReport, HoldoutSplit
+from volary.protocol.version_ranges import VersionRanges
 from volary.trainer.config import TrainerConfig
 from volary.trainer.health import TrainerHealth
 from volary.trainer.model_files import ModelFile, ReferenceFiles
@@ -69,6 +70,7 @@ class HoldoutStatus(msgspec.Struct, frozen=True, kw_only=True):
 class HoldoutReporter:
     def __init__(self, config: TrainerConfig, parameters: ParameterAdapter) -> None:
         self.holdout: Holdout | None = None
+        self.lost_versions: VersionRanges = ()
         self.health = TrainerHealth()
         self.defence = TriggerDefence(np.random.default_rng())
         self._config = config
@@ -158,6 +160,7 @@ class HoldoutReporter:
         start_time, files = time.monotonic(), ReferenceFiles(self._config.state_directory, layout)
         self._finish_time = float("inf")
         evaluator = self._evaluator = self._evaluator or self._create_evaluator(layout, files)
+        evaluator.lost_versions = self.lost_versions
         if self._restored_models:
             evaluator.restored_model = self._restored_models.pop()
         if self._downloaded_models:

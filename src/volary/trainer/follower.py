@@ -219,6 +219,7 @@ class ModelFollower:
 
     async def _copy_for_evaluation(self, head: VerifiedHead, version: int, is_due: bool) -> None:
         if (is_rollback := version == head.response.rollback_version > 0) or is_due:
+            self._reporter.lost_versions = head.response.lost_versions
             await asyncio.to_thread(self._reporter.copy_version, version, self._model.values, is_due, is_rollback)
 
     async def _delete_expired_history(self) -> None:
