@@ -266,6 +266,14 @@ async def test_tile_counts_mergeable_updates_and_a_lower_best_version_is_explain
         assert "without its f most favourable reports" in await page.read_text("#quality")
 
 
+async def test_figures_stay_apart_across_the_gap_of_a_restore(open_dashboard):
+    qualities = tuple(VersionQuality(version, 4.0, 0.5, 3) for version in (16, 32, 48, 10**12, 10**12 + 16))
+    client = create_fixed_client(evaluation=EvaluationStatus(qualities, qualities[0]), age_seconds=0.0)
+    async with open_dashboard(client) as page:
+        await page.wait_for_text("#quality", "version 1000000000016")
+        assert await page.map_elements("#quality [title]", "element.style.left") == ["0%", "25%", "50%", "75%", "100%"]
+
+
 async def test_auprc_from_few_frauds_is_not_shown(open_dashboard):
     quality = VersionQuality(7, 4.0, 0.987, 3)
     client = create_fixed_client(evaluation=EvaluationStatus((quality,), quality, has_few_frauds=True), age_seconds=0.0)

@@ -94,12 +94,13 @@ export function renderQuality(id, { versions: figures, best, alarms, has_few_fra
   }
   const tenths = versions.map(({ auprc }) => Math.min(9, Math.floor(10 * auprc)));
   const [minimum, maximum] = [Math.min(...tenths) / 10, (Math.max(...tenths) + 1) / 10];
-  const points = versions.map(({ version, auprc }) => {
+  const points = versions.map(({ version, auprc }, index) => {
     const hasAlarm = alarms.some((alarm) => alarm.version <= version && version < (alarm.end_version ?? Infinity));
     const className = hasAlarm ? "critical" : version === best?.version ? "healthy" : "";
     const title = `version ${version}: ${formatNumber(auprc, 3)}${hasAlarm ? ", alarm" : ""}`;
     return applyStyle(createElement("div", { className, title }), {
-      left: `${(100 * (version - first.version)) / (last.version - first.version || 1)}%`,
+      // Not by version: a restore skips about 10^12 numbers.
+      left: `${(100 * index) / (versions.length - 1 || 1)}%`,
       bottom: `${(100 * (auprc - minimum)) / (maximum - minimum)}%`,
     });
   });
