@@ -14,7 +14,7 @@ three sections of the manual and five commands.
 ## The invariant
 
 Restored data serves only in a new epoch, which the authority signs, whose numbers exceed every earlier one, and whose
-roster has every known revocation. A halt only records evidence, and withdraws nothing.
+roster has every known revocation. A halt records evidence, and withdraws only numbers that the store has used again.
 
 ## Gaps in the numbers, or a successor chain
 
@@ -89,6 +89,31 @@ every yearly renewal, and misses a renewal of a revoked member in another branch
 The admin's directory may be as old as the backup. Trainers save the newest roster, and present it when
 they see a new epoch. Halting on that evidence would have been simpler, but costs a second restore at every bank. The store
 instead refuses the revoked certificates, and asks for `merge`.
+
+## Old files that are put back
+
+Nothing stops an operator from putting old files back. The first design only halted such a store, so the numbers that it had
+committed meanwhile exported a second model, and a pin that no trainer had seen was lost unnoticed. Release 0.7.0 handled both.
+
+An admin now keeps one witness, as a trainer does. The per-replica heads of 0.7.0 are not needed, since a head has a quorum's certificate.
+
+| Way to find the fork | Cost | Wrong if |
+|---|---|---|
+| None | | The store has committed since the revert |
+| Branch points and sampled hashes in each signed head (0.7.0) | A ledger write at each start, up to 700 bytes in each head, and agreement of a quorum on both | The fork falls between two samples |
+| The witness carries the head's manifest (chosen) | One field and one function. Nothing on the commit path | A clock was wrong, and the fork is over two versions below the head |
+
+The manifest gives the hashes of the head and its parent, and its seal time. A revert follows every commit that it loses, so a lower version with a later seal time is
+no ancestor. An earlier release [gave up seal times](bugs/fast-clock-withdrew-surviving-versions.md), since one fast clock withdrew a
+whole chain. Here the search stops at the first version that is not later, or that is over 5 minutes in the future, so only
+versions within the clock's error of the head can be withdrawn wrongly. Both clock cases are expected failures.
+
+## Other uses of a version's number
+
+A run of six `volary train` processes with relays, evaluation and an aggregator across a gap led to two more.
+The trigger probe took the number for the model's age. After a gap, every ratio of two numbers is 1, so it subtracted no honest
+loss, and kept its reference for 64 versions even in a young model. It now counts versions. The dashboard placed the
+holdout figures by number, so they all fell on two points. `final_version` remains a number, and a restore passes it.
 
 ## One lying replica
 

@@ -1,4 +1,6 @@
-# With unequal retention, a recovery does not reach the intact pin (open)
+# With unequal retention, a recovery does not reach the intact pin
+
+Closed by the [restore](../restore.md), which replaced the commands below.
 
 - **Found by** an independent tester of the recovery's fixes (a model), on one cluster with `delta_versions` of 16, 512 and 512.
 - **Symptom.** A delta was on no disk, and had expired at the first replica. `store recover` timed out twice. `volary rollback` to the pin worked.

@@ -1,4 +1,6 @@
-# A recovered sole replica follows the abandoned replicas after a restart (open)
+# A recovered sole replica follows the abandoned replicas after a restart
+
+Closed by the [restore](../restore.md), which replaced the commands below.
 
 **Found by** an independent tester of the store (a model), on real processes.
 

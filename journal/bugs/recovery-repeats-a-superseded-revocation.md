@@ -1,4 +1,6 @@
-# A recovery repeats a revocation that another admin's later roster superseded (partly open)
+# A recovery repeats a revocation that another admin's later roster superseded
+
+Closed by the [restore](../restore.md), which replaced the commands below.
 
 **Found by** an independent tester of the store (a model), on real processes. Both cases come from the
 [repetition of lost revocations](recovery-forgot-a-reported-revocation.md).

@@ -1,4 +1,6 @@
-# A renewal in a restored store keeps a revoked key (open)
+# A renewal in a restored store keeps a revoked key
+
+Closed by the [restore](../restore.md), which replaced the commands below.
 
 **Found by** an independent tester of the operator's tools (a model), on real processes. Release 0.6.0 loses every revocation in a restore.
 

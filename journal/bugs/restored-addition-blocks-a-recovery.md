@@ -1,4 +1,6 @@
-# A recovery restores the addition of a dead second replica, and cannot finish (open)
+# A recovery restores the addition of a dead second replica, and cannot finish
+
+Closed by the [restore](../restore.md), which replaced the commands below.
 
 **Found by** an independent tester of the store (a model), on real processes.
 

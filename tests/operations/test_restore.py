@@ -352,6 +352,15 @@ def test_clocks_that_were_all_ahead_lower_no_number(store, monkeypatch, tmp_path
     present_witness(store, witness)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no source of the second restore has the first's number")
+def test_restore_exceeds_an_unknown_epoch_whose_clocks_were_all_ahead(store, monkeypatch):
+    with monkeypatch.context() as patch:
+        set_clock(patch, 86_400, "operations.restore", "store.recovery.installation")
+        first_epoch = restore_backup(store).epoch
+    shutil.rmtree(store.consortium.credentials[store.admin_id].private_key.with_suffix(".changes"))
+    assert restore_backup(store).epoch > first_epoch
+
+
 def test_commands_of_another_user_are_refused(store, run_volary, monkeypatch):
     monkeypatch.setattr("os.geteuid", lambda: store.configs[0].data_directory.stat().st_uid + 1)
     for command in ("prepare store.toml prepared", "install store.toml epoch"):

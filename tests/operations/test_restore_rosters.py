@@ -348,3 +348,10 @@ def test_log_that_cannot_be_written_fails_no_command_and_an_unreadable_one_hides
     path.write_bytes(path.read_bytes()[:-5])
     with pytest.raises(InputError, match=r"3\.roster is damaged"):
         consortium.restore_backup()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no source of the restore knows the revocation")
+def test_revocation_that_no_source_has_holds_before_a_trainer_reconnects(consortium):
+    consortium.revoke(TRAINER_ID, SECOND_ID)
+    consortium.restore_backup()
+    assert TRAINER_ID not in consortium.roster.members

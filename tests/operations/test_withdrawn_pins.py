@@ -19,8 +19,8 @@ from volary.store.ledger.view import CONTROL_KEY, LOSSES_KEY
 pytestmark = pytest.mark.integration
 
 
-def write_recovery(cluster, min_version):
-    """Write the keys as that release did, and delete the files that it lacked."""
+def write_recovery(cluster, min_version, has_loss=True):
+    """Write the keys as that release did, and delete the files that it lacked. Release 0.6.0 wrote no loss."""
     loss = {"epoch": 0, "first_version": 2, "last_version": min_version - 1, "roster_number": 0, "earlier_ranges": []}
     loss |= {"recovery_request_id": "", "recovery_roster_hash": "", "recovery_version": 5, "reconnection_version": 1}
     control = {"epoch": 1, "is_halted": False, "min_version": min_version, "rollback_pairs": []}
@@ -29,7 +29,7 @@ def write_recovery(cluster, min_version):
     with contextlib.closing(sqlite3.connect(directory / "metadata.sqlite")) as database, database:
         for key, value in (
             (CONTROL_KEY, control),
-            (LOSSES_KEY, [loss]),
+            (LOSSES_KEY, [loss] if has_loss else []),
             ("volary/1/branch_points", [[2, b"1234", False]]),
         ):
             query = "REPLACE INTO entries SELECT ?, ?, max(revision) + 1 FROM entries"
@@ -76,3 +76,11 @@ def test_unfinished_recovery_counts_as_a_halt_and_a_restore_ends_it(cluster):
     assert cluster.call(restore_store(cluster)).restored_version == 1
     assert np.array_equal(cluster.call(download_model(cluster)), model)
     cluster.call(cluster.commit_versions())
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="release 0.6.0 records no range of lost numbers")
+def test_number_that_a_recovery_by_release_0_6_0_skipped_names_no_model(cluster):
+    cluster.call(cluster.commit_versions(4))
+    write_recovery(cluster, min_version=4, has_loss=False)
+    with pytest.raises(RefusalError, match="names no model"):
+        cluster.call(download_model(cluster, 3))

@@ -23,7 +23,7 @@ from volary.cli.evaluation import fetch_best_version
 from volary.client.progress import show_progress
 from volary.client.store_client import StoreClient
 from volary.files import check_not_credential
-from volary.operations.admin_log import AdminLog, open_admin_log
+from volary.operations.admin_log import AdminLog, open_admin_log, save_head
 from volary.operations.backup_audit import export_backup
 from volary.operations.certified_exports import export_certified_version
 from volary.operations.node_files import load_client_config
@@ -145,6 +145,7 @@ def _run_with_admin_log(
     config = load_admin_config(config_path)
 
     async def run_operation(client: StoreClient) -> None:
-        await operation(client, await open_admin_log(client, config.credentials))
+        await operation(client, log := await open_admin_log(client, config.credentials))
+        await save_head(client, log)
 
     run_with_client(config, timeout, run_operation)

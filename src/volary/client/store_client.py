@@ -558,7 +558,7 @@ class StoreClient:
         fields = compute_update_id(header), header.trainer, header.sequence, header.base_version
         if acknowledgement != (expected := Acknowledgement(acknowledgement.epoch, *fields)):
             raise IntegrityError(f"received {acknowledgement}, expected {expected}")
-        self.witness = Witness(self.witness.head, signed)
+        self.witness = msgspec.structs.replace(self.witness, acknowledgement=signed)
         return acknowledgement
 
     async def _verify_head_response(
@@ -593,7 +593,8 @@ class StoreClient:
     def _accept_head(self, verified: VerifiedHead) -> VerifiedHead:
         if (seen := self._head) is not None:
             _check_successor(seen, verified.head, verified.manifest)
-        self._head, self.witness = verified.head, Witness(verified.response.head, self.witness.acknowledgement)
+        self._head = verified.head
+        self.witness = Witness(verified.response.head, self.witness.acknowledgement, verified.response.manifest)
         return verified
 
 

@@ -3,6 +3,7 @@
 Each change is one file, so concurrent commands need no lock.
 """
 
+import contextlib
 import logging
 from collections.abc import Mapping
 from pathlib import Path
@@ -13,7 +14,8 @@ from volary.configuration import Credentials
 from volary.files import create_directory, list_files, write_file_atomically
 from volary.identity.pem import load_certificate
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
-from volary.protocol.errors import InputError, IntegrityError
+from volary.protocol.errors import InputError, IntegrityError, UnavailableError
+from volary.protocol.messages import Witness
 from volary.protocol.roster import Roster, Signed
 
 T = TypeVar("T")
@@ -33,7 +35,10 @@ def _get_chain_path(credentials: Credentials, chain_id: str) -> Path:
 
 
 class AdminLog:
-    """The changes of one chain, in the files `NUMBER.roster`, `VERSION.pin` and `VERSION.rollback`."""
+    """The changes of one chain, in the files `NUMBER.roster`, `VERSION.pin` and `VERSION.rollback`.
+
+    `0.witness` is the head after the last pin or rollback.
+    """
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory
@@ -82,6 +87,12 @@ class AdminLog:
     def save_rollback(self, version: int, restored_version: int) -> None:
         self._save_entry("rollback", version, encode_object(restored_version))
 
+    def read_witness(self) -> Witness | None:
+        return self._read_entry("witness", 0, Witness) if self._list_numbers("witness") else None
+
+    def save_witness(self, witness: Witness) -> None:
+        self._save_entry("witness", 0, encode_object(witness))
+
     def _get_path(self, kind: str, number: int) -> Path:
         return self.directory / f"{number}.{kind}"
 
@@ -114,6 +125,17 @@ class AdminLog:
 
 
 async def open_admin_log(client: StoreClient, credentials: Credentials) -> AdminLog:
-    """Also verifies that the store accepts the client's certificate, and serves its chain."""
+    """Also verifies that the store accepts the client's certificate, serves its chain, and has the saved head."""
     _, signed = await client.get_roster()
-    return AdminLog.open_chain(credentials, signed.chain_id)
+    log = AdminLog.open_chain(credentials, signed.chain_id)
+    if (witness := log.read_witness()) is not None:
+        await client.present_witness(witness)
+    return log
+
+
+async def save_head(client: StoreClient, log: AdminLog) -> None:
+    """Keep the proof of the versions that a confirmed change names. No trainer may have seen them."""
+    with contextlib.suppress(UnavailableError):
+        await client.poll_head()
+    if client.witness.head is not None:
+        log.save_witness(client.witness)

@@ -103,6 +103,11 @@ def _describe_losses(history: History) -> Iterator[str]:
         version for version in history.hashes if version > restored_version and not history.is_lost(version)
     ]:
         yield f"the parameters of {format_ranges(collect_ranges(versions))}"
+    if history.ledger.control.is_halted and (
+        versions := [item for item in history.hashes if item > history.ledger.control.epoch and history.is_lost(item)]
+    ):
+        advice = f"; `--version {history.head_version}` keeps the parameters" * history.is_lost(history.head_version)
+        yield f"the numbers of {format_ranges(collect_ranges(versions))}, which name two models{advice}"
     if (version := history.ledger.head.version) > history.head_version:
         yield f"every version after {history.head_version}, at least up to version {version}"
     heads = {ledger.head for ledger in history.sources.ledgers}

@@ -87,7 +87,9 @@ def sign_restore(admin: Credentials, chain_id: str | None, request: RestoreReque
     known_numbers = _list_known_numbers(history, rosters.tree, logs)
     number = choose_epoch_number(unix_time, prepare_times, known_numbers, request.first_version)
     roster = replace(_create_roster(rosters.tree, signer, participants), number=number, parent=parent_name)
-    version = history.find_newest_complete_version()
+    version = history.head_version  # A withdrawn version supplies the parameters only if the admin names it.
+    if version != request.max_version or version not in history.complete_versions:
+        version = history.find_newest_complete_version()
     snapshot = describe_snapshot(number, model := history.build_model(version))
     nonces = {member_id: item.nonce for member_id, item in participants.items()}
     parent_hash = history.hashes[history.head_version]
@@ -115,7 +117,7 @@ def sign_restore(admin: Credentials, chain_id: str | None, request: RestoreReque
         # Before the epoch can start, so that this admin's next one has a higher number even by a wrong clock.
         for signed in signed_rosters:
             own_log.save_roster(signed)
-    changes = list_differences(rosters.tree.rosters[head_roster_hash], roster)
+    changes = _describe_roster_changes(rosters.tree.rosters[head_roster_hash], roster)
     losses = [*history_losses, *lost_pins, *_describe_lost_rollbacks(history, logs)]
     other_admin_ids = sorted(roster.select_members(Role.ADMIN).keys() - {signer.identity.member_id})
     return RestoreReport(
@@ -129,6 +131,13 @@ def sign_restore(admin: Credentials, chain_id: str | None, request: RestoreReque
         losses,
         other_admin_ids,
     )
+
+
+def _describe_roster_changes(old: Roster, new: Roster) -> list[str]:
+    """An epoch omits the replicas that did not prepare, and does not revoke them."""
+    omitted_ids = old.select_members(Role.REPLICA).keys() - new.members.keys()
+    members = {key: member for key, member in old.members.items() if key not in omitted_ids}
+    return [*list_differences(replace(old, members=members), new), *(f"omitted {key}" for key in sorted(omitted_ids))]
 
 
 def _read_participants(directories: Sequence[Path], verifier: Verifier) -> dict[str, Participant]:

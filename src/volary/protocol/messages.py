@@ -152,6 +152,8 @@ class Witness(msgspec.Struct, frozen=True):
 
     head: Signed | None = None
     acknowledgement: Signed | None = None
+    manifest: bytes = b""
+    """That of `head`. It shows which numbers a reverted store has used again."""
 
 
 class SealedBuffer(msgspec.Struct, frozen=True):

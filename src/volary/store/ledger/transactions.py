@@ -17,6 +17,7 @@ from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
 from volary.protocol.roster import Role, Roster, Signed
 from volary.protocol.update import UpdateHeader
+from volary.protocol.version_ranges import VersionRanges, merge_ranges, subtract_ranges
 from volary.store.ledger.view import (
     CONTROL_KEY,
     CUT_AT_OWN_REVISION,
@@ -24,6 +25,7 @@ from volary.store.ledger.view import (
     HEAD_KEY,
     INBOX_PREFIX,
     KEY_PREFIX,
+    LOSSES_KEY,
     LOST_REVOCATIONS_KEY,
     PINS_KEY,
     ROSTER_KEY,
@@ -37,6 +39,7 @@ from volary.store.ledger.view import (
     InboxValue,
     LedgerHead,
     LedgerView,
+    Loss,
     LostRevocations,
     StepCertificate,
     VoterRemoval,
@@ -364,3 +367,10 @@ class Ledger:
             if await self._write(self.view.require_unchanged(CONTROL_KEY), (CONTROL_KEY, encode_object(halted))):
                 return True
         return False
+
+    async def withdraw_versions(self, versions: VersionRanges) -> None:
+        """For a halted store: these numbers name no model from now on."""
+        while subtract_ranges(versions, lost_versions := self.view.get_lost_versions()):
+            *earlier_ranges, last_range = merge_ranges([*lost_versions, *versions])
+            losses = [Loss(self.view.control.epoch, *last_range, earlier_ranges=tuple(earlier_ranges))]
+            await self._write(self.view.require_unchanged(LOSSES_KEY), (LOSSES_KEY, encode_object(losses)))

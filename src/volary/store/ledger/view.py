@@ -85,7 +85,7 @@ class Control(msgspec.Struct, frozen=True):
 
 
 class Loss(msgspec.Struct, frozen=True):
-    """Numbers that name no model. A restore writes the only one, and release 0.7.0 wrote one for each recovery."""
+    """Numbers that name no model. A restore or a halt writes the only one. Release 0.7.0 wrote one per recovery."""
 
     epoch: int
     first_version: int

@@ -1,22 +1,47 @@
 """Halts the store when a client proves that a head or an acknowledgement is gone. Only a restore ends a halt.
 
 Invariant: a halt needs a statement that a quorum of the current roster has signed, and that this replica's verified
-chain lacks after a read from the ledger's quorum. It withdraws no version.
+chain lacks after a read from the ledger's quorum. It withdraws only numbers that the store has used again.
 """
 
 import contextlib
 import logging
+import time
+from collections.abc import Iterable, Iterator
 
 from volary.identity.signatures import MissingQuorumError, Verifier
+from volary.protocol.chain import Manifest
+from volary.protocol.encoding import compute_hash, decode_object
 from volary.protocol.errors import IntegrityError, Reason, RefusalError
 from volary.protocol.messages import Acknowledgement, Head, UpdateState, Witness
 from volary.protocol.quorum import Quorum
 from volary.protocol.roster import Role, Signed
+from volary.protocol.version_ranges import collect_ranges
 from volary.store.chain.index import ChainIndex
 from volary.store.chain.outcomes import Outcomes
 from volary.store.ledger.transactions import Ledger
+from volary.store.recovery.epochs import MAX_CLOCK_DIFFERENCE_SECONDS
 
 logger = logging.getLogger(__name__)
+
+
+def find_reused_versions(head: Head, lost_data: bytes, manifests: Iterable[bytes], unix_time: float) -> Iterator[int]:
+    """Yield the versions of `manifests`, newest first, that are no ancestors of `head`, the manifest `lost_data`.
+
+    Hashes decide for the head and its parent. An earlier version is reused if it was sealed after the head, since a
+    revert follows every commit that it loses. A seal time in the future is that of a wrong clock, and proves nothing.
+    """
+    if compute_hash(lost_data) != head.hash or (lost := decode_object(lost_data, Manifest)).seal is None:
+        return
+    lost_hashes, lost_time = {head.version: head.hash, head.version - 1: lost.parent}, lost.seal.time
+    for data in manifests:
+        manifest = decode_object(data, Manifest)
+        if manifest.version in lost_hashes:
+            if lost_hashes[manifest.version] == compute_hash(data):
+                return
+        elif manifest.seal is None or not lost_time < manifest.seal.time < unix_time + MAX_CLOCK_DIFFERENCE_SECONDS:
+            return
+        yield manifest.version
 
 
 class WitnessChecker:
@@ -32,7 +57,7 @@ class WitnessChecker:
             if (signed := witness.head) is not None:
                 head, _ = self._verifier.verify(signed, Head, Role.REPLICA)
                 if not self._is_known_head(head) and self._has_quorum(signed, Head):
-                    await self._check_head(head)
+                    await self._check_head(head, witness.manifest)
             if (signed := witness.acknowledgement) is not None:
                 acknowledgement, _ = self._verifier.verify(signed, Acknowledgement, Role.REPLICA)
                 if not self._is_known_update(acknowledgement) and self._has_quorum(signed, Acknowledgement):
@@ -59,7 +84,7 @@ class WitnessChecker:
             return True
         return self._outcomes.get_cached_outcome(acknowledgement.update_id).state is not UpdateState.UNKNOWN
 
-    async def _check_head(self, head: Head) -> None:
+    async def _check_head(self, head: Head, manifest: bytes) -> None:
         await self._ledger.refresh()
         await self._chain.catch_up()
         if not self._is_known_head(head):
@@ -67,6 +92,15 @@ class WitnessChecker:
             if await self._ledger.halt_store(head.version):
                 fields = {"version": head.version, "hash": head.hash}
                 logger.critical("a client holds proof of a lost version", extra=fields)
+            if head.epoch == self._ledger.view.control.epoch:
+                versions = find_reused_versions(head, manifest, self._iterate_manifests(head.version), time.time())
+                await self._ledger.withdraw_versions(collect_ranges(versions))
+
+    def _iterate_manifests(self, max_version: int) -> Iterator[bytes]:
+        """Yield those after the epoch's first version, newest first."""
+        view = self._ledger.view
+        for version in range(min(max_version, view.head.version), view.roster.epoch_number, -1):
+            yield from self._chain.get_manifests(version, version)
 
     async def _check_acknowledgement(self, acknowledgement: Acknowledgement) -> None:
         update_id, base_version = acknowledgement.update_id, acknowledgement.base_version

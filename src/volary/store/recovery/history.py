@@ -47,12 +47,12 @@ class History:
         """Those whose parameters can be rebuilt."""
         self._root_snapshots: dict[int, Snapshot] = {}
         """The intact snapshots that no earlier one and its deltas replace."""
-        # The gap before an epoch follows from the chain, since the ledger may be that of an abandoned epoch.
+        # The gap before an abandoned epoch may cover versions of this history.
         lost_ranges = [
             (first, last)
             for ledger in ledgers
             for first, last in ledger.get_lost_versions()
-            if last in self.hashes or last + 1 not in ledger.control.rollbacks
+            if last in self.hashes or last + 1 in self.hashes or last + 1 not in ledger.control.rollbacks
         ]
         self.lost_versions: VersionRanges = merge_ranges([*lost_ranges, *self._scan_versions()])
 
