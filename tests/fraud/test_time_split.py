@@ -145,6 +145,18 @@ def test_recent_frauds_train_while_the_weeks_without_a_confirmed_fraud_wait(tmp_
     assert records.holdout.labels.mean() == pytest.approx(0.1, abs=0.015)
 
 
+def test_unlabelled_record_that_trained_is_not_held_out_after_a_change_of_the_split(tmp_path):
+    def create_labels(indices):
+        return pa.array(indices % 10 == 0, mask=(indices >= 4000) & (indices % 10 > 0))
+
+    write_days(tmp_path, range(50), is_fraud=create_labels)
+    training = get_indices(load_records(tmp_path, holdout_fraction=0).training)
+    load_records(tmp_path)
+    write_days(tmp_path, range(55))
+    holdout = get_indices(load_records(tmp_path).holdout)
+    assert len(training) > 4500 and holdout and not holdout & training
+
+
 def test_long_histories_of_different_lengths_hold_out_the_same_weeks(tmp_path):
     for name, first_day in (("a", 0), ("b", 200)):
         write_days(tmp_path / name, range(first_day, 600), is_fraud=lambda indices: indices % 5 == 0)

@@ -14,7 +14,6 @@ import msgspec
 import numpy as np
 
 from volary.files import TEMPORARY_SUFFIX, create_directory, write_file_atomically
-from volary.fraud.input.dataset import Label
 from volary.fraud.input.holdout import (
     MISSING_TIME,
     UNLIMITED_TIME,
@@ -163,7 +162,7 @@ def plan_state(
     split, reserved = state.create_split(schema), np.frombuffer(previous.held_out_fingerprints, "<u8")
     parts = []
     for keys in read_keys():
-        candidates = split.assign_roles(keys).is_reserved & (keys.labels != Label.UNKNOWN)
+        candidates = split.assign_roles(keys).is_reserved
         if has_same_times:
             candidates &= keys.times <= latest_time
         if previous.read_options is None and previous.has_same_fingerprints(settings):  # Migration from release 0.6.0.
