@@ -1,5 +1,6 @@
 """Damage to one file outside `etcd/` of one replica is detected, and repaired without an operator."""
 
+import asyncio
 import contextlib
 import errno
 import os
@@ -18,10 +19,13 @@ from volary.protocol.encoding import compute_hash, encode_object
 from volary.protocol.errors import UnavailableError
 from volary.protocol.messages import UpdateState
 from volary.protocol.update import compute_update_id
+from volary.store.blobs.directory import Blob, BlobDirectory
 from volary.store.blobs.packs import ChainPacks
 from volary.store.blobs.payload_log import PayloadLog
 from volary.store.config import RetentionConfig
 from volary.store.ledger.membership import Membership
+from volary.store.peers.replication import ReplicatedBlobs
+from volary.store.retention.scrubbing import Scrubber
 
 pytestmark = pytest.mark.integration
 
@@ -192,6 +196,21 @@ def test_one_corrupt_read_reports_every_corrupt_blob_of_the_pack(tmp_path):
         assert packs.read_blob(list(blobs)[-1]) is None
         assert (packs.detect_loss(), packs.detect_loss()) == (True, False)
         assert packs.select_packed(blobs) == set(list(blobs)[:1])
+
+
+async def test_readiness_does_not_wait_for_the_routine_rate_of_the_scrub(tmp_path, monkeypatch):
+    monkeypatch.setattr("volary.store.retention.scrubbing.MIN_PAUSE_SECONDS", 600)
+    monkeypatch.setattr("volary.store.retention.scrubbing._MIN_SECONDS_PER_BLOB", 600)
+    monkeypatch.setattr("volary.store.retention.scrubbing._BATCH_SIZE", 2)
+    directory = BlobDirectory(tmp_path)
+    blobs = [Blob(BlobKind.DELTA, compute_hash(data), memoryview(data)) for data in map(str.encode, "abcdefg")]
+    directory.write_blobs(blobs)
+    for blob in blobs:
+        damage_file(tmp_path / blob.kind / blob.name, "flipped")
+    assert directory.read_blob(BlobKind.DELTA, blobs[0].name) is None
+    scrubber = Scrubber(None, ReplicatedBlobs("replica", directory, None, None, None), None)
+    await asyncio.wait_for(scrubber.scrub_retained_blobs(), 60)
+    assert (directory.count_corrupt_blobs(), scrubber.is_clean) == (len(blobs), False)
 
 
 async def test_one_corrupt_blob_ends_readiness_until_all_are_checked(tmp_path, monkeypatch):

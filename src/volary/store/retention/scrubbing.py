@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Sequence
 
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest
@@ -15,6 +16,9 @@ MIN_PAUSE_SECONDS = 10.0
 MAX_PAUSE_SECONDS = 600.0
 _POLL_SECONDS = 0.5
 _MIN_SECONDS_PER_BLOB = 0.005
+"""Limits the CPU time of a routine pass over small blobs. It does not apply while readiness waits for the pass."""
+_BATCH_SIZE = 64
+"""Blobs per call of a worker thread. On a busy replica, each call waits for the event loop."""
 
 
 class Scrubber:
@@ -34,8 +38,11 @@ class Scrubber:
     async def scrub_retained_blobs(self) -> None:
         start_time, corruption_count = time.monotonic(), self._blobs.directory.count_corrupt_blobs()
         for kind in BlobKind:
-            for name in await self._blobs.list_local_names(kind):
-                await _limit_rate(await self._blobs.read_locally(kind, name))
+            names = list(await self._blobs.list_local_names(kind))
+            while names:
+                batch = await asyncio.to_thread(self._blobs.directory.read_blobs, kind, names[:_BATCH_SIZE])
+                del names[: len(batch)]
+                await _limit_rate(batch, _MIN_SECONDS_PER_BLOB if self.is_clean else 0.0)
         self._covered_corruption_count = corruption_count
         end_time = time.monotonic() + _get_pause_seconds(start_time)
         while self.is_clean and time.monotonic() < end_time:
@@ -53,7 +60,7 @@ class Scrubber:
                     self._repair.missing_versions.add(version)
                 elif name == record_hash:
                     self._chain.verify_outcomes(version, blob)
-                await _limit_rate(blob)
+                await _limit_rate([blob], _MIN_SECONDS_PER_BLOB)
         self._repair.checked_rosters.clear()
         await asyncio.sleep(_get_pause_seconds(start_time))
 
@@ -62,5 +69,6 @@ def _get_pause_seconds(start_time: float) -> float:
     return min(max(MIN_PAUSE_SECONDS, 2 * (time.monotonic() - start_time)), MAX_PAUSE_SECONDS)
 
 
-async def _limit_rate(data: bytes | None) -> None:
-    await asyncio.sleep(max(_MIN_SECONDS_PER_BLOB, len(data or b"") / SCRUB_BYTES_PER_SECOND))
+async def _limit_rate(blobs: Sequence[bytes | None], min_seconds_per_blob: float) -> None:
+    size = sum(len(blob or b"") for blob in blobs)
+    await asyncio.sleep(max(len(blobs) * min_seconds_per_blob, size / SCRUB_BYTES_PER_SECOND))
