@@ -169,6 +169,13 @@ def test_commit_gap_counts_only_with_majority_and_honest_trainers(stopped_nodes,
     assert find_codes([*create_history(stop_time=100), *events], create_chain()) == expected_codes
 
 
+@pytest.mark.parametrize(("has_restarted", "expected_codes"), [(False, {"commit_gap"}), (True, set())])
+def test_commit_gap_does_not_count_while_the_gate_waits(has_restarted, expected_codes):
+    events = [NodeEvent(f"store-{index}/replica", Role.REPLICA, False, time=10) for index in range(2)]
+    events.append(NodeEvent("store-0/replica", Role.REPLICA, True, has_restarted, time=12))
+    assert find_codes([*create_history(stop_time=100), *events], create_chain()) == expected_codes
+
+
 @pytest.mark.parametrize(
     ("deferred_id", "faults", "expected_codes"),
     [

@@ -11,6 +11,7 @@ import msgspec
 from volary.protocol.errors import Reason
 from volary.protocol.messages import UpdateState
 from volary.protocol.roster import Role
+from volary.testbed.checking.availability import ReplicaAvailability
 from volary.testbed.checking.history import (
     AckEvent,
     AppliedEvent,
@@ -321,15 +322,18 @@ def find_commit_gaps(record: RunRecord) -> Iterator[tuple[float, float]]:
 
 
 def _find_available_intervals(record: RunRecord) -> Iterator[tuple[float, float]]:
-    up_nodes: dict[Role, set[str]] = {role: set() for role in Role}
+    replicas = ReplicaAvailability(record.start.replica_count)
+    trainer_ids: set[str] = set()
     attackers = set(record.start.attackers)
     available_since = math.inf
     for event in record.select_events(NodeEvent):
         if event.time >= record.stop_time or event.node in attackers:
             continue
-        (up_nodes[event.role].add if event.is_up else up_nodes[event.role].discard)(event.node)
-        has_majority = 2 * len(up_nodes[Role.REPLICA]) > record.start.replica_count
-        if has_majority and len(up_nodes[Role.TRAINER]) >= record.start.buffer_size:
+        if event.role is Role.REPLICA:
+            replicas.apply_event(event)
+        elif event.role is Role.TRAINER:
+            (trainer_ids.add if event.is_up else trainer_ids.discard)(event.node)
+        if replicas.has_majority and len(trainer_ids) >= record.start.buffer_size:
             available_since = min(available_since, event.time)
         elif available_since < math.inf:
             yield available_since, event.time

@@ -40,6 +40,8 @@ class NodeEvent(Event, frozen=True, tag="node"):
     node: str
     role: Role
     is_up: bool
+    has_restarted: bool = False
+    """It is up again, in another process than before."""
 
 
 class FaultEvent(Event, frozen=True, tag="fault"):

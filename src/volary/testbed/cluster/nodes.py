@@ -39,6 +39,8 @@ class Node:
     exit_events: list[ExitEvent] = field(default_factory=list)
     _outage_causes: set[str] = field(default_factory=lambda: {"stopped"})
     _is_exit_expected: bool = False
+    _has_exited: bool = False
+    """Since the node was last up."""
 
     @property
     def is_up(self) -> bool:
@@ -49,7 +51,8 @@ class Node:
         was_up = self.is_up
         (self._outage_causes.add if is_active else self._outage_causes.discard)(cause)
         if self.is_up != was_up:
-            self.history.record_event(NodeEvent(self.member_id, self.role, self.is_up))
+            has_restarted, self._has_exited = self.is_up and self._has_exited, self._has_exited and not self.is_up
+            self.history.record_event(NodeEvent(self.member_id, self.role, self.is_up, has_restarted))
 
     def start_process(self) -> None:
         """Does nothing if the node is running."""
@@ -82,7 +85,7 @@ class Node:
             self.set_outage("paused", False)
 
     def _handle_exit(self, exit_event: asyncio.Future[ExitEvent]) -> None:
-        self.process = None
+        self.process, self._has_exited = None, True
         self.exit_events.append(exit_event.result())
         self.set_outage("stopped", True)
         self.set_outage("paused", False)

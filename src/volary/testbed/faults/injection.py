@@ -12,7 +12,8 @@ from collections.abc import Awaitable, Callable, Mapping, Sequence
 
 from volary.concurrency import Notifier
 from volary.protocol.roster import Role
-from volary.testbed.checking.history import FaultEndEvent
+from volary.testbed.checking.availability import ReplicaAvailability
+from volary.testbed.checking.history import FaultEndEvent, NodeEvent, read_history
 from volary.testbed.cluster.cluster import Cluster
 from volary.testbed.cluster.monitor import MONITOR_ID
 from volary.testbed.cluster.nodes import Node
@@ -110,15 +111,23 @@ async def run_fault(fault: Fault) -> None:
 
 async def _wait_for_recovery(fault: Fault) -> float:
     """Return the seconds until the replica is ready. The timeout runs only while a majority is up."""
-    start_time, replicas = time.monotonic(), fault.cluster.select_nodes(Role.REPLICA)
+    start_time = time.monotonic()
     while True:
         try:
             await asyncio.wait_for(fault.probes[fault.node.member_id].wait_for_recovery(), RECOVERY_TIMEOUT_SECONDS)
         except TimeoutError:
-            if 2 * sum(node.is_up for node in replicas) > len(replicas):
+            if await asyncio.to_thread(_is_majority_up, fault.cluster):
                 raise FaultError(f"not ready {RECOVERY_TIMEOUT_SECONDS:.0f} s after the fault's end") from None
         else:
             return time.monotonic() - start_time
+
+
+def _is_majority_up(cluster: Cluster) -> bool:
+    availability = ReplicaAvailability(len(cluster.replica_urls))
+    for event in read_history(cluster.paths.history):
+        if isinstance(event, NodeEvent) and event.role is Role.REPLICA:
+            availability.apply_event(event)
+    return availability.has_majority
 
 
 def _get_queue(spec: FaultSpec) -> Role:
