@@ -14,6 +14,10 @@ from volary.store.supervisor import initialize_member
 
 pytestmark = pytest.mark.integration
 
+CATCH_UP_ENTRY_COUNT = 5000
+"""etcd keeps this many entries before its last snapshot, and sends the snapshot to a follower that needs older ones."""
+SNAPSHOT_ENTRY_COUNT = 500
+
 
 async def revert_after_write(cluster):
     """Stop all members. Only `holder` has the key "saved", although a majority acknowledged it."""
@@ -94,6 +98,24 @@ async def test_member_that_ran_in_isolation_does_not_complete_an_outdated_quorum
             await reverted.read_keys(timeout=5)
         holder.start()
         await assert_all_read(cluster, {"saved"})
+
+
+async def test_fenced_member_installs_a_snapshot_without_a_restart(tmp_path):
+    settings = {"fence_timeout": 6, "stall_timeout": 600, "snapshot_entry_count": SNAPSHOT_ENTRY_COUNT}
+    async with EtcdCluster(tmp_path, **settings) as cluster:
+        await cluster.start()
+        leader = await cluster.find_leader()
+        lagging = next(replica for replica in cluster if replica is not leader)
+        process_id = lagging.supervisor.pid
+        for replica in cluster:
+            block_peer_connections(lagging, replica)
+        await wait_until(lambda: lagging.supervisor._fence.is_fenced)
+        for _ in range(0, CATCH_UP_ENTRY_COUNT + 3 * SNAPSHOT_ENTRY_COUNT, 50):
+            await asyncio.gather(*(leader.put("earlier") for _ in range(50)))
+        await leader.put("saved")
+        lagging.roster = cluster.roster
+        assert await lagging.read_keys() == {"earlier", "saved"}
+        assert (lagging.supervisor.pid, lagging.supervisor.rejoin_count) == (process_id, 0)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="to both replicas this is a short partition")

@@ -73,7 +73,8 @@ async def _isolate_next_payload(fault: Fault) -> Outcome:
             node.start_process()
         probe = fault.probes[others[0].member_id]
         async with _run_without_payloads(holder):
-            await probe.wait_for_outcome(update_id)
+            # A replica that is still at the gate when the holder stops again could wait for it.
+            await asyncio.gather(*(fault.probes[node.member_id].wait_for_outcome(update_id) for node in others))
         follower = LineFollower(fault.cluster.paths.history)
         await wait_for_effect(lambda: b'"merged"' in b"".join(follower.read_lines()), "a merged update")
         await asyncio.sleep(fault.spec.duration_seconds or 0)
