@@ -93,12 +93,17 @@ InjectFault: TypeAlias = Callable[[Fault], Awaitable[str]]
 """Applies a fault, undoes it after its duration, and returns the observation that proves its effect."""
 
 
-async def wait_for_effect(observe: Callable[[], T | None], description: str, interval: float = _POLL_SECONDS) -> T:
+async def wait_for_effect(
+    observe: Callable[[], T | None],
+    description: str,
+    interval: float = _POLL_SECONDS,
+    timeout: float = EFFECT_TIMEOUT_SECONDS,
+) -> T:
     """Return the first true result of `observe`. A fault lasts beyond its duration until then."""
     try:
-        async with asyncio.timeout(EFFECT_TIMEOUT_SECONDS):
+        async with asyncio.timeout(timeout):
             while not (result := observe()):
                 await asyncio.sleep(interval)
     except TimeoutError:
-        raise FaultError(f"not observed within {EFFECT_TIMEOUT_SECONDS:.0f} s: {description}") from None
+        raise FaultError(f"not observed within {timeout:.0f} s: {description}") from None
     return result

@@ -13,6 +13,8 @@ from volary.testbed.faults import behaviors, dishonest_trainer
 from volary.testbed.faults.fault import Fault, FaultError, wait_for_effect
 from volary.testbed.scenario.faults import Kind, Target
 
+_RELAY_EFFECT_TIMEOUT_SECONDS = 100.0
+"""The fault restarts the relay. A peer whose request fails then skips it for up to 30 s, or 60 s if repeated."""
 _STEP_POLL_SECONDS = 0.002
 _STEP_SLICE_SECONDS = 0.001
 _CLOCK_OFFSETS = (-86_400, -3600, -30, 30, 3600, 86_400)
@@ -155,7 +157,7 @@ async def run_dishonest_node(fault: Fault) -> str:
     list_records = fault.follow_log(behaviors.EFFECT_MESSAGE)
     fault.record_start()
     async with _patch_process(fault):
-        await wait_for_effect(list_records, "a dishonest action")
+        await wait_for_effect(list_records, "a dishonest action", timeout=_RELAY_EFFECT_TIMEOUT_SECONDS)
         await fault.wait_for_end()
     return count_effects(list_records())
 
