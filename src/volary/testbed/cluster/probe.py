@@ -75,6 +75,13 @@ class ReplicaProbe:
                 return await self._get_json(f"/v1/updates/{update_id}", Outcome)
             await asyncio.sleep(_RETRY_SECONDS)
 
+    async def wait_for_head_version(self) -> int:
+        """Return the replica's first answer."""
+        while True:
+            with contextlib.suppress(RefusalError, UnavailableError):
+                return decode_object((await self._get_json("/v1/head", HeadResponse)).head.body, Head).version
+            await asyncio.sleep(_RETRY_SECONDS)
+
     async def record_answers(self, get_acknowledged_id: Callable[[], str | None]) -> NoReturn:
         """Record the replica's head, its newest snapshot and the outcome of an acknowledged update, repeatedly."""
         while True:

@@ -10,9 +10,10 @@ from collections.abc import AsyncIterator, Iterable
 import msgspec
 
 from volary.protocol.blobs import BlobKind
-from volary.protocol.messages import Outcome
+from volary.protocol.messages import Outcome, UpdateState
 from volary.protocol.roster import Role
-from volary.testbed.checking.history import AckEvent, LineFollower
+from volary.testbed.checking.checker import MAX_COMMIT_GAP_SECONDS
+from volary.testbed.checking.history import AckEvent, LineFollower, OutcomeEvent
 from volary.testbed.cluster.nodes import Node
 from volary.testbed.faults.disk_faults import clear_directory
 from volary.testbed.faults.fault import RECOVERY_TIMEOUT_SECONDS, Fault, FaultError, wait_for_effect
@@ -75,8 +76,7 @@ async def _isolate_next_payload(fault: Fault) -> Outcome:
         async with _run_without_payloads(holder):
             # A replica that is still at the gate when the holder stops again could wait for it.
             await asyncio.gather(*(fault.probes[node.member_id].wait_for_outcome(update_id) for node in others))
-        follower = LineFollower(fault.cluster.paths.history)
-        await wait_for_effect(lambda: b'"merged"' in b"".join(follower.read_lines()), "a merged update")
+        await _wait_for_merge(fault, await probe.wait_for_head_version())
         await asyncio.sleep(fault.spec.duration_seconds or 0)
         outcome = await probe.wait_for_outcome(update_id)
         await _start_replicas(fault, [holder])
@@ -109,6 +109,18 @@ async def _wait_for_acknowledgement(fault: Fault) -> str:
         return next((event.update_id for event in events if event.trainer == fault.node.member_id), None)
 
     return await wait_for_effect(find_update_id, "an acknowledgement", _ACKNOWLEDGEMENT_POLL_SECONDS)
+
+
+async def _wait_for_merge(fault: Fault, head_version: int) -> None:
+    """Clients can learn of a merge long after it, so only one in a version above `head_version` counts."""
+    follower = LineFollower(fault.cluster.paths.history)
+
+    def has_new_merge() -> bool:
+        lines = [line for line in follower.read_lines() if line.startswith(b'{"event":"outcome"')]
+        events = [msgspec.json.decode(line, type=OutcomeEvent) for line in lines]
+        return any(event.state is UpdateState.MERGED and (event.version or 0) > head_version for event in events)
+
+    await wait_for_effect(has_new_merge, "a merged update", timeout=MAX_COMMIT_GAP_SECONDS)
 
 
 def _corrupt_payload(node: Node, update_id: str) -> None:
