@@ -74,6 +74,10 @@ def read_merged_values(cluster, update_id):
 
 
 async def roll_back(cluster, version):
-    """Return the version that restores `version`."""
+    """Return the version that restores `version`, once it is committed. The request itself only seals it."""
     admin = await cluster.connect(cluster.admin_id)
-    return await admin.request_rollback(RollbackRequest(version, (await admin.poll_head()).head.version))
+    head_version = (await admin.poll_head()).head.version
+    rollback_version = await admin.request_rollback(RollbackRequest(version, head_version))
+    while head_version < rollback_version:
+        head_version = (await admin.poll_head(head_version, 10)).head.version
+    return rollback_version
