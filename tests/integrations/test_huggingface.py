@@ -21,6 +21,17 @@ def cluster(tmp_path, loop):
         yield cluster
 
 
+@pytest.mark.parametrize("strategy", ["epoch", "steps"])
+@pytest.mark.parametrize("save_strategy", [None, "best"])
+def test_early_stopping_sends_the_last_work(cluster, loop, strategy, save_strategy):
+    """Training stops at the second evaluation, before any update is due."""
+    options = {"eval_strategy": strategy, "eval_steps": 5, "save_steps": 5, "save_strategy": save_strategy or strategy}
+    options |= {"greater_is_better": True, "metric_for_best_model": "loss", "load_best_model_at_end": True}
+    callbacks = [loop.transformers.EarlyStoppingCallback(1)]
+    weight = loop.train_model(cluster, 10**4, None, callbacks, steps_per_update=10**4, learning_rate=0.003, **options)
+    assert compute_error(read_head_weight(cluster)) < compute_error(weight) < 1
+
+
 def test_training_improves_the_global_model_and_resuming_keeps_a_rollback(cluster, loop):
     weight = loop.train_model(cluster, 95, gradient_accumulation_steps=2)
     assert compute_error(weight) < 0.1 and np.array_equal(weight, read_head_weight(cluster))

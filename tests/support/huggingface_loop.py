@@ -21,12 +21,12 @@ class Regression(torch.nn.Module):
         return {"loss": torch.nn.functional.mse_loss(self.linear(features), labels)}
 
 
-def train_model(cluster, step_count, checkpoint=None, callbacks=(), **options):
+def train_model(cluster, step_count, checkpoint=None, callbacks=(), steps_per_update=10, **options):
     defaults = {"learning_rate": 0.03, "lr_scheduler_type": "constant", "per_device_train_batch_size": 16}
     arguments = transformers.TrainingArguments(
         cluster.directory / "output", max_steps=step_count, use_cpu=True, disable_tqdm=True, **defaults | options
     )
-    callbacks = [FlushingCallback(cluster.config, steps_per_update=10), *callbacks]
+    callbacks = [FlushingCallback(cluster.config, steps_per_update=steps_per_update), *callbacks]
     datasets = {"train_dataset": create_dataset(), "eval_dataset": create_dataset(16)}
     transformers.Trainer(model := Regression(), arguments, callbacks=callbacks, **datasets).train(checkpoint)
     return model.linear.weight.detach().numpy()
