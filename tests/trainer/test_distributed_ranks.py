@@ -13,7 +13,7 @@ import torch.distributed as dist
 
 from tests.support.cluster import run_cluster
 from tests.support.trainers import SINGLE_UPDATE, create_trainer_config, download_model
-from volary import InputError
+from volary import InputError, VolaryError
 from volary.trainer.pytorch import TorchTrainer, save_initial_model
 from volary.trainer.torch_distributed import DistributedTrainer
 
@@ -177,6 +177,25 @@ def check_score_function(config):
         model(torch.randn(8, 4)).sum().backward()
 
 
+def check_exception_on_one_rank(config, failing_rank):
+    """The failing rank's process stays alive. The other one's call must not wait for it, and the work is saved."""
+    module = create_module()
+    expected_type = KeyError if dist.get_rank() == failing_rank else VolaryError
+    with pytest.raises(expected_type) as caught, DistributedTrainer(config, module) as trainer:
+        trainer.synchronize()
+        take_step(module, torch.optim.SGD(module.parameters(), 0.1))
+        if dist.get_rank() == failing_rank:
+            raise KeyError
+        while True:
+            trainer.should_submit()
+    dist.barrier()
+    del caught  # Its traceback holds the failed frames until here.
+    with trainer:
+        trainer.synchronize()
+        trainer.submit()
+        assert trainer.flush().weight
+
+
 def check_failed_start(config):
     with pytest.raises(InputError, match="differs"), DistributedTrainer(config, torch.nn.Linear(3, 1)):
         pytest.fail("the trainer started")
@@ -230,6 +249,11 @@ def test_ranks_stay_equal_and_the_version_learns(tmp_path, cluster, function, ar
 def test_training_without_a_broadcast_is_refused(tmp_path, cluster):
     config = create_trainer_config(cluster)
     calls = [(function, config) for function in (check_missing_broadcasts, check_training_in_evaluation_mode)]
+    torch.multiprocessing.spawn(run_rank, (tmp_path, calls), RANK_COUNT)
+
+
+def test_exception_on_one_rank_ends_the_others_calls(tmp_path, cluster):
+    calls = [(check_exception_on_one_rank, create_trainer_config(cluster), rank) for rank in range(RANK_COUNT)]
     torch.multiprocessing.spawn(run_rank, (tmp_path, calls), RANK_COUNT)
 
 

@@ -163,7 +163,10 @@ class DistributedTrainer:
                 error = raised
             replies = [self._create_reply(result, error)]
         if self._group is not None:
-            dist.broadcast_object_list(replies, 0, self._group)
+            try:
+                dist.broadcast_object_list(replies, 0, self._group)
+            except RuntimeError as cause:
+                raise VolaryError("another rank has closed its DistributedTrainer or has ended") from error or cause
             if replies[0].write_count != self._reply.write_count:
                 broadcast_tensors(remove_distributed_wrapper(self._module))
         self._reply = reply = replies[0]
