@@ -22,7 +22,9 @@ LAYOUTS = {
     "mlp": Layout([("hidden", (16, 48)), ("weight", (48,)), ("bias", (1,))]),
 }
 HONEST_EVENTS = ["none", "rate x10", "rate x100 once", "labels flip", "rollback", "irregular calls", "own average"]
+HONEST_EVENTS += ["irregular periods", "fast convergence"]
 JUMP_EVENTS = ["checkpoint", "checkpoint, step", "rollback, checkpoint, step", "ema", "initialization", "master"]
+JUMP_EVENTS += ["rollback, master"]
 
 
 class Learner:
@@ -30,9 +32,12 @@ class Learner:
         self.layout, self.optimizer, self.batch_size, self.rng = layout, optimizer, batch_size, rng
         self.teacher = 1 + 0.5 * rng.standard_normal(16)
         self.moments, self.count = np.zeros((2, layout.size)), 0
+        self.seconds = 0
+        """Each step takes 1."""
         self.fixed_features = rng.standard_normal((256, 16))
 
     def compute_step(self, flat):
+        self.seconds += 1
         tensors, gradient = self.layout.split(flat), np.zeros_like(flat)
         gradients = self.layout.split(gradient)
         features = self.rng.standard_normal((self.batch_size, 16)) if self.batch_size else self.fixed_features
@@ -58,16 +63,18 @@ def run_case(layout, optimizer, batch_size, has_step_samples, event, seed):
     detector = JumpDetector(counts := count_entries(entries), Trail(sum(counts)))
     versions = [(0.15 * rng.standard_normal(layout.size)).astype(np.float32)]
     flat, average, checkpoints, jump_counts = versions[0].copy(), versions[0].copy(), [], [0, 0]
+    optimum = np.random.default_rng([seed, 1]).standard_normal(layout.size)
 
     def read_sample():
         return np.concatenate([layout.split(flat)[name].flat[part] for name, part in entries.items()])
 
     def load_version():
         flat[:] = versions[-1]
-        detector.start_descent(read_sample())
+        detector.start_descent(read_sample(), int(period >= EVENT_PERIOD and "rollback" in event))
 
     def check_parameters(is_submit=False):
-        detector.observe_sample(Sample(read_sample()))
+        detector.observe_sample(Sample(read_sample(), seconds=own.seconds))
+        own.seconds = 0
         if is_submit:
             detector.conclude_descent()
         if detector.is_confirmed:
@@ -80,7 +87,7 @@ def run_case(layout, optimizer, batch_size, has_step_samples, event, seed):
             versions.append(versions[2])
         master = flat.copy()
         load_version()
-        if is_after and event == "master":
+        if is_after and "master" in event:
             flat[:] = master
         if is_event and event == "labels flip":
             own.teacher = -own.teacher
@@ -93,13 +100,18 @@ def run_case(layout, optimizer, batch_size, has_step_samples, event, seed):
         if is_event and event in ("checkpoint", "ema"):
             check_parameters()
         iterates = []
-        for step in range(STEP_COUNT):
+        is_irregular = event == "irregular periods"
+        interval = rng.choice([1, 7, 1000]) if is_irregular else 1
+        for step in range(rng.choice([1, 3, 20, 200]) if is_irregular else STEP_COUNT):
             factor = 10 if is_after and event == "rate x10" else 1
             factor = 100 if is_event and event == "rate x100 once" and step == seed % 3 else factor
             flat += factor * own.compute_step(flat)
+            if event == "fast convergence" and period >= seed % 2 * EVENT_PERIOD:
+                flat += 0.9 * (optimum - flat) + 0.1 * own.compute_step(flat)
             average += 0.01 * (flat - average)
             iterates.append(flat.copy())
-            if has_step_samples and not (event == "irregular calls" and is_after and period % 3 == 0):
+            is_skipped = (step + 1) % interval or (event == "irregular calls" and is_after and period % 3 == 0)
+            if has_step_samples and not is_skipped:
                 check_parameters()
         if event == "own average":
             flat[:] = np.mean(iterates, 0)

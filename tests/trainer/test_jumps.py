@@ -263,12 +263,47 @@ def test_restoring_weights_from_after_the_last_version_is_work(cluster, loop):
     np.testing.assert_allclose(read_head(cluster), checkpoints[100][0], atol=0.02)
 
 
-def test_loop_that_loads_each_step_loses_only_its_first_two(cluster):
+def test_loop_that_loads_each_step_is_kept(cluster):
     loop = TorchLoop()
     loop.take_step = lambda: loop.load_weight(loop.read_weight() - loop.rate * loop.compute_gradient())
     with loop.create_trainer(cluster.config) as trainer:
-        run_periods(trainer, loop, 4)
-        assert trainer.discard_count == 2
+        for loop.rate in (0.01, 0.2):
+            run_periods(trainer, loop, 4)
+        assert trainer.discard_count == 0
+
+
+def undo_work(trainer, cluster):
+    """Another trainer moves the head back to version 0's weights, as with opposite data."""
+    other = NumpyLoop()
+    with other.create_trainer(create_trainer_config(cluster, 1), is_jump_check_enabled=False) as other_trainer:
+        other_trainer.synchronize()
+        other.write_weight(INITIAL_WEIGHT)
+        other_trainer.submit()
+        version = other_trainer.flush().version
+    poll_until(lambda: trainer.synchronize() == version)
+
+
+@pytest.mark.parametrize("first_rate", [0.01, 1.0])
+def test_loop_that_converges_in_one_step_is_kept(cluster, loop, first_rate):
+    loop.compute_gradient = lambda: loop.read_weight() - 1 + 0.01 * loop.rng.standard_normal(SIZE, np.float32)
+    with loop.create_trainer(cluster.config) as trainer:
+        for loop.rate in (first_rate, *[1.0] * (jump_check.MAX_REPEAT_COUNT + 1)):
+            run_periods(trainer, loop, 1, 6)
+            undo_work(trainer, cluster)
+        assert trainer.discard_count == 0
+
+
+def test_checkpoint_and_a_period_without_calls_do_not_undo_a_short_rollback(cluster):
+    with (loop := NumpyLoop()).create_trainer(cluster.config) as trainer:
+        checkpoint = run_periods(trainer, loop, 6, 3, is_synchronizing=False)[-1]
+    cluster.call(roll_back(cluster, 4))
+    with trainer:
+        trainer.synchronize()
+        loop.write_weight(checkpoint)
+        for _ in range(2):
+            loop.take_step()
+        assert trainer.submit() is None
+        run_periods(trainer, loop, 2, 3, is_synchronizing=False)
 
 
 def test_disabled_check_submits_any_change(cluster, loop):

@@ -294,7 +294,7 @@ class BaseTrainer:
             raise
         finally:
             if not is_unchanged:
-                check.end_write()
+                check.end_write(self._state.rollback_version)
 
     def _discard_work(self, discard: Discard, status: StoreStatus) -> None:
         """Drop the work, the residual and the unmerged updates. The next `_load_version` replaces the parameters."""

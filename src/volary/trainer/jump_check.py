@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import time
 import zipfile
 from collections import deque
 from pathlib import Path
@@ -10,7 +11,7 @@ import numpy as np
 
 from volary.codec.layout import Layout
 from volary.protocol.errors import InputError
-from volary.trainer.jumps import Cause, Jump, JumpDetector, Sample, count_entries, select_entries
+from volary.trainer.jumps import Cause, Jump, JumpDetector, Sample, TrailRollback, count_entries, select_entries
 from volary.trainer.parameters import ParameterAdapter, PendingValues
 from volary.trainer.trail import CAPACITY, Trail, create_point_type
 
@@ -31,7 +32,8 @@ class JumpCheck:
         self._entries = select_entries(layout)
         self._sample_size = sum(entry_counts := count_entries(self._entries))
         self._detector = self._load_detector(entry_counts)
-        self._pending_samples: deque[tuple[PendingValues, Cause]] = deque()
+        self._pending_samples: deque[tuple[PendingValues, Cause, float]] = deque()
+        self._sample_time = time.monotonic()
         self._is_load_noted = False
 
     def note_load(self) -> None:
@@ -45,8 +47,9 @@ class JumpCheck:
         if self._is_load_noted:
             self._parameters.check_layout(self._layout)  # A load may replace tensors.
             cause, self._is_load_noted = Cause.LOAD, False
-        self._pending_samples.append((self._read_sample(), cause))
+        self._pending_samples.append((self._read_sample(), cause, time.monotonic() - self._sample_time))
         self._process_samples(is_blocking=cause is Cause.LOAD)
+        self._sample_time = time.monotonic()
 
     def find_jump(self, is_final: bool) -> Jump | None:
         """With `is_final`, the work is about to be moved, so a jump counts although no later step has confirmed it."""
@@ -64,14 +67,14 @@ class JumpCheck:
         if self._entries and self._detector.initial_values is None:
             self._detector.initial_values = self._read_sample().get_values()
 
-    def end_write(self) -> None:
+    def end_write(self, rollback_version: int) -> None:
         try:
             if self._entries:
-                self._detector.start_descent(self._read_sample().get_values())
+                self._detector.start_descent(self._read_sample().get_values(), rollback_version)
         except BaseException:
             self.stop_observing()
             raise
-        self._is_load_noted = False
+        self._is_load_noted, self._sample_time = False, time.monotonic()
 
     def stop_observing(self) -> None:
         """Ignore all changes until `end_write`."""
@@ -93,7 +96,10 @@ class JumpCheck:
         temporary_path = self._path.with_suffix(".new")
         try:
             with temporary_path.open("wb") as file:
-                np.savez(file, points=self._detector.trail.points, step_lengths=self._detector.step_lengths)
+                detector = self._detector
+                np.savez(
+                    file, points=detector.trail.points, step_lengths=detector.step_lengths, rollback=detector.rollback
+                )
             temporary_path.replace(self._path)
         except OSError as error:
             logger.warning("cannot save %s: %s", self._path, error)
@@ -111,10 +117,10 @@ class JumpCheck:
 
     def _process_samples(self, is_blocking: bool) -> None:
         while self._pending_samples and (is_blocking or self._pending_samples[0][0].is_ready()):
-            pending, cause = self._pending_samples.popleft()
+            pending, cause, seconds = self._pending_samples.popleft()
             if len(values := pending.get_values()) != self._sample_size:
                 self._parameters.check_layout(self._layout)
-            self._detector.observe_sample(Sample(values, cause))
+            self._detector.observe_sample(Sample(values, cause, seconds))
 
     def _load_detector(self, entry_counts: list[int]) -> JumpDetector:
         size = self._sample_size
@@ -124,7 +130,9 @@ class JumpCheck:
                 is_valid = points.dtype == create_point_type(size) and len(points) <= CAPACITY
                 if not is_valid or step_lengths.shape != (len(entry_counts),):
                     raise ValueError("it holds the samples of another model")
-                return JumpDetector(entry_counts, Trail(size, points), step_lengths)
+                return JumpDetector(
+                    entry_counts, Trail(size, points), step_lengths, TrailRollback(*arrays["rollback"].tolist())
+                )
         except (
             OSError,
             ValueError,

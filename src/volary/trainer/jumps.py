@@ -32,6 +32,15 @@ _FIRST_STEP_COUNT = 4
 _FIRST_STEP_RATIO = 10.0
 _MIN_OPTIMIZER_STEP_COUNT = 3
 """After this many changes by an optimizer alone, a long change from elsewhere is no training."""
+_MIN_LOAD_COUNT = 2
+"""After this many accepted loads in a row, loading is how the loop takes its steps."""
+_SLOW_PROGRESS_RATIO = 2.0
+_FAST_PROGRESS_RATIO = 1.3
+"""Of the net distance of several steps to the longest of them. It is about 1 if each step converges."""
+_ROLLBACK_RATIO = 1.5
+"""Replaces `JUMP_RATIO` for the first change after a rollback, where a miss costs more than one period's work."""
+_WORK_DECAY = 0.5
+_SPEED_MARGIN = 1.5
 _DRAW_RATIO = 1.5
 _MIN_DRAW_SIZE = 16
 _MIN_DRAW_STANDARD_ERRORS = 4.0
@@ -49,14 +58,47 @@ class Cause(enum.Enum):
 class Sample(NamedTuple):
     values: FloatArray
     cause: Cause = Cause.UNKNOWN
+    seconds: float = 0.0
+    """Since the previous sample or write. 0: unknown."""
 
 
 class Jump(enum.StrEnum):
     """Completes "the parameters ..."."""
 
     RETURN = "returned to weights from before the last synchronized version"
+    UNDO = "returned towards weights that a rollback has removed"
     LOAD = "were replaced by weights that do not derive from the last synchronized version"
     DRAW = "were initialized again"
+
+
+class TrailRollback(NamedTuple):
+    """The newest rollback that the SDK has written."""
+
+    version: int = 0
+    time: int = 0
+    """Of the trail's first point after it."""
+
+
+class _Progress:
+    """The steps that follow one change."""
+
+    def __init__(self, values: FloatArray) -> None:
+        self._start_values = values
+        self.step_count = 0
+        self._longest_step = self._distance = 0.0
+
+    def add_step(self, values: FloatArray, length: float) -> None:
+        self.step_count, self._longest_step = self.step_count + 1, max(self._longest_step, length)
+        self._distance = _compute_norm(values - self._start_values)
+
+    @property
+    def is_slow(self) -> bool:
+        return self._distance > _SLOW_PROGRESS_RATIO * self._longest_step
+
+    @property
+    def is_fast(self) -> bool:
+        """Such a loop returns to its optimum in one step from any version, which resembles a jump."""
+        return self.step_count > 1 and self._distance < _FAST_PROGRESS_RATIO * self._longest_step
 
 
 class _Verdict(NamedTuple):
@@ -89,8 +131,15 @@ def count_entries(entries: dict[str, slice]) -> list[int]:
 class JumpDetector:
     """A descent is the sequence of samples from one write of the SDK to the next."""
 
-    def __init__(self, entry_counts: list[int], trail: Trail, step_lengths: FloatArray | None = None) -> None:
+    def __init__(
+        self,
+        entry_counts: list[int],
+        trail: Trail,
+        step_lengths: FloatArray | None = None,
+        rollback: TrailRollback = TrailRollback(),  # noqa: B008
+    ) -> None:
         self.trail = trail
+        self.rollback = rollback
         self.step_lengths = np.zeros(len(entry_counts), np.float32) if step_lengths is None else step_lengths
         """By tensor: of the longest recent step before this descent."""
         self.jump: Jump | None = None
@@ -105,6 +154,21 @@ class JumpDetector:
         self._offsets = np.cumsum([0, *entry_counts[:-1]])
         self._last_values: FloatArray | None = None
         self._last_change = self._start_values = self._last_work = np.zeros(sum(entry_counts), np.float32)
+        self._work_direction = self._last_work
+        """A moving sum of the earlier descents' work."""
+        self._end_values: FloatArray | None = None
+        """The last point of the last descent that had steps, unless a rollback followed."""
+        self._progress = _Progress(self._last_work)
+        """After the descent's first change, or after `jump`."""
+        self._may_have_converged = False
+        """Whether `jump` has led to `_end_values`."""
+        self._is_after_rollback = False
+        """Whether no change has been classified since the rollback was written."""
+        self._speed = 0.0
+        """The highest recent length per second of a step."""
+        self._had_time = False
+        """Whether training at that speed could have made the last change."""
+        self._load_count = 0
         self._rejected_values: FloatArray | None = None
         self._start_time = trail.time + 1
         self._step_count = 0
@@ -117,11 +181,14 @@ class JumpDetector:
     def is_observing(self) -> bool:
         return self._last_values is not None
 
-    def start_descent(self, values: FloatArray) -> None:
+    def start_descent(self, values: FloatArray, rollback_version: int = 0) -> None:
         """Call it after each write."""
         if self._last_values is not None:
             values = np.where(np.isfinite(values), values, self._last_values)
         self.end_descent()
+        if rollback_version > self.rollback.version:
+            self.rollback = TrailRollback(rollback_version, self.trail.time + 1)
+            self._end_values, self._is_after_rollback = None, True
         if np.isfinite(values).all():
             self.trail.add_point(values)
             self._last_values, self._start_values, self._start_time = values, values, self.trail.time
@@ -130,14 +197,16 @@ class JumpDetector:
         """Samples are ignored until `start_descent`."""
         if self._step_count:
             if self.jump is None and self._last_values is not None:
-                self._last_work = self._last_values - self._start_values
+                self._last_work, self._end_values = self._last_values - self._start_values, self._last_values
+                self._work_direction = np.float32(_WORK_DECAY) * self._work_direction + self._last_work
             lengths, points = self._get_descent_step(), self.trail.points
             points["step_length"][points["time"] >= self._start_time] = _compute_norm(lengths)
             self.step_lengths = np.maximum(np.float32(_STEP_DECAY) * self.step_lengths, lengths)
+            self._speed *= _STEP_DECAY
             self.repeat_count, self._rejected_values = 0, None
         elif self.jump is not None:
             self.repeat_count += 1
-            self._rejected_values = None if self.jump is Jump.DRAW else self._last_values
+            self._rejected_values = None if self.jump in (Jump.DRAW, Jump.UNDO) else self._last_values
             if self.jump is Jump.DRAW or (self.jump is Jump.LOAD and self.repeat_count > 1):
                 # The loop may converge between two calls, or compute each step elsewhere and load it.
                 self.step_lengths = np.maximum(self.step_lengths, self._jump_step)
@@ -156,54 +225,85 @@ class JumpDetector:
                 return
             if self.jump is not None:
                 if _compute_norm(self._jump_step) > JUMP_RATIO * length:
-                    self.is_confirmed, self._last_values = True, values
+                    self._progress.add_step(values, length)
+                    self.is_confirmed = self._progress.is_slow or not self._may_have_converged
+                    self._last_values = values
                     return
-                self.jump = None
-                self._record_step(self._jump_step)
+                self._accept_jump(last_values)
+            if sample.cause is Cause.LOAD and self._load_count >= _MIN_LOAD_COUNT:
+                self._load_count, sample = self._load_count + 1, sample._replace(cause=Cause.UNKNOWN)
+            else:
+                self._load_count = self._load_count + 1 if sample.cause is Cause.LOAD else 0
             if self._step_count == 0:
                 self._is_first_step_checked = sample.cause is Cause.OPTIMIZER_STEP or bool(self.step_lengths.any())
+            self._had_time = length <= _SPEED_MARGIN * self._speed * sample.seconds
             self.jump, self.is_confirmed, distance = self._classify_change(sample, last_values, lengths)
-        self._last_values = values
+        self._last_values, self._is_after_rollback = values, False
         self._optimizer_step_count = self._optimizer_step_count + 1 if sample.cause is Cause.OPTIMIZER_STEP else 0
         if self.jump is not None:
-            self._jump_step = lengths
+            self._jump_step, self._progress, end_values = lengths, _Progress(values), self._end_values
+            self._may_have_converged = end_values is not None and length > JUMP_RATIO * _compute_norm(
+                values - end_values
+            )
             return
+        if sample.seconds > 0:
+            self._speed = max(self._speed, distance / sample.seconds)
         self._last_change = change
         self.trail.add_point(values, _hash_values(last_values))
-        self._record_step(lengths * np.float32(distance / length))
+        self._record_step(values, lengths * np.float32(distance / length))
 
     def conclude_descent(self) -> None:
-        """Confirm `jump` for lack of a later step, unless the result resembles the previous descent's work.
+        """Confirm `jump` for lack of a later step, unless the result resembles the previous descents' work.
 
-        The loop has then taken that many steps between two samples.
+        The loop has then taken many steps between two samples, or converges in one.
         """
         if self.jump is None or self.is_confirmed or self._last_values is None:
             return
-        difference = self._last_values - self._start_values - self._last_work
-        if self.jump is Jump.RETURN and _compute_norm(difference) < _compute_norm(self._last_work):
-            self.jump = None
-            self._record_step(self._jump_step)
-        self.is_confirmed = self.jump is not None
+        values, progress = self._last_values, self._progress
+        if progress.step_count:
+            is_work = progress.is_fast
+        else:
+            is_similar = _compute_norm(values - self._start_values - self._last_work) < _compute_norm(self._last_work)
+            is_work = self.jump is Jump.RETURN and (is_similar or self._continues_work(values))
+        if is_work:
+            self._accept_jump(values)
+        self.is_confirmed = not is_work
 
-    def _record_step(self, lengths: FloatArray) -> None:
+    def _accept_jump(self, values: FloatArray) -> None:
+        self.jump = None
+        self.trail.add_point(values)
+        self._record_step(values, self._jump_step)
+
+    def _continues_work(self, values: FloatArray) -> bool:
+        """Return whether the change since the write points where the recent work did, and undoes no rollback.
+
+        The loop must also have had the time for that many steps.
+        """
+        points = self.trail.points[self.trail.points["time"] < self._start_time]
+        if not (self._had_time and len(points)) or np.dot(values - self._start_values, self._work_direction) <= 0:
+            return False
+        return bool(points["time"][np.argmin(compute_distances(points["values"], values))] >= self.rollback.time)
+
+    def _record_step(self, values: FloatArray, lengths: FloatArray) -> None:
         self._step_count += 1
         if self._step_count == 1:
-            self._first_step = lengths
+            self._first_step, self._progress = lengths, _Progress(values)
         else:
+            self._progress.add_step(values, _compute_norm(lengths))
             self._longest_later_step = np.maximum(self._longest_later_step, lengths)
         # A new trainer has no earlier weights or steps to compare its first change with, but it has later steps.
-        is_due = self._step_count == _FIRST_STEP_COUNT and not self._is_first_step_checked
+        is_due = self._step_count == _FIRST_STEP_COUNT and not (self._is_first_step_checked or self._progress.is_fast)
         if is_due and _compute_norm(self._first_step) > _FIRST_STEP_RATIO * _compute_norm(self._longest_later_step):
             self.jump, self.is_confirmed = Jump.LOAD, True
 
     def _get_descent_step(self) -> FloatArray:
-        """The first change after a write counts only if there are few others, since it may undo that write."""
-        if self._step_count > 2:
+        """The first change after a write may undo it, so it counts only if the others are few or converge."""
+        if self._step_count > 2 and not self._progress.is_fast:
             return self._longest_later_step
         return np.maximum(self._first_step, self._longest_later_step)
 
     def _classify_change(self, sample: Sample, last_values: FloatArray, lengths: FloatArray) -> _Verdict:
-        (values, cause), length = sample, _compute_norm(lengths)
+        (values, cause, _), length = sample, _compute_norm(lengths)
         if cause is Cause.OPTIMIZER_STEP and self._step_count:
             return _Verdict(None, False, length)  # Master weights overwrite a write in the first step after it.
         is_dense = np.count_nonzero(values != last_values) >= min(_MIN_CHANGED_COUNT, len(values))
@@ -212,9 +312,14 @@ class JumpDetector:
         if len(copies := self.trail.find_copies(values, int(np.argmax(abs(values - last_values))))):
             if (copies["time"] >= self._start_time).any():
                 return _Verdict(None, False, 0.0)
-            # Deterministic training reaches a point again from the same start, or by repeating one step.
+            # Deterministic training reaches a point again from the same start, by repeating one step, or by converging.
             is_repeated = _compute_norm(values - last_values - self._last_change) < length / JUMP_RATIO**2
-            if not (is_repeated or _hash_values(last_values) in copies["parent_hash"]):
+            is_converging = self._step_count > 0 and JUMP_RATIO * length < _compute_norm(self._last_change)
+            if not (
+                is_repeated
+                or (is_converging and cause is not Cause.LOAD)
+                or _hash_values(last_values) in copies["parent_hash"]
+            ):
                 return _Verdict(Jump.RETURN, True, length)
         step_lengths, distance = np.maximum(self.step_lengths, self._get_descent_step()), length
         limit, points = JUMP_RATIO * _compute_norm(step_lengths), self.trail.points
@@ -224,11 +329,16 @@ class JumpDetector:
             return _Verdict(Jump.RETURN, True, distance)
         is_outside_optimizer = cause is Cause.UNKNOWN and self._optimizer_step_count >= _MIN_OPTIMIZER_STEP_COUNT
         if (cause is Cause.LOAD or is_outside_optimizer) and distance > max(limit, length / JUMP_RATIO):
-            return _Verdict(Jump.LOAD, True, distance)
+            return _Verdict(Jump.LOAD, limit > 0, distance)  # A new trainer's next change may be as long.
         if self._rejected_values is not None and length > JUMP_RATIO * _compute_norm(values - self._rejected_values):
             return _Verdict(Jump.RETURN, False, distance)
         if distance > limit and self._is_near_earlier_weights(sample, last_values, distance):
-            return _Verdict(Jump.RETURN, False, distance)
+            # Master weights resume where the last descent ended. Many steps between two samples end elsewhere.
+            is_resumed = self._end_values is None or _compute_norm(values - self._end_values) <= limit
+            if is_resumed or cause is not Cause.UNKNOWN or not self._continues_work(values):
+                return _Verdict(Jump.RETURN, False, distance)
+        if self._is_after_rollback and self._is_near_earlier_weights(sample, last_values, distance, _ROLLBACK_RATIO):
+            return _Verdict(Jump.UNDO, False, distance)
         is_long = (lengths > _DRAW_RATIO * step_lengths) & (
             cause is not Cause.OPTIMIZER_STEP and distance > length / JUMP_RATIO
         )
@@ -238,18 +348,20 @@ class JumpDetector:
         points = self.trail.points["values"][self.trail.points["time"] < self._start_time]
         return compute_hull_distance(points, values) if len(points) else math.inf
 
-    def _is_near_earlier_weights(self, sample: Sample, last_values: FloatArray, distance: float) -> bool:
+    def _is_near_earlier_weights(
+        self, sample: Sample, last_values: FloatArray, distance: float, ratio: float = JUMP_RATIO
+    ) -> bool:
         points, values = self.trail.points, sample.values
         if self.initial_values is not None and distance > JUMP_RATIO * _compute_norm(values - self.initial_values):
             return True
         if not len(points := points[points["time"] < self._start_time]):
             return False
-        nearest_point = points[np.argmin(compute_distances(points["values"], last_values))]
-        if distance <= JUMP_RATIO * nearest_point["step_length"]:
+        distances = np.where(points["step_length"] > 0, compute_distances(points["values"], last_values), np.inf)
+        if distance <= ratio * points["step_length"][np.argmin(distances)]:
             return False  # After a rollback, the steps are as long as they were then.
         if sample.cause is Cause.OPTIMIZER_STEP:
             return distance > JUMP_RATIO * _compute_norm(values - points["values"][np.argmax(points["time"])])
-        return distance > JUMP_RATIO * self._measure_earlier_distance(values)
+        return distance > ratio * self._measure_earlier_distance(values)
 
     def _is_random_draw(self, old: FloatArray, new: FloatArray, is_candidate: NDArray[np.bool_]) -> bool:
         """Regress each tensor's new values on its old ones. A step leaves a slope of 1, and a draw one of 0."""
