@@ -66,8 +66,29 @@ had 101 discards, which the SDK turns into an `InputError` that names the switch
 
 On a real store with the default rule, two trainers and 16 versions, one run each of 15 PyTorch loops discarded nothing: AdamW, warm restarts at 1,000 times the
 rate, L-BFGS, hand-written SGD with many and few calls, sparse embeddings, bfloat16, clamping, pruning, unfreezing, SAM, Lookahead, a compiled step, a new optimizer per
-period and early stopping within a period. A loop that loads every step through `load_state_dict` lost its first two. Nine jumps were all found, among them
+period and early stopping within a period. A loop that loads every step through `load_state_dict` lost its first two, until the changes below. Nine jumps were all found, among them
 EMA, SWA, `reset_parameters` of one layer and a partial load. The two reports above give recall 0.86 and an unchanged loss.
 
 A sample costs 66 us in numpy, and the samples of a PyTorch step 92 us, for a model of seven tensors on one core. `volary train` and the simulator never load other
 weights, so they run without the check.
+
+## Honest loops that an independent test broke
+
+Two non-IID numpy trainers on a real store lost work in 7 of 27 runs, and three of those ended in an `InputError`. Training does return to earlier weights: to its local optimum.
+After the changes all 27 keep their work, and they were used for tuning, as were seeds 0 and 1. The table gives simulated runs with a wrong verdict, of 48, on seeds 40 to 43.
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| A return to the last period's end is confirmed only by slow progress: a net distance of over twice the longest later step. Under 1.3 times, the loop converges in each step | Fast convergence, a sample per step | 48 | 3 |
+| A long change along the recent work is training, if the elapsed time allows it at the recent speed | Periods of 1 to 200 steps with irregular calls | 23 | 0 |
+| | The same, a sample per period | 10 | 0 |
+| The first change after a rollback has the ratio 1.5 | Rollback, checkpoint, then training, a sample per period | 18 | 0 |
+| | Master weights after a rollback, a sample per period | 18 | 0 |
+| A new trainer's first load awaits the next change, and loads count as steps after two in a row | Loading every step (real store) | 2 steps lost | 0 |
+
+The cost is one missed run of 48 with master weights and a sample per step. The direction alone, without the time, also accepted 9 of 24 checkpoints and 7 more of 24 moving averages.
+
+Still wrong with a sample per period and no rollback: master weights (48), moving averages (48) and a checkpoint before training (42) are missed, and inverted labels lose one
+period (14). After a rollback, the lower ratio rejects only one period, since an honest loop could otherwise never continue, so master weights can undo a short rollback
+in their next period. Deterministic full-batch training that converges to the same bits in every period equals a reloaded checkpoint (9), and needs the switch: eight Newton
+steps per period raised `InputError` on a real store. A new trainer that loads once per period loses its first two.
