@@ -54,6 +54,18 @@ async def test_revoked_replica_can_be_stopped_as_soon_as_the_request_returns(tmp
         await cluster.commit_versions()
 
 
+async def test_replica_that_was_revoked_while_stopped_reports_the_refusal_and_blames_no_peer(tmp_path):
+    async with Cluster(tmp_path, replica_count=3) as cluster:
+        await stop_and_fail_over(cluster, 2)
+        await edit_roster(cluster, lambda roster: revoke_members(roster, [cluster.replica_ids[2]]))
+        await cluster.start_replicas(2, wait=False)
+        supervisor = (await wait_until(lambda: cluster.replicas.get(2))).supervisor
+        refusal = f"refuses: the roster does not list this certificate of {cluster.replica_ids[2]}"
+        expected_refusals = {f"{member_id} {refusal}" for member_id in cluster.replica_ids[:2]}
+        await wait_until(lambda: set((supervisor.wait_reason or "").split("; ")) == expected_refusals)
+        assert supervisor.pid is None
+
+
 async def test_one_crash_just_after_the_roster_change_of_a_revocation_leaves_a_quorum(tmp_path, monkeypatch):
     async with Cluster(tmp_path, replica_count=4) as cluster:
         # Nothing removes a member after the roster change, as if the crash had come first.

@@ -129,7 +129,13 @@ class Peers:
         return None
 
     async def call_supervisor(self, peer: str, body: bytes) -> bytes:
-        return await self._call_peer(peer, "/v1/peer/supervisor", body, _SUPERVISOR_STALL_SECONDS) or b""
+        """Raise RefusalError if the roster of `peer` does not list this replica's certificate."""
+        try:
+            return await self._call_peer(peer, "/v1/peer/supervisor", body, _SUPERVISOR_STALL_SECONDS) or b""
+        except UnavailableError as error:
+            if isinstance(cause := error.__cause__, RefusalError) and cause.reason is Reason.NOT_A_MEMBER:
+                raise cause from None
+            raise
 
     def push_blob(self, peer: str, blob: Blob) -> asyncio.Future[bool] | None:
         """The future tells whether `peer` fsynced `blob`. None: it was not sent, and `peer` will repair later.

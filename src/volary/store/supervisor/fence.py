@@ -100,8 +100,10 @@ class Fence:
         if isinstance(decision, Wait):
             names = sorted(member_ids.get(url, url) for url in decision.peer_urls)
             refusals = [f"{key} refuses: {text}" for key, text in self._peers.refusals.items() if key in names]
+            if not (silent_names := ", ".join(name for name in names if name not in self._peers.refusals)):
+                return "; ".join(refusals)
             reason = (
-                f"waiting for {', '.join(names)}, which may hold the newest log: start or reconnect it. If its disk "
+                f"waiting for {silent_names}, which may hold the newest log: start or reconnect it. If its disk "
                 'is lost, start it with an empty data_directory; if it cannot return, see "Restore" in the manual'
             )
             return "; ".join([*refusals, reason])

@@ -6,7 +6,7 @@ import secrets
 from collections.abc import Awaitable, Callable, Mapping
 
 from volary.protocol.encoding import decode_object, encode_object
-from volary.protocol.errors import UnavailableError, VolaryError
+from volary.protocol.errors import RefusalError, UnavailableError, VolaryError
 from volary.protocol.roster import Member
 from volary.store.supervisor.messages import (
     GetLedgerState,
@@ -106,5 +106,7 @@ class SupervisorPeers:
                     peer_id, encode_object(Request(self.member_id, operation, self.instance_id))
                 )
             return decode_object(body, Reply)
+        except RefusalError as error:
+            return Reply(error=error.message)
         except (TimeoutError, VolaryError) as error:
             raise UnavailableError(f"{peer_id}: {error!r}") from error
