@@ -7,7 +7,13 @@ from volary.fraud.input.standardization import add_statistics
 from volary.fraud.model.network import FraudModel, design_model
 from volary.fraud.training.controller import UpdateController
 from volary.fraud.training.optimizer import LocalOptimizer
-from volary.fraud.training.update import EMBEDDING_NORM, MEAN_STEP_HORIZON, RELATIVE_NORM, UpdateBuilder
+from volary.fraud.training.update import (
+    EMBEDDING_NORM,
+    MEAN_STEP_HORIZON,
+    PATH_STEP_COUNT,
+    RELATIVE_NORM,
+    UpdateBuilder,
+)
 from volary.testbed.synthetic import create_generator
 
 GENERATOR = create_generator("clusters", seed=0, bank_count=4, slow_banks=[3], mean_record_count=20_000)
@@ -56,6 +62,21 @@ def test_parameters_do_not_follow_a_persistent_step():
         builder.correct_step(step := np.ones_like(BASE.dense), 128)
         applied_sum += step[0]
     assert applied_sum < MEAN_STEP_HORIZON
+
+
+def test_path_of_many_steps_is_that_of_few():
+    """The loss is quadratic, with its minimum at 1."""
+    positions = []
+    for step_count in (PATH_STEP_COUNT, 25 * PATH_STEP_COUNT):
+        builder = UpdateBuilder(FraudModel(SPECIFICATION), correction_share=1.0)
+        for curvature in (0, 0.02):
+            position = 0.0
+            for _ in range(step_count):
+                builder.correct_step(step := np.full_like(BASE.dense, curvature * (position - 1)), 128)
+                position -= step[0]
+            builder.finish_update()
+        positions.append(position)
+    assert positions[1] == pytest.approx(positions[0], rel=0.05)
 
 
 @pytest.mark.parametrize("step_size", [0.0, 1e-9])

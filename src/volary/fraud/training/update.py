@@ -16,7 +16,11 @@ from volary.fraud.model.network import INITIAL_OUTPUT_NORM, Floats, FraudModel
 
 CorrectionShare = Annotated[float, msgspec.Meta(ge=0, le=1)]
 
+PATH_STEP_COUNT = 40
+"""An update with more steps takes shorter ones, as if its batches were larger. On a longer path, a trainer would fit
+its own patterns locally, and its mean step would no longer show them to the others."""
 MEAN_STEP_HORIZON = 48
+"""In steps of full length."""
 RELATIVE_NORM = 0.1
 """Of a layer's update, relative to the layer's weights in version 0."""
 EMBEDDING_NORM = 2.0
@@ -38,15 +42,17 @@ class UpdateBuilder:
         self._model, self._correction_share = model, correction_share
         self._mean_step, self._step_sum, self._applied_sum = np.zeros((3, model.dense.size), np.float32)
         self._row_sums = np.zeros_like(model.embedding)
-        self._step_count = self._row_count = 0
+        self._step_count = self._row_count = self._previous_step_count = 0
 
     def correct_step(self, step: Floats, row_count: int) -> None:
         """Record `step` of the dense parameters, from `row_count` records, and replace it with the part to apply."""
         self._step_count += 1
         self._row_count += row_count
         self._step_sum += step
-        self._mean_step += (step - self._mean_step) * np.float32(1 / MEAN_STEP_HORIZON)
+        factor = PATH_STEP_COUNT / max(PATH_STEP_COUNT, self._previous_step_count, self._step_count)
+        self._mean_step += (step - self._mean_step) * np.float32(factor / MEAN_STEP_HORIZON)
         step -= self._mean_step * np.float32(self._correction_share)
+        step *= np.float32(factor)
         self._applied_sum += step
 
     def add_row_steps(self, rows: NDArray[np.intp], gradients: Floats, rates: Floats) -> None:
@@ -68,6 +74,7 @@ class UpdateBuilder:
         rows = np.flatnonzero(self._row_sums.any(axis=1))
         rates = np.ones(len(rows), np.float32)
         _native.subtract_rows(model.embedding, rows, self._row_sums[rows], rates, model.max_row_norm)
+        self._previous_step_count = self._step_count
         self._reset_update()
 
     def discard_steps(self) -> None:
