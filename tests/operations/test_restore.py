@@ -262,9 +262,17 @@ def test_epoch_is_installed_only_once_and_only_for_its_preparation(store):
     prepared = prepare_replicas(store, [0])
     first, second = (sign_epoch(store, [*prepared, store.backup])[0] for _ in range(2))
     install_epoch(store.configs[0], first)
-    for is_disk_lost in (False, True):
-        if is_disk_lost:
-            store.call(lose_disks(store))
+    store.call(store.start_replicas(0))
+    version = store.call(store.commit_versions()).head.version
+    store.call(stop_replicas(store))
+    install_epoch(store.configs[0], first)
+    with pytest.raises(InputError, match="only once"):
+        install_epoch(store.configs[0], second)
+    store.call(store.start_replicas(0))
+    assert read_status(store).head.version == version
+    store.call(lose_disks(store))
+    for is_prepared in (False, True):
+        if is_prepared:
             prepare_replicas(store, [0])
         for path in (first, second):
             with pytest.raises(InputError, match="only once"):
@@ -314,9 +322,7 @@ def test_each_step_can_be_interrupted_and_repeated(store, run_volary, tmp_path):
         while run_interrupted(lambda: run_volary(f"store restore {command}"), step_index):  # noqa: B023
             if output:
                 shutil.rmtree(tmp_path / output, ignore_errors=True)
-            elif not (store.configs[0].data_directory / "restore").exists():
-                break
-            else:
+            elif (store.configs[0].data_directory / "restore").exists():
                 with pytest.raises(InputError, match="awaits a restore"):
                     store.call(store.start_replicas(0))
             step_index += 1
@@ -377,6 +383,7 @@ def test_wrong_inputs_are_named_and_change_nothing(store, run_volary, tmp_path):
     store.call(stop_replicas(store))
     run_volary("store restore prepare store.toml prepared")
     run_volary("store restore sign admin.toml damaged prepared")
+    save_config(tmp_path / "next.toml", replace(store.get_client_config(store.admin_id), chain_id="next"))
     next((tmp_path / "damaged/blobs/chunk").iterdir()).unlink()
     for path in (tmp_path / "damaged/snapshots").iterdir():
         path.unlink()
@@ -387,6 +394,7 @@ def test_wrong_inputs_are_named_and_change_nothing(store, run_volary, tmp_path):
         (f"sign admin.toml epoch prepared {foreign_epoch}", "different models"),
         ("sign admin.toml prepared prepared", "never overwritten"),
         ("sign observer.toml epoch prepared", "admin"),
+        ("sign next.toml epoch prepared --version 2", "chain_id '', not 'next'"),
         (f"install store.toml {store.backup}", "not a complete output"),
         ("install store.toml damaged", "not a complete output"),
         (f"install store.toml {foreign_epoch}", "another model"),

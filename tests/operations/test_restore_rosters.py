@@ -29,7 +29,8 @@ from volary.identity.signatures import Signer
 from volary.operations.admin_log import AdminLog
 from volary.operations.administration import change_roster
 from volary.protocol.blobs import BlobKind
-from volary.protocol.errors import InputError, Reason, RefusalError
+from volary.protocol.errors import InputError, Reason, RefusalError, UnavailableError
+from volary.protocol.messages import Witness
 from volary.protocol.roster import Role
 from volary.trainer.state import read_replica_list
 
@@ -355,3 +356,21 @@ def test_revocation_that_no_source_has_holds_before_a_trainer_reconnects(consort
     consortium.revoke(TRAINER_ID, SECOND_ID)
     consortium.restore_backup()
     assert TRAINER_ID not in consortium.roster.members
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the reverted roster lacks the head's signer")
+def test_head_that_a_renewed_key_signed_halts_a_reverted_store(consortium):
+    cluster = consortium.cluster
+    credentials = consortium.credentials[replica_id := cluster.replica_ids[0]]
+    old_files = {path: path.read_bytes() for path in (credentials.certificate, credentials.private_key)}
+
+    async def renew_and_commit():
+        await asyncio.to_thread(consortium.replace_key, replica_id)
+        head = await cluster.commit_versions()
+        for path, data in old_files.items():
+            path.write_bytes(data)
+        return Witness(head.response.head)
+
+    witness = consortium.call(revert_disk(cluster, renew_and_commit))
+    with pytest.raises(UnavailableError, match=Reason.HALTED):
+        consortium.call(consortium.call(cluster.connect(OBSERVER_ID, timeout=0)).present_witness(witness))

@@ -9,8 +9,10 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from volary.identity.signatures import Verifier
+from volary.protocol.encoding import decode_object
 from volary.protocol.errors import InputError, IntegrityError
 from volary.protocol.quorum import Quorum
+from volary.protocol.roster import Signed
 from volary.protocol.statements import StepStatement
 from volary.protocol.version_ranges import collect_ranges, format_ranges
 from volary.store.ledger.view import LedgerHead
@@ -20,11 +22,22 @@ from volary.store.recovery.history import History
 from volary.store.recovery.sources import Sources, find_genesis_hash
 
 
-def open_sources(directories: Sequence[Path]) -> Sources:
+def open_sources(directories: Sequence[Path], chain_id: str) -> Sources:
     directories_by_genesis = {name: path for path in directories if (name := find_genesis_hash(path))}
     if len(directories_by_genesis) > 1:
         raise InputError(f"{' and '.join(map(str, directories_by_genesis.values()))} hold different models")
-    return Sources(directories)
+    sources = Sources(directories)
+    if (chain_ids := set(_list_chain_ids(sources))) and chain_id not in chain_ids:
+        raise InputError(
+            f"the sources have chain_id {min(chain_ids)!r}, not {chain_id!r}; pass the admin's file of their model"
+        )
+    return sources
+
+
+def _list_chain_ids(sources: Sources) -> Iterator[str]:
+    for data in sources.list_saved_rosters():
+        with contextlib.suppress(IntegrityError):
+            yield decode_object(data, Signed).chain_id
 
 
 def select_history(
@@ -43,7 +56,7 @@ def select_history(
             f"the snapshots of {format_ranges(collect_ranges(wrong_versions))} differ from the chain; find the wrong "
             "source with `volary audit --backup`"
         )
-    return history, [*_describe_losses(history), *losses]
+    return history, [*_describe_losses(history, max_version), *losses]
 
 
 def _select_certified_history(sources: Sources, tree: RosterTree, verifier: Verifier) -> tuple[History, list[str]]:
@@ -97,7 +110,7 @@ def _find_certifying_roster(head: LedgerHead, sources: Sources, tree: RosterTree
     return None
 
 
-def _describe_losses(history: History) -> Iterator[str]:
+def _describe_losses(history: History, max_version: int | None) -> Iterator[str]:
     restored_version = history.find_newest_complete_version()
     if versions := [
         version for version in history.hashes if version > restored_version and not history.is_lost(version)
@@ -106,7 +119,8 @@ def _describe_losses(history: History) -> Iterator[str]:
     if history.ledger.control.is_halted and (
         versions := [item for item in history.hashes if item > history.ledger.control.epoch and history.is_lost(item)]
     ):
-        advice = f"; `--version {history.head_version}` keeps the parameters" * history.is_lost(history.head_version)
+        needs_advice = max_version is None and history.is_lost(history.head_version)
+        advice = f"; `--version {history.head_version}` keeps the parameters" if needs_advice else ""
         yield f"the numbers of {format_ranges(collect_ranges(versions))}, which name two models{advice}"
     if (version := history.ledger.head.version) > history.head_version:
         yield f"every version after {history.head_version}, at least up to version {version}"

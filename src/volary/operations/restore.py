@@ -73,7 +73,7 @@ def sign_restore(admin: Credentials, chain_id: str | None, request: RestoreReque
     own_log = AdminLog.open_chain(admin, chain_id)
     logs = [own_log, *(AdminLog.open_copy(path, admin, chain_id) for path in request.sources if is_admin_log(path))]
     participants = _read_participants(directories, verifier)
-    sources = open_sources(directories)
+    sources = open_sources(directories, chain_id)
     blobs = [*sources.list_saved_rosters(), *(encode_object(signed) for log in logs for signed in log.read_rosters())]
     read_blob = functools.partial(sources.read_blob, BlobKind.CHAIN)
     history, history_losses = select_history(

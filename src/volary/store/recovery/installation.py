@@ -86,11 +86,16 @@ def cancel_restore(config: StoreConfig) -> None:
 
 
 def install_epoch(config: StoreConfig, path: Path) -> Roster:
-    """Replace the replica's data with the output of `volary store restore sign`. The caller holds the lock."""
+    """Replace the replica's data with the output of `volary store restore sign`. The caller holds the lock.
+
+    It changes nothing if that epoch is installed.
+    """
     directory, history, signer = config.data_directory, open_backup(path), Signer(config.credentials)
     roster_data, roster = _verify_epoch(config, path, history)
     assert roster.epoch
     nonce, member_id = _read_nonce(directory), signer.identity.member_id
+    if nonce is None and _is_installed(directory, roster.number):
+        return roster
     check_installation(roster.epoch, member_id, nonce, time.time())
     assert nonce is not None
     if read_fingerprint(signer.certificate) not in roster.members[member_id].fingerprints:
@@ -110,6 +115,12 @@ def install_epoch(config: StoreConfig, path: Path) -> Roster:
     _delete_file(directory / LATER_ROSTER_NAME)
     _delete_file(directory / NONCE_NAME)
     return roster
+
+
+def _is_installed(directory: Path, epoch_number: int) -> bool:
+    """An installation may be interrupted after it has consumed its nonce."""
+    content = read_ledger_copy(directory / LEDGER_COPY_NAME)
+    return content is not None and create_view(content).control.epoch == epoch_number
 
 
 def _verify_epoch(config: StoreConfig, path: Path, history: History) -> tuple[bytes, Roster]:
