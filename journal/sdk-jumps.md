@@ -91,4 +91,5 @@ The cost is one missed run of 48 with master weights and a sample per step. The 
 Still wrong with a sample per period and no rollback: master weights (48), moving averages (48) and a checkpoint before training (42) are missed, and inverted labels lose one
 period (14). After a rollback, the lower ratio rejects only one period, since an honest loop could otherwise never continue, so master weights can undo a short rollback
 in their next period. Deterministic full-batch training that converges to the same bits in every period equals a reloaded checkpoint (9), and needs the switch: eight Newton
-steps per period raised `InputError` on a real store. A new trainer that loads once per period loses its first two.
+steps per period raised `InputError` on a real store. A new trainer that trains a copy and loads it once per period raised `InputError`. It now keeps all work if a `torch.optim` optimizer
+trains the copy, and otherwise loses its first two periods.

@@ -272,6 +272,31 @@ def test_loop_that_loads_each_step_is_kept(cluster):
         assert trainer.discard_count == 0
 
 
+@pytest.mark.parametrize(("loop_type", "expected_count"), [(TorchLoop, 0), (NumpyLoop, 2)])
+def test_loop_that_trains_a_copy_and_loads_it_once_per_period_continues(cluster, loop_type, expected_count):
+    """Without an optimizer, a new trainer's first loads equal those of a checkpoint."""
+    loop, other = TorchLoop(), loop_type()
+    with loop.create_trainer(cluster.config) as trainer:
+        for _ in range(6):
+            trainer.synchronize()
+            other.write_weight(loop.read_weight())
+            for _ in range(50):
+                other.take_step()
+            loop.load_weight(other.read_weight())
+            trainer.submit()
+            trainer.flush()
+        assert trainer.discard_count == expected_count and compute_error(read_head(cluster)) < 0.2
+
+
+def test_loop_that_loads_one_checkpoint_in_every_period_is_refused(cluster):
+    with (loop := TorchLoop()).create_trainer(cluster.config) as trainer:
+        trainer.synchronize()
+        with pytest.raises(volary.InputError, match="in a row"):
+            for _ in range(jump_check.MAX_REPEAT_COUNT):
+                loop.load_weight(INITIAL_WEIGHT + 1)
+                assert trainer.submit() is None
+
+
 def undo_work(trainer, cluster):
     """Another trainer moves the head back to version 0's weights, as with opposite data."""
     other = NumpyLoop()

@@ -33,7 +33,7 @@ _FIRST_STEP_RATIO = 10.0
 _MIN_OPTIMIZER_STEP_COUNT = 3
 """After this many changes by an optimizer alone, a long change from elsewhere is no training."""
 _MIN_LOAD_COUNT = 2
-"""After this many accepted loads in a row, loading is how the loop takes its steps."""
+"""After this many loads in a row, loading is how the loop takes its steps."""
 _SLOW_PROGRESS_RATIO = 2.0
 _FAST_PROGRESS_RATIO = 1.3
 """Of the net distance of several steps to the longest of them. It is about 1 if each step converges."""
@@ -168,6 +168,8 @@ class JumpDetector:
         """The highest recent length per second of a step."""
         self._had_time = False
         """Whether training at that speed could have made the last change."""
+        self._is_training_a_copy = False
+        """Whether an optimizer has taken a step since the last change, without changing the parameters."""
         self._load_count = 0
         self._rejected_values: FloatArray | None = None
         self._start_time = trail.time + 1
@@ -206,10 +208,12 @@ class JumpDetector:
             self.repeat_count, self._rejected_values = 0, None
         elif self.jump is not None:
             self.repeat_count += 1
-            self._rejected_values = None if self.jump in (Jump.DRAW, Jump.UNDO) else self._last_values
-            if self.jump is Jump.DRAW or (self.jump is Jump.LOAD and self.repeat_count > 1):
+            previous, values = self._rejected_values, self._last_values
+            self._rejected_values = None if self.jump is Jump.UNDO else values
+            is_another = previous is not None and values is not None and not np.array_equal(previous, values)
+            if self.jump is Jump.DRAW or (self.jump is Jump.LOAD and is_another):
                 # The loop may converge between two calls, or compute each step elsewhere and load it.
-                self.step_lengths = np.maximum(self.step_lengths, self._jump_step)
+                self.step_lengths, self._rejected_values = np.maximum(self.step_lengths, self._jump_step), None
         self._last_values, self._step_count, self.jump, self.is_confirmed = None, 0, None, False
         self._first_step = self._longest_later_step = np.zeros_like(self.step_lengths)
 
@@ -222,6 +226,7 @@ class JumpDetector:
             change = values - last_values
             lengths = np.sqrt(np.add.reduceat(change * change, self._offsets))
             if not 0 < (length := _compute_norm(lengths)) < math.inf:
+                self._is_training_a_copy |= sample.cause is Cause.OPTIMIZER_STEP and not self._optimizer_step_count
                 return
             if self.jump is not None:
                 if _compute_norm(self._jump_step) > JUMP_RATIO * length:
@@ -230,7 +235,7 @@ class JumpDetector:
                     self._last_values = values
                     return
                 self._accept_jump(last_values)
-            if sample.cause is Cause.LOAD and self._load_count >= _MIN_LOAD_COUNT:
+            if sample.cause is Cause.LOAD and (self._is_training_a_copy or self._load_count >= _MIN_LOAD_COUNT):
                 self._load_count, sample = self._load_count + 1, sample._replace(cause=Cause.UNKNOWN)
             else:
                 self._load_count = self._load_count + 1 if sample.cause is Cause.LOAD else 0
@@ -238,7 +243,7 @@ class JumpDetector:
                 self._is_first_step_checked = sample.cause is Cause.OPTIMIZER_STEP or bool(self.step_lengths.any())
             self._had_time = length <= _SPEED_MARGIN * self._speed * sample.seconds
             self.jump, self.is_confirmed, distance = self._classify_change(sample, last_values, lengths)
-        self._last_values, self._is_after_rollback = values, False
+        self._last_values, self._is_after_rollback, self._is_training_a_copy = values, False, False
         self._optimizer_step_count = self._optimizer_step_count + 1 if sample.cause is Cause.OPTIMIZER_STEP else 0
         if self.jump is not None:
             self._jump_step, self._progress, end_values = lengths, _Progress(values), self._end_values
