@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.support.steps import Version7Chain, name_trainers
+from tests.support.steps import StepChain, Version7Chain, name_trainers
 from volary.aggregation.state import HISTORY_TYPE, read_histories
 from volary.aggregation.trust import MIN_WEIGHT, SUSPENSION_ROUNDS, compute_trusts, compute_weights, record_scores
 from volary.codec.layout import Layout
@@ -19,8 +19,8 @@ HONEST_PER_BUFFER = 12
 class Consortium:
     """The attackers are in every buffer, and the others in every third. A round is three versions."""
 
-    def __init__(self, rule="default", curvature=0.3):
-        self.chain = Version7Chain(LAYOUT, name_trainers(TRAINER_COUNT, TRAINERS_PER_BANK), len(ATTACKERS), rule)
+    def __init__(self, rule="default", curvature=0.3, chain_type=StepChain):
+        self.chain = chain_type(LAYOUT, name_trainers(TRAINER_COUNT, TRAINERS_PER_BANK), len(ATTACKERS), rule)
         self.rng, self.curvature = np.random.default_rng(0), curvature
         self.is_used = np.arange(LAYOUT.size) < USED_COORDINATE_COUNT
         self.minimum = self.draw_vector()
@@ -73,14 +73,23 @@ def test_honest_trainers_keep_their_weight_after_convergence():
     assert consortium.measure_error() < 0.1
 
 
-def test_opposed_trainers_are_rejected_and_recover():
-    consortium = Consortium()
+def test_rule_version_7_rejects_opposed_trainers_until_they_recover():
+    consortium = Consortium(chain_type=Version7Chain)
     weights = consortium.run_versions(15, flip_sign)
     assert get_reasons(consortium) == {"opposed"}
     assert weights[HONEST].min() > 0.99
     assert consortium.run_versions(12)[list(ATTACKERS)].max() < 0.1
     consortium.run_versions(300)
     assert consortium.run_versions(3).min() > 0.99
+
+
+def test_opposed_trainers_are_rejected_and_recover():
+    consortium = Consortium()
+    weights = consortium.run_versions(6, flip_sign)
+    assert get_reasons(consortium) == {"opposed"}
+    assert weights[HONEST].min() > 0.99
+    consortium.run_versions(300)
+    assert consortium.chain.get_trusts().min() == 1
 
 
 def test_unfiltered_rule_merges_the_same_attack_and_diverges():
@@ -92,14 +101,14 @@ def test_unfiltered_rule_merges_the_same_attack_and_diverges():
 
 def test_updates_without_voters_do_not_make_the_others_look_similar():
     """In a buffer of 4, the three updates of one bank have one voter each, which is too few."""
-    chain, rng = Version7Chain(LAYOUT, name_trainers(6, 3), 1), np.random.default_rng(0)
+    chain, rng = StepChain(LAYOUT, name_trainers(6, 3), 1), np.random.default_rng(0)
     for _ in range(100):
         chain.commit_updates({index: rng.standard_normal(LAYOUT.size) for index in rng.permutation(6)[:4].tolist()})
         assert not chain.get_reasons()
 
 
-def test_unopposed_constant_push_loses_most_of_its_weight():
-    consortium = Consortium()
+def test_rule_version_7_takes_most_weight_from_an_unopposed_constant_push():
+    consortium = Consortium(chain_type=Version7Chain)
     consortium.run_versions(90)
     directions = {index: consortium.rng.standard_normal(LAYOUT.size) * ~consortium.is_used for index in ATTACKERS}
     attackers = iter(ATTACKERS * 40)
@@ -139,7 +148,7 @@ def test_norm_beyond_the_budget_gains_nothing():
 
 
 def test_updates_that_are_all_alike_keep_their_weight():
-    chain, rng = Version7Chain(LAYOUT, name_trainers(20, 4), 4), np.random.default_rng(0)
+    chain, rng = StepChain(LAYOUT, name_trainers(20, 4), 4), np.random.default_rng(0)
     direction = rng.standard_normal(LAYOUT.size)
     chain.commit_updates({index: direction + 0.02 * rng.standard_normal(LAYOUT.size) for index in range(20)})
     assert min(chain.get_weights().values()) > 0.95
@@ -239,7 +248,7 @@ def test_good_scores_shorten_no_suspension():
     [pytest.param(1, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/test-review.md")), 3],
 )
 def test_f_opposed_updates_and_an_unusual_one_do_not_mask_each_other(buffer_count):
-    chain, rng = Version7Chain(LAYOUT, name_trainers(40), 10), np.random.default_rng(0)
+    chain, rng = StepChain(LAYOUT, name_trainers(40), 10), np.random.default_rng(0)
     direction = rng.standard_normal(LAYOUT.size)
     factors = [-0.7] * 10 + [0.1] * 4 + [0.7] * 26
     for _ in range(buffer_count):
@@ -258,7 +267,7 @@ def test_at_most_f_updates_are_rejected():
 
 @pytest.mark.parametrize("trainers_per_bank", [1, 4])
 def test_equal_updates_share_one_norm_budget(trainers_per_bank):
-    chain, rng = Version7Chain(LAYOUT, name_trainers(20, trainers_per_bank), 4), np.random.default_rng(0)
+    chain, rng = StepChain(LAYOUT, name_trainers(20, trainers_per_bank), 4), np.random.default_rng(0)
     updates = {index: rng.standard_normal(LAYOUT.size) for index in range(20)}
     chain.commit_updates(updates | dict.fromkeys(range(4), 10 * updates[0]))
     weights = chain.get_weights()
@@ -267,7 +276,7 @@ def test_equal_updates_share_one_norm_budget(trainers_per_bank):
 
 
 @pytest.mark.parametrize(("group_size", "min_weight", "max_weight"), [(4, 1.0, 1.0), (10, 0.0, 0.3)])
-def test_only_a_large_group_loses_weight_for_a_shared_component(group_size, min_weight, max_weight):
+def test_rule_version_7_limits_only_a_large_group_with_a_shared_component(group_size, min_weight, max_weight):
     chain, rng = Version7Chain(LAYOUT, name_trainers(40), 10), np.random.default_rng(0)
     updates = rng.standard_normal((40, LAYOUT.size))
     updates[:group_size] += rng.standard_normal(LAYOUT.size)

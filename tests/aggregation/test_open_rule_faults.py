@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.support.steps import Version7Chain, name_trainers
+from tests.support.steps import StepChain, name_trainers
 from volary.codec.layout import Layout
 
 LAYOUT = Layout([("weight", (1000,)), ("norm.running_mean", (200,))])
@@ -23,7 +23,7 @@ def draw_honest_updates(rng, model):
 
 @parametrize_trigger("are_honest_updates_empty", "empty-updates-remove-bounds")
 def test_f_attackers_do_not_steer_the_model(are_honest_updates_empty):
-    chain, rng = Version7Chain(LAYOUT, name_trainers(TRAINER_COUNT), BYZANTINE_COUNT), np.random.default_rng(0)
+    chain, rng = StepChain(LAYOUT, name_trainers(TRAINER_COUNT), BYZANTINE_COUNT), np.random.default_rng(0)
     direction = rng.choice([-1.0, 1.0], LAYOUT.size) * ~IS_STATE
     for version in range(100):
         updates = draw_honest_updates(rng, chain.model)
@@ -37,7 +37,7 @@ def test_f_attackers_do_not_steer_the_model(are_honest_updates_empty):
 
 def measure_model_bias(is_selected, update_bias):
     """Return the model's mean offset along a direction in `is_selected`, to which f updates add `update_bias`."""
-    chain, rng = Version7Chain(LAYOUT, name_trainers(TRAINER_COUNT), BYZANTINE_COUNT), np.random.default_rng(0)
+    chain, rng = StepChain(LAYOUT, name_trainers(TRAINER_COUNT), BYZANTINE_COUNT), np.random.default_rng(0)
     direction, biases = rng.choice([-1.0, 1.0], LAYOUT.size) * is_selected, []
     for _ in range(100):
         updates = draw_honest_updates(rng, chain.model)
@@ -57,10 +57,10 @@ def test_f_attackers_do_not_bias_the_trained_parameters(are_updates_biased):
     assert abs(measure_model_bias(~IS_STATE, 0.3 * are_updates_biased)) < 0.3
 
 
-@parametrize_trigger("is_opposed_at_first", "bank-with-own-pattern")
+@pytest.mark.parametrize("is_opposed_at_first", [False, True])
 def test_honest_trainer_regains_its_weight_within_ten_rounds(is_opposed_at_first):
     """Trainer 0 is in every buffer. In the first two rounds, its records may contradict the other trainers'."""
-    chain, rng = Version7Chain(LAYOUT, name_trainers(37), BYZANTINE_COUNT), np.random.default_rng(0)
+    chain, rng = StepChain(LAYOUT, name_trainers(37), BYZANTINE_COUNT), np.random.default_rng(0)
     direction = rng.standard_normal(LAYOUT.size)
     for version in range(36):
         updates = draw_honest_updates(rng, 0.1 * chain.model)[:13] + direction * (version < 6)
@@ -73,7 +73,7 @@ def test_honest_trainer_regains_its_weight_within_ten_rounds(is_opposed_at_first
 @parametrize_trigger("are_updates_similar", "honest-trainer-of-a-skewed-bank-rejected")
 def test_honest_trainers_with_similar_data_keep_their_weight(are_updates_similar):
     """With `are_updates_similar`, 8 of 40 trainers share half of their noise's variance."""
-    chain, rng, weights = Version7Chain(LAYOUT, name_trainers(40), 10), np.random.default_rng(0), []
+    chain, rng, weights = StepChain(LAYOUT, name_trainers(40), 10), np.random.default_rng(0), []
     for _ in range(20):
         updates = rng.standard_normal((40, LAYOUT.size)) - 0.5 * chain.model
         updates[:8] += are_updates_similar * rng.standard_normal(LAYOUT.size)

@@ -1,4 +1,4 @@
-"""The bound on the entries of a lookup table or another matrix that few updates change."""
+"""The bound of rule version 7 on the entries of a lookup table or another matrix that few updates change."""
 
 import numpy as np
 import pytest
@@ -26,9 +26,9 @@ def create_updates(update_count, target_values):
     return dict(enumerate(updates))
 
 
-def measure_target_change(update_count, target_values, layout=LAYOUT):
+def measure_target_change(update_count, target_values):
     """Return the change at TARGET, relative to that of an entry that only the last update changes."""
-    chain = Version7Chain(layout, name_trainers(update_count), update_count // 4)
+    chain = Version7Chain(LAYOUT, name_trainers(update_count), update_count // 4)
     change = chain.commit_updates(create_updates(update_count, target_values))
     return change[TARGET] / change[update_count - 1]
 
@@ -41,12 +41,6 @@ def test_f_updates_change_a_rare_entry_as_much_as_one(update_count):
 @pytest.mark.parametrize("update_count", [8, 40, 120])
 def test_one_update_cancels_f_others_in_a_rare_entry(update_count):
     assert measure_target_change(update_count, [100] * (update_count // 4) + [-1]) == pytest.approx(0, abs=0.05)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/wide-table-has-no-bound.md")
-def test_one_update_cancels_f_others_in_a_table_with_categories_in_columns():
-    layout = Layout([("table", (2, BLOCK_SIZE)), ("weight", (2000,))])
-    assert measure_target_change(40, [100] * 10 + [-1], layout) == pytest.approx(0, abs=0.05)
 
 
 def test_entry_that_over_2f_updates_change_is_their_mean():
@@ -88,32 +82,6 @@ def test_matrix_entry_that_over_2f_updates_change_is_their_sum():
 
 def test_f_sparse_updates_do_not_disable_the_matrix_bound_in_a_small_buffer():
     assert measure_matrix_change(5, [1] * 3, byzantine_count=3) == pytest.approx(1, rel=0.05)
-
-
-def measure_shared_entry_change(rule, byzantine_count):
-    """Return the total change of 8f table entries. Each of 8f trainers increases one per round, and all in turn."""
-    count = 8 * byzantine_count
-    chain, rng = Version7Chain(LAYOUT, name_trainers(count), byzantine_count, rule), np.random.default_rng(0)
-    for round_index in range(24):
-        updates = np.zeros((count, LAYOUT.size), np.float32)
-        updates[:, WEIGHT] = rng.normal(0, 0.1, (count, 2000))
-        updates[np.arange(count), (np.arange(count) + round_index) % count] = 1
-        for buffer in (range(count // 2), range(count // 2, count)):
-            chain.commit_updates({index: updates[index] for index in buffer})
-    return chain.model[:count].sum()
-
-
-SLOW_TABLE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/sparse-updates-slow-embeddings.md"
-)
-
-
-@pytest.mark.parametrize("byzantine_count", [1, pytest.param(2, marks=SLOW_TABLE)])
-def test_entry_that_all_trainers_change_in_turn_keeps_its_rate(byzantine_count):
-    change, unfiltered_change = (
-        measure_shared_entry_change(rule, byzantine_count) for rule in ("default", "unfiltered")
-    )
-    assert change / unfiltered_change > 0.6
 
 
 def measure_matrix_progress(rule, byzantine_count, shape):

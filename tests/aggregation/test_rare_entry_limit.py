@@ -45,3 +45,24 @@ def test_entry_that_over_2f_updates_change_is_their_sum():
 
 def test_unfiltered_rule_has_no_limit():
     assert measure_target_change(40, [1] * 10, rule="unfiltered") == pytest.approx(10, rel=0.1)
+
+
+def measure_shared_entry_change(rule, byzantine_count):
+    """Return the total change of 8f table entries. Each of 8f trainers increases one per round, and all in turn."""
+    count = 8 * byzantine_count
+    chain, rng = StepChain(LAYOUT, name_trainers(count), byzantine_count, rule), np.random.default_rng(0)
+    for round_index in range(24):
+        updates = np.zeros((count, LAYOUT.size), np.float32)
+        updates[:, LAYOUT.slices[1]] = rng.normal(0, 0.1, (count, 2000))
+        updates[np.arange(count), (np.arange(count) + round_index) % count] = 1
+        for buffer in (range(count // 2), range(count // 2, count)):
+            chain.commit_updates({index: updates[index] for index in buffer})
+    return chain.model[:count].sum()
+
+
+@pytest.mark.parametrize("byzantine_count", [1, 2])
+def test_entry_that_all_trainers_change_in_turn_keeps_its_rate(byzantine_count):
+    change, unfiltered_change = (
+        measure_shared_entry_change(rule, byzantine_count) for rule in ("default", "unfiltered")
+    )
+    assert change / unfiltered_change > 0.6
