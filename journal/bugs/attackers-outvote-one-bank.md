@@ -72,3 +72,5 @@ balanced accuracy at the default threshold. The only trainer of the largest of e
 **Tests.** `tests/aggregation/test_rare_entries.py`, and `test_attack_on_the_records_of_few_banks_is_bounded` in `tests/testbed/test_open_attacks.py`.
 The test of [the alarm](ruined-version-became-best.md) is expected to fail. So is `test_filter_does_not_slow_the_learning_of_100_trainers` in
 `tests/testbed/test_honest_runs.py`: after 200 s, AUPRC is 34.3, and 41.0 under `unfiltered`.
+
+**Rule version 8.** The bound was replaced by a [limit](../rare-entry-limit.md) that costs honest runs nothing. [Sharded attacks](sharded-attacks-pass.md) remain.

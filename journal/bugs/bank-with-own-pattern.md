@@ -22,3 +22,5 @@ That run had no weight decay. On two seeds that were not used for tuning, the fi
 
 **Tests.** `test_honest_trainer_regains_its_weight_within_ten_rounds` in `tests/aggregation/test_open_rule_faults.py` is expected to fail. In `tests/testbed/test_honest_runs.py`, `test_only_bank_with_a_pattern_keeps_its_weight`, and
 `test_pattern_of_one_bank_is_learned_in_40_rounds`, which is expected to fail.
+
+**Rule version 8.** Opposition in the first rounds no longer suspends for 50 rounds, and the pattern is learned. The [alignment limit](../conflict-penalty.md#alignment) leaves that bank 58% of its weight, so `test_only_bank_with_a_pattern_keeps_its_weight` is expected to fail.

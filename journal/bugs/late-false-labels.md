@@ -28,3 +28,5 @@ first to 9 points of AUPRC and the last to 2.4, but it [erased an honest bank's 
 **Tests.** `test_attack_on_the_records_of_few_banks_is_bounded` in `tests/testbed/test_open_attacks.py`. The cases with the largest trainers, whole banks and AdamW
 that require 2 points are expected to fail. So is `test_f_attackers_do_not_bias_the_trained_parameters` in
 `tests/aggregation/test_open_rule_faults.py`, where a steady bias keeps its full weight and shifts the model by 15 times the limit.
+
+**Rule version 8.** The [conflict penalty](../conflict-penalty.md) fixes the cases with the largest trainers and whole banks among 100 trainers. Those among 24 trainers under AdamW remain. Flippers that do no harm keep about three quarters of their weight, so `test_label_flippers_lose_half_of_their_weight` is expected to fail.

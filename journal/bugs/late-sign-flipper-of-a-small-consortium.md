@@ -19,3 +19,5 @@ The response test [can miss such a trainer](sign-flippers-keep-weight.md).
 In six simulations of `mlp` at 8 banks, such a trainer kept 56% to 100% of its weight. It cost 15 points in one, and up to 4.3 in the others.
 
 **Test.** `test_late_sign_flipper_of_a_small_consortium_loses_weight` in `tests/testbed/test_open_attacks.py` is expected to fail.
+
+**Rule version 8.** A lower tolerance in small buffers caught it, and [cost an honest consortium 4 points](../conflict-penalty.md#small-buffers). It was undone.

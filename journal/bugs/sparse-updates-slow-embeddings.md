@@ -1,4 +1,4 @@
-# Embeddings that all trainers read are bounded as rare (partly open)
+# Embeddings that all trainers read are bounded as rare
 
 **Found by** an independent tester of the fixes (a model), on real processes. Release 0.6.0 does not have this bug.
 
@@ -35,3 +35,5 @@ With the dense matrices bounded too, five times the rate gained 1 to 4 points wi
 
 **Test.** `test_entry_that_all_trainers_change_in_turn_keeps_its_rate` in `tests/aggregation/test_rare_entries.py` is expected to fail with f = 2. The entries move 20% as far
 as under `unfiltered`, and it requires 60%.
+
+**Rule version 8.** Fixed: the [limit on rare entries](../rare-entry-limit.md) keeps small sums exact. The test is in `tests/aggregation/test_rare_entry_limit.py`.

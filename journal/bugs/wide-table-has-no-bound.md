@@ -1,4 +1,4 @@
-# Attackers outvote a trainer in a matrix that holds categories in its columns (open)
+# Attackers outvote a trainer in a matrix that holds categories in its columns
 
 **Found by** an independent tester of the rule (a model), on a real store. Release 0.6.0 bounds no table.
 
@@ -12,3 +12,5 @@ table like that, `false_positives` by whole banks cost 39 and 5 points of AUPRC 
 which then [ended 4 to 7 points lower](sparse-updates-slow-matrices.md) with no attacker.
 
 **Test.** `test_one_update_cancels_f_others_in_a_table_with_categories_in_columns` in `tests/aggregation/test_rare_entries.py` is expected to fail.
+
+**Rule version 8.** Fixed: the [limit on rare entries](../rare-entry-limit.md) covers both orientations. The test is in `tests/aggregation/test_rare_entry_limit.py`.
