@@ -92,6 +92,21 @@ Weighting the tolerance by the record weights cost another honest run 26. Both w
   reads updates silence several.
 - **Scoring with later buffers only.** It needs a sketch per trainer in the state. An attacker that reads the buffer can therefore still tune its opposition.
 
+## Seeds that were not used for tuning
+
+They were worse. By the largest trainers on seed 900 of `payments` and `issuers`, the worse run lost:
+
+| Filter, with the same optimizer and trainers | `sign_flip` | `label_flip` | `false_positives` | `fraud_denial` |
+|---|---|---|---|---|
+| Rule version 7's, without a bound on rare entries | 1.2 | 32.6 | 27.2 | 27.8 |
+| This one | 1.3 | 10.5 | 13.3 | 4.6 |
+
+On the tuning seed, the last three lost about 1 point. Nothing was changed afterwards.
+
 ## Not solved
 
 The invariant bounds the opposition that attackers provoke, and not harm where the honest loss is flat. [Sharded attacks](bugs/sharded-attacks-pass.md) use exactly that.
+
+- Triggers cost 8 to 47 points of recall on `issuers`, and at most 14 on the tuning seed of `payments`. On small data, dropping the old bound on rare entries did not change the numeric triggers (34 and 43 points lost, against 31 and 41), and the categorical ones cost under 5.
+- In the first rounds all cosines are large, so a fully opposed update has an opposition of only 1.45. On real processes with 40 trainers, label flippers kept 97% of their weight and cost 1.4 points.
+  Counting a negative agreement twice while the buffer agrees has not been tried.
