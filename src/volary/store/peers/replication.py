@@ -20,6 +20,8 @@ from volary.store.peers.calls import Peers
 _MAX_NAMES_PER_REQUEST = 1024
 _TARGET_REQUEST_SECONDS = 1.0
 """Sets the size of a batch, so that a slow peer receives small ones."""
+_SINGLE_FETCH_COUNT = 32
+"""Blobs that are requested singly, after which batches are tried again if any of them has arrived."""
 _MAX_APPEND_BYTES = 8 * 2**20
 _CACHED_DELTA_COUNT = 4
 """Every bank asks for the newest deltas."""
@@ -134,14 +136,24 @@ class ReplicatedBlobs:
             except UnavailableError as error:
                 errors[name] = error
 
-        # A peer that fails or lacks blobs can leave thousands of them, which are too slow to fetch singly.
+        # An outage of the peers leaves thousands of blobs, which are too slow to fetch singly once it has ended.
+        may_fetch_batches = True
+        while missing_names:
+            if may_fetch_batches:
+                missing_names = await self._fetch_from_all_peers(kind, missing_names)
+            single_names = [missing_names.pop() for _ in range(min(len(missing_names), _SINGLE_FETCH_COUNT))]
+            await map_concurrently(fetch_blob, single_names, concurrency=4)
+            may_fetch_batches = any(name not in errors for name in single_names)
+        return errors
+
+    async def _fetch_from_all_peers(self, kind: BlobKind, missing_names: set[str]) -> set[str]:
+        """Request batches until a round stores nothing. Return the names that are still missing."""
         previous_names: set[str] = set()
         while missing_names and missing_names != previous_names:
             fetch_batches = functools.partial(self._fetch_batches, kind=kind, names=list(missing_names))
             await map_concurrently(fetch_batches, self._peers.list_reachable_peers())
             previous_names, missing_names = missing_names, await self.select_missing(kind, missing_names)
-        await map_concurrently(fetch_blob, missing_names, concurrency=4)
-        return errors
+        return missing_names
 
     async def _fetch_batches(self, peer: str, kind: BlobKind, names: list[str]) -> None:
         """Take names from the end of `names`, which the peers share, until none remains or `peer` fails."""
