@@ -7,10 +7,16 @@ from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
-from tests.support.cluster import OBSERVER_ID, wait_until
-from tests.support.restore import lose_disks, prepare_replicas, restore_store, sign_epoch, stop_replicas
+from tests.support.cluster import wait_until
+from tests.support.lost_blobs import (
+    RETENTION,
+    assert_head_has_parameters,
+    list_blob_paths,
+    lose_files,
+    wait_until_unrecoverable,
+)
+from tests.support.restore import restore_store, stop_replicas
 from tests.support.retention import ModelCluster, create_retention
 from volary.client.download import download_version
 from volary.identity.roster import revoke_members
@@ -28,49 +34,10 @@ from volary.store.retention.plan import RetentionPlan
 
 pytestmark = pytest.mark.integration
 
-RETENTION = create_retention(100, 100)
-
 
 @pytest.fixture(autouse=True)
 def shorten_intervals(monkeypatch):
     monkeypatch.setattr("volary.store.server.tasks.INVENTORY_INTERVAL", 0.05)
-
-
-def list_blob_paths(cluster, version):
-    replica = cluster.replicas[0]
-    [manifest] = [item for item, _ in replica.chain.get_recent_versions(64) if item.version == version]
-    root = replica.blobs.directory.root
-    return {
-        "manifest": root / BlobKind.CHAIN / replica.chain.get_hash(version),
-        "record": root / BlobKind.CHAIN / manifest.record_hash,
-        "delta": root / BlobKind.DELTA / manifest.delta_hash,
-    }
-
-
-async def lose_files(cluster, paths):
-    """Stop all replicas. Only replica 0 keeps its disk, without `paths`."""
-    await (lose_disks(cluster, *range(1, len(cluster.configs))) if cluster.configs[1:] else stop_replicas(cluster))
-    for path in paths:
-        path.unlink()
-
-
-async def list_unrecoverable_versions(client):
-    return (await client.get_status()).unrecoverable_versions
-
-
-async def wait_until_unrecoverable(client, head_version):
-    async def is_head_unrecoverable():
-        return any(last == head_version for _, last in await list_unrecoverable_versions(client))
-
-    await wait_until(is_head_unrecoverable)
-
-
-async def assert_head_has_parameters(cluster, version):
-    client = await cluster.connect(OBSERVER_ID)
-    manifest, _, model = await download_version(client)
-    assert np.array_equal(model, cluster.models[version])
-    assert (await cluster.commit_versions()).head.version == manifest.version + 1
-    return manifest.version
 
 
 def has_logged_error(caplog, text):
@@ -244,58 +211,3 @@ async def test_roster_that_is_on_no_disk_is_restored(tmp_path, has_saved_roster)
         await (cluster.start_replicas(0) if has_saved_roster else restore_store(cluster))
         assert revoked_id not in cluster.replicas[0].ledger.view.roster.members
         await assert_head_has_parameters(cluster, 2)
-
-
-async def test_restore_reports_the_loss_of_a_delta_that_only_an_omitted_replica_holds(tmp_path):
-    async with ModelCluster(tmp_path, create_retention(4, 100), 3) as cluster:
-        await cluster.advance_head(3)
-        await cluster.wait_for_retention()
-        path = list_blob_paths(cluster, 2)["delta"].relative_to(cluster.configs[0].data_directory)
-        await stop_replicas(cluster)
-        for config in cluster.configs[:2]:
-            (config.data_directory / path).unlink()
-        _, report = await asyncio.to_thread(sign_epoch, cluster, prepare_replicas(cluster, [0, 1]))
-        assert (report.restored_version, report.losses) == (1, ["the parameters of versions 2 to 3"])
-        assert report.roster_changes == [f"omitted {cluster.replica_ids[2]}"]
-        assert (await restore_store(cluster)).losses == []
-        await assert_head_has_parameters(cluster, 3)
-
-
-async def test_restore_reaches_the_pin_although_the_replicas_retain_different_versions(tmp_path):
-    async with ModelCluster(tmp_path, create_retention(100, 4), 3) as cluster:
-        await cluster.advance_head(3)
-        await cluster.admin.pin_version(1)
-        await cluster.wait_for_retention()
-        path = list_blob_paths(cluster, 2)["delta"].relative_to(cluster.configs[0].data_directory)
-        await stop_replicas(cluster)
-        for config in cluster.configs:
-            (config.data_directory / path).unlink()
-        cluster.configs[0] = replace(cluster.configs[0], retention=create_retention(4, 4))
-        await cluster.start_replicas(0, 1, 2)
-        await cluster.commit_versions(7)
-        await wait_until_unrecoverable(await cluster.connect(cluster.admin_id, 0), 10)
-        report = await restore_store(cluster)
-        assert (report.restored_version, report.pins) == (1, [1])
-        await assert_head_has_parameters(cluster, 1)
-        await wait_until(lambda: all(item.get_health().state == "ready" for item in cluster.replicas.values()))
-
-
-async def test_restore_keeps_a_rollback_whose_snapshot_is_not_written_yet(tmp_path):
-    async with ModelCluster(tmp_path, RETENTION) as cluster:
-        await cluster.advance_head(3)
-        await cluster.restore_version(cluster.admin, 1)
-        await stop_replicas(cluster)
-        for path in cluster.configs[0].data_directory.glob("snapshots/4.*"):
-            path.unlink()
-        report = await restore_store(cluster)
-        assert (report.restored_version, report.losses) == (4, [])
-        await assert_head_has_parameters(cluster, 1)
-
-
-@pytest.mark.xfail(strict=True, raises=InputError, reason="an epoch's replicas build their index from every record")
-async def test_old_record_that_is_on_no_disk_costs_no_later_version(tmp_path):
-    async with ModelCluster(tmp_path, RETENTION) as cluster:
-        await cluster.advance_head(5)
-        await lose_files(cluster, [list_blob_paths(cluster, 2)["record"]])
-        await restore_store(cluster)
-        await assert_head_has_parameters(cluster, 5)
