@@ -122,7 +122,31 @@ quorum returned, which is fixed. `faults.toml` at its full load on 2 cores misse
 `unreachable_payload` started four of five replicas, which is exactly the schedule that loses a write. Its holder now takes part in the cold
 start without its payloads.
 
-The test bed's check of promise 5 still counts a waiting replica as up, so it is stricter than the promise.
+### Independent check
+
+By a tester (a model) who had not written the gate. Real processes on a shared machine, one run each. Promises 1, 2, 3 and 5 held in all.
+
+| Run | Cores | Acknowledged | Longest gap | Test bed's limits |
+|---|---|---|---|---|
+| `faults.toml`, before both fixes below | 4, shared with two other clusters | About 6,300 | 42.1 s | Two wiped replicas not `ready` in 60 s; a relay's fault had no effect |
+| `faults.toml`, with the faster scrub | 4 | 11,928 | 19.8 s | Two wiped replicas not `ready` in 60 s |
+| `faults.toml`, with both fixes | 4, of which the host took 30% | 7,051 | 34.4 s | One wiped replica not `ready` in 60 s, the other in 55 s |
+| Random faults, 3 replicas, work periods of 30 to 300 s, so nearly all updates are partial | 2 | 347 | 9.0 s | Met |
+
+The 60 s of those wiped replicas contain the scenario's kill, partition and full disk at the other three. A single wipe took 22 to 28 s.
+
+Scripted schedules ran under load at 3 and 5 replicas, with every answer recorded and every version recomputed: a revert beside a stopped holder, before and
+after a removal; power loss at several points of a rejoin, of a removal and of a revocation; commits with a bare majority. None lost an update, and commits
+resumed within 16 s of the last required replica's start. With two of five down, a pause of 35 s at a third stopped the store until the one that was not removed
+returned, even with four replicas running. With one of three removed, the store recovered from that pause in 5 s.
+
+- **Scrub.** After a corrupt blob, readiness waited for two passes with a pause of 5 ms per blob, which is minutes for 8,000 small payloads. That pause
+  now applies only to routine passes, and blobs are read in batches. The replica was `ready` in 10 and 16 s.
+- **Repair.** A repair whose batches failed in an outage fetched all remaining blobs singly. It now returns to batches. This was found by reading the code
+  after the second run. The third ran at half the speed, so it does not show the gain.
+- **Promise 5 in the test bed.** A waiting replica counts as down. Taking that from the replica's own status would let a faulty gate excuse itself, so
+  `checking/availability.py` derives it from the injected faults.
+- **`unreachable_payload`** waited for any client to report a merge, which a late report of an earlier version satisfied. It now needs a new version.
 
 ### Limits
 
