@@ -101,7 +101,9 @@ They were worse. By the largest trainers on seed 900 of `payments` and `issuers`
 | Rule version 7's, without a bound on rare entries | 1.2 | 32.6 | 27.2 | 27.8 |
 | This one | 1.3 | 10.5 | 13.3 | 4.6 |
 
-On the tuning seed, the last three lost about 1 point. Nothing was changed afterwards.
+On the tuning seed, the last three lost about 1 point, and on seed 901 `label_flip` lost 18.7. The filter was not changed afterwards. These runs predate the later change of the staleness discount.
+
+The whole step takes 1.7 s for 480 updates at 50M parameters, and 6.7 s for 1,920, on one core of a loaded machine (real; `benchmarks/step.py`, workload `trained`).
 
 ## Not solved
 
