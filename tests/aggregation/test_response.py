@@ -87,7 +87,7 @@ def test_trainer_whose_records_no_movement_concerns_keeps_its_trust():
     assert consortium.run_rounds(100)[:, 0].mean() > 0.9
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/framing-by-negated-updates.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/framing-by-negated-updates.md")
 def test_attackers_that_negate_an_update_do_not_lower_its_authors_trust():
     """Trainers 1 and 2 are in other groups than trainer 0, so they are part of its reference."""
     chain, rng = StepChain(LAYOUT, name_trainers(12), 2), np.random.default_rng(0)

@@ -118,7 +118,9 @@ def test_model_that_never_had_the_main_column_flags_most_records():
     assert compute_flagged_share(without_column, columns) > max(0.5, compute_flagged_share(with_column, columns) + 0.1)
 
 
-@pytest.mark.xfail(strict=True, reason="training fits the scores of an unknown category only roughly")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="training fits the scores of an unknown category only roughly"
+)
 def test_successor_without_the_main_column_scores_like_a_model_that_never_had_it():
     columns = generate_columns(np.random.default_rng(0))
     successor = change_schema(train_model("country merchant", columns), create_schema("amount", "country"))

@@ -1,0 +1,95 @@
+# Journal
+
+One file per design decision: the problem, each option with its numbers, and what failed. An entry describes the code of its time, and
+[the manual](../README.md#documentation) describes today's. [bugs/](bugs) has one file per bug, and the [known issues](../docs/known-issues.md) list the open ones.
+
+## Learning and the rule
+
+- [A benchmark that behaves like payments data](realistic-benchmark.md)
+- [The normalized step of rule version 8](normalized-step.md)
+- [The server optimizer of rule version 6](server-optimizer.md)
+- [Step-size control](step-size.md)
+- [The merge: dividing by contributors](merge.md)
+- [A bit-exact spectrum](exact-spectrum.md)
+- [State tensors](state-tensors.md)
+- [Staleness, submission rates and norm bounds](staleness-and-rates.md)
+- [Delay compensation: rebasing local work](rebasing.md)
+- [Lookahead and staleness in the SDK](lookahead-mechanics.md)
+- [Local drift and embedding rows](local-drift.md)
+- [The local loss and optimizer](local-loss.md)
+- [Speed of the local step](local-step-speed.md)
+- [Weight decay in the reference trainer](weight-decay.md)
+- [The reference model and its input](reference-model.md)
+- [Baseline](baseline.md)
+- [Adapting the shared version to a bank](adaptation.md)
+
+## Attacks and privacy
+
+- [The conflict penalty](conflict-penalty.md)
+- [The limit on rare table entries](rare-entry-limit.md)
+- [Trust: which updates to down-weight](trust.md)
+- [The response test, and bounded scores](response-test.md)
+- [Attacks that know the rule](adaptive-attacks.md)
+- [Defending a pattern against a backdoor](backdoor.md)
+- [An independent search for attacks on rule version 6](independent-search.md)
+- [Measurements of rule version 6](robustness-matrix.md)
+- [K and f follow the trainers that take part](participation.md)
+- [Who sent which update](attribution.md)
+- [Secure aggregation is deferred](secure-aggregation.md)
+
+## The store
+
+- [Commit protocol: an inbox and a seal instead of one compare-and-swap per update](commit-protocol.md)
+- [Quorum certificates: no single replica is trusted](quorum-certificates.md)
+- [Start gate and supervision of etcd](start-gate.md)
+- [Backups and restores](restore.md)
+- [Readiness, deletion, deferral and rejoin](replica-durability.md)
+- [Rollback](rollback.md)
+- [Knowing which versions were verified](verification.md)
+- [Metadata back end](metadata-back-end.md)
+- [etcd's peer connections and versions](peer-connections.md)
+- [Identity and membership](identity.md)
+- [Reusing certificates: after expiry, and for a successor model](successor-and-expiry.md)
+- [One health for the dashboard, the status and the metrics](health.md)
+- [Probes and the first start on Kubernetes](kubernetes.md)
+
+## Speed and scale
+
+- [Sharding the payloads and the step](sharding.md)
+- [The sparse format](codec.md)
+- [The step's kernels](step-kernels.md)
+- [Store throughput: payload log, overload and download pacing](store-throughput.md)
+- [Acknowledgement latency over long round trips](acknowledgement-latency.md)
+- [Misuse, slow replicas and overload](overload.md)
+- [Comparing with Flower and APPFL](peers.md)
+- [The whole consortium at 50M parameters](full-scale-run.md)
+- [Full-size runs of release 0.6.0](full-size-runs.md)
+- [What the fixes of release 0.7.0 cost](cost-of-the-fixes.md)
+
+## The SDK
+
+- [How the SDK holds local work](sdk-local-work.md)
+- [Telling a jump to other weights from training](sdk-jumps.md)
+- [Merging saved work once, and other ranks](sdk-work-once.md)
+- [Client timeouts and failover](sdk-failover.md)
+- [Sharing a bank's link](sdk-relay.md)
+- [Suspected faults of the SDK that led to no change](sdk-suspected-faults.md)
+- [Which PyTorch tensors a version determines](pytorch-buffers.md)
+
+## Data, evaluation and scoring
+
+- [Holdout split, late labels and the record source](holdout-split.md)
+- [Strict input](strict-input.md)
+- [Columns that do not fit the model](range-check.md)
+- [Federated evaluation](federated-evaluation.md)
+- [The holdout alarm](holdout-alarm.md)
+- [Scoring in an authorization path](scoring.md)
+
+## Testing
+
+- [Test bed: processes, links and measurement](testbed.md)
+- [Any model and loop in the simulator and the test bed](any-model.md)
+- [Fault testing](fault-testing.md)
+- [Interleaving test: the store's own code on a seeded event loop](interleaving-test.md)
+- [The test bed on separate machines](separate-machines.md)
+- [Review of changed tests](test-review.md)
