@@ -14,6 +14,7 @@ from volary.testbed.attacks.norm_budget import NORM_BUDGET_ATTACKS
 from volary.testbed.attacks.own_loss import OWN_LOSS_ATTACKS
 from volary.testbed.attacks.reports import FALSE_REPORTS
 from volary.testbed.attacks.shared_component import SHARED_COMPONENT_ATTACKS
+from volary.testbed.attacks.shrinking import WEIGHT_SHRINKING
 from volary.testbed.attacks.standard import STANDARD_ATTACKS
 from volary.testbed.attacks.triggers import DATA_ATTACKS
 
@@ -30,6 +31,7 @@ ATTACKS = {
         *SHARED_COMPONENT_ATTACKS,
         *COVERT_ATTACKS,
         *DATA_ATTACKS,
+        WEIGHT_SHRINKING,
         FALSE_REPORTS,
     )
 }
