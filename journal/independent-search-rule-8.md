@@ -28,7 +28,20 @@ The settings are `placement=banks attacker_share=0.25 attack_start=0.1`. Each ce
 - **A wrong guess:** that 0.7.0 only reaches the same collapse later. After 2,400 s of `sharded_ascent` (seed 9100), rule 8 has **2.9** and
   0.7.0 has 61.9. The other banks' records have 74.3 and 74.7. For `false_positives`, the pooled figures are 45.3 and 52.4.
 
-### The cause is the rate of the lookup table
+With `model=mlp parameter_count=30000` and AdamW, **plain sign flipping is the worst case for honest banks:**
+
+| Attack | Seed | Rule 8 | 0.7.0 | Worst loss at another bank: rule 8; 0.7.0 |
+|---|---|---|---|---|
+| Attackers removed | 9100 | 43.6 | 45.8 | |
+| `sign_flip` | 9100 | **7.7**, 9.3† | 44.9 | **17.7**; 3.9 |
+| `sign_flip` | 9101 | 55.5† | 57.3 | |
+| `sign_flip` | 9102 | 39.2† | 45.5 | |
+| `label_flip` | 9100 | 38.6 | 38.7 | 11.9; 16.5 |
+| `weight_shrinking` | 9100 | 52.5 | 51.3 | 8.9; 10.0 |
+
+On seed 9100 the sign flippers keep a weight of 0.75, against 0.32 in 0.7.0. This was not traced. † includes the change for slow banks below.
+
+### The rate of the lookup table causes the reference model's losses
 
 | Change to rule 8 | Seed | No attack | `sharded_ascent` | `false_positives` | `broad_backdoor` |
 |---|---|---|---|---|---|
@@ -46,7 +59,7 @@ The settings are `placement=banks attacker_share=0.25 attack_start=0.1`. Each ce
 
 ## New attacks
 
-Eight attacks that target the rule's parts were tried on seed 9100*. Two of them, growing weights and large single entries, were stopped before they finished.
+Six attacks that target the rule's parts were tried on seed 9100*.
 
 | Added to an honest update | Aimed at | Worst loss at another bank | Attackers' weight |
 |---|---|---|---|
@@ -81,8 +94,8 @@ None cost more than 0.8 pooled. Only the first was kept. It also harms 0.7.0, an
 
 - **Slow banks.** With rounds of 5 s, the staleness discount left them a weight of about 0.6. On seed 9101, updates every 20 s gave a recall
   of 67. An undiscounted age of 4 rounds instead of 1.5 gave 59, and twice the largest boost in addition gave 63, with an AUPRC of 73.8.
-  SLOWFIX
-- **ULB.** The offset for a bank's fraud rate was a wrong guess: without it, seed 9100 still has 89.8. The cause is unknown.
+  With that age and an interval of 4 upload times instead of 8 (marked †), the recall is 77, with an AUPRC of 74.5. On `issuers` it is 42.
+- **ULB.** The offset for a bank's fraud rate was a wrong guess: without it, seed 9100 still has 89.8. With †, seed 9101 has 89.8 and a slow recall of 55. The remaining cause is unknown.
 - No honest trainer was locked out under aa6c262, where the lowest mean weight was 0.46. Under 3f1f5db it was 0.07.
 
 ## Tests that passed in 0.7.0
@@ -110,4 +123,4 @@ None cost more than 0.8 pooled. Only the first was kept. It also harms 0.7.0, an
 
 ## Not measured
 
-Attacks among 100 or more trainers or under 24, on ULB or on `mlp` under rule 8, in bursts, or with sight of the buffer.
+Attacks among 100 or more trainers or under 24, on ULB, in bursts, or with sight of the buffer.
