@@ -131,6 +131,7 @@ By a tester (a model) who had not written the gate. Real processes on a shared m
 | `faults.toml`, before both fixes below | 4, shared with two other clusters | About 6,300 | 42.1 s | Two wiped replicas not `ready` in 60 s; a relay's fault had no effect |
 | `faults.toml`, with the faster scrub | 4 | 11,928 | 19.8 s | Two wiped replicas not `ready` in 60 s |
 | `faults.toml`, with both fixes | 4, of which the host took 30% | 7,051 | 34.4 s | One wiped replica not `ready` in 60 s, the other in 55 s |
+| `combined_faults.toml`, with both fixes | 4 | 3,020 | 17.7 s | Met |
 | Random faults, 3 replicas, work periods of 30 to 300 s, so nearly all updates are partial | 2 | 347 | 9.0 s | Met |
 
 The 60 s of those wiped replicas contain the scenario's kill, partition and full disk at the other three. A single wipe took 22 to 28 s.
