@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from tests.support.steps import StepChain, name_trainers
 from volary.aggregation.rule8.optimizer import (
@@ -10,6 +11,7 @@ from volary.aggregation.rule8.optimizer import (
     MAX_MEDIAN_AGE,
     compute_learning_rate,
 )
+from volary.aggregation.rule8.rule import MAX_UNDISCOUNTED_AGE
 from volary.codec.layout import Layout
 
 LAYOUT = Layout([("bias", (64,)), ("weight", (32, 24))])
@@ -71,3 +73,27 @@ def test_learning_rate_falls_with_time_and_with_the_median_age():
     assert compute_learning_rate(0, fresh_ages) == pytest.approx(INITIAL_LEARNING_RATE)
     assert compute_learning_rate(1e9, fresh_ages) == pytest.approx(FINAL_LEARNING_RATE)
     assert compute_learning_rate(0, 4 * fresh_ages) == pytest.approx(INITIAL_LEARNING_RATE / 4)
+
+
+def test_update_is_discounted_only_beyond_the_age_of_a_slow_link():
+    chain = StepChain(LAYOUT, name_trainers(10), 2, "unfiltered")
+    chain.roster = replace(chain.roster, parameters=replace(chain.roster.parameters, max_staleness=16))
+    updates = dict(enumerate(draw_updates(10)))
+    for _ in range(16):
+        chain.commit_updates(updates)
+    chain.commit_updates(updates, {0: 16, 1: 5})
+    assert [chain.get_weights()[index] for index in range(3)] == [MAX_UNDISCOUNTED_AGE / 8, 1, 1]
+
+
+def test_iterate_takes_whole_steps_and_versions_average_its_noise():
+    layout, rng = Layout([("weight", (10,))]), np.random.default_rng(0)
+    chain, iterate, errors = StepChain(layout, name_trainers(10), 2, "unfiltered"), np.zeros(10), []
+    for version in range(1, 121):
+        update = 1 - iterate + rng.normal(0, 0.1, 10)
+        change = chain.commit_updates(dict.fromkeys(range(10), update))
+        expected = iterate + 0.5 * compute_learning_rate(version / 2, np.zeros(1)) * update
+        iterate = chain.model + chain.manifest.lookahead * change
+        np.testing.assert_allclose(iterate, expected, atol=0.02)
+        errors.append((iterate - 1, chain.model - 1))
+    iterate_error, version_error = np.linalg.norm(errors[60:], axis=(0, 2))
+    assert version_error < 0.6 * iterate_error

@@ -16,7 +16,7 @@ pytestmark = pytest.mark.integration
         (1200, 24_000, 0.1, 9.6),
         (5000, 24_000, 0.1, 20),
         (10, 1_100_000, 0.1, 20),
-        (10, 0, 4, 32),
+        (10, 0, 8, 32),
     ],
     ids=["small", "large_roster", "largest_roster", "large_model", "slow_link"],
 )

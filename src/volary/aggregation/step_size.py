@@ -23,5 +23,5 @@ def compute_learning_rate(elapsed_rounds: float, ages: Table) -> float:
     return rate * (MAX_MEDIAN_AGE / age) * (MAX_MEDIAN_AGE / min(age, 1.0))
 
 
-def compute_staleness_discounts(ages: Table) -> Table:
-    return MAX_UNDISCOUNTED_AGE / np.maximum(ages, MAX_UNDISCOUNTED_AGE)
+def compute_staleness_discounts(ages: Table, max_age: float = MAX_UNDISCOUNTED_AGE) -> Table:
+    return max_age / np.maximum(ages, max_age)

@@ -14,8 +14,8 @@ DESIGN_INTERVAL_SECONDS = 20.0
 UPDATES_PER_SECOND = 125
 """Of all trainers: half of what the store is sized for."""
 TRAINER_BYTES_PER_SECOND = 55_000
-INTERVAL_PER_UPLOAD = 8
-"""Six trainers then use at most three quarters of their bank's uplink."""
+INTERVAL_PER_UPLOAD = 4
+"""Trainers that share a link lengthen each other's uploads, and so their own intervals, before they saturate it."""
 
 
 def compute_submit_interval(min_seconds: float, trainer_count: int, payload_size: int, upload_seconds: float) -> float:

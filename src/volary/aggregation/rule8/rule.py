@@ -13,6 +13,8 @@ from volary.aggregation.rule8.optimizer import compute_learning_rate, compute_st
 from volary.aggregation.step_size import compute_staleness_discounts
 from volary.codec.sparse import encode_delta
 
+MAX_UNDISCOUNTED_AGE = 4.0
+"""In rounds, which may last only 5 s. A synchronizing trainer on the slowest link then reaches about 2.5."""
 AVERAGED_SHARE = 0.15
 """Of the rounds so far. A longer average would lag behind the first, steep descent."""
 MAX_AVERAGED_ROUNDS = 12.0
@@ -28,7 +30,7 @@ class NormalizedRule:
         filtered = filter_updates(inputs, inputs.state, record_weights, self.is_filtering)
         masses, round_share = filtered.arrivals.masses, filtered.arrivals.round_share
         ages = inputs.staleness * round_share
-        weights = filtered.weights * compute_staleness_discounts(ages)
+        weights = filtered.weights * compute_staleness_discounts(ages, MAX_UNDISCOUNTED_AGE)
         votes = weights * record_weights * masses
 
         change = compute_step(inputs, filtered.bounds, votes, masses)
