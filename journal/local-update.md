@@ -1,0 +1,106 @@
+# The reference trainer's update
+
+## Problem
+
+An update was the sum of 32 steps, or 4,096 records, while a period allows millions. A longer sum overshot, so later steps were pulled
+back and gained nothing. On [streams](stream-benchmark.md), release 0.7.0 held 80% of central after 373 s and had 87% at 900 s.
+
+Figures are simulated with a floating-point prototype of the trainer and the [step](normalized-step.md), without the filter's penalties:
+100 honest trainers, `payments` seed 1 (the tuning seed), an update every 5 s. They are seconds to hold 80% of central, and the
+share of central at 300 s. Each is one run, and differences under 10 s or 0.5% are noise.
+
+## What limits learning
+
+The start was the simplest update: the mean gradient at the global model.
+
+| One change | Seconds | Share |
+|---|---|---|
+| None | 160 | 88.7% |
+| Records dealt to the trainers at random | 156 | 88.5% |
+| Four times the records | 158 | 89.2% |
+| Dense updates | 149 | 89.8% |
+| No clipping | 167 | 88.3% |
+
+**Wrong guess:** that non-IID data or noise is the limit. Neither is. The loss is badly conditioned, and each round is one step.
+After tuning the tensors' rates (74 s, 94.2%), these were the ways to precondition:
+
+| Preconditioner | Seconds | Share |
+|---|---|---|
+| Kronecker factors of the pooled data (an oracle) | 59 | 97.3% |
+| Each trainer's own factors | 83 | 90.4% |
+| The same, strongly damped | 60 | 93.9% |
+| Ten local SGD steps, rate 0.5 | 61 | 94.7% |
+| The same at rate 1.5 | 88 | 89.6% |
+| **Ten steps at rate 0.5, minus the trainer's mean step** | 48 | 97.4% |
+| The same at rate 1.5 | 68 | 96.9% |
+| Those steps with each trainer's own factors | 66 | 91.1% |
+
+A bank's own factors weight its gradient differently from the others', which moves the fixed point. Local steps without their persistent
+part match the oracle and need no statistics. With a moving average of h steps, their sum is h times the change of that average. So the
+parameters solve a proximal problem by themselves, and no pull or step limit is needed. They undo the global model's last move where
+the curvature is high, which damps exactly the directions that limit the server's rate.
+
+## Each part
+
+| Change from the above | Seconds | Share |
+|---|---|---|
+| No offset for the bank's fraud rate | 72 | 93.6% |
+| Horizon of the mean step 10 or 120 steps instead of 40 | 60, 55 | 96.7%, 97.1% |
+| The margins and slope of release 0.7.0 instead of the plain logistic loss | 62 | 96.1% |
+| **Each tensor scaled to a fixed norm at the trainer** | 56 | 96.9% |
+| No scaling at the trainer or the server, rate 20; rate 50 | 92; never | 96.8%; 72.2% |
+
+The fixed norm costs nothing and widens the range of rates: 1, 2 and 4 gave 94.6%, 96.9% and 96.1%. The offset leaves the mean of the banks'
+own AUPRCs unchanged (72.2 against 72.5), so it only makes scores comparable across banks. The margins cost a point, and stay because stored
+models have their scale and the backdoor results rest on them.
+
+**The offset first cost balanced accuracy** on data with 2% fraud: 92.4 against 95.3 on `rules`, in the product's simulator. Its reference
+is a constant 0.5%, since nobody knows the pooled rate. Moving one log odds from the fraud margin to the legitimate one was the remedy. A loss with that
+legitimate margin had 95.3. Data with far less than 0.5% fraud now has fewer scores above 0, so choose thresholds on your own data.
+
+On ULB (0.17% fraud, 6 banks, seed 1), balanced accuracy is 88.4 against 91.1 under 0.7.0. The offset was the suspect, but with the old margins and no offset it is 88.9.
+Putting the bank's rate into the fraud margin alone, at 2.5 times, would leave the threshold in place. It matched the offset's AUPRC within 0.6 points, left ULB at 88.4, and cost
+`payments` over a point of balanced accuracy, so it was dropped.
+
+## More work
+
+| Records per update | Seconds | Share |
+|---|---|---|
+| 960 | 48 | 97.4% |
+| 3,840 in 10 steps | 44 | 98.0% |
+| 3,840 in 40 steps | 46 | 98.4% |
+
+The prototype shortened its steps as their number grew. The first product version did not, and there more work was worse again: on a long path a
+trainer fits its own patterns, so its mean step hides them. Slow banks have the longest updates, and lost most. The product's simulator, 24 trainers,
+`payments` seeds 1 / 2, AUPRC at 300 s (slow banks' recall):
+
+| Steps per second | Full steps, longer average | Full steps | **Steps shortened beyond 40 per update** |
+|---|---|---|---|
+| 1.28 | 67.5 / 69.8 (71 / 48) | | |
+| 8 | 69.3 / 71.0 (60 / 36) | | 70.2 / 71.9 (68 / 43) |
+| 36 | 68.6 / 70.3 (48 / 25) | 68.8 / 70.6 (55 / 30) | 70.3 / 72.1 (61 / 33) |
+
+**Wrong guess:** that the average was too short for long updates. A path of 8 or 16 steps was as good as 40. The gain ends near 5,000 records per update.
+Slow banks' recall still falls with more work, which is not explained. The fault showed first on held-out seed 900, and was fixed on seeds 1 and 2.
+
+## Small data
+
+Five times as many rounds memorize sooner. The product's simulator, 40 trainers with 20,000 records each, AUPRC at 900 s (largest fall),
+with the server's first rate schedule:
+
+| Embedding rows | `payments` | `clusters` | `rules` |
+|---|---|---|---|
+| Release 0.7.0 | 55.3 (0.3) | 78.4 (0.9) | 85.9 (0.1) |
+| Rate by frequency only | 58.3 (0.0) | 75.4 (2.6) | 84.9 (0.4) |
+| A shorter table update for trainers with few frauds | 56.5 (0.0) | 74.7 (3.1) | 83.0 (0.1) |
+| **A tenth of the rate unless several frauds read the row** | 59.6 (0.1) | 76.4 (2.4) | 84.8 (0.1) |
+
+The last costs nothing on streams, and replaces the rate that fell with the passes over the frauds. The fall on `clusters` remains.
+It is not the table's alone: with the table frozen it was 4.4. Starting the weight decay earlier, or never, changed it by 0.2.
+
+## Speed
+
+At 1M parameters a record takes 154,000 floating-point operations, so a core with 88 GFLOP/s could train 575,000 a second. The optimizer alone trains 248,000 in
+batches of 128, and half of its time is matrix products. Five real `volary train` processes on files of 1 to 2 million records ran 175,000 to 200,000 records per
+CPU second, with reading, evaluation and an update every second, on a machine with three times more runnable processes than cores. At 50M parameters a record takes
+4 million operations: the limit is 22,000 a second, and the optimizer trains 12,000. No kernel was written, since more records no longer improve the model.
