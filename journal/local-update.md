@@ -82,6 +82,7 @@ trainer fits its own patterns, so its mean step hides them. Slow banks have the 
 
 **Wrong guess:** that the average was too short for long updates. A path of 8 or 16 steps was as good as 40. The gain ends near 5,000 records per update.
 Slow banks' recall still falls with more work, which is not explained. The fault showed first on held-out seed 900, and was fixed on seeds 1 and 2.
+With the final defaults, seed 900 reaches 93.7%, 96.6% and 96.4% of central in 300 s at 1.28, 10 and 50 steps a second, and slow banks' recall is 75, 73 and 56.
 
 ## Small data
 
