@@ -145,12 +145,13 @@ async def test_log_that_ends_before_its_database_is_suspect_and_is_replaced(clus
 async def test_member_with_other_values_never_serves_and_rejoins(cluster, is_third_down):
     damaged, intact, third = await cluster.start()
     await put_and_record([damaged, intact, third])
-    await damaged.kill()
     if is_third_down:
-        # Its supervisor still answers, or the start gate would wait for it.
+        # Its supervisor still answers and its log is older, or the start gate would wait for it.
         for peer in (damaged, intact):
             block_peer_connections(third, peer)
         await wait_until(lambda: not third.supervisor._member.is_serving)
+        await put_and_record([damaged, intact])
+    await damaged.kill()
     forget_digest(damaged)
     flip_value(damaged)
     damaged.start()
