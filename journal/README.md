@@ -5,8 +5,11 @@ One file per design decision: the problem, each option with its numbers, and wha
 
 ## Learning and the rule
 
+- [A benchmark with 1 to 40 million records per trainer](stream-benchmark.md)
 - [A benchmark that behaves like payments data](realistic-benchmark.md)
 - [The normalized step of rule version 8](normalized-step.md)
+- [The reference trainer's update](local-update.md)
+- [How often trainers submit](submit-interval.md)
 - [The server optimizer of rule version 6](server-optimizer.md)
 - [Step-size control](step-size.md)
 - [The merge: dividing by contributors](merge.md)
@@ -32,6 +35,7 @@ One file per design decision: the problem, each option with its numbers, and wha
 - [Attacks that know the rule](adaptive-attacks.md)
 - [Defending a pattern against a backdoor](backdoor.md)
 - [An independent search for attacks on rule version 6](independent-search.md)
+- [An independent search against rule version 8](independent-search-rule-8.md)
 - [Measurements of rule version 6](robustness-matrix.md)
 - [K and f follow the trainers that take part](participation.md)
 - [Who sent which update](attribution.md)

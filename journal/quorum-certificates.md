@@ -64,3 +64,15 @@ longest gap between seals was 3.3 s, including the switch to certified commits.
   none comes. The poll with the nonce now proves the outcome too.
 - An admin-signed roster seemed to be enough for a new client. A store that grew from one replica has a genuine roster
   under which that replica is a quorum, so the client then asks its other URLs.
+
+## At 50M parameters
+Real processes, five replicas on one machine with 32 cores, 100 updates/s offered for 50 s, three alternating runs. The candidate also had
+the start gate and rule version 8, so the figures do not isolate the signatures. A majority now runs each step on the shared cores.
+
+| | 0.7.0 | With certificates |
+|---|---|---|
+| Merged updates/s | 106, 108, 106 | 71, 85, 86 |
+| Acknowledgement p99, s | 7.3, 2.6, 9.0 | 14.0, 7.3, 10.9 |
+| Seal to commit p50, s | 3.5, 3.3, 2.6 | 6.5, 6.2, 5.5 |
+
+No run broke a promise. The count of 0.7.0 exceeds the offered rate, since the measured window is only a few versions long.
