@@ -7,7 +7,7 @@ unexport PYTHONDONTWRITEBYTECODE
 NATIVE_SOURCES := $(shell find src -name '*.[ch]')
 INSTALL := .venv/bin/python -m pip install --quiet --constraint requirements.lock
 # An integration test runs several processes, so there are fewer workers than cores. tests/conftest.py defines the groups.
-WORKER_COUNT ?= $(shell echo $$(($$(env -u OMP_NUM_THREADS nproc) / 2 + 2)))
+WORKER_COUNT ?= $(shell echo $$(($$(env -u OMP_NUM_THREADS nproc) * 2 / 5 + 2)))
 PYTEST := OMP_NUM_THREADS=1 pytest --numprocesses $(WORKER_COUNT) --dist loadgroup --no-loadscope-reorder
 
 .PHONY: install demo lint test-tools test test-unit test-integration test-simulation test-minimum-versions lock

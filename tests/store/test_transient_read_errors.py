@@ -13,8 +13,8 @@ from unittest.mock import AsyncMock
 import numpy as np
 import pytest
 
-from tests.store.test_lost_blobs import list_blob_paths, list_unrecoverable_versions
 from tests.support.cluster import Cluster, wait_until
+from tests.support.lost_blobs import list_blob_paths, list_unrecoverable_versions
 from tests.support.restore import prepare_replicas, restore_store, sign_epoch, stop_replicas
 from volary.client.download import download_version
 from volary.operations.pins import pin_recoverable_version
