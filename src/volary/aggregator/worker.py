@@ -1,7 +1,7 @@
 """Runs the step on stored objects: for a replica, for a remote aggregator and for an audit."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import TypeAlias
 
 from volary.aggregation.registry import RULES
@@ -29,17 +29,28 @@ async def compute_version(buffer: SealedBuffer, read_blobs: BlobReader, thread_c
     seal = buffer.seal
     if seal.rule_version not in RULES:
         raise UnavailableError(f"the seal needs rule version {seal.rule_version}, this release has {list(RULES)}")
+    (roster_data,) = await read_blobs(BlobKind.CHAIN, [seal.roster_hash])
+    update_ids = list_required_updates(buffer, decode_roster(roster_data))
+    updates = dict(zip(update_ids, map(decode_envelope, await read_blobs(BlobKind.UPDATE, update_ids)), strict=True))
+    headers = {name: header for name, (header, _) in updates.items()}
+    payloads = {name: payload for name, (_, payload) in updates.items()}
+    return await asyncio.to_thread(
+        run_step, await create_step_input(buffer, headers, payloads, read_blobs), thread_count
+    )
+
+
+async def create_step_input(
+    buffer: SealedBuffer, headers: Mapping[str, UpdateHeader], payloads: Mapping[str, Buffer], read_blobs: BlobReader
+) -> StepInput:
+    """`headers` and `payloads` have exactly the IDs of `list_required_updates`. No update blob is read."""
+    seal = buffer.seal
     parent_data, roster_data = await read_blobs(BlobKind.CHAIN, [buffer.parent_hash, seal.roster_hash])
     parent, roster = decode_object(parent_data, Manifest), decode_roster(roster_data)
     record_hash = (seal.rollback or parent).record_hash
     genesis_data, record_data = await read_blobs(BlobKind.CHAIN, [parent.genesis_hash, record_hash])
-    update_ids = list_required_updates(buffer, roster)
-    envelopes = await read_blobs(BlobKind.UPDATE, update_ids)
-    updates = dict(zip(update_ids, map(decode_envelope, envelopes), strict=True))
-    headers = {name: header for name, (header, _) in updates.items()}
     _check_entries(buffer, headers)
     parent_record = decode_object(record_data, VersionRecord)
-    inputs = StepInput(
+    return StepInput(
         layout=Layout(decode_object(genesis_data, Genesis).tensor_shapes),
         parent_hash=buffer.parent_hash,
         parent=parent,
@@ -47,12 +58,27 @@ async def compute_version(buffer: SealedBuffer, read_blobs: BlobReader, thread_c
         seal=seal,
         roster=roster,
         entries=buffer.entries,
-        payloads={name: payload for name, (_, payload) in updates.items()},
-        record_salt=compute_hash(encode_object([parent_record.salt or "", headers])),
-        parent_delta=await _read_parent_delta(parent, seal, read_blobs) if update_ids else b"",
+        payloads=payloads,
+        record_salt=_compute_record_salt(parent_record, headers),
+        parent_delta=await _read_parent_delta(parent, seal, read_blobs) if headers else b"",
         rebased_versions={name: header.rebased_version for name, header in headers.items()},
     )
-    return await asyncio.to_thread(run_step, inputs, thread_count)
+
+
+def _compute_record_salt(parent_record: VersionRecord, headers: Mapping[str, UpdateHeader]) -> str:
+    """Each header enters with a fixed list of fields, so that a new field changes no stored version's salt."""
+    fields = {
+        name: (
+            header.trainer,
+            header.sequence,
+            header.base_version,
+            header.payload_hash,
+            header.nonce,
+            header.rebased_version,
+        )
+        for name, header in headers.items()
+    }
+    return compute_hash(encode_object([parent_record.salt or "", fields]))
 
 
 async def _read_parent_delta(parent: Manifest, seal: Seal, read_blobs: BlobReader) -> bytes:
@@ -65,7 +91,7 @@ async def _read_parent_delta(parent: Manifest, seal: Seal, read_blobs: BlobReade
     return bytes(delta)
 
 
-def _check_entries(buffer: SealedBuffer, headers: dict[str, UpdateHeader]) -> None:
+def _check_entries(buffer: SealedBuffer, headers: Mapping[str, UpdateHeader]) -> None:
     for entry in buffer.entries:
         header = headers.get(entry.update_id)
         if header is not None and (header.trainer, header.base_version) != (entry.trainer, entry.base_version):

@@ -20,6 +20,9 @@ _Batch: TypeAlias = tuple[_Indices, _Indices, int, tuple[Buffer, ...], _Indices,
 def check_payload(block_offsets: _Indices, payload: Buffer, /) -> tuple[int, int]:
     """Return the status and the entry count of the blocks between header and trailer."""
 
+def list_blocks(block_offsets: _Indices, payload: Buffer, extents: _Indices, /) -> int:
+    """Fill a row of (index, start, stop, entry_count) per block. Return their number, or -1 for an invalid header."""
+
 def decode_payload(block_offsets: _Indices, payload: Buffer, indices: _Indices, values: _Floats, /) -> None: ...
 def add_payload(block_offsets: _Indices, payload: Buffer, model: _Floats, sign: float, /) -> None: ...
 def select_entries(

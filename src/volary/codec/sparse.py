@@ -5,7 +5,7 @@ so no sequence of deltas makes a finite model non-finite.
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -147,7 +147,11 @@ def decode_blocks(
     bounds = [*positions.tolist(), len(payload) - _TRAILER_SIZE]
     blocks = (payload[bounds[index] : bounds[index + 1]] for index in np.flatnonzero(is_decoded))
     entry_count = int(read_block_entry_counts(payload, positions[is_decoded]).sum())
-    return decode_sparse(layout, _add_header(layout, *blocks, entry_count.to_bytes(_TRAILER_SIZE, "little")))
+    return decode_sparse(layout, create_payload(layout, blocks, entry_count))
+
+
+def create_payload(layout: Layout, encoded_blocks: Iterable[Buffer], entry_count: int) -> bytes:
+    return _add_header(layout, *encoded_blocks, entry_count.to_bytes(_TRAILER_SIZE, "little"))
 
 
 def apply_delta(layout: Layout, model: FloatArray, delta: Buffer) -> None:

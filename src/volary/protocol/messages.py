@@ -12,7 +12,7 @@ from volary.protocol.errors import Reason
 from volary.protocol.evaluation import EvaluationStatus
 from volary.protocol.monitoring import ExpiringCertificates, Health, Rates, TrainerActivity
 from volary.protocol.roster import Parameters, Signed
-from volary.protocol.update import BufferEntry, Nonce
+from volary.protocol.update import BufferEntry, Nonce, SliceRoot
 from volary.protocol.version_ranges import VersionRanges
 
 MAX_POLL_SECONDS = 60.0
@@ -42,6 +42,7 @@ class SubmitQuery(msgspec.Struct, frozen=True):
     rebased_version: Count = 0
     signature: Annotated[str, msgspec.Meta(pattern=r"\A([0-9a-f]{2}){0,80}\Z")] = ""
     """The trainer's on the `UpdateStatement`, in hexadecimal. With it, the acknowledgement is a quorum certificate."""
+    slice_root: SliceRoot = ""
 
 
 class QuorumQuery(msgspec.Struct, frozen=True, omit_defaults=True):

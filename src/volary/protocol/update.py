@@ -1,5 +1,6 @@
 """Update identity, and the envelope in which replicas store an update under its ID."""
 
+from collections.abc import Sequence
 from typing import Annotated, TypeAlias
 
 import msgspec
@@ -8,6 +9,7 @@ from volary.protocol.encoding import Buffer, Count, Hash, PositiveCount, compute
 from volary.protocol.roster import Signature
 
 Nonce: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\A([0-9a-f]{32})?\Z")]
+SliceRoot: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\A([0-9a-f]{64})?\Z")]
 
 _LENGTH_SIZE = 2
 
@@ -23,6 +25,8 @@ class UpdateHeader(msgspec.Struct, frozen=True, array_like=True):
     """Random. Without it, whoever can guess the payload can find the trainer from the update's ID."""
     rebased_version: Count = 0
     """The version that the work was last moved onto. A lower value than `base_version` stands for `base_version`."""
+    slice_root: SliceRoot = ""
+    """Names each piece of the payload, so that a node verifies a piece without the others (codec/slicing.py)."""
 
 
 class UpdateStatement(msgspec.Struct, frozen=True, tag=True):
@@ -47,10 +51,15 @@ class BufferEntry(msgspec.Struct, frozen=True, array_like=True):
 
 def _encode_header(header: UpdateHeader) -> bytes:
     """Trailing fields at their defaults are omitted, as in the releases that lacked them."""
-    *fields, nonce, rebased_version = msgspec.structs.astuple(header)
-    if rebased_version:
-        return encode_object(header)
-    return encode_object([*fields, nonce] if nonce else fields)
+    *fields, nonce, rebased_version, slice_root = msgspec.structs.astuple(header)
+    optional_fields = [nonce, rebased_version, slice_root]
+    while optional_fields and not optional_fields[-1]:
+        optional_fields.pop()
+    return encode_object([*fields, *optional_fields])
+
+
+def compute_slice_root(piece_hashes: Sequence[bytes]) -> str:
+    return compute_hash(encode_object(list(piece_hashes)))
 
 
 def compute_update_id(header: UpdateHeader) -> str:

@@ -14,6 +14,7 @@ import numpy as np
 from volary.client.download import LocalModel, Position
 from volary.client.replica_list import ReplicaList
 from volary.codec.layout import FloatArray, Layout
+from volary.codec.slicing import compute_payload_root
 from volary.files import (
     TEMPORARY_SUFFIX,
     create_directory,
@@ -88,9 +89,12 @@ class Update:
     payload: bytes
 
 
-def create_update(trainer: str, sequence: int, base_version: int, rebased_version: int, payload: bytes) -> Update:
-    nonce = secrets.token_hex(16)
-    header = UpdateHeader(trainer, sequence, base_version, compute_hash(payload), nonce, rebased_version)
+def create_update(
+    trainer: str, sequence: int, base_version: int, rebased_version: int, payload: bytes, layout: Layout | None = None
+) -> Update:
+    """With `layout`, the header names the payload's pieces, so that storage nodes can hold them."""
+    nonce, slice_root = secrets.token_hex(16), compute_payload_root(layout, payload) if layout else ""
+    header = UpdateHeader(trainer, sequence, base_version, compute_hash(payload), nonce, rebased_version, slice_root)
     return Update(compute_update_id(header), header, payload)
 
 

@@ -79,6 +79,11 @@ typedef struct {
     float values[BLOCK_SIZE + VECTOR_SLACK];
 } Entries;
 
+/* Where a block lies in its payload, in bytes. */
+typedef struct {
+    uint32_t index, start, stop, entry_count;
+} BlockExtent;
+
 /* Candidates for the `limit` largest magnitudes, in index order. */
 typedef struct {
     uint32_t *indices;
@@ -130,6 +135,7 @@ Status read_block(Reader *reader, BlockLayout layout, Block *block);
 extern Status (*decode_offsets)(const Block *block, uint32_t *offsets);
 extern void (*decode_values)(const Block *block, float *values);
 Status read_entries(Reader *reader, BlockLayout layout, Block *block, Entries *entries);
+int list_blocks(const uint8_t *payload, size_t size, BlockLayout layout, BlockExtent *extents);
 Status check_payload(Reader reader, BlockLayout layout, Entries *entries, uint64_t *entry_count);
 Status decode_payload(Reader reader, BlockLayout layout, Entries *entries, uint32_t *indices, float *values,
                       size_t count);

@@ -38,6 +38,20 @@ Status read_block(Reader *reader, BlockLayout layout, Block *block) {
     return STATUS_OK;
 }
 
+/* Return the number of blocks, or -1 if a block header or the trailer is invalid. The bit streams are not read. */
+int list_blocks(const uint8_t *payload, size_t size, BlockLayout layout, BlockExtent *extents) {
+    if (size < HEADER_SIZE + TRAILER_SIZE || size > UINT32_MAX) return -1;
+    Reader reader = open_payload(payload, size);
+    uint64_t entry_count = 0;
+    int block_count = 0;
+    for (Block block; reader.position < reader.end; entry_count += block.count) {
+        uint32_t start = (uint32_t)(reader.position - payload);
+        if (read_block(&reader, layout, &block)) return -1;
+        extents[block_count++] = (BlockExtent){block.index, start, (uint32_t)(block.end - payload), block.count};
+    }
+    return entry_count == load_word(reader.end) ? block_count : -1;
+}
+
 /* Return the 64 prefix bits from `first_bit`, without the bits that follow the stream. */
 INLINE uint64_t load_prefix_word(const Block *block, uint32_t first_bit) {
     uint64_t word = load_word(block->prefixes + first_bit / 8);

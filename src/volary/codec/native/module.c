@@ -14,6 +14,15 @@ static PyObject *call_check_payload(PyObject *module, PyObject *arguments) {
     return Py_BuildValue("iK", status, (unsigned long long)count);
 }
 
+static PyObject *call_list_blocks(PyObject *module, PyObject *arguments) {
+    BUFFER(offsets);
+    BUFFER(payload);
+    BUFFER(extents);
+    if (!PyArg_ParseTuple(arguments, "y*y*w*", &offsets, &payload, &extents)) return NULL;
+    REQUIRE(is_block_layout(offsets) && LENGTH(extents, BlockExtent) == get_block_layout(offsets).count);
+    return PyLong_FromLong(list_blocks(payload.buf, (size_t)payload.len, get_block_layout(offsets), extents.buf));
+}
+
 static PyObject *call_decode_payload(PyObject *module, PyObject *arguments) {
     BUFFER(offsets);
     BUFFER(payload);
@@ -141,6 +150,7 @@ static PyObject *call_encode_body(PyObject *module, PyObject *arguments) {
 
 static PyMethodDef methods[] = {
     {"check_payload", call_check_payload, METH_VARARGS, NULL},
+    {"list_blocks", call_list_blocks, METH_VARARGS, NULL},
     {"decode_payload", call_decode_payload, METH_VARARGS, NULL},
     {"add_payload", call_add_payload, METH_VARARGS, NULL},
     {"select_entries", call_select_entries, METH_VARARGS, NULL},

@@ -91,7 +91,13 @@ class UpdateApi:
             return payload
 
         header = UpdateHeader(
-            trainer, query.sequence, query.base_version, query.payload_hash, query.nonce, query.rebased_version
+            trainer,
+            query.sequence,
+            query.base_version,
+            query.payload_hash,
+            query.nonce,
+            query.rebased_version,
+            query.slice_root,
         )
         signature = (
             Signature(get_peer_certificate(request), bytes.fromhex(query.signature)) if query.signature else None

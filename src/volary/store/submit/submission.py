@@ -10,6 +10,7 @@ from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
 from volary.codec.layout import Layout
+from volary.codec.slicing import compute_payload_root
 from volary.codec.sparse import get_max_payload_size, validate_payload
 from volary.concurrency import cancel_tasks, retrieve_exception
 from volary.protocol.blobs import BlobKind
@@ -170,4 +171,6 @@ class Submissions:
         if compute_hash(upload.payload) != header.payload_hash:
             raise RefusalError(Reason.ID_MISMATCH, f"the body does not have payload_hash {header.payload_hash}")
         validate_payload(self._layout, upload.payload)
+        if header.slice_root and compute_payload_root(self._layout, upload.payload) != header.slice_root:
+            raise RefusalError(Reason.ID_MISMATCH, f"the body does not have slice_root {header.slice_root}")
         return encode_envelope(header, upload.payload, upload.signature)
