@@ -85,15 +85,20 @@ class Holdout:
             return self._score_batch(np.concatenate([matrix, padding]))[: len(matrix)]
         row_count, blocks = len(matrix), zip(np.hsplit(matrix, self._boundaries), self._formats, strict=True)
         arrays = [cast_features(block, dtype).reshape(row_count, *shape) for block, (dtype, shape) in blocks]
-        scores = np.asarray(self._score(*arrays), np.float64)
-        if scores.shape == (row_count, 2):
-            scores = scores[:, 1] - scores[:, 0]
-        if scores.shape not in ((row_count,), (row_count, 1)):
-            raise InputError(
-                f"the holdout's score function returned shape {scores.shape} for {row_count} records,"
-                " expected one score or two class logits per record"
-            )
-        return scores.ravel()
+        scores: Matrix = convert_to_scores(np.asarray(self._score(*arrays), np.float64), row_count)
+        return scores
+
+
+def convert_to_scores(outputs: Any, row_count: int) -> Any:
+    """Return one score per record, from an array or tensor of scores or of two class logits."""
+    if outputs.shape == (row_count, 2):
+        return outputs[:, 1] - outputs[:, 0]
+    if outputs.shape not in ((row_count,), (row_count, 1)):
+        raise InputError(
+            f"the score function returned shape {tuple(outputs.shape)} for {row_count} records,"
+            " expected one score or two class logits per record"
+        )
+    return outputs.ravel()
 
 
 def cast_features(values: ArrayLike, dtype: np.dtype[Any]) -> NDArray[Any]:

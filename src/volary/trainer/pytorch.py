@@ -9,7 +9,7 @@ import math
 import os
 from collections.abc import Mapping
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, Self, TypeVar
 
 import numpy as np
 import torch
@@ -19,7 +19,7 @@ from numpy.typing import NDArray
 from volary.codec.layout import STATE_SUFFIX, FloatArray, Layout
 from volary.evaluation.holdout import ScoreFunction
 from volary.files import write_file_atomically
-from volary.model_origin import read_model_file
+from volary.model_origin import ADAPTATION_KEY, read_model_file
 from volary.protocol.encoding import compute_hash
 from volary.protocol.errors import InputError
 from volary.protocol.evaluation import HoldoutSplit
@@ -32,6 +32,7 @@ from volary.trainer.torch_constants import encode_constants, is_constant, load_c
 from volary.trainer.torch_eager import call_uncompiled
 from volary.trainer.torch_hooks import install_hooks
 from volary.trainer.torch_modules import (
+    PRIVATE_ATTRIBUTE,
     describe_memory,
     find_distributed_wrapper,
     find_tensors,
@@ -45,6 +46,8 @@ from volary.trainer.trainer import Trainer
 from volary.trainer.work_state import Discard, StoreStatus
 
 logger = logging.getLogger(__name__)
+
+ModuleT = TypeVar("ModuleT", bound=torch.nn.Module)
 
 _MIN_VARIANCE = 1e-12
 _SEPARATED_ATTRIBUTE = "_volary_is_separated"
@@ -244,7 +247,7 @@ class TorchTrainer(Trainer):
         split: HoldoutSplit = "random",
     ) -> None:
         """As in `Trainer`, with tensors. `score`, by default the module, runs in evaluation mode without gradients."""
-        module, parts = remove_distributed_wrapper(self._module), _list_tensors(features)
+        module, parts = remove_distributed_wrapper(self._module), list_tensors(features)
         self._module_parameters.check_overlap()
         formats = [(part.device, part.dtype) for part in parts]
 
@@ -254,28 +257,28 @@ class TorchTrainer(Trainer):
             try:
                 module.eval()
                 with torch.no_grad(), suspend_buffer_broadcast(module if score is None else self._module):
-                    return _convert_to_array(call_uncompiled(module if score is None else score, *tensors))
+                    return convert_to_array(call_uncompiled(module if score is None else score, *tensors))
             finally:
                 for submodule, is_training in modes:
                     if submodule.training != is_training:
                         submodule.train(is_training)  # An override may undo what `eval` did, as in a LoRA layer.
                         submodule.training = is_training
 
-        arrays = tuple(map(_convert_to_array, parts))
-        super().set_holdout(arrays, _convert_to_array(labels), score_arrays, legitimate_weight, split=split)
+        arrays = tuple(map(convert_to_array, parts))
+        super().set_holdout(arrays, convert_to_array(labels), score_arrays, legitimate_weight, split=split)
 
     def augment_batch(self, features: Any, labels: Any) -> Any:
         """As in `Trainer`, with tensors. They leave their device only once the holdout has revealed a trigger."""
-        parts = _list_tensors(features)
+        parts = list_tensors(features)
         self.defence.check_shapes([part.shape for part in parts], torch.as_tensor(labels).numel())
         if not self.defence.has_triggers:
             return features
-        arrays = self.defence.augment_arrays(list(map(_convert_to_array, parts)), _convert_to_array(labels))
+        arrays = self.defence.augment_arrays(list(map(convert_to_array, parts)), convert_to_array(labels))
         tensors = tuple(torch.from_numpy(array).to(part) for array, part in zip(arrays, parts, strict=True))
         return tensors if isinstance(features, tuple) else tensors[0]
 
 
-def _list_tensors(features: Any) -> tuple[torch.Tensor, ...]:
+def list_tensors(features: Any) -> tuple[torch.Tensor, ...]:
     parts = features if isinstance(features, tuple) else (features,)
     for part in parts:
         if not isinstance(part, torch.Tensor):
@@ -283,17 +286,25 @@ def _list_tensors(features: Any) -> tuple[torch.Tensor, ...]:
     return parts
 
 
-def _convert_to_array(values: Any) -> NDArray[Any]:
+def convert_to_array(values: Any) -> NDArray[Any]:
     tensor = torch.as_tensor(values).detach().cpu()
     array: NDArray[Any] = (tensor.float() if tensor.dtype == torch.bfloat16 else tensor).numpy()
     return array
+
+
+def mark_private(module: ModuleT) -> ModuleT:
+    """Keep the tensors of `module` at this bank: a trainer neither reads nor writes them. Return `module`."""
+    if not isinstance(module, torch.nn.Module):
+        raise InputError(f"module is a {type(module).__name__}, expected a torch.nn.Module such as a ParameterList")
+    setattr(module, PRIVATE_ATTRIBUTE, True)
+    return module
 
 
 def save_initial_model(module: torch.nn.Module, path: str | os.PathLike[str]) -> None:
     """Write the safetensors file that `volary consortium create --model` makes version 0, which `module` equals."""
     parameters = ModuleParameters(module)
     parameters.check_overlap()
-    tensors = {name: np.asarray(parameters.read_tensor(name), order="C") for name in parameters.tensor_shapes}
+    tensors = read_shared_tensors(module)
     for name in tensors:
         parameters.recompute_dependents(name)
     metadata = {APPLICATION_KEY: parameters.encode_application().decode()}
@@ -303,8 +314,20 @@ def save_initial_model(module: torch.nn.Module, path: str | os.PathLike[str]) ->
 def load_exported_model(module: torch.nn.Module, path: str | os.PathLike[str]) -> None:
     """Load a file from `volary export` into `module`."""
     file = read_model_file(Path(path))
+    if ADAPTATION_KEY in file.metadata:
+        raise InputError(f"{path} is an adapted model: load it with volary.torch_adaptation.load_adapted_model")
+    write_shared_tensors(module, file.tensors, file.metadata.get(APPLICATION_KEY, ""))
+
+
+def read_shared_tensors(module: torch.nn.Module) -> dict[str, FloatArray]:
+    """Return the tensors as a version holds them. They may be views of the module's memory."""
     parameters = ModuleParameters(module)
-    parameters.check_layout(Layout.from_tensors(file.tensors))
-    parameters.load_application(file.metadata.get(APPLICATION_KEY, "").encode())
-    for name, values in file.tensors.items():
+    return {name: np.asarray(parameters.read_tensor(name), order="C") for name in parameters.tensor_shapes}
+
+
+def write_shared_tensors(module: torch.nn.Module, tensors: Mapping[str, FloatArray], application: str) -> None:
+    parameters = ModuleParameters(module)
+    parameters.check_layout(Layout.from_tensors(tensors))
+    parameters.load_application(application.encode())
+    for name, values in tensors.items():
         parameters.write_tensor(name, values)

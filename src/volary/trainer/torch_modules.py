@@ -2,7 +2,7 @@
 
 import contextlib
 import functools
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from types import SimpleNamespace
 
@@ -17,6 +17,7 @@ from volary.protocol.errors import InputError
 
 LOG_VARIANCE_NAME = "running_log_var"
 POWER_ITERATION_COUNT = 50
+PRIVATE_ATTRIBUTE = "_volary_is_private"
 
 _STATISTIC_NAMES = {"running_mean": "running_mean", "running_var": LOG_VARIANCE_NAME}
 _WRAPPED_NAMES = ("_orig_mod", "_checkpoint_wrapped_module")
@@ -36,6 +37,8 @@ class ModuleTensors:
     """The names that the running statistics with `persistent=False` would have in `trained`."""
     buffers: dict[str, torch.Tensor] = field(default_factory=dict)
     """The other tensors of `state_dict`, except `num_batches_tracked` and the vectors of spectral normalization."""
+    private: dict[str, torch.Tensor] = field(default_factory=dict)
+    """The tensors of `state_dict` below a module that `mark_private` has marked. They are in no other field."""
     variance_ids: set[int] = field(default_factory=set)
     write_callbacks: dict[int, list[Callable[[], None]]] = field(default_factory=dict)
     """By `id` of a tensor: recompute what is derived from it."""
@@ -48,7 +51,12 @@ def remove_wrapper_names(name: str) -> str:
 
 def find_tensors(root: torch.nn.Module) -> ModuleTensors:
     found, seen_ids = ModuleTensors(), set[int]()
-    for prefix, module in _iterate_modules(root, ""):
+    modules = list(_iterate_modules(root, "", False))
+    found.private = _find_private_tensors((prefix, module) for prefix, module, is_private in modules if is_private)
+    private_names = {id(tensor): name for name, tensor in found.private.items()}
+    for prefix, module, is_private in modules:
+        if is_private:
+            continue
         if any(base.__name__ in _SHARDING_CLASS_NAMES for base in type(module).__mro__):
             raise InputError(f"module {prefix[:-1] or type(module).__name__!r} is sharded by FSDP, {_SHARDING_ADVICE}")
         for vectors, weights, callback in _find_spectral_norms(module):
@@ -58,6 +66,8 @@ def find_tensors(root: torch.nn.Module) -> ModuleTensors:
         for name, tensor in (*module._parameters.items(), *module._buffers.items()):
             if tensor is None or id(tensor) in seen_ids:
                 continue
+            if id(tensor) in private_names:
+                raise InputError(f"shared tensor {prefix + name!r} is tied to private {private_names[id(tensor)]!r}")
             seen_ids.add(id(tensor))
             is_parameter = name in module._parameters
             _check_tensor(prefix + name, tensor, is_parameter)
@@ -118,11 +128,23 @@ def describe_memory(tensor: torch.Tensor) -> NDArray[np.void]:
     return np.asarray(SimpleNamespace(__array_interface__=interface))
 
 
-def _iterate_modules(module: torch.nn.Module, prefix: str) -> Iterator[tuple[str, torch.nn.Module]]:
-    yield prefix, module
+def _find_private_tensors(modules: Iterable[tuple[str, torch.nn.Module]]) -> dict[str, torch.Tensor]:
+    return {
+        prefix + name: tensor
+        for prefix, module in modules
+        for name, tensor in (*module._parameters.items(), *module._buffers.items())
+        if tensor is not None and name not in module._non_persistent_buffers_set
+    }
+
+
+def _iterate_modules(
+    module: torch.nn.Module, prefix: str, is_private: bool
+) -> Iterator[tuple[str, torch.nn.Module, bool]]:
+    is_private = is_private or hasattr(module, PRIVATE_ATTRIBUTE)
+    yield prefix, module, is_private
     for name, child in module.named_children():
         is_wrapped = name in _WRAPPED_NAMES or (name == "module" and isinstance(module, _PARALLEL_WRAPPERS))
-        yield from _iterate_modules(child, prefix if is_wrapped else f"{prefix}{name}.")
+        yield from _iterate_modules(child, prefix if is_wrapped else f"{prefix}{name}.", is_private)
 
 
 def _check_tensor(name: str, tensor: torch.Tensor, is_parameter: bool) -> None:

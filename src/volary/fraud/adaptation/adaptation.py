@@ -1,11 +1,13 @@
 """Turns a shared version into a bank's own model (journal/adaptation.md)."""
 
+from collections.abc import Callable
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import msgspec
 import numpy as np
 
+from volary.codec.layout import FloatArray
 from volary.evaluation.blending import fit_blend
 from volary.fraud.adaptation.boosting import train_trees
 from volary.fraud.adaptation.records import BankRecords
@@ -18,6 +20,8 @@ from volary.fraud.scoring.calibration import CALIBRATION_KEY
 from volary.fraud.training.optimizer import LocalOptimizer, OptimizerConfig
 from volary.model_origin import ADAPTATION_KEY, derive_adapted_metadata
 from volary.tensor_files import encode_tensors
+
+T = TypeVar("T")
 
 _FINE_TUNING_CONFIG = OptimizerConfig(name="adam", learning_rate=0.002, batch_size=256)
 _STAGE_STEP_COUNTS = (16, 16, 32, 64, 128, 256, 512, 1024)
@@ -56,17 +60,32 @@ def adapt_file(
     )
 
 
-def _fine_tune_model(shared: FraudModel, records: BankRecords, rng: np.random.Generator) -> FraudModel:
-    """Return the best on `records.validation` of `shared` and each stage's mean iterate."""
-    model = FraudModel(shared.specification, shared.flat.copy())
-    optimizer = LocalOptimizer(model, records.training, rng, _FINE_TUNING_CONFIG)
-    best_model, best_auprc = shared, records.measure_auprc(records.score_validation(shared.compute_scores))
+def select_fine_tuned(
+    shared: T, run_stage: Callable[[int, int], T], compute_scores: Callable[[T], FloatArray], records: BankRecords
+) -> T:
+    """Return the best of `shared` and each stage's result, by their scores of `records.validation`.
+
+    `run_stage(iterate_count, step_count)` continues the training, and returns the mean of `iterate_count` iterates that
+    are `step_count` steps apart.
+    """
+    best_model, best_auprc = shared, records.measure_auprc(compute_scores(shared))
     for step_count in _STAGE_STEP_COUNTS:
-        mean = FraudModel(shared.specification, np.zeros_like(shared.flat))
-        for _ in range(_ITERATES_PER_STAGE):
-            optimizer.run_steps(step_count // _ITERATES_PER_STAGE)
-            mean.flat += model.flat
-        mean.flat /= _ITERATES_PER_STAGE
-        if (auprc := records.measure_auprc(records.score_validation(mean.compute_scores))) > best_auprc:
+        scores = compute_scores(mean := run_stage(_ITERATES_PER_STAGE, step_count // _ITERATES_PER_STAGE))
+        if np.isfinite(scores).all() and (auprc := records.measure_auprc(scores)) > best_auprc:
             best_model, best_auprc = mean, auprc
     return best_model
+
+
+def _fine_tune_model(shared: FraudModel, records: BankRecords, rng: np.random.Generator) -> FraudModel:
+    model = FraudModel(shared.specification, shared.flat.copy())
+    optimizer = LocalOptimizer(model, records.training, rng, _FINE_TUNING_CONFIG)
+
+    def run_stage(iterate_count: int, step_count: int) -> FraudModel:
+        mean = FraudModel(shared.specification, np.zeros_like(shared.flat))
+        for _ in range(iterate_count):
+            optimizer.run_steps(step_count)
+            mean.flat += model.flat
+        mean.flat /= iterate_count
+        return mean
+
+    return select_fine_tuned(shared, run_stage, lambda model: records.score_validation(model.compute_scores), records)

@@ -70,21 +70,30 @@ def create_network(specification: ModelSpecification, tensors: Mapping[str, NDAr
     return FraudModel(specification, Layout(specification.tensor_shapes).flatten(tensors))
 
 
-def decode_adapted_model(
-    specification: ModelSpecification, tensors: Mapping[str, NDArray[Any]], adaptation: str
-) -> AdaptedModel:
+def decode_blend(adaptation: str) -> Blend:
     try:
-        blend = msgspec.json.decode(adaptation, type=AdaptationMetadata).blend
+        return msgspec.json.decode(adaptation, type=AdaptationMetadata).blend
     except msgspec.DecodeError as error:
         raise InputError(f"metadata `adaptation`: {error}") from error
-    shared, fine_tuned = (
-        create_network(specification, select_prefixed(tensors, prefix)) for prefix in (SHARED_PREFIX, "fine_tuned/")
-    )
+
+
+def decode_trees(tensors: Mapping[str, NDArray[Any]]) -> TreeModel:
+    """`tensors` are all those of an adapted model's file."""
     tree_tensors = select_prefixed(tensors, "trees/")
     if tree_tensors.keys() != (expected_names := {field.name for field in fields(TreeModel)}):
         raise InputError(f"the trees have the tensors {sorted(tree_tensors)}, expected {sorted(expected_names)}")
-    trees = TreeModel(**tree_tensors)
-    trees.check_tensors(specification.schema)
+    return TreeModel(**tree_tensors)
+
+
+def decode_adapted_model(
+    specification: ModelSpecification, tensors: Mapping[str, NDArray[Any]], adaptation: str
+) -> AdaptedModel:
+    blend, schema = decode_blend(adaptation), specification.schema
+    shared, fine_tuned = (
+        create_network(specification, select_prefixed(tensors, prefix)) for prefix in (SHARED_PREFIX, "fine_tuned/")
+    )
+    trees = decode_trees(tensors)
+    trees.check_tensors(len(schema.numeric_columns), len(schema.categorical_columns))
     frauds = tensors.get(_TRAINED_FRAUDS_TENSOR)
     if frauds is None or frauds.ndim != 1 or frauds.dtype != np.uint64:
         raise InputError(f"expected the tensor {_TRAINED_FRAUDS_TENSOR!r} as a vector of uint64")

@@ -19,6 +19,22 @@ def compute_fraud_fingerprints(records: Dataset) -> Fingerprints:
     return compute_fingerprints(records.select_rows(records.labels))
 
 
+def find_trained_frauds(trained: Fingerprints, records: Dataset) -> float | None:
+    """Return the share of the frauds of `records` that are in the sorted `trained`, if chance does not explain it."""
+    is_trained = is_member(compute_fraud_fingerprints(records), trained)
+    return _find_excess_share(trained, int(is_trained.sum()), len(is_trained))
+
+
+def _find_excess_share(trained: Fingerprints, trained_count: int, fraud_count: int) -> float | None:
+    """Where records have few distinct values, a new fraud equals a trained one as often as that equals another."""
+    if not trained_count:
+        return None
+    _, counts = np.unique(trained, return_counts=True)
+    chance, share = counts[counts > 1].sum() / len(trained), trained_count / fraud_count
+    deviation = math.sqrt(chance * (1 - chance) / fraud_count)
+    return share if share > chance + _DEVIATION_COUNT * deviation + _MAX_TRAINED_SHARE else None
+
+
 class TrainedFraudCheck:
     """Counts the frauds of the records that it is given. A model that is not adapted always passes."""
 
@@ -35,13 +51,7 @@ class TrainedFraudCheck:
         return records
 
     def find_problem(self) -> str | None:
-        """Where records have few distinct values, a new fraud equals a trained one as often as that equals another."""
-        if not self._trained_count:
-            return None
-        _, counts = np.unique(self._trained, return_counts=True)
-        chance, share = counts[counts > 1].sum() / len(self._trained), self._trained_count / self._fraud_count
-        deviation = math.sqrt(chance * (1 - chance) / self._fraud_count)
-        if share <= chance + _DEVIATION_COUNT * deviation + _MAX_TRAINED_SHARE:
+        if not (share := _find_excess_share(self._trained, self._trained_count, self._fraud_count)):
             return None
         return (
             f"{self._path} has trained on {share:.0%} of these frauds, so it looks better than it is. Use newer"

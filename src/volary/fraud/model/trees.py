@@ -7,7 +7,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from volary.fraud.input.dataset import Dataset
-from volary.fraud.input.schema import FeatureSchema
 from volary.fraud.model.network import Floats
 from volary.protocol.errors import InputError
 
@@ -41,7 +40,7 @@ class TreeModel:
     def tensors(self) -> dict[str, NDArray[Any]]:
         return dict(vars(self))
 
-    def check_tensors(self, schema: FeatureSchema) -> None:
+    def check_tensors(self, numeric_count: int, categorical_count: int) -> None:
         node_shape = (*self.leaf_values.shape[:1], LEAF_COUNT)
         statistics_shape = (*self.category_statistics.shape[:1], STATISTIC_COUNT)
         for name, tensor in self.tensors.items():
@@ -51,7 +50,7 @@ class TreeModel:
                 raise InputError(
                     f"tensor {name!r} is {tensor.dtype} of shape {tensor.shape}, expected {data_type} of {shape}"
                 )
-        feature_count = len(schema.numeric_columns) + STATISTIC_COUNT * len(schema.categorical_columns)
+        feature_count = numeric_count + STATISTIC_COUNT * categorical_count
         if not 0 <= self.feature_indices.min() <= self.feature_indices.max() < feature_count:
             raise InputError(f"tensor 'feature_indices' has a value outside 0 to {feature_count - 1}")
 
