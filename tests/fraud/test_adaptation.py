@@ -84,7 +84,7 @@ def test_adapted_model_gains_the_own_pattern_and_keeps_the_foreign_one(directory
     rng = np.random.default_rng(seed)
     config = DataConfig(path=directory / "bank.parquet", time_column="time", label_maturity_days=0)
     records = sample_records(LocalData(config, SCHEMA, rng), SCHEMA, rng)
-    (directory / "seeded").write_bytes(adapt_file(directory / "shared", records, rng).content)
+    (directory / "seeded").write_bytes(adapt_file(directory / "shared", records, rng).encode_file())
     assert measure_recall("shared", "own") < 0.1 and measure_recall("seeded", "own") > 0.7
     assert measure_recall("seeded", "foreign") > measure_recall("shared", "foreign") - 0.15 > 0.65
 

@@ -13,7 +13,9 @@ from volary.client.store_client import StoreClient
 from volary.configuration import save_config
 from volary.fraud.model.network import FraudModel, design_model, encode_specification
 from volary.fraud.records.loader import DataConfig, LocalData
+from volary.operations import following
 from volary.operations.following import lock_history
+from volary.protocol.blobs import BlobKind
 
 MODEL = FraudModel(design_model(SCHEMA, 10_000))
 CLUSTER_OPTIONS = {"tensors": MODEL.tensors, "application": encode_specification(MODEL.specification)}
@@ -95,7 +97,49 @@ def test_calibration_needs_untrained_records_and_outlasts_a_promotion(cluster, r
         calibrate_deployed_model("random")
     calibrate_deployed_model("time", time_column="time", label_maturity_days=0)
     Path("deployed.calibrated").replace("deployed")
+    cluster.call(cluster.commit_versions(1))
     assert follow_once("--tolerance 1") == "promoted" and Scorer("deployed").calibration is not None
+
+
+def test_losses_of_successive_promotions_stay_within_the_tolerance(cluster, follow_once, monkeypatch):
+    assert follow_once() == "promoted"
+    adapt_file = following.adapt_file
+
+    def adapt_with_loss(path, records, *arguments):
+        auprc = records.measure_auprc(records.score_validation(Scorer("deployed").score_dataset))
+        return adapt_file(path, records, *arguments)._replace(auprcs={"adapted": auprc - loss})
+
+    monkeypatch.setattr(following, "adapt_file", adapt_with_loss)
+    for loss, expected in [
+        (0.004, "promoted"),
+        (0.004, "promoted"),
+        (0.004, "not_better"),
+        (-0.003, "promoted"),
+        (0.004, "promoted"),
+    ]:
+        cluster.call(cluster.commit_versions(1))
+        assert follow_once("--tolerance 0.01 --keep 2") == expected, loss
+    assert follow_once("--tolerance 0.5") == "not_better"
+    history = sorted(Path("deployed.history").glob("*.safetensors"))
+    assert [Scorer(path).metadata["parent_version"] for path in history] == ["6", "7"]
+
+
+def test_later_candidate_downloads_only_deltas(cluster, follow_once, monkeypatch):
+    assert follow_once() == "promoted"
+    get_blob, kinds = StoreClient.get_blob, []
+
+    async def record_blob(client, kind, *arguments, **options):
+        kinds.append(kind)
+        return await get_blob(client, kind, *arguments, **options)
+
+    monkeypatch.setattr(StoreClient, "get_blob", record_blob)
+    cluster.call(cluster.commit_versions(1))
+    assert follow_once("--tolerance 1") == "promoted"
+    assert [kind for kind in kinds if kind is not BlobKind.CHAIN] == [BlobKind.DELTA]
+
+    Path("deployed.history/candidate").write_text("damaged")
+    cluster.call(cluster.commit_versions(1))
+    assert follow_once("--tolerance 1") == "promoted" and Scorer("deployed").metadata["parent_version"] == "4"
 
 
 def test_second_follower_of_one_file_is_refused(follow_once):

@@ -42,7 +42,7 @@ def adapt_to_bank(
     with threadpool_limits(1, "blas"):  # The matrices are too small for threads.
         adaptation = adapt_file(model_path, records, rng)
     with guard_output(output_path, model_path, data_path):
-        write_file_atomically(output_path, adaptation.content)
+        write_file_atomically(output_path, adaptation.encode_file())
     print_table(["Model", "AUPRC"], [[name, f"{auprc:.3f}"] for name, auprc in adaptation.auprcs.items()])
     print(
         f"Wrote {output_path}. The blend was fitted on these held-out records, with {records.validation.labels.sum()}"

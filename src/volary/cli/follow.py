@@ -41,7 +41,8 @@ def follow_consortium(
     output_path: OutputArgument,
     data_path: Annotated[Path | None, typer.Option("--data", help="Default: the `data` of a trainer's CONFIG.")] = None,
     interval: Annotated[float, typer.Option(min=1, max=1e7, help="Seconds between two checks.")] = 300,
-    tolerance: Annotated[float, typer.Option(min=0, max=1, help="The loss of AUPRC that a promotion may cause.")] = 0,
+    tolerance: Annotated[float, typer.Option(min=0, max=1, help="The total loss of AUPRC from promotions.")] = 0,
+    keep: Annotated[int | None, typer.Option(min=1, help="Delete all but this many promoted models.")] = None,
     once: Annotated[bool, typer.Option("--once", help="Check once, print the outcome, and exit.")] = False,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
@@ -54,7 +55,7 @@ def follow_consortium(
         output_path.parent.stat()
         create_directory(get_history_directory(output_path))
     call_store: Any = functools.partial(run_as_member, config_path, timeout)
-    follower = ModelFollower(call_store, data_config, output_path, tolerance)
+    follower = ModelFollower(call_store, data_config, output_path, tolerance, keep)
     configure_logging()
     with report_system_errors(), lock_history(output_path), threadpool_limits(1, "blas"):
         if once:

@@ -357,10 +357,12 @@ async def download_version(
     client: StoreClient,
     version: int | None = None,
     on_progress: ProgressCallback | None = None,
+    earlier: LocalModel | None = None,
 ) -> tuple[Manifest, Genesis, FloatArray]:
     """Return the verified manifest and flat model of `version`, by default the head.
 
-    If retention deletes the head's snapshot during the download, the result is a later head.
+    If retention deletes the head's snapshot during the download, the result is a later head. Only the difference
+    from `earlier` is downloaded, whose values are overwritten.
     """
     head, is_head_requested = await client.poll_head(), version is None
     version = head.head.version if version is None else version
@@ -370,7 +372,8 @@ async def download_version(
         head = await client.poll_head(version - 1, REPLICA_LAG_SECONDS)
     if version > head.head.version:
         raise RefusalError(Reason.NOT_FOUND, f"version {version} does not exist: the head is {head.head.version}")
-    model = LocalModel(await fetch_genesis(client, head))
+    genesis = await fetch_genesis(client, head)
+    model = earlier if earlier is not None and earlier.genesis == genesis else LocalModel(genesis)
     route = await plan_route(client, model, head, version)
     failed_starts = []
     while True:
@@ -392,8 +395,9 @@ async def download_version(
             route = await plan_route(client, model, head, version)
             if failed_starts.count(route.start) > 1:
                 raise
-    assert route.start is not None
-    return [route.start, *route.steps][-1][1], model.genesis, model.values
+    last = route.steps[-1] if route.steps else route.start
+    assert last is not None
+    return last[1], model.genesis, model.values
 
 
 async def _download_moving_head(client: StoreClient, model: LocalModel, on_progress: ProgressCallback | None) -> Route:

@@ -5,16 +5,21 @@ from pathlib import Path
 
 import msgspec
 
-from volary.client.download import download_version
+from volary.client.download import LocalModel, Position, download_version
 from volary.client.store_client import StoreClient
+from volary.codec.layout import Layout
 from volary.codec.snapshot import describe_snapshot
 from volary.fraud.scoring.calibration import CALIBRATION_KEY
 from volary.identity.quorum import verify_model_certificate
 from volary.identity.signatures import Verifier
-from volary.model_origin import ADAPTATION_KEY, CONSORTIUM_KEY, PARENT_FILE_HASH_KEY, read_model_file
+from volary.model_origin import ADAPTATION_KEY, CONSORTIUM_KEY, HASH_KEY, PARENT_FILE_HASH_KEY, read_model_file
 from volary.operations.model_files import write_version
-from volary.protocol.encoding import compute_hash
+from volary.protocol.chain import Genesis
+from volary.protocol.encoding import compute_hash, decode_object
 from volary.protocol.errors import InputError, IntegrityError
+from volary.tensor_files import VERSION_KEY
+
+_UNKNOWN_EPOCH = -1
 
 
 class VerifiedOrigin(msgspec.Struct, frozen=True):
@@ -32,12 +37,26 @@ async def export_certified_version(
     version: int | None,
     path: Path,
     on_progress: Callable[[int, int], None] | None = None,
+    earlier: LocalModel | None = None,
 ) -> int:
     """Write `version`, or the head if that is None, and return its number."""
-    manifest, genesis, model = await download_version(client, version, on_progress=on_progress)
+    manifest, genesis, model = await download_version(client, version, on_progress, earlier)
     certificate = await client.certify_model(manifest, describe_snapshot(0, model).model_hash)
     write_version(path, manifest, genesis, model, certificate=certificate)
     return manifest.version
+
+
+def load_earlier_export(path: Path) -> LocalModel | None:
+    """Return a start for the next download, or None if `path` is no intact export."""
+    try:
+        file = read_model_file(path)
+    except InputError:
+        return None
+    if file.origin is None:
+        return None
+    genesis, version = decode_object(file.origin.genesis, Genesis), int(file.metadata[VERSION_KEY])
+    values = Layout(genesis.tensor_shapes).flatten(file.tensors)
+    return LocalModel(genesis, values, Position(_UNKNOWN_EPOCH, version, file.metadata[HASH_KEY]))
 
 
 def verify_model_file(path: Path, verifier: Verifier) -> VerifiedOrigin:

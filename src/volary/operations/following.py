@@ -1,16 +1,17 @@
 """Keeps a bank's deployed model current.
 
-Invariant: the deployed file changes only by one rename, to a model that is already in the history directory.
+Invariants: the deployed file changes only by one rename, to a model that is already in the history directory. Over
+any run of promotions, the losses of AUPRC on the bank's records, less the gains, stay below the tolerance.
 """
 
 import contextlib
 import fcntl
 import logging
 import time
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Protocol, TypeVar
+from typing import NamedTuple, Protocol, TypeVar
 
 import numpy as np
 
@@ -25,14 +26,18 @@ from volary.fraud.model.trained_frauds import TrainedFraudCheck
 from volary.fraud.records.loader import DataConfig, LocalData
 from volary.fraud.scoring.scorer import Scorer
 from volary.model_origin import CONSORTIUM_KEY
-from volary.operations.certified_exports import export_certified_version
+from volary.operations.certified_exports import export_certified_version, load_earlier_export
 from volary.protocol.chain import Manifest
 from volary.protocol.encoding import decode_object
 from volary.protocol.errors import InputError, UnavailableError
+from volary.protocol.evaluation import VersionQuality
 
 logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
+
+LOSS_KEY = "accumulated_loss"
+"""In the deployed file's metadata: how much of the tolerance its promotion and the earlier ones have used."""
 
 
 class StoreCaller(Protocol):
@@ -47,14 +52,30 @@ class StoreState:
     alarms: tuple[str, ...]
 
 
-async def fetch_store_state(client: StoreClient) -> StoreState:
+def select_candidate(best_version: int, qualities: Sequence[VersionQuality], oldest: int, tolerance: float) -> int:
+    """Return the newest retained version that the consortium found less than `tolerance` below the best.
+
+    A pattern whose labels are not final is in no holdout, so the version that has learned it need not become the best.
+    """
+    versions = [
+        quality.version
+        for quality in qualities
+        if quality.baseline_version == best_version and quality.version >= oldest
+        if tolerance and quality.change is not None and quality.change > -tolerance
+    ]
+    return max([best_version, *versions])
+
+
+async def fetch_store_state(client: StoreClient, tolerance: float) -> StoreState:
     head, best_version = await client.poll_head(), (await client.get_state()).best_version
     if not (status := await client.get_status()).is_current:
         raise UnavailableError(f"{status.replica} may not know the alarms: {status.explanation}")
     alarms = [str(alarm.kind) for alarm in status.evaluation.active_alarms] + ["mismatch"] * bool(
         status.mismatched_versions
     )
-    version = head.head.version if best_version is None else best_version
+    version = head.head.version
+    if best_version is not None:
+        version = select_candidate(best_version, status.evaluation.versions, head.response.oldest_version, tolerance)
     return StoreState(version, head.response.rollback_version, tuple(alarms))
 
 
@@ -85,10 +106,26 @@ def lock_history(deployed_path: Path) -> Iterator[None]:
         yield
 
 
+class _DeployedModel(NamedTuple):
+    is_calibrated: bool = False
+    auprc: float | None = None
+    """None if any candidate may replace it."""
+    loss: float = 0.0
+    version: int | None = None
+
+
 class ModelFollower:
     """The caller must hold `lock_history`."""
 
-    def __init__(self, call_store: StoreCaller, data_config: DataConfig, deployed_path: Path, tolerance: float) -> None:
+    def __init__(
+        self,
+        call_store: StoreCaller,
+        data_config: DataConfig,
+        deployed_path: Path,
+        tolerance: float,
+        history_count: int | None = None,
+    ) -> None:
+        self._history_count = history_count
         self._call_store = call_store
         self._data_config = data_config
         self._deployed_path = deployed_path
@@ -100,29 +137,38 @@ class ModelFollower:
 
     def update_deployment(self) -> str:
         """Return `unchanged`, `alarm`, `not_better` or `promoted`."""
-        state = self._call_store(fetch_store_state)
+        state = self._fetch_state()
         if state.alarms:
             return self._log_outcome("alarm", alarms=state.alarms)
         inputs, version = (state, list_files(self._data_config.path)), state.candidate_version
         if inputs == self._last_inputs and self._deployed_path.exists():
             return "unchanged"
         if version != self._downloaded_version:
-            self._call_store(lambda client: export_certified_version(client, version, self._candidate_path))
+            path = self._candidate_path
+            self._call_store(
+                lambda client: export_certified_version(client, version, path, None, load_earlier_export(path))
+            )
             self._downloaded_version = version
         candidate, rng = Scorer(self._candidate_path), np.random.default_rng(0)
         records = self._sample_records(candidate.schema, rng)
-        deployed_auprc, is_calibrated = self._measure_deployed_model(candidate, records, state)
-        adaptation = adapt_file(self._candidate_path, records, rng, is_calibrated)
-        fields = {"version": version, "auprc": adaptation.auprcs["adapted"], "deployed_auprc": deployed_auprc}
-        if deployed_auprc is not None and adaptation.auprcs["adapted"] <= deployed_auprc - self._tolerance:
-            self._last_inputs = inputs
-            return self._log_outcome("not_better", **fields)
-        state = self._call_store(fetch_store_state)
+        deployed = self._measure_deployed_model(candidate, records, state)
+        adaptation = adapt_file(self._candidate_path, records, rng, deployed.is_calibrated)
+        fields = {"version": version, "auprc": adaptation.auprcs["adapted"], "deployed_auprc": deployed.auprc}
+        if deployed.auprc is not None:
+            loss = deployed.auprc - adaptation.auprcs["adapted"]
+            if loss >= 0 and (deployed.loss + loss >= self._tolerance or version == deployed.version):
+                self._last_inputs = inputs
+                return self._log_outcome("not_better", **fields)
+            adaptation.metadata[LOSS_KEY] = str(max(0.0, deployed.loss + loss))
+        state = self._fetch_state()
         if state.alarms or self._is_undone(version, state):
             return self._log_outcome("alarm", alarms=state.alarms or ("rollback",))
-        self._promote_model(version, adaptation.content)
+        self._promote_model(version, adaptation.encode_file())
         self._last_inputs = inputs
         return self._log_outcome("promoted", **fields, split="time" if records.is_split_by_time else "random")
+
+    def _fetch_state(self) -> StoreState:
+        return self._call_store(lambda client: fetch_store_state(client, self._tolerance))
 
     def _sample_records(self, schema: FeatureSchema, rng: np.random.Generator) -> BankRecords:
         return sample_records(LocalData(self._data_config, schema, rng, self._directory / "state"), schema, rng)
@@ -130,12 +176,9 @@ class ModelFollower:
     def _is_undone(self, version: int, state: StoreState) -> bool:
         return self._call_store(lambda client: fetch_is_undone(client, version, state.rollback_version))
 
-    def _measure_deployed_model(
-        self, candidate: Scorer, records: BankRecords, state: StoreState
-    ) -> tuple[float | None, bool]:
-        """Return its AUPRC, or None if any candidate may replace it, and whether it is calibrated."""
+    def _measure_deployed_model(self, candidate: Scorer, records: BankRecords, state: StoreState) -> _DeployedModel:
         if not self._deployed_path.exists():
-            return None, False
+            return _DeployedModel()
         deployed = Scorer(self._deployed_path)
         if (deployed.schema, deployed.metadata.get(CONSORTIUM_KEY)) != (
             candidate.schema,
@@ -145,18 +188,24 @@ class ModelFollower:
         version = deployed.metadata.get("parent_version") or deployed.metadata.get("version", "")
         is_calibrated = deployed.calibration is not None
         if version.isdecimal() and self._is_undone(int(version), state):
-            return None, is_calibrated
+            return _DeployedModel(is_calibrated)
         trained_check = TrainedFraudCheck(self._deployed_path, deployed.model)
         trained_check.add_records(records.validation)
         if problem := trained_check.find_problem():
             logger.warning("%s", problem)
-        return records.measure_auprc(records.score_validation(deployed.score_dataset)), is_calibrated
+        auprc = records.measure_auprc(records.score_validation(deployed.score_dataset))
+        loss = float(deployed.metadata.get(LOSS_KEY, 0))
+        return _DeployedModel(is_calibrated, auprc, loss, int(version) if version.isdecimal() else None)
 
     def _promote_model(self, version: int, content: bytes) -> None:
         name = f"{time.strftime('%Y%m%dT%H%M%SZ', time.gmtime())}-version-{version}.safetensors"
         write_file_atomically(self._directory / name, content)
         mode = self._deployed_path.stat().st_mode & 0o777 if self._deployed_path.exists() else 0o600
         write_file_atomically(self._deployed_path, content, mode)
+        if self._history_count is not None:
+            earlier_paths = sorted(set(self._directory.glob("*Z-version-*.safetensors")) - {self._directory / name})
+            for path in earlier_paths[: max(0, len(earlier_paths) + 1 - self._history_count)]:
+                path.unlink()
 
     def _log_outcome(self, outcome: str, **fields: object) -> str:
         logger.log(logging.WARNING if outcome == "alarm" else logging.INFO, outcome, extra=fields)

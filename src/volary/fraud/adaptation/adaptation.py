@@ -36,10 +36,13 @@ def adapt_model(shared: FraudModel, trees: TreeModel, records: BankRecords, rng:
 
 
 class Adaptation(NamedTuple):
-    content: bytes
-    """Of the model file."""
+    model: AdaptedModel
+    metadata: dict[str, str]
     auprcs: dict[str, float]
     """On the held-out records, of each component and of `adapted`."""
+
+    def encode_file(self) -> bytes:
+        return encode_tensors(self.model.tensors, self.metadata)
 
 
 def adapt_file(
@@ -55,9 +58,7 @@ def adapt_file(
     if is_calibrated or CALIBRATION_KEY in metadata:
         metadata[CALIBRATION_KEY] = msgspec.json.encode(records.fit_calibration(scores[-1])).decode()
     auprcs = map(records.measure_auprc, scores)
-    return Adaptation(
-        encode_tensors(model.tensors, metadata), dict(zip((*COMPONENT_NAMES, "adapted"), auprcs, strict=True))
-    )
+    return Adaptation(model, metadata, dict(zip((*COMPONENT_NAMES, "adapted"), auprcs, strict=True)))
 
 
 def select_fine_tuned(

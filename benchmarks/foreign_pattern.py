@@ -1,0 +1,128 @@
+"""Time how long a pattern that three banks have labelled takes to reach another bank's deployed model.
+
+    python -m benchmarks.foreign_pattern DIRECTORY [--seed 0] [--tolerances 0 0.005]
+
+Real processes, in a private network namespace: 3 replicas, one `volary train` per bank, and one `volary follow` per
+tolerance at each of two banks that lack the pattern. Its frauds arrive in a new day's file, so no holdout has them.
+Recall is on the following bank's own records with the pattern, at its false-positive rate of 1%.
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import subprocess
+import time
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from benchmarks.upgrade import ADMIN_CONFIG, NEW_CHECKOUT, Nodes, create_store, get_environment, run_command
+from volary import Scorer
+from volary.evaluation.ranking import rank_scores
+from volary.fraud.input.dataset import encode_columns
+from volary.testbed.network import enter_private_network, run_batch
+from volary.testbed.synthetic import create_generator
+
+DAY_COUNT, MATURITY_DAYS, DAY_SECONDS = 100, 30, 86400
+LABELLING_BANKS, FOLLOWING_BANKS = (0, 1, 2), (3, 4)
+PATTERN_FRAUD_COUNT = 30
+"""At each labelling bank."""
+FALSE_POSITIVE_RATE = 0.01
+
+
+def add_pattern(columns, rows, rng):
+    """Turn `rows` into frauds with an unusual value in each of three columns."""
+    for name in ("payment_count_30d", "distinct_merchant_count_7d", "merchant_visit_count"):
+        columns[name][rows] = np.nanquantile(columns[name], rng.uniform(0.93, 1, len(rows))).astype(columns[name].dtype)
+    columns["is_fraud"][rows] = True
+
+
+def write_days(path, columns, first_day, day_count):
+    days = np.linspace(first_day, first_day + day_count, len(columns["is_fraud"]), endpoint=False)
+    times = (1_700_000_000 + days * DAY_SECONDS).astype("datetime64[s]")
+    pq.write_table(pa.table(columns | {"booked": times}), "pending.parquet")
+    Path("pending.parquet").replace(path)
+
+
+def add_bank(generator, index):
+    member_id = f"bank-{index}/trainer"
+    run_command(NEW_CHECKOUT, "consortium", "request", member_id)
+    run_command(NEW_CHECKOUT, "consortium", "add", ADMIN_CONFIG, "--bank", f"bank-{index}", f"{member_id}.csr")
+    Path(f"bank-{index}/records").mkdir()
+    write_days(f"bank-{index}/records/0.parquet", generator.generate_trainer_columns(index, 0)[0], 0, DAY_COUNT)
+    with Path(f"{member_id}.toml").open("a") as file:
+        file.write(f'\n[data]\npath = "records"\ntime_column = "booked"\nlabel_maturity_days = {MATURITY_DAYS}\n')
+        file.write("\n[schedule]\nstep_count = 256\nwork_period_seconds = 5\n")
+    return member_id
+
+
+def measure_model(path, generator, bank):
+    """Return the recall on the pattern, and the AUPRC on new records without it."""
+    scorer, columns = Scorer(path), generator.generate_trainer_columns(bank, 1)[0]
+    labels, scores = columns["is_fraud"].copy(), scorer.score_dataset(encode_columns(scorer.schema, columns))
+    add_pattern(columns, rows := np.flatnonzero(~labels)[:1000], np.random.default_rng(0))
+    ranking = rank_scores(scores, labels)
+    pattern_scores = scorer.score_dataset(encode_columns(scorer.schema, columns).select_rows(rows))
+    recall = np.mean(pattern_scores > ranking.find_threshold(FALSE_POSITIVE_RATE))
+    return round(float(recall), 2), round(ranking.compute_auprc(1.0), 3)
+
+
+def start_follower(stack, bank, tolerance):
+    path = f"bank-{bank}/deployed-{tolerance}"
+    command = ["volary", "follow", f"bank-{bank}/trainer.toml", path, "--tolerance", str(tolerance)]
+    with Path(f"{path}.log").open("ab") as log:
+        process = stack.enter_context(subprocess.Popen(command, env=get_environment(NEW_CHECKOUT), stderr=log))
+    stack.callback(process.terminate)
+    return path
+
+
+def run_benchmark(stack, options):
+    nodes, rng = stack.enter_context(contextlib.closing(Nodes())), np.random.default_rng(options.seed)
+    generator = create_generator(
+        "payments", seed=options.seed, bank_count=options.bank_count, mean_record_count=200_000
+    )
+    create_store(nodes, options, generator)
+    for member_id in [add_bank(generator, index) for index in range(options.bank_count)]:
+        nodes.restart_node(NEW_CHECKOUT, member_id)
+    paths = {start_follower(stack, bank, value): bank for bank in FOLLOWING_BANKS for value in options.tolerances}
+    time.sleep(options.initial_seconds)
+    for bank in range(options.bank_count):
+        columns = generator.generate_trainer_columns(bank, 2)[0]
+        row_count = len(generator.generate_trainer_columns(bank, 0)[0]["is_fraud"]) // DAY_COUNT
+        if bank in LABELLING_BANKS:
+            add_pattern(columns, np.arange(PATTERN_FRAUD_COUNT), rng)
+        day = {name: values[:row_count] for name, values in columns.items()}
+        write_days(f"bank-{bank}/records/1.parquet", day, DAY_COUNT, 1)
+    start_time = time.monotonic()
+    while (seconds := time.monotonic() - start_time) < options.duration_seconds:
+        run_command(NEW_CHECKOUT, "export", ADMIN_CONFIG, "head")
+        figures = {path: measure_model(path, generator, bank) for path, bank in paths.items()}
+        figures["head"] = measure_model("head", generator, FOLLOWING_BANKS[0])
+        print(json.dumps({"seconds": round(seconds), "recall_and_auprc": figures}), flush=True)
+        time.sleep(60 - (time.monotonic() - start_time) % 60)
+    nodes.check_running()
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("directory", type=Path)
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--bank-count", type=int, default=12)
+    parser.add_argument("--tolerances", type=float, nargs="+", default=[0, 0.005])
+    parser.add_argument("--initial-seconds", type=float, default=620)
+    parser.add_argument("--duration-seconds", type=float, default=910)
+    parser.set_defaults(old_checkout=NEW_CHECKOUT, parameter_count=200_000)
+    options = parser.parse_args()
+    enter_private_network()
+    run_batch("ip", ["link set lo up"])
+    options.directory.mkdir(parents=True)
+    os.chdir(options.directory)
+    with contextlib.ExitStack() as stack:
+        run_benchmark(stack, options)
+
+
+if __name__ == "__main__":
+    main()
