@@ -79,6 +79,7 @@ def parse_arguments():
     parser.add_argument("--duration", type=float, default=60)
     parser.add_argument("--burst", type=float, nargs=3, default=(0, 0, 0), metavar=("RATE", "START", "END"))
     parser.add_argument("--reconnect-at", type=float, help="seconds after the load starts: drop every connection")
+    parser.add_argument("--cold-start", type=float, nargs=2, metavar=("BANKS", "START"), help="they download the model")
     parser.add_argument("--process-count", type=int, default=8, help="generator processes on this machine")
     parser.add_argument("--replica-count", type=int, default=5, help="run")
     parser.add_argument("--replica-mbps", type=float, default=1000, help="run")

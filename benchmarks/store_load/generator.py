@@ -8,6 +8,7 @@ import random
 import time
 
 from benchmarks.store_load.setup import TRAINERS_PER_BANK, create_payloads, get_trainer_id
+from volary.client.download import CONCURRENT_FETCH_COUNT
 from volary.client.store_client import POLL_SECONDS, StoreClient
 from volary.codec.sparse import get_max_payload_size
 from volary.concurrency import cancel_tasks, map_concurrently
@@ -22,6 +23,7 @@ from volary.trainer.sender import LARGE_UPDATE_SIZE
 
 CLIENT_TIMEOUT = 120
 CONNECT_CONCURRENCY = 12
+LAG_INTERVAL = 0.05
 RESOLVED_STATES = (UpdateState.MERGED, UpdateState.REJECTED)
 
 
@@ -72,6 +74,19 @@ class Identity:
             if self.index % TRAINERS_PER_BANK == 0:
                 await self._download_deltas(previous_version + 1, head.manifest)
 
+    async def download_model(self, start_time, path):
+        """Append the duration and the transferred size to `path`."""
+
+        async def download_chunk(name):
+            await self._client.get_blob(BlobKind.CHUNK, name, received := bytearray())
+            return len(received)
+
+        await asyncio.sleep(start_time - time.time())
+        snapshot = await self._client.get_snapshot(self._version)
+        size = sum(await map_concurrently(download_chunk, snapshot.chunk_hashes, CONCURRENT_FETCH_COUNT))
+        with path.open("a") as file:
+            print(time.time() - start_time, size, file=file)
+
     async def _check_outcome(self, head):
         outcome = head.response.outcome
         if self._update_id and outcome is None and head.response.last_sequence > self._sequence:
@@ -89,6 +104,15 @@ class Identity:
         )
         for manifest in [*(decode_object(data, Manifest) for data in skipped), newest]:
             await self._client.get_blob(BlobKind.DELTA, manifest.delta_hash)
+
+
+async def record_loop_lag(path):
+    """A late timer shows that this process, and not the store, adds to the measured latency."""
+    with path.open("w") as file:
+        while True:
+            due_time = time.monotonic() + LAG_INTERVAL
+            await asyncio.sleep(LAG_INTERVAL)
+            print(time.monotonic() - due_time, file=file)
 
 
 async def generate_load(run, indices, options, history_path, wait_for_start):
@@ -124,17 +148,30 @@ async def generate_load(run, indices, options, history_path, wait_for_start):
         await clients[0].get_roster()
         for client in clients[1:]:  # A running trainer has the roster already.
             client.replace_replica_list(clients[0].replica_list)
-        await map_concurrently(Identity.connect, identities, concurrency=CONNECT_CONCURRENCY)
-        start_time = await asyncio.to_thread(wait_for_start)
-        await map_concurrently(Identity.connect, identities, concurrency=CONNECT_CONCURRENCY)
-        gc.freeze()
-        gc.set_threshold(100_000)
         async with asyncio.TaskGroup() as group:
-            loops = [group.create_task(identity.follow_head()) for identity in identities]
+            loops = []
+
+            async def start_identity(identity):
+                await identity.connect()
+                loops.append(group.create_task(identity.follow_head()))
+
+            await map_concurrently(start_identity, identities, concurrency=CONNECT_CONCURRENCY)
+            start_time = await asyncio.to_thread(wait_for_start)
+            gc.freeze()
+            gc.set_threshold(100_000)
             if get_max_payload_size(run.layout) >= LARGE_UPDATE_SIZE:
                 loops += [group.create_task(client.maintain_upload_path()) for client in clients]
             await asyncio.sleep(start_time - time.time())
             loops.append(group.create_task(submit_updates(group)))
+            loops.append(group.create_task(record_loop_lag(history_path.with_suffix(".lag"))))
+            if options.cold_start:
+                bank_count, cold_start_time = int(options.cold_start[0]), start_time + options.cold_start[1]
+                bank_stride = run.identity_count // TRAINERS_PER_BANK // bank_count * TRAINERS_PER_BANK
+                loops += [
+                    group.create_task(identity.download_model(cold_start_time, history_path.with_suffix(".cold")))
+                    for identity in identities
+                    if identity.index % bank_stride == 0 and identity.index // bank_stride < bank_count
+                ]
             if options.reconnect_at is not None:
                 await asyncio.sleep(start_time + options.reconnect_at - time.time())
                 await asyncio.gather(*(identity.drop_connections() for identity in identities))

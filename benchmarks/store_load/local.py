@@ -9,6 +9,7 @@ import sys
 import threading
 import time
 from ipaddress import IPv4Address
+from pathlib import Path
 
 import psutil
 
@@ -62,13 +63,23 @@ def configure_paths(options, network, stack):
                 )
 
 
+def count_accepted_connections(process_id):
+    lines = Path(f"/proc/{process_id}/net/snmp").read_text().splitlines()
+    names, values = (line.split() for line in lines if line.startswith("Tcp:"))
+    return int(values[names.index("PassiveOpens")])
+
+
 def read_usage(replicas, network):
     """Return cumulative CPU seconds by process kind and link bytes, as means over `replicas` (index to process)."""
     usage = dict.fromkeys(("api_cores", "step_cores", "etcd_cores", "ingress_bytes", "egress_bytes"), 0.0)
+    usage |= {"event_loop_cores": 0.0, "accepted_connections": 0.0}
     for index, replica in replicas.items():
         traffic = network.read_traffic()[f"store{index}"]
         usage["ingress_bytes"] += traffic.received_bytes / len(replicas)
         usage["egress_bytes"] += traffic.sent_bytes / len(replicas)
+        loop_thread = next(thread for thread in replica.threads() if thread.id == replica.pid)
+        usage["event_loop_cores"] += (loop_thread.user_time + loop_thread.system_time) / len(replicas)
+        usage["accepted_connections"] += count_accepted_connections(replica.pid) / len(replicas)
         for process in (replica, *replica.children()):
             kind = "api" if process is replica else "etcd" if process.name() == "etcd" else "step"
             usage[f"{kind}_cores"] += sum(process.cpu_times()[:2]) / len(replicas)

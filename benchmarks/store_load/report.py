@@ -2,6 +2,7 @@
 
 import math
 from collections import Counter
+from pathlib import Path
 
 import msgspec
 import numpy as np
@@ -103,6 +104,18 @@ def summarize_intervals(record):
     }
 
 
+def read_samples(history_paths, suffix):
+    """Return the rows of numbers in the generators' files with `suffix`."""
+    paths = filter(Path.exists, (path.with_suffix(suffix) for path in history_paths))
+    return [list(map(float, line.split())) for path in paths for line in path.read_text().splitlines()]
+
+
+def summarize_cold_start(rows):
+    """Only the banks that finished count."""
+    seconds, sizes = zip(*rows, strict=True)
+    return {"bank_count": len(rows), "seconds": compute_percentiles(seconds), "total_bytes": int(sum(sizes))}
+
+
 async def create_report(run, history_paths):
     record, manifests = await collect_record(run, history_paths)
     metrics = await read_metrics(run)
@@ -116,6 +129,8 @@ async def create_report(run, history_paths):
         "violations": dict(Counter(violation.code for violation in find_violations(record))),
         "faults": msgspec.to_builtins(summarize_faults(record)),
         "intervals": summarize_intervals(record),
+        "generator_lag_seconds": compute_percentiles(read_samples(history_paths, ".lag")),
+        "cold_start": summarize_cold_start(rows) if (rows := read_samples(history_paths, ".cold")) else None,
         "parameter_count": run.layout.size,
         "identity_count": run.identity_count,
         "version_count": len(entries),

@@ -14,6 +14,10 @@ Item = TypeVar("Item")
 Result = TypeVar("Result")
 
 RETRYABLE_ERRORS = (UnavailableError, RefusalError, OSError, sqlite3.OperationalError)
+REQUEST_STAGGER_SECONDS = 0.05
+"""For batches that are requests to another process. A request costs about ten times as much CPU time as an item."""
+
+_TIMER_RESOLUTION = 0.001
 
 logger = logging.getLogger(__name__)
 
@@ -21,7 +25,9 @@ logger = logging.getLogger(__name__)
 class Batcher(Generic[Item, Result]):
     """Group commit: items that arrive while `concurrency` batches run form the next batch. It never waits for more.
 
-    An item is always handled by a call of `process` that starts after the item was enqueued.
+    An item is always handled by a call of `process` that starts after the item was enqueued. While a batch runs,
+    another starts only if it is full or `stagger_seconds` after the last start, so the request rate does not grow with
+    the rate of items. A caller that waits for each result is never delayed.
     """
 
     def __init__(
@@ -31,6 +37,7 @@ class Batcher(Generic[Item, Result]):
         concurrency: int,
         max_batch_size: int,
         get_size: Callable[[Item], int] = lambda _: 1,
+        stagger_seconds: float = 0.0,
     ) -> None:
         self._process = process
         self._concurrency = concurrency
@@ -38,7 +45,9 @@ class Batcher(Generic[Item, Result]):
         self._get_size = get_size
         self._queue: deque[tuple[Item, asyncio.Future[Result]]] = deque()
         self._workers: set[asyncio.Task[None]] = set()
-        self._active_count = 0
+        self._stagger_seconds = stagger_seconds
+        self._next_start_time = 0.0
+        self._active_count = self._running_count = 0
         self.queued_size = 0
 
     def enqueue(self, item: Item) -> asyncio.Future[Result]:
@@ -67,13 +76,20 @@ class Batcher(Generic[Item, Result]):
         return batch
 
     async def _drain_queue(self) -> None:
+        loop = asyncio.get_running_loop()
         try:
-            while batch := self._take_batch():
-                await self._run_batch(batch)
+            while self._queue:
+                delay = self._next_start_time - loop.time()
+                if self._running_count and self.queued_size < self._max_batch_size and delay > _TIMER_RESOLUTION:
+                    await asyncio.sleep(delay)
+                else:
+                    self._next_start_time = loop.time() + self._stagger_seconds
+                    await self._run_batch(self._take_batch())
         finally:
             self._active_count -= 1
 
     async def _run_batch(self, batch: list[tuple[Item, asyncio.Future[Result]]]) -> None:
+        self._running_count += 1
         try:
             results = await self._process([item for item, _ in batch])
             for (_, future), result in zip(batch, results, strict=True):
@@ -84,9 +100,16 @@ class Batcher(Generic[Item, Result]):
                 if not future.done():
                     future.set_exception(error)
         finally:
+            self._running_count -= 1
             for _, future in batch:
                 if not future.done():
                     future.cancel()
+
+
+def _wake_waiters(waiters: Iterable[asyncio.Future[None]]) -> None:
+    for waiter in waiters:
+        if not waiter.done():
+            waiter.set_result(None)
 
 
 class Notifier:
@@ -96,9 +119,7 @@ class Notifier:
         self._waiters: set[asyncio.Future[None]] = set()
 
     def notify_all(self) -> None:
-        for waiter in self._waiters:
-            if not waiter.done():
-                waiter.set_result(None)
+        _wake_waiters(self._waiters)
 
     async def wait(self, timeout: float) -> None:
         waiter: asyncio.Future[None] = asyncio.get_running_loop().create_future()
@@ -109,6 +130,28 @@ class Notifier:
                     await waiter
         finally:
             self._waiters.discard(waiter)
+
+
+class PacedNotifier(Notifier):
+    """Wakes `batch_size` tasks at a time, so that other work runs between them."""
+
+    def __init__(self, batch_size: int, interval: float) -> None:
+        super().__init__()
+        self._batch_size = batch_size
+        self._interval = interval
+        self._due_waiters: deque[asyncio.Future[None]] = deque()
+
+    def notify_all(self) -> None:
+        is_waking = bool(self._due_waiters)
+        self._due_waiters.extend(self._waiters)
+        self._waiters.clear()
+        if not is_waking:
+            self._wake_batch()
+
+    def _wake_batch(self) -> None:
+        _wake_waiters([self._due_waiters.popleft() for _ in range(min(self._batch_size, len(self._due_waiters)))])
+        if self._due_waiters:
+            asyncio.get_running_loop().call_later(self._interval, self._wake_batch)
 
 
 def retrieve_exception(task: asyncio.Task[Result]) -> None:

@@ -15,9 +15,11 @@ from volary.codec.snapshot import describe_snapshot
 from volary.identity.quorum import verify_model_certificate
 from volary.identity.roster import compute_roster_hash
 from volary.identity.signatures import Signer, Verifier
+from volary.protocol.chain import MergedUpdate, VersionRecord
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
 from volary.protocol.errors import IntegrityError, UnavailableError
 from volary.protocol.messages import Acknowledgement, HeadStatement, Outcome, UpdateState, Witness
+from volary.protocol.outcome_tree import OutcomeTree, create_outcome_table
 from volary.protocol.statements import ModelStatement, OutcomeStatement, StateStatement
 from volary.protocol.update import compute_update_id
 from volary.store.quorum.verdicts import Answers, Verdict
@@ -177,6 +179,32 @@ async def test_false_outcome_is_not_accepted(cluster, liar, lie):
     await client.poll_head()
     polled = (await client.poll_head(1, update_id=update_id)).response.outcome
     assert (polled.state, polled.version) == (UpdateState.UNKNOWN if lie == "unknown" else UpdateState.PENDING, None)
+
+
+async def test_outcome_of_the_head_needs_no_certificate_of_its_own(cluster):
+    update_id = compute_update_id(cluster.create_update(trainer := cluster.trainer_ids[0])[0])
+    own, other = [
+        (await (await cluster.connect(member_id)).poll_head(update_id=update_id)).response
+        for member_id in (trainer, cluster.trainer_ids[-1])
+    ]
+    assert own.outcome == await cluster.replicas[1].outcomes.find_outcome(update_id)
+    assert own.outcome_proof and not own.signed_outcome
+    assert other.outcome == Outcome(update_id, own.outcome.state, version=1)
+    assert other.signed_outcome and not other.outcome_proof
+
+
+@pytest.mark.parametrize("forges_root", [False, True])
+async def test_outcome_from_a_forged_tree_is_not_accepted(cluster, liar, forges_root):
+    update_id = compute_update_id(cluster.create_update(trainer := cluster.trainer_ids[0])[0])
+    record = VersionRecord((MergedUpdate(update_id, trainer, 0, 0.125),), salt="1" * 64)
+    true, tree = liar.replica.publisher.publication, OutcomeTree(1, record)
+    statement = replace(true.statement, outcome_root=tree.root) if forges_root else true.statement
+    forged = dataclasses.replace(true, statement=statement, outcomes=tree)
+    liar.replace_method("publisher.wait_for_head", return_value(forged))
+    liar.replace_method("outcomes.get_cached_outcome", create_outcome_table(1, record).get)
+    error_type, message = (UnavailableError, TOO_FEW_SIGNATURES) if forges_root else (IntegrityError, "not in version")
+    with pytest.raises(error_type, match=message):
+        await (await connect_to_liar(cluster, trainer)).poll_head(update_id=update_id)
 
 
 @pytest.mark.parametrize("change", ["pin", "unpin", "reset", "roster"])

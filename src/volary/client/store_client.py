@@ -53,6 +53,7 @@ from volary.protocol.messages import (
     UploadProgress,
     Witness,
 )
+from volary.protocol.outcome_tree import compute_outcome_root
 from volary.protocol.roster import Role, Roster, Signed, decode_roster
 from volary.protocol.statements import (
     CertifiedSnapshot,
@@ -63,6 +64,7 @@ from volary.protocol.statements import (
 )
 from volary.protocol.update import UpdateHeader, UpdateStatement, compute_update_id
 from volary.protocol.verification import VerificationReports
+from volary.retry import SYSTEM_RANDOM
 
 T = TypeVar("T")
 Fresh = TypeVar("Fresh", OutcomeStatement, StateStatement)
@@ -121,6 +123,8 @@ class StoreClient:
         self._replica_list = ReplicaList()
         self._cached_manifest = b""
         self._fresh_head_time = -math.inf
+        self._interval_scale = SYSTEM_RANDOM.uniform(0.6, 1.0)
+        """Scales the freshness interval, so that trainers that start together do not need their proofs together."""
         signed_head = self.witness.head
         self._head = self.verifier.verify(signed_head, Head, Role.REPLICA)[0] if signed_head else None
 
@@ -242,7 +246,8 @@ class StoreClient:
 
         async def attempt(url: str, stall_timeout: float) -> VerifiedHead | ForkError:
             manifest, cached_head, start_time = self._cached_manifest, self.witness.head, time.monotonic()
-            needs_nonce = after < 0 or start_time - self._fresh_head_time > FRESHNESS_INTERVAL_SECONDS
+            max_age = FRESHNESS_INTERVAL_SECONDS * self._interval_scale
+            needs_nonce = after < 0 or start_time - self._fresh_head_time > max_age
             query = HeadQuery(
                 after,
                 0.0 if next(attempt_numbers) else timeout,
@@ -575,7 +580,11 @@ class StoreClient:
         manifest = decode_object(response.manifest, Manifest)
         if compute_hash(response.manifest) != statement.hash or manifest.version != statement.version:
             raise IntegrityError(f"manifest does not match the signed head of version {statement.version}")
-        if response.signed_outcome is not None:
+        if outcome is not None and response.outcome_proof is not None:
+            root = compute_outcome_root(_check_update_id(outcome, query.update_id), response.outcome_proof)
+            if root != statement.outcome_root:
+                raise IntegrityError(f"the outcome of update {query.update_id} is not in version {statement.version}")
+        elif response.signed_outcome is not None:
             signed_outcome = await self._trust.verify_statement(response.signed_outcome, OutcomeStatement, url)
             _check_nonce(signed_outcome.nonce, query.nonce)
             outcome = _check_update_id(signed_outcome.outcome, query.update_id)

@@ -80,6 +80,8 @@ class HeadStatement(Head, frozen=True, tag="Head"):
     """The newest rollback up to this version, or 0."""
     nonce: Nonce = ""
     """A client's. If it is set, no later version was committed before the client chose it."""
+    outcome_root: str = ""
+    """Of this version's `OutcomeTree`. Empty: the statement vouches for no outcome."""
 
 
 class UpdateState(StrEnum):
@@ -100,6 +102,13 @@ class Outcome(msgspec.Struct, frozen=True, omit_defaults=True):
     """The update is pending but no reachable replica holds it: its trainer submits the same bytes again."""
     scale: float | None = None
     """A merged update entered the merge with `weight` times `scale`. None before rule version 6."""
+
+
+class OutcomeProof(msgspec.Struct, frozen=True):
+    """The Merkle path from an outcome to `HeadStatement.outcome_root`."""
+
+    salt: bytes
+    siblings: Annotated[tuple[bytes, ...], msgspec.Meta(max_length=32)]
 
 
 class HeadQuery(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -123,7 +132,7 @@ class HeadQuery(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 class HeadResponse(msgspec.Struct, frozen=True):
-    """A quorum vouches for `head`, `manifest`, `rollback_version` and `signed_outcome`. The other fields are hints."""
+    """A quorum vouches for `head`, `manifest`, `rollback_version` and a proven outcome. Other fields are hints."""
 
     head: Signed
     manifest: bytes
@@ -144,8 +153,10 @@ class HeadResponse(msgspec.Struct, frozen=True):
     """The newest version that is a rollback, or 0. Work on an earlier base must be discarded."""
     lost_versions: VersionRanges = ()
     """Their numbers name no model, so a reader passes through them without using one."""
+    outcome_proof: OutcomeProof | None = None
+    """With `needs_quorum`, if the head's own version has decided `outcome`."""
     signed_outcome: Signed | None = None
-    """With `needs_quorum`: the `OutcomeStatement` of a final `outcome`, and with a nonce of any."""
+    """With `needs_quorum` and no `outcome_proof`: the `OutcomeStatement` of a final `outcome`, or with a nonce any."""
 
 
 class Witness(msgspec.Struct, frozen=True):

@@ -1,6 +1,5 @@
 """The head poll, and the check of a client's witness against the head."""
 
-import asyncio
 import contextlib
 from dataclasses import dataclass
 
@@ -59,18 +58,18 @@ class HeadApi:
         if query.is_starving is not None:  # A command that uses a trainer's certificate never sets it.
             self.contacts.record_trainer(caller.member_id, query.report)
         publication = await self.publisher.wait_for_head(query)
-        scope = get_attribution_scope(caller.member_id, caller.role)
-        outcome = scope.redact_outcome(self.outcomes.get_cached_outcome(query.update_id)) if query.update_id else None
-        signed_outcome = None
-        if not query.needs_quorum:
-            certificate = _omit_if_cached(publication.signed_head.certificate, query.cached_certificate)
-            signed_head = msgspec.structs.replace(publication.signed_head, certificate=certificate)
-        elif outcome is None or (outcome.version is None and not query.nonce):
+        if query.needs_quorum:
             publication, signed_head = await self._certify_head(publication, query)
         else:
-            (publication, signed_head), signed_outcome = await asyncio.gather(
-                self._certify_head(publication, query), self._certify_outcome(outcome.update_id, scope, query.nonce)
-            )
+            certificate = _omit_if_cached(publication.signed_head.certificate, query.cached_certificate)
+            signed_head = msgspec.structs.replace(publication.signed_head, certificate=certificate)
+        scope = get_attribution_scope(caller.member_id, caller.role)
+        outcome = scope.redact_outcome(self.outcomes.get_cached_outcome(query.update_id)) if query.update_id else None
+        outcome_proof = signed_outcome = None
+        if query.needs_quorum and outcome is not None and (outcome.version is not None or query.nonce):
+            outcome_proof = publication.outcomes.find_proof(outcome)
+            if outcome_proof is None:
+                signed_outcome = await self._certify_outcome(outcome.update_id, scope, query.nonce)
         view = self.ledger.view
         response = HeadResponse(
             head=signed_head,
@@ -85,6 +84,7 @@ class HeadApi:
             lost_versions=view.get_lost_versions(),
             last_sequence=view.get_last_sequence(caller.member_id),
             outcome=outcome,
+            outcome_proof=outcome_proof,
             signed_outcome=signed_outcome,
         )
         return create_json_response(response)

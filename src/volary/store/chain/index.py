@@ -17,7 +17,8 @@ from volary.protocol.chain import Manifest, VersionRecord
 from volary.protocol.durability import VersionRange
 from volary.protocol.encoding import decode_object
 from volary.protocol.errors import InputError, UnavailableError
-from volary.protocol.messages import Outcome, UpdateState
+from volary.protocol.messages import Outcome
+from volary.protocol.outcome_tree import create_outcome_table
 from volary.store.chain.history import Page, load_page
 from volary.store.chain.index_database import IndexDatabase
 from volary.store.ledger.transactions import Ledger
@@ -27,18 +28,6 @@ from volary.store.peers.replication import BlobDestroyedError, BlobUnreadableErr
 RECENT_VERSION_COUNT = 64
 _OUTCOME_TABLE_COUNT = 4
 """Every trainer of a new version asks for its outcome, so scanning the record for each would take quadratic time."""
-
-
-def _create_outcome_table(version: int, record: VersionRecord) -> dict[str, Outcome]:
-    outcomes = [
-        Outcome(merged.update_id, UpdateState.MERGED, merged.trainer, version, merged.weight, scale=scale)
-        for merged, scale in zip(record.merged, record.scales or itertools.repeat(None), strict=False)
-    ]
-    outcomes += [
-        Outcome(rejected.update_id, UpdateState.REJECTED, rejected.trainer, version, None, rejected.reason)
-        for rejected in record.rejected
-    ]
-    return {outcome.update_id: outcome for outcome in outcomes}
 
 
 class ChainIndex:
@@ -108,7 +97,7 @@ class ChainIndex:
 
     def _get_outcome_table(self, version: int) -> dict[str, Outcome]:
         if (table := self._outcome_tables.get(version)) is None:
-            table = self._outcome_tables[version] = _create_outcome_table(version, self._get_record(version))
+            table = self._outcome_tables[version] = create_outcome_table(version, self._get_record(version))
             if len(self._outcome_tables) > _OUTCOME_TABLE_COUNT:
                 del self._outcome_tables[min(self._outcome_tables)]
         return table

@@ -9,12 +9,14 @@ import math
 import time
 from dataclasses import dataclass
 
-from volary.concurrency import RETRYABLE_ERRORS, Notifier
+from volary.concurrency import RETRYABLE_ERRORS, PacedNotifier
 from volary.identity.signatures import Signer
 from volary.protocol.errors import UnavailableError
 from volary.protocol.messages import Head, HeadQuery, HeadStatement
+from volary.protocol.outcome_tree import OutcomeTree
 from volary.protocol.roster import Signed
 from volary.store.chain.index import ChainIndex
+from volary.store.chain.outcome_trees import OutcomeTrees
 from volary.store.commit.commit_times import CommitTimes
 from volary.store.commit.pacing import Pacing
 from volary.store.ledger.transactions import Ledger
@@ -24,6 +26,9 @@ MAX_VIEW_AGE_SECONDS = 2.0
 MAX_PUBLICATION_LAG_SECONDS = 5.0
 """So does one that cannot index a new head, for example on a full disk: its polls would hide every later version."""
 _RETRY_INTERVAL = 0.1
+_POLLS_PER_WAKE = 8
+_WAKE_INTERVAL = 0.004
+"""Answering all polls at once would delay every submit after a commit (journal/control-path.md)."""
 
 
 @dataclass(frozen=True)
@@ -33,6 +38,7 @@ class Publication:
     signed_head: Signed
     """With this replica's signature only."""
     manifest: bytes
+    outcomes: OutcomeTree
 
 
 class Publisher:
@@ -41,7 +47,8 @@ class Publisher:
         self._ledger = ledger
         self._chain = chain
         self._pacing = pacing
-        self._changed = Notifier()
+        self._changed = PacedNotifier(_POLLS_PER_WAKE, _WAKE_INTERVAL)
+        self.outcome_trees = OutcomeTrees(chain)
         self._lock = asyncio.Lock()
         self._announced_state: object = None
         self.commit_times = CommitTimes(chain)
@@ -77,10 +84,11 @@ class Publisher:
             self._lag_start_time = min(self._lag_start_time, time.monotonic())
             await self._chain.catch_up()
             rollback_version = self._ledger.view.control.get_rollback_version(head.version)
-            statement = HeadStatement(head.epoch, head.version, head.hash, rollback_version)
+            outcomes = self.outcome_trees.get_tree(head.version)
+            statement = HeadStatement(head.epoch, head.version, head.hash, rollback_version, outcome_root=outcomes.root)
             [manifest] = self._chain.get_manifests(head.version, head.version)
             self._observe_merges(self.publication.head.version if self.publication else 0)
-            self.publication = Publication(head, statement, self._signer.sign(statement), manifest)
+            self.publication = Publication(head, statement, self._signer.sign(statement), manifest, outcomes)
             self._lag_start_time = math.inf
         self._publication_time = view_time
 

@@ -10,7 +10,7 @@ from collections.abc import Awaitable, Callable, Sequence, Set
 
 import msgspec
 
-from volary.concurrency import Batcher, Notifier
+from volary.concurrency import REQUEST_STAGGER_SECONDS, Batcher, Notifier
 from volary.evaluation.state import EvaluationState
 from volary.protocol.chain import Rollback, Seal
 from volary.protocol.encoding import decode_object, encode_object
@@ -71,7 +71,10 @@ class Ledger:
         self._load_roster = load_roster
         self._reads = Batcher(self._read_changes, concurrency=1, max_batch_size=2**31)
         self._inbox_writes = Batcher(
-            self._write_inbox_batch, concurrency=INBOX_WRITE_CONCURRENCY, max_batch_size=MAX_BATCH_SIZE
+            self._write_inbox_batch,
+            concurrency=INBOX_WRITE_CONCURRENCY,
+            max_batch_size=MAX_BATCH_SIZE,
+            stagger_seconds=REQUEST_STAGGER_SECONDS,
         )
         self._needs_reload = False
         self.refresh_time = float("-inf")

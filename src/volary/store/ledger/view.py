@@ -3,7 +3,7 @@
 Invariant: a view equals the metadata store at one revision. It may be old, never mixed.
 """
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from typing import TypeVar
 
 import msgspec
@@ -162,6 +162,9 @@ class LedgerView:
         self.inbox: dict[str, InboxEntry] = {}
         self.pending: dict[str, InboxEntry] = {}
         """By update ID: entries after the head's cut."""
+        self._mergeable_ids: set[str] = set()
+        self._stale_ids: set[str] = set()
+        """Both hold pending updates of members after the seal's cut. They spare each submit a scan of the buffer."""
         self.verification_reports: dict[str, Signed] = {}
         """By member ID."""
         self.saved_rule_version = 0
@@ -194,10 +197,11 @@ class LedgerView:
     def apply_changes(self, changes: ReadResult, rosters: Mapping[str, Roster]) -> None:
         """Advance to `changes.revision`. `rosters` holds the roster that `changes` names, if it names one."""
         previous_cut, started_count = self.head.cut, len(self.inbox)
+        new_ids: list[str] = []
         self._entries.update((entry.key, entry) for entry in changes.entries)
         for entry in changes.entries:
             if entry.key.startswith(INBOX_PREFIX):
-                self._apply_inbox_entry(entry)
+                new_ids.append(self._apply_inbox_entry(entry))
             else:
                 self._apply_singleton(entry, rosters)
         for entry in changes.entries:
@@ -217,13 +221,26 @@ class LedgerView:
             self.parameters = select_parameters(self.roster, self.inbox)
         if self.head.cut != previous_cut:
             self.pending = {key: entry for key, entry in self.pending.items() if entry.revision > self.head.cut}
+        if any(entry.key in (HEAD_KEY, SEAL_KEY, ROSTER_KEY) for entry in changes.entries):
+            self._mergeable_ids, self._stale_ids, new_ids = set(), set(), list(self.pending)
+        if self._key_revisions.keys() >= {SEAL_KEY, ROSTER_KEY}:
+            self._classify_updates(self.pending[update_id] for update_id in new_ids)
         self.revision = changes.revision
 
-    def _apply_inbox_entry(self, entry: Entry) -> None:
+    def _classify_updates(self, entries: Iterable[InboxEntry]) -> None:
+        max_staleness = self.roster.parameters.max_staleness
+        for entry in entries:
+            reason = get_rejection_reason(entry.update, self.seal.version, max_staleness, self.roster)
+            if entry.revision > self.seal.cut and reason != "revoked":
+                (self._stale_ids if reason else self._mergeable_ids).add(entry.update.update_id)
+
+    def _apply_inbox_entry(self, entry: Entry) -> str:
+        """Return the update's ID."""
         trainer = entry.key.removeprefix(INBOX_PREFIX)
         value = decode_object(entry.value, InboxValue)
         update = BufferEntry(value.update_id, trainer, value.base_version)
         self.inbox[trainer] = self.pending[value.update_id] = InboxEntry(update, value.sequence, entry.revision)
+        return value.update_id
 
     def _apply_singleton(self, entry: Entry, rosters: Mapping[str, Roster]) -> None:
         self._key_revisions[entry.key] = entry.revision
@@ -266,28 +283,15 @@ class LedgerView:
         """Return the trainers that are known to have sent an update by revision `cut`, which is a current seal's."""
         return {trainer for trainer, entry in self.inbox.items() if entry.revision <= cut or entry.sequence > 1}
 
-    def _list_rejection_reasons(self) -> list[str | None]:
-        """One element for each update that the next version would decide: None if it is mergeable."""
-        max_staleness = self.roster.parameters.max_staleness
-        reasons = {
-            update_id: get_rejection_reason(entry.update, self.seal.version, max_staleness, self.roster)
-            for update_id, entry in self.pending.items()
-            if entry.revision > self.seal.cut
-        }
-        return [reason for update_id, reason in reasons.items() if reason or update_id not in self.unreachable_ids]
-
     def count_mergeable_updates(self) -> int:
         """Count the updates that the next seal would take, without the stale and revoked ones."""
-        return self._list_rejection_reasons().count(None)
+        return len(self._mergeable_ids) - len(self._mergeable_ids.intersection(self.unreachable_ids))
 
     def can_seal(self) -> bool:
         """A stale update counts: its trainer cannot submit again before a version rejects it."""
         if self.is_sealed or self.control.is_halted:
             return False
-        buffer_size = self.parameters.buffer_size
-        if len(self.pending) < buffer_size:
-            return False
-        return sum(reason != "revoked" for reason in self._list_rejection_reasons()) >= buffer_size
+        return self.count_mergeable_updates() + len(self._stale_ids) >= self.parameters.buffer_size
 
     def get_sealed_buffer(self) -> SealedBuffer | None:
         if not self.is_sealed:

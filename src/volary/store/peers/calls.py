@@ -19,7 +19,7 @@ from urllib.parse import urlencode
 import msgspec
 
 from volary.client.transport import Request, StallError, Transport
-from volary.concurrency import Batcher, cancel_tasks
+from volary.concurrency import REQUEST_STAGGER_SECONDS, Batcher, cancel_tasks
 from volary.identity.certificates import REPLICA_DNS_NAME, read_fingerprint
 from volary.identity.signatures import Verifier
 from volary.protocol.blobs import BlobKind, verify_blob
@@ -34,7 +34,6 @@ HEARTBEAT_INTERVAL = 0.4
 MAX_QUEUED_BYTES_PER_PEER = 32 * 2**20
 MAX_PUSH_BYTES = 2**20
 PUSH_CONCURRENCY = 4
-"""Low, so that small blobs form batches."""
 LARGE_PUSH_CONCURRENCY = 12
 """With three replicas left, each pushes 27 payloads a second, which take up to 0.4 s at a round trip of 30 ms."""
 
@@ -155,6 +154,7 @@ class Peers:
                 concurrency=LARGE_PUSH_CONCURRENCY if is_large else PUSH_CONCURRENCY,
                 max_batch_size=MAX_PUSH_BYTES,
                 get_size=lambda push: len(push.blob.data),
+                stagger_seconds=0.0 if is_large else REQUEST_STAGGER_SECONDS,
             )
         if (queue := self._push_queues[key]).queued_size >= MAX_QUEUED_BYTES_PER_PEER:
             return None

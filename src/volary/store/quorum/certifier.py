@@ -9,7 +9,7 @@ import functools
 from collections.abc import Awaitable, Callable, Collection, Sequence
 from typing import TypeVar
 
-from volary.concurrency import RETRYABLE_ERRORS, Batcher, cancel_tasks, retrieve_exception
+from volary.concurrency import REQUEST_STAGGER_SECONDS, RETRYABLE_ERRORS, Batcher, cancel_tasks, retrieve_exception
 from volary.identity.signatures import Signer, Verifier
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import IntegrityError, UnavailableError
@@ -29,7 +29,7 @@ MODEL_TIMEOUT_SECONDS = 60.0
 """The same for a `ModelStatement`, for which a signer may have to rebuild the version."""
 
 _REQUEST_CONCURRENCY = 2
-"""Per signer and type of statement. Low, so that statements form batches."""
+"""Per signer and type of statement."""
 _MAX_RETRY_DELAY_SECONDS = 0.2
 _REFUTATION_TIMEOUT_SECONDS = 1.5
 _CACHED_CERTIFICATE_COUNT = 64
@@ -141,7 +141,12 @@ class Certifier:
         # Each type has its own queue, so that a step or a model, which takes seconds, delays no acknowledgement.
         if (key := (member_id, statement_type)) not in self._queues:
             send_batch = functools.partial(self._send_batch, member_id)
-            self._queues[key] = Batcher(send_batch, concurrency=_REQUEST_CONCURRENCY, max_batch_size=MAX_BATCH_SIZE)
+            self._queues[key] = Batcher(
+                send_batch,
+                concurrency=_REQUEST_CONCURRENCY,
+                max_batch_size=MAX_BATCH_SIZE,
+                stagger_seconds=REQUEST_STAGGER_SECONDS,
+            )
         backoff = Backoff(timeout, max_delay=_MAX_RETRY_DELAY_SECONDS)
         while (answer := await self._queues[key].enqueue(body)) is Verdict.PENDING and not backoff.is_expired:
             await backoff.wait()

@@ -20,6 +20,7 @@ from volary.protocol.messages import Acknowledgement, HeadStatement, Outcome, Up
 from volary.protocol.statements import ModelStatement, OutcomeStatement, StateStatement, StepStatement
 from volary.store.blobs.payload_log import PayloadLog
 from volary.store.chain.index import ChainIndex
+from volary.store.chain.outcome_trees import OutcomeTrees
 from volary.store.chain.outcomes import Outcomes
 from volary.store.ledger.transactions import Ledger
 from volary.store.ledger.view import LedgerView
@@ -58,6 +59,7 @@ class Confirmations:
     ledger: Ledger
     chain: ChainIndex
     outcomes: Outcomes
+    outcome_trees: OutcomeTrees
     payloads: PayloadLog
     chain_verifier: ChainVerifier
     model_hashes: ModelHashes
@@ -139,7 +141,9 @@ class Confirmations:
         is_outdated = bool(head.nonce) and head.version < self.chain_verifier.head.version
         if is_outdated or head.rollback_version != self.ledger.view.control.get_rollback_version(head.version):
             return Verdict.REFUTED
-        return self._check_version(head)
+        if (verdict := self._check_version(head)) is not Verdict.CONFIRMED or not head.outcome_root:
+            return verdict
+        return _to_verdict(head.outcome_root == self.outcome_trees.get_tree(head.version).root)
 
     def _check_acknowledgement(self, acknowledgement: Acknowledgement) -> Verdict:
         """The update's ID covers `sequence` and `base_version`, which the chain's index does not hold."""

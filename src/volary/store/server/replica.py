@@ -170,6 +170,7 @@ class Replica:
             ledger=ledger,
             chain=chain,
             outcomes=self.outcomes,
+            outcome_trees=self.publisher.outcome_trees,
             payloads=blobs.directory.payloads,
             chain_verifier=self.chain_verifier,
             model_hashes=ModelHashes(self.snapshots, self.archive),
