@@ -9,10 +9,11 @@ from collections.abc import Iterable, Iterator
 from fnmatch import fnmatchcase
 from pathlib import Path
 
-from volary.protocol.encoding import Buffer
+from volary.protocol.encoding import Buffer, compute_hash
 from volary.protocol.errors import InputError
 
 TEMPORARY_SUFFIX = ".tmp"
+_CHECKSUM_LENGTH = 64
 
 
 def is_data_lost(error: OSError) -> bool:
@@ -82,3 +83,14 @@ def write_file_atomically(path: Path, data: Buffer, mode: int = 0o600) -> None:
     finally:
         temporary_path.unlink(missing_ok=True)
     sync_directory(path.parent)
+
+
+def write_checksummed_file(path: Path, content: bytes) -> None:
+    write_file_atomically(path, content + compute_hash(content).encode())
+
+
+def read_checksummed_file(path: Path) -> bytes | None:
+    """Return None if the file is gone, unreadable or corrupt."""
+    data = read_file_if_readable(path) or b""
+    content, checksum = data[:-_CHECKSUM_LENGTH], data[-_CHECKSUM_LENGTH:]
+    return content if checksum == compute_hash(content).encode() else None

@@ -5,6 +5,7 @@ import time
 import pytest
 
 from tests.support.cluster import OBSERVER_ID, wait_until
+from tests.support.evaluation import write_evaluation
 from tests.support.restore import revert_disk
 from volary.evaluation.state import EvaluationState
 from volary.protocol.blobs import BlobKind
@@ -28,7 +29,7 @@ def test_unrecoverable_best_version_does_not_block_a_reset_of_the_evaluation(clu
     delta_hash = cluster.call(cluster.commit_versions(2)).manifest.delta_hash
     replica, figures = cluster.replicas[0], (VersionQuality(2, time.time(), 0.5, 3),)
     state = EvaluationState(version=2, versions=figures, candidates=figures)
-    assert cluster.call(replica.ledger.replace_evaluation(state))
+    cluster.call(write_evaluation(cluster, state))
     cluster.call(cluster.stop_replica(0))
     (replica.blobs.directory.root / BlobKind.DELTA / delta_hash).unlink()
     cluster.call(cluster.start_replicas(0))

@@ -10,6 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.cluster import OBSERVER_ID, run_cluster, wait_until
+from tests.support.evaluation import write_evaluation
 from tests.support.interruption import run_interrupted
 from tests.support.restore import (
     create_backup,
@@ -233,8 +234,7 @@ def test_best_version_survives_unless_it_is_lost(store, run_volary):
     async def set_candidates(*versions):
         ledger = store.replicas[0].ledger
         candidates = tuple(VersionQuality(version, time.time(), 0.5, 4) for version in versions)
-        while not await ledger.replace_evaluation(replace(ledger.view.evaluation, candidates=candidates)):
-            pass
+        await write_evaluation(store, replace(ledger.view.evaluation, candidates=candidates))
 
     head = store.call(store.commit_versions())
     store.call(set_candidates(1, 3))

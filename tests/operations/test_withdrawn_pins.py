@@ -36,6 +36,7 @@ def write_recovery(cluster, min_version, has_loss=True):
             database.execute(query, (key.encode(), encode_object(value)))
     for name in ("ledger", "verified_head"):
         (directory / name).unlink()
+    (directory / "verified_evaluation").unlink(missing_ok=True)
     cluster.call(cluster.start_replicas(0))
 
 

@@ -4,7 +4,6 @@ import pytest
 
 from tests.support.cluster import AGGREGATOR_ID, OBSERVER_ID, Cluster
 from volary.client.transport import Request
-from volary.evaluation.state import EvaluationState
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
 from volary.protocol.messages import Acknowledgement, Head, Witness
 from volary.store.monitoring.metrics import Metrics
@@ -57,7 +56,7 @@ async def test_request_that_began_before_the_halt_cannot_write(halted_cluster):
     replica = halted_cluster.replicas[0]
     for write in (
         lambda: replica.ledger.replace_pins([]),
-        lambda: replica.ledger.replace_evaluation(EvaluationState()),
+        lambda: replica.ledger.replace_evaluation(b"", b""),
         lambda: replica.ledger.replace_verification_report(AGGREGATOR_ID, replica.signer.sign(0)),
     ):
         with pytest.raises(RefusalError, match=Reason.HALTED):

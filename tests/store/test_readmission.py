@@ -106,8 +106,8 @@ async def test_alarm_stays_withdrawn_and_the_new_member_can_report(tmp_path):
 async def test_holdout_reports_are_discarded(tmp_path):
     async with Cluster(tmp_path) as cluster:
         evaluations, trainer = cluster.replicas[0].evaluations, cluster.trainer_ids[0]
-        no_reports = evaluations.encode_reports()
-        evaluations.add_report(trainer, EvaluationReport(1, 0, 10, 0.5))
-        assert evaluations.encode_reports() != no_reports
+        signed = Signer(cluster.consortium.credentials[trainer]).sign(EvaluationReport(1, 0, 10, 0.5))
+        await (await cluster.connect(trainer)).send_evaluation_report(signed)
+        assert evaluations.pool.list_reports()
         await revoke_member(cluster, trainer)
-        await wait_until(lambda: evaluations.encode_reports() == no_reports, timeout=30)
+        await wait_until(lambda: not evaluations.pool.list_reports(), timeout=30)

@@ -22,6 +22,7 @@ def describe_quality(status: Status) -> dict[str, str]:
     if not versions:
         return {"Holdout AUPRC": _explain_absence(status)}
     source = f"from {versions[-1].reporter_count} trainers, {max(0, time.time() - versions[-1].time):.0f} s ago"
+    source += "" if status.is_evaluation_confirmed else f"; only {status.replica} states this, and no quorum"
     if status.evaluation.has_few_frauds:
         return {
             "Holdout AUPRC": f"{_FEW_FRAUDS_EXPLANATION}; reports on version {versions[-1].version} {source}",

@@ -36,7 +36,7 @@ from volary.protocol.blobs import BlobKind, verify_blob
 from volary.protocol.chain import Manifest, Snapshot
 from volary.protocol.encoding import Buffer, compute_hash, decode_object, encode_object
 from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError, UnavailableError, VolaryError
-from volary.protocol.evaluation import EvaluationReceipt
+from volary.protocol.evaluation import EvaluationReceipt, EvaluationReset
 from volary.protocol.messages import (
     MAX_MANIFESTS_PER_REQUEST,
     Acknowledgement,
@@ -451,7 +451,8 @@ class StoreClient:
         async def is_reset(state: StateStatement) -> bool:
             return state.evaluation_reset_version >= head_version
 
-        await self._apply_change(Request("DELETE", "/v1/evaluation"), is_reset)
+        body = msgspec.json.encode(self._signer.sign(EvaluationReset(head_version), self.verifier.chain_id))
+        await self._apply_change(Request("DELETE", "/v1/evaluation", body, _SLOW_CALL_SECONDS), is_reset)
 
     async def get_version_updates(self, version: int) -> VersionUpdates:
         return await self._call_json(Request("GET", f"/v1/versions/{version}/updates"), VersionUpdates)

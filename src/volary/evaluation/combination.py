@@ -3,6 +3,8 @@
 Of n >= 2f + 1 reports, f arbitrary ones cannot move `RobustMean` outside the range of the honest values by more than
 max(1/4, f/n) of that range's width, whatever fraud counts they claim. Its values are changes between two versions on
 one holdout, so the range is narrow.
+
+A majority of the replicas must compute the same bits, so sorts are stable and no product uses BLAS.
 """
 
 from collections.abc import Sequence
@@ -25,7 +27,7 @@ def compute_weights(fraud_counts: NDArray[np.float64], max_byzantine_count: int)
 
 
 def _compute_clipped_mean(values: NDArray[np.float64], weights: NDArray[np.float64], clipped_count: int) -> float:
-    order = np.argsort(values)
+    order = np.argsort(values, kind="stable")
     median = values[order[np.searchsorted(weights[order].cumsum(), weights.sum() / 2)]]
     deviations = weights * (values - median)
     limit = np.sort(np.abs(deviations))[-1 - min(clipped_count, (len(values) - 1) // 2)]
@@ -56,7 +58,7 @@ class RobustMean:
         return self._omit_largest_contributions(threshold - self._values) > 0
 
     def _omit_largest_contributions(self, values: NDArray[np.float64]) -> float:
-        kept = np.argsort(-self._weights * values)[self._max_byzantine_count :]
+        kept = np.argsort(-self._weights * values, kind="stable")[self._max_byzantine_count :]
         return _compute_clipped_mean(values[kept], self._weights[kept], self._max_byzantine_count)
 
 
@@ -72,7 +74,7 @@ def compute_winsorized_mean(values: Sequence[float], fraud_counts: Sequence[int]
     max_distance = np.sort(distances)[-1 - max_byzantine_count]
     scales = np.divide(max_distance, distances, out=np.ones_like(distances), where=distances > max_distance)
     deviations = array.clip(ordered[max_byzantine_count], ordered[-1 - max_byzantine_count]) - median
-    return median + float(compute_weights(counts, max_byzantine_count) @ (scales * deviations))
+    return median + float((compute_weights(counts, max_byzantine_count) * scales * deviations).sum())
 
 
 def average_without_outliers(
@@ -85,5 +87,5 @@ def average_without_outliers(
     """
     distances = np.abs(np.array(values) - np.median(values)) * np.sqrt(np.array(fraud_counts, np.float64))
     omitted_count = min(max_byzantine_count, max(0, len(values) - 4 * max_byzantine_count - 1))
-    kept = np.argsort(-distances)[omitted_count:]
+    kept = np.argsort(-distances, kind="stable")[omitted_count:]
     return RobustMean([values[index] for index in kept], [fraud_counts[index] for index in kept], max_byzantine_count)

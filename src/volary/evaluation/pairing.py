@@ -11,8 +11,19 @@ from volary.evaluation.state import EvaluationState
 from volary.protocol.evaluation import EvaluationReport
 
 
+def pair_reports(
+    reports: Mapping[str, EvaluationReport], best_reports: Mapping[str, EvaluationReport]
+) -> dict[str, EvaluationReport]:
+    """Both arguments are by trainer."""
+    paired = dict(reports)
+    for trainer, report in reports.items():
+        if (earlier := best_reports.get(trainer)) is not None and earlier.holdout_id == report.holdout_id:
+            paired[trainer] = replace(report, earlier_auprcs=((earlier.version, earlier.auprc),))
+    return paired
+
+
 class ReportPairing:
-    """It is only a cache: without it, the pair arrives with one of the next reports."""
+    """Keeps the reports on the candidates for a simulation, as `ReportPool` does for a replica."""
 
     def __init__(self) -> None:
         self._reports: dict[int, Mapping[str, EvaluationReport]] = {}
@@ -25,8 +36,4 @@ class ReportPairing:
         self._reports = {item.version: self._reports.get(item.version, {}) for item in state.candidates}
         best_reports = self._reports[state.candidates[-1].version] if state.candidates else {}
         self._reports[next(iter(reports.values())).version] = reports
-        completed = dict(reports)
-        for trainer, report in reports.items():
-            if (earlier := best_reports.get(trainer)) is not None and earlier.holdout_id == report.holdout_id:
-                completed[trainer] = replace(report, earlier_auprcs=((earlier.version, earlier.auprc),))
-        return completed
+        return pair_reports(reports, best_reports)

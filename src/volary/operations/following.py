@@ -67,15 +67,15 @@ def select_candidate(best_version: int, qualities: Sequence[VersionQuality], old
 
 
 async def fetch_store_state(client: StoreClient, tolerance: float) -> StoreState:
-    head, best_version = await client.poll_head(), (await client.get_state()).best_version
+    head, state = await client.poll_head(), await client.get_state()
     if not (status := await client.get_status()).is_current:
         raise UnavailableError(f"{status.replica} may not know the alarms: {status.explanation}")
-    alarms = [str(alarm.kind) for alarm in status.evaluation.active_alarms] + ["mismatch"] * bool(
+    alarms = [str(alarm.kind) for alarm in state.evaluation.active_alarms] + ["mismatch"] * bool(
         status.mismatched_versions
     )
     version = head.head.version
-    if best_version is not None:
-        version = select_candidate(best_version, status.evaluation.versions, head.response.oldest_version, tolerance)
+    if (best_version := state.best_version) is not None:
+        version = select_candidate(best_version, state.evaluation.versions, head.response.oldest_version, tolerance)
     return StoreState(version, head.response.rollback_version, tuple(alarms))
 
 

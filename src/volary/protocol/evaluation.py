@@ -36,6 +36,13 @@ class EvaluationReport(msgspec.Struct, frozen=True, tag=True):
     split: HoldoutSplit = "random"
 
 
+class EvaluationReset(msgspec.Struct, frozen=True, tag=True):
+    """An admin's request to forget every figure, alarm and best version, sent as the body of a `Signed`."""
+
+    version: Count
+    """The head. The request has no effect after a reset at this version or a later one."""
+
+
 class EvaluationReceipt(msgspec.Struct, frozen=True):
     best_version: int | None
     alarms: tuple[AlarmKind, ...]

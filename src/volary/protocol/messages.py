@@ -245,6 +245,8 @@ class Status(msgspec.Struct, frozen=True):
     withdrawn_pins: tuple[int, ...] = ()
     """Pinned versions whose numbers release 0.7.0 has withdrawn. The store retains their parameters until an unpin."""
     authority_expiry_time: float | None = None
+    is_evaluation_confirmed: bool = False
+    """Set by the client, once it has replaced `evaluation` with that of a quorum's certificate."""
 
     @property
     def is_current(self) -> bool:

@@ -8,6 +8,7 @@ import msgspec
 
 from volary.protocol.chain import Snapshot
 from volary.protocol.encoding import Count, Hash
+from volary.protocol.evaluation import EvaluationStatus
 from volary.protocol.messages import Outcome
 from volary.protocol.roster import Signed
 from volary.protocol.update import Nonce
@@ -39,6 +40,16 @@ class ModelStatement(msgspec.Struct, frozen=True, tag=True):
     model_hash: Hash
 
 
+class EvaluationStatement(msgspec.Struct, frozen=True, tag=True):
+    """The signer has computed the evaluation's state `value_hash` from the one with the previous `sequence`."""
+
+    epoch: int
+    sequence: Count
+    value_hash: Hash
+    proposer: str
+    """The replica that serves the inputs."""
+
+
 class StateStatement(msgspec.Struct, frozen=True, tag=True):
     """The part of the ledger that admins change or deploy from."""
 
@@ -46,8 +57,12 @@ class StateStatement(msgspec.Struct, frozen=True, tag=True):
     nonce: Nonce
     roster_hash: Hash
     pins: tuple[int, ...]
-    best_version: int | None
+    evaluation: EvaluationStatus
     evaluation_reset_version: int
+
+    @property
+    def best_version(self) -> int | None:
+        return self.evaluation.best.version if self.evaluation.best else None
 
 
 class CertifiedSnapshot(msgspec.Struct, frozen=True):

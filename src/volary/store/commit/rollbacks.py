@@ -4,7 +4,7 @@ import asyncio
 import logging
 import secrets
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 
 from volary.aggregation.registry import RULE_VERSION
@@ -26,6 +26,8 @@ class Rollbacks:
     ledger: Ledger
     chain: ChainIndex
     archive: Archive
+    prepare_evaluation: Callable[[int], Awaitable[None]]
+    """Commits `add_surviving_candidate` for the restored version."""
     list_health: Callable[[], Sequence[ReplicaHealth]]
 
     async def seal_rollback(self, request: RollbackRequest, admin_id: str) -> int:
@@ -37,10 +39,8 @@ class Rollbacks:
             plan, evaluation = self.archive.get_plan(), self.ledger.view.evaluation
             if rollback is None:
                 rollback = await self._describe_rollback(request.version, admin_id)
-            elif (prepared := add_surviving_candidate(evaluation, request.version, plan.is_retained)) != evaluation:
-                await self.ledger.replace_evaluation(
-                    prepared, plan.get_last_pinning_head(prepared.candidates[0].version)
-                )
+            elif add_surviving_candidate(evaluation, request.version, plan.is_retained) != evaluation:
+                await self.prepare_evaluation(request.version)
             elif not is_replicated:
                 await self.archive.check_replicated(request.version)
                 is_replicated = True

@@ -11,16 +11,17 @@ from collections.abc import Awaitable, Callable, Sequence, Set
 import msgspec
 
 from volary.concurrency import REQUEST_STAGGER_SECONDS, Batcher, Notifier
-from volary.evaluation.state import EvaluationState
 from volary.protocol.chain import Rollback, Seal
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
 from volary.protocol.roster import Role, Roster, Signed
 from volary.protocol.update import UpdateHeader
 from volary.protocol.version_ranges import VersionRanges, merge_ranges, subtract_ranges
+from volary.store.ledger.evaluation_verifier import EvaluationVerifier
 from volary.store.ledger.view import (
     CONTROL_KEY,
     CUT_AT_OWN_REVISION,
+    EVALUATION_CERTIFICATE_KEY,
     EVALUATION_KEY,
     HEAD_KEY,
     INBOX_PREFIX,
@@ -62,13 +63,19 @@ def _create_deferral_put(entry: InboxEntry) -> tuple[str, bytes]:
 
 
 class Ledger:
-    def __init__(self, metadata: MetadataStore, load_roster: Callable[[str], Awaitable[Roster]]) -> None:
+    def __init__(
+        self,
+        metadata: MetadataStore,
+        load_roster: Callable[[str], Awaitable[Roster]],
+        evaluation_verifier: EvaluationVerifier | None = None,
+    ) -> None:
         self.unreachable_ids: set[str] = set()
         """Pending updates whose payload only an unreachable replica can hold. They do not fill a buffer."""
         self.view = LedgerView(self.unreachable_ids)
         self.changed = Notifier()
         self._metadata = metadata
         self._load_roster = load_roster
+        self._evaluation_verifier = evaluation_verifier
         self._reads = Batcher(self._read_changes, concurrency=1, max_batch_size=2**31)
         self._inbox_writes = Batcher(
             self._write_inbox_batch,
@@ -105,7 +112,12 @@ class Ledger:
         changes = await self._metadata.read([KEY_PREFIX], after_revision=view.revision, barrier=any(barriers))
         if changes.revision > view.revision:
             hashes = [decode_object(entry.value, str) for entry in changes.entries if entry.key == ROSTER_KEY]
-            view.apply_changes(changes, {name: await self._load_roster(name) for name in hashes})
+            rosters = {name: await self._load_roster(name) for name in hashes}
+            if verifier := self._evaluation_verifier:
+                view.apply_changes(await verifier.filter_changes(changes), rosters)
+                verifier.observe_view(view)
+            else:
+                view.apply_changes(changes, rosters)
             self.changed.notify_all()
         if is_reload:
             self.view, self._needs_reload = view, False
@@ -325,13 +337,17 @@ class Ledger:
             puts.append((UNPINS_KEY, encode_object(list(counts.items())[-_MAX_UNPINNED_VERSION_COUNT:])))
         return await self._write_pinned(puts, max_head_version)
 
-    async def replace_evaluation(self, state: EvaluationState, max_head_version: int | None = None) -> bool:
+    async def replace_evaluation(self, value: bytes, certificate: bytes, max_head_version: int | None = None) -> bool:
         """The state's candidates act as pins, and `max_head_version` is as in `replace_pins`."""
-        return await self._write_pinned([(EVALUATION_KEY, encode_object(state))], max_head_version)
+        return await self._write_pinned(
+            [(EVALUATION_KEY, value), (EVALUATION_CERTIFICATE_KEY, certificate)], max_head_version, ROSTER_KEY
+        )
 
-    async def _write_pinned(self, puts: Sequence[tuple[str, bytes]], max_head_version: int | None) -> bool:
+    async def _write_pinned(
+        self, puts: Sequence[tuple[str, bytes]], max_head_version: int | None, *compared_keys: str
+    ) -> bool:
         self.view.check_writable()
-        comparisons = self.view.require_unchanged(PINS_KEY, EVALUATION_KEY, CONTROL_KEY)
+        comparisons = self.view.require_unchanged(PINS_KEY, EVALUATION_KEY, CONTROL_KEY, *compared_keys)
         if max_head_version is not None:
             comparisons.append(require_version_at_most(HEAD_KEY, max_head_version))
         return await self._write(comparisons, *puts)

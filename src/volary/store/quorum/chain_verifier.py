@@ -14,11 +14,11 @@ from pathlib import Path
 
 import msgspec
 
-from volary.files import read_file_if_readable, write_file_atomically
+from volary.files import read_checksummed_file, write_checksummed_file
 from volary.identity.signatures import Verifier
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest
-from volary.protocol.encoding import compute_hash, decode_object, encode_object
+from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import IntegrityError, UnavailableError
 from volary.protocol.messages import SealedBuffer
 from volary.protocol.participation import find_seal_errors
@@ -29,8 +29,6 @@ from volary.store.chain.index import ChainIndex
 from volary.store.ledger.transactions import Ledger
 from volary.store.ledger.view import LedgerHead
 from volary.store.peers.replication import ReplicatedBlobs
-
-_HASH_LENGTH = 64
 
 logger = logging.getLogger(__name__)
 
@@ -44,9 +42,7 @@ class VerifiedHead(msgspec.Struct, frozen=True):
 
 
 def _load_head(path: Path) -> VerifiedHead | None:
-    data = read_file_if_readable(path) or b""
-    content, checksum = data[:-_HASH_LENGTH], data[-_HASH_LENGTH:]
-    return decode_object(content, VerifiedHead) if checksum == compute_hash(content).encode() else None
+    return decode_object(data, VerifiedHead) if (data := read_checksummed_file(path)) else None
 
 
 @contextlib.contextmanager
@@ -96,9 +92,8 @@ class ChainVerifier:
                         f"it has epoch {epoch}, but this replica was not restored since epoch {previous.epoch}"
                     )
                 self.head = await self._verify_successor(msgspec.structs.replace(previous, epoch=epoch), head)
-            content = encode_object(self.head)
             try:
-                await asyncio.to_thread(write_file_atomically, self._path, content + compute_hash(content).encode())
+                await asyncio.to_thread(write_checksummed_file, self._path, encode_object(self.head))
             except OSError as error:  # The commits that let retention free a full disk need this replica's signature.
                 logger.warning("cannot save the verified head", extra={"path": self._path, "error": str(error)})
 

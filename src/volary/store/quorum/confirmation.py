@@ -17,7 +17,13 @@ from volary.protocol.chain import Snapshot
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import IntegrityError, UnavailableError
 from volary.protocol.messages import Acknowledgement, HeadStatement, Outcome, UpdateState
-from volary.protocol.statements import ModelStatement, OutcomeStatement, StateStatement, StepStatement
+from volary.protocol.statements import (
+    EvaluationStatement,
+    ModelStatement,
+    OutcomeStatement,
+    StateStatement,
+    StepStatement,
+)
 from volary.store.blobs.payload_log import PayloadLog
 from volary.store.chain.index import ChainIndex
 from volary.store.chain.outcome_trees import OutcomeTrees
@@ -35,9 +41,8 @@ logger = logging.getLogger(__name__)
 
 
 def describe_state(view: LedgerView, nonce: str) -> StateStatement:
-    best = view.evaluation.get_status().best
-    best_version, reset_version = best.version if best else None, view.evaluation.reset_version
-    return StateStatement(view.control.epoch, nonce, view.roster_hash, view.pins, best_version, reset_version)
+    evaluation, reset_version = view.evaluation.get_status(), view.evaluation.reset_version
+    return StateStatement(view.control.epoch, nonce, view.roster_hash, view.pins, evaluation, reset_version)
 
 
 def _to_verdict(is_true: bool) -> Verdict:
@@ -65,6 +70,7 @@ class Confirmations:
     model_hashes: ModelHashes
     wait_for_step: Callable[[int], Awaitable[str | None]]
     """Returns the manifest hash that this replica has computed for a sealed version, or None if it is not sealed."""
+    check_evaluation: Callable[[EvaluationStatement], Awaitable[Verdict]]
 
     async def answer_statements(self, bodies: Sequence[bytes]) -> Answers:
         """Raise IntegrityError if a body is no statement."""
@@ -78,7 +84,7 @@ class Confirmations:
             except RETRYABLE_ERRORS as error:
                 logger.warning("cannot sign: %s", error)
                 raise
-        if any(isinstance(statement, StepStatement | ModelStatement) for statement in statements):
+        if any(isinstance(statement, StepStatement | ModelStatement | EvaluationStatement) for statement in statements):
             verdicts = await asyncio.gather(*map(self._wait_for_verdict, statements))
         else:
             verdicts = [await self._check_statement(statement) for statement in statements]
@@ -131,6 +137,8 @@ class Confirmations:
                 return self._check_version(statement) if own_hash is None else _to_verdict(own_hash == statement.hash)
             case ModelStatement():
                 return await self._check_model(statement)
+            case EvaluationStatement():
+                return await self.check_evaluation(statement)
 
     def _check_version(self, statement: HeadStatement | StepStatement | ModelStatement) -> Verdict:
         if self.chain_verifier.head.version < statement.version <= self.ledger.view.head.version:

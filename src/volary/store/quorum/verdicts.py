@@ -6,13 +6,25 @@ from typing import TypeAlias
 import msgspec
 
 from volary.protocol.messages import Acknowledgement, HeadStatement
-from volary.protocol.statements import ModelStatement, OutcomeStatement, StateStatement, StepStatement
+from volary.protocol.statements import (
+    EvaluationStatement,
+    ModelStatement,
+    OutcomeStatement,
+    StateStatement,
+    StepStatement,
+)
 
 STATEMENTS_PATH = "/v1/peer/statements"
 MAX_BATCH_SIZE = 1024
 
 Statement: TypeAlias = (
-    HeadStatement | Acknowledgement | OutcomeStatement | StepStatement | ModelStatement | StateStatement
+    HeadStatement
+    | Acknowledgement
+    | OutcomeStatement
+    | StepStatement
+    | ModelStatement
+    | StateStatement
+    | EvaluationStatement
 )
 
 

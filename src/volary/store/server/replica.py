@@ -11,7 +11,7 @@ from volary.identity.tls import create_client_context
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Snapshot
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
-from volary.protocol.errors import InputError, UnavailableError
+from volary.protocol.errors import InputError, IntegrityError, UnavailableError
 from volary.protocol.messages import ReplicaHealth
 from volary.protocol.roster import Roster, decode_roster
 from volary.store.blobs.directory import Blob, BlobDirectory
@@ -25,6 +25,7 @@ from volary.store.commit.roster_changes import RosterChanges
 from volary.store.commit.scheduler import CommitScheduler
 from volary.store.commit.step_process import StepProcess
 from volary.store.config import StoreConfig
+from volary.store.ledger.evaluation_verifier import EvaluationVerifier
 from volary.store.ledger.membership import ROSTER_NAME, Membership
 from volary.store.ledger.transactions import Ledger
 from volary.store.metadata.sqlite import SQLITE_FILE_NAME, SqliteMetadataStore
@@ -103,7 +104,10 @@ class Replica:
             lambda blob: self.update_signatures.verify_blob(blob),
         )
         self._metadata = self.supervisor.metadata if self.supervisor else SqliteMetadataStore(root / SQLITE_FILE_NAME)
-        self.ledger = Ledger(self._metadata, self._load_roster)
+        self.evaluation_verifier = EvaluationVerifier(
+            root / "verified_evaluation", self.membership.roster.epoch_number, self.verifier, self._read_roster
+        )
+        self.ledger = Ledger(self._metadata, self._load_roster, self.evaluation_verifier)
         self.ledger_copier = LedgerCopier(root, self.ledger)
         genesis_hash = compute_hash(self.genesis_data)
         self.chain = ChainIndex(root / "index.sqlite", genesis_hash, self.ledger, self.blobs, self.peers)
@@ -143,7 +147,15 @@ class Replica:
         )
         expiry = ExpiryBoundary(config.data_directory / "expiry", self.peers)
         self.archive = Archive(config.retention, ledger, chain, blobs, self.snapshots, expiry, self.peers)
-        self.evaluations = Evaluations(ledger, self.archive, self.peers, self.list_replica_health)
+        self.evaluations = Evaluations(
+            ledger,
+            self.evaluation_verifier,
+            self.verifier,
+            self.certifier,
+            self.archive,
+            self.peers,
+            self.list_replica_health,
+        )
         self.repair = PayloadRepair(ledger, self.outcomes, blobs)
         self.chain_repair = ChainRepair(ledger, chain, blobs)
         self.retained_payloads = RetainedPayloads(config.retention.update_versions, chain, blobs)
@@ -175,6 +187,7 @@ class Replica:
             chain_verifier=self.chain_verifier,
             model_hashes=ModelHashes(self.snapshots, self.archive),
             wait_for_step=self.committer.wait_for_step,
+            check_evaluation=self.evaluations.check_statement,
         )
         self.scheduler = CommitScheduler(ledger, self.committer, self.list_replica_health)
 
@@ -201,7 +214,7 @@ class Replica:
 
     async def close(self) -> None:
         await self.ledger_copier.copy_ledger()
-        services = self.submissions, self.committer, self.certifier, self.confirmations.model_hashes
+        services = self.submissions, self.committer, self.evaluations, self.certifier, self.confirmations.model_hashes
         for part in (*services, self.chain, self.ledger, self.blobs, self.peers, self._metadata):
             await part.close()
         self.blobs.directory.packs.close()
@@ -212,6 +225,14 @@ class Replica:
 
     async def _is_snapshot_refuted(self, snapshot: Snapshot) -> bool:
         return await self.certifier.is_refuted(self.confirmations.describe_model(snapshot))
+
+    async def _read_roster(self, roster_hash: str) -> bytes:
+        if roster_hash == self.membership.hash:
+            return self.membership.data
+        try:
+            return await self.blobs.read_blob(BlobKind.CHAIN, roster_hash)
+        except BlobDestroyedError as error:
+            raise IntegrityError(f"no replica holds roster {roster_hash}") from error
 
     async def _load_roster(self, roster_hash: str) -> Roster:
         try:
