@@ -54,7 +54,10 @@ def create_fixed_client(records=(), trainers=(), **status_fields):
     async def get_dashboard():
         return msgspec.json.encode(create_document(status, None, chain, TrainerList(10.0, 1, list(trainers))))
 
-    return SimpleNamespace(get_dashboard=get_dashboard)
+    async def get_state():
+        return SimpleNamespace(evaluation=status.evaluation)
+
+    return SimpleNamespace(get_dashboard=get_dashboard, get_state=get_state)
 
 
 async def test_stall_names_the_silent_trainers_and_rates_fall(tmp_path, open_dashboard, monkeypatch):

@@ -18,6 +18,7 @@ from volary.identity.signatures import Signer, Verifier
 from volary.protocol.chain import MergedUpdate, VersionRecord
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
 from volary.protocol.errors import IntegrityError, UnavailableError
+from volary.protocol.evaluation import EvaluationStatus, VersionQuality
 from volary.protocol.messages import Acknowledgement, HeadStatement, Outcome, UpdateState, Witness
 from volary.protocol.outcome_tree import OutcomeTree, create_outcome_table
 from volary.protocol.statements import ModelStatement, OutcomeStatement, StateStatement
@@ -217,7 +218,7 @@ async def test_admin_change_that_a_replica_drops_is_made_at_another(cluster, lia
     method, apply_change, field, expected = {
         "pin": ("archive.pin_version", lambda client: client.pin_version(1), "pins", (1,)),
         "unpin": ("archive.unpin_version", lambda client: client.unpin_version(1), "pins", ()),
-        "reset": ("evaluations.reset_state", lambda client: client.reset_evaluation(), "evaluation_reset_version", 1),
+        "reset": ("evaluations.apply_change", lambda client: client.reset_evaluation(), "evaluation_reset_version", 1),
         "roster": (
             "roster_changes.change_roster",
             lambda client: client.put_roster(signed),
@@ -232,7 +233,7 @@ async def test_admin_change_that_a_replica_drops_is_made_at_another(cluster, lia
     assert getattr(await honest_admin.get_state(), field) == expected
 
 
-@pytest.mark.parametrize("lie", [{"best_version": 1}, {"pins": (1,)}])
+@pytest.mark.parametrize("lie", [{"evaluation": EvaluationStatus(best=VersionQuality(1, 0.0, 0.9, 3))}, {"pins": (1,)}])
 async def test_false_state_is_not_accepted(cluster, liar, lie):
     certify = liar.replica.certifier.certify
     liar.replace_method("certifier.certify", lambda statement: certify(replace(statement, **lie)))
