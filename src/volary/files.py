@@ -8,6 +8,7 @@ import secrets
 from collections.abc import Iterable, Iterator
 from fnmatch import fnmatchcase
 from pathlib import Path
+from typing import BinaryIO
 
 from volary.protocol.encoding import Buffer, compute_hash
 from volary.protocol.errors import InputError
@@ -73,10 +74,17 @@ def create_directory(directory: Path) -> None:
 
 def write_file_atomically(path: Path, data: Buffer, mode: int = 0o600) -> None:
     """After a crash `path` holds its old content or `data`; after the call returns it holds `data`."""
+    with open_file_atomically(path, mode) as file:
+        file.write(data)
+
+
+@contextlib.contextmanager
+def open_file_atomically(path: Path, mode: int = 0o600) -> Iterator[BinaryIO]:
+    """Yield a new file that durably replaces `path` if the block succeeds."""
     temporary_path = path.with_name(f"{path.name}.{secrets.token_hex(4)}{TEMPORARY_SUFFIX}")
     try:
         with open(temporary_path, "xb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
-            file.write(data)
+            yield file
             file.flush()
             os.fsync(file.fileno())
         temporary_path.replace(path)

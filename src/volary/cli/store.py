@@ -71,12 +71,17 @@ def probe_replica(
 
 
 def back_up_replica(
-    config_path: ConfigArgument, output: Annotated[Path, typer.Argument(help="The directory to create.")]
+    config_path: ConfigArgument,
+    output: Annotated[Path, typer.Argument(help="The directory to create.")],
+    previous: Annotated[
+        Path | None,
+        typer.Option(help="An earlier backup on the same file system, whose archived segments become hard links."),
+    ] = None,
 ) -> None:
     """Copy the chain, the retained versions and the pins of a running or stopped replica. The copy holds no key."""
     config = load_node_config(config_path, StoreConfig, Role.REPLICA)
     with report_system_errors():
-        summary = write_backup(config.data_directory, output)
+        summary = write_backup(config.data_directory, output, previous)
     typer.echo(f"Wrote the chain up to version {summary.version}, with {len(summary.pins)} pins, to {output}.")
     if summary.age_seconds is not None:
         typer.echo(f"This replica last had a quorum {summary.age_seconds:.0f} s ago. Another may have later versions.")

@@ -216,11 +216,15 @@ class StoreClient:
             lambda: self.replicas.call_any(attempt, self.timeout, lambda: held_size, is_urgent=True)
         )
 
-    async def get_outcome(self, update_id: str) -> Outcome:
+    async def get_outcome(self, update_id: str, min_version: int = 0) -> Outcome:
+        """With the update's base version as `min_version`, the answer needs no older version's archive."""
+
         async def attempt(url: str, _: float) -> Outcome:
             statement = await self._read_fresh_statement(
-                url, f"/v1/updates/{quote(update_id, safe='')}", OutcomeStatement
+                url, f"/v1/updates/{quote(update_id, safe='')}", OutcomeStatement, min_version
             )
+            if statement.min_version > min_version:
+                raise IntegrityError(f"the outcome has min_version {statement.min_version}, expected {min_version}")
             return _check_update_id(statement.outcome, update_id)
 
         return await self.replicas.call_any(attempt, self.timeout)
@@ -488,8 +492,8 @@ class StoreClient:
     async def _read_path(self, url: str, path: str) -> bytes:
         return await self._transport.send_request(url, Request("GET", path), self.replicas.get_stall_timeout())
 
-    async def _read_fresh_statement(self, url: str, path: str, body_type: type[Fresh]) -> Fresh:
-        query = QuorumQuery(needs_quorum=True, nonce=secrets.token_hex(16))
+    async def _read_fresh_statement(self, url: str, path: str, body_type: type[Fresh], min_version: int = 0) -> Fresh:
+        query = QuorumQuery(needs_quorum=True, nonce=secrets.token_hex(16), min_version=min_version)
         signed = decode_json(await self._read_path(url, f"{path}?{encode_query(query)}"), Signed)
         statement = await self._trust.verify_statement(signed, body_type, url)
         _check_nonce(statement.nonce, query.nonce)

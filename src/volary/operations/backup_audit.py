@@ -13,6 +13,8 @@ from volary.operations.model_files import write_version
 from volary.operations.roster_sources import collect_rosters
 from volary.operations.version_coverage import UnverifiedRange
 from volary.protocol.blobs import BlobKind
+from volary.protocol.chain import VersionRecord
+from volary.protocol.encoding import decode_object
 from volary.protocol.errors import InputError, IntegrityError, Reason, RefusalError
 from volary.protocol.messages import Acknowledgement
 from volary.protocol.roster import Role
@@ -33,11 +35,8 @@ def audit_backup(directory: Path, verifier: Verifier, state_directories: Sequenc
     rosters = (tree := _read_rosters(history, verifier)).rosters
     report.roster_count = len(rosters)
     with contextlib.closing(ChainChecker()) as checker:
-        for version, name in history.hashes.items():
-            record = history.read_record(history.read_manifest(version))
-            report.findings += checker.check_version(
-                history.sources.require_blob(BlobKind.CHAIN, name), record, rosters
-            )
+        for _, manifest, data in history.iterate_versions():
+            report.findings += checker.check_version(manifest, record := decode_object(data, VersionRecord), rosters)
             report.merged_count += len(record.merged)
             report.rejected_count += len(record.rejected)
         for signed in (item for path in state_directories for item in read_acknowledgements(path)):

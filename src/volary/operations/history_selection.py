@@ -14,7 +14,7 @@ from volary.protocol.errors import InputError, IntegrityError
 from volary.protocol.quorum import Quorum
 from volary.protocol.roster import Signed
 from volary.protocol.statements import StepStatement
-from volary.protocol.version_ranges import collect_ranges, format_ranges
+from volary.protocol.version_ranges import collect_ranges, format_ranges, subtract_ranges
 from volary.store.ledger.view import LedgerHead
 from volary.store.recovery.backup import read_description
 from volary.store.recovery.epochs import RosterTree
@@ -26,7 +26,7 @@ def open_sources(directories: Sequence[Path], chain_id: str) -> Sources:
     directories_by_genesis = {name: path for path in directories if (name := find_genesis_hash(path))}
     if len(directories_by_genesis) > 1:
         raise InputError(f"{' and '.join(map(str, directories_by_genesis.values()))} hold different models")
-    sources = Sources(directories)
+    sources = Sources(directories, verifies_records=True)
     if (chain_ids := set(_list_chain_ids(sources))) and chain_id not in chain_ids:
         raise InputError(
             f"the sources have chain_id {min(chain_ids)!r}, not {chain_id!r}; pass the admin's file of their model"
@@ -112,10 +112,8 @@ def _find_certifying_roster(head: LedgerHead, sources: Sources, tree: RosterTree
 
 def _describe_losses(history: History, max_version: int | None) -> Iterator[str]:
     restored_version = history.find_newest_complete_version()
-    if versions := [
-        version for version in history.hashes if version > restored_version and not history.is_lost(version)
-    ]:
-        yield f"the parameters of {format_ranges(collect_ranges(versions))}"
+    if ranges := subtract_ranges([(restored_version + 1, history.head_version)], history.lost_versions):
+        yield f"the parameters of {format_ranges(ranges)}"
     if history.ledger.control.is_halted and (
         versions := [item for item in history.hashes if item > history.ledger.control.epoch and history.is_lost(item)]
     ):

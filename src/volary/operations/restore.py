@@ -2,7 +2,6 @@
 
 import asyncio
 import functools
-import itertools
 import secrets
 import time
 from collections.abc import Iterator, Mapping, Sequence
@@ -25,8 +24,8 @@ from volary.operations.admin_log import AdminLog, is_admin_log
 from volary.operations.history_selection import check_files_readable, open_sources, select_history
 from volary.operations.roster_sources import collect_rosters
 from volary.protocol.blobs import BlobKind
-from volary.protocol.chain import Rollback, Seal
-from volary.protocol.encoding import compute_hash, encode_object
+from volary.protocol.chain import Rollback, Seal, VersionRecord
+from volary.protocol.encoding import compute_hash, decode_object, encode_object
 from volary.protocol.errors import InputError, IntegrityError
 from volary.protocol.messages import SealedBuffer
 from volary.protocol.roster import Epoch, Role, Roster
@@ -176,8 +175,8 @@ def _create_roster(tree: RosterTree, signer: Signer, participants: Mapping[str, 
 def _list_pending_updates(history: History) -> tuple[BufferEntry, ...]:
     """Return the acknowledged updates that the ledger lists, and that have no outcome in `history`."""
     entries = {update_id: entry.update for update_id, entry in history.ledger.pending.items()}
-    for version in itertools.takewhile(history.ledger.head.version.__lt__, reversed(history.hashes)):
-        for entry in list_entries(history.read_record(history.read_manifest(version))):
+    for *_, record in history.iterate_versions(history.ledger.head.version + 1) if entries else ():
+        for entry in list_entries(decode_object(record, VersionRecord)):
             entries.pop(entry.update_id, None)
     return tuple(entries.values())
 

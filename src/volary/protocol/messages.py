@@ -49,6 +49,8 @@ class QuorumQuery(msgspec.Struct, frozen=True, omit_defaults=True):
     needs_quorum: bool = False
     """Asks for a quorum certificate. A client of release 0.7.0 takes one replica's word."""
     nonce: Nonce = ""
+    min_version: Count = 0
+    """Of an outcome. An earlier one may be `unknown`, which spares the search of the archive."""
 
 
 class UploadProgress(msgspec.Struct, frozen=True):

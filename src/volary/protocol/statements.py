@@ -20,6 +20,8 @@ class OutcomeStatement(msgspec.Struct, frozen=True, tag=True):
     epoch: int
     outcome: Outcome
     nonce: Nonce = ""
+    min_version: Count = 0
+    """As in `QuorumQuery`."""
 
 
 class StepStatement(msgspec.Struct, frozen=True, tag=True):
@@ -63,6 +65,18 @@ class StateStatement(msgspec.Struct, frozen=True, tag=True):
     @property
     def best_version(self) -> int | None:
         return self.evaluation.best.version if self.evaluation.best else None
+
+
+class CheckpointStatement(msgspec.Struct, frozen=True, tag=True):
+    """The segments whose encoded list has `catalog_hash` hold versions 0 to `version`, whose manifest is `hash`.
+
+    The signer has each of them on its disk, unless an earlier checkpoint covers it.
+    """
+
+    epoch: int
+    version: Count
+    hash: Hash
+    catalog_hash: Hash
 
 
 class CertifiedSnapshot(msgspec.Struct, frozen=True):

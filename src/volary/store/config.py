@@ -32,6 +32,8 @@ class StoreConfig(Section, frozen=True, kw_only=True):
     credentials: Credentials
     data_directory: Path
     """Holds `etcd/` or `metadata.sqlite`, `blobs/`, `snapshots/`, `index.sqlite` and a few small files."""
+    archive_directory: Path | None = None
+    """Holds the segments of old versions, and may be on slower storage. None: `archive/` in `data_directory`."""
     genesis_directory: Path
     """Written by `volary.identity.genesis.write_genesis_directory`. Keep it outside `data_directory`."""
     listen_host: str = "0.0.0.0"

@@ -170,7 +170,9 @@ class UpdateSender:
         return outcome
 
     async def _fetch_outcome(self, update: Update) -> Outcome:
-        return await self._shared.call_store("submit", lambda: self._client.get_outcome(update.update_id))
+        return await self._shared.call_store(
+            "submit", lambda: self._client.get_outcome(update.update_id, update.header.base_version)
+        )
 
     async def _finish_update(self, update: Update, outcome: Outcome) -> None:
         shared = self._shared

@@ -191,7 +191,9 @@ class Session:
         if update is None or sequence > update.header.sequence:
             return False
         # If the store refused the outbox, a later process gave its number to another update.
-        outcome = await shared.call_store("submit", lambda: shared.client.get_outcome(update.update_id))
+        outcome = await shared.call_store(
+            "submit", lambda: shared.client.get_outcome(update.update_id, update.header.base_version)
+        )
         return outcome.state is not UpdateState.UNKNOWN
 
     async def _verify_position(self) -> None:

@@ -31,6 +31,7 @@ from volary.store.peers.replication import ReplicatedBlobs
 from volary.store.recovery.halt import WitnessChecker
 from volary.store.retention.archive import Archive
 from volary.store.retention.collection import PayloadCollector
+from volary.store.segments.catalog import Catalog
 from volary.store.submit.payload_repair import PayloadRepair
 from volary.store.submit.submission import Submissions
 
@@ -47,6 +48,10 @@ async def _skip_copy_count(version):
     """The simulated replicas have equal retention settings and store no snapshots."""
 
 
+async def _skip_evaluation(version):
+    """The simulated trainers send no holdout reports."""
+
+
 class SimulatedReplica:
     def __init__(self, member_id, schedule):
         """It opens one of two chain indexes, so a restart may find an old or empty one."""
@@ -58,7 +63,8 @@ class SimulatedReplica:
         self.blobs = blobs = ReplicatedBlobs(member_id, disk, Membership(list(schedule.disks)), peers, lambda _: None)
         self.ledger = ledger = Ledger(schedule.metadata, self._load_roster)
         index_path = Path(member_id, schedule.rng.choice(["index", "other index"]))
-        self.chain = chain = ChainIndex(index_path, compute_hash(GENESIS), ledger, blobs, peers)
+        segments = SimpleNamespace(catalog=Catalog())
+        self.chain = chain = ChainIndex(index_path, compute_hash(GENESIS), ledger, blobs, peers, segments)
         self.outcomes = Outcomes(ledger, chain)
         self.witnesses = WitnessChecker(ledger, chain, self.outcomes, SIGNATURES)
         self.submissions = Submissions(LAYOUT, ledger, self.outcomes, blobs)
@@ -73,7 +79,7 @@ class SimulatedReplica:
         self.archive.build_model = lambda _: asyncio.sleep(
             schedule.loop.draw_delay(), np.zeros(LAYOUT.size, np.float32)
         )
-        self.rollbacks = Rollbacks(ledger, chain, self.archive, self._list_health)
+        self.rollbacks = Rollbacks(ledger, chain, self.archive, _skip_evaluation, self._list_health)
         self.repair = PayloadRepair(ledger, self.outcomes, blobs)
         self.collector = PayloadCollector(RETAINED_PAYLOAD_VERSIONS, ledger, chain, self.outcomes, blobs)
         step_process = InlineStepProcess(disk, schedule.step_results, member_id.encode() * schedule.has_faulty_steps)

@@ -39,11 +39,17 @@ async def certify_model(certifier: Certifier, statement: ModelStatement) -> Sign
 
 
 async def certify_outcome(
-    certifier: Certifier, ledger: Ledger, outcomes: Outcomes, update_id: str, scope: AttributionScope, nonce: str
+    certifier: Certifier,
+    ledger: Ledger,
+    outcomes: Outcomes,
+    update_id: str,
+    scope: AttributionScope,
+    nonce: str,
+    min_version: int = 0,
 ) -> Signed:
     async def certify_current_outcome() -> Signed:
-        outcome = scope.redact_outcome(await outcomes.find_outcome(update_id))
-        return await certifier.certify(OutcomeStatement(ledger.view.control.epoch, outcome, nonce))
+        outcome = scope.redact_outcome(await outcomes.find_outcome(update_id, min_version))
+        return await certifier.certify(OutcomeStatement(ledger.view.control.epoch, outcome, nonce, min_version))
 
     return await retry_if_refuted(certify_current_outcome)
 

@@ -13,7 +13,7 @@ from volary.codec.snapshot import compress_chunk
 from volary.identity.certificates import Identity
 from volary.protocol.attribution import OPERATOR_ROLES, get_attribution_scope, is_public_chain_blob
 from volary.protocol.blobs import BlobKind
-from volary.protocol.chain import Manifest, Snapshot, VersionRecord
+from volary.protocol.chain import Snapshot, VersionRecord
 from volary.protocol.encoding import Count, decode_object, encode_object
 from volary.protocol.errors import Reason, RefusalError
 from volary.protocol.messages import (
@@ -86,9 +86,7 @@ class ObjectApi:
         if query.last > self.ledger.view.head.version:
             await self.ledger.refresh()
         await self.chain.catch_up()
-        # If a restore has skipped `last`, the version after the gap shows the client where the chain continues.
-        enclosing = self.chain.get_enclosing_manifests(query.first, query.last)
-        manifests = [data for version, data in enclosing if version >= query.first]
+        manifests = await self.chain.read_manifests(query.first, query.last)
         if query.is_compressed:
             return web.Response(body=zlib.compress(encode_object(manifests), zlib.Z_BEST_SPEED))
         return create_json_response(manifests)
@@ -102,7 +100,10 @@ class ObjectApi:
 
         async def read_data() -> bytes:
             try:
-                data = await self.blobs.read_blob(path.kind, path.name)
+                if path.kind is BlobKind.CHAIN:
+                    data = await self.chain.read_blob(path.name)
+                else:
+                    data = await self.blobs.read_blob(path.kind, path.name)
             except BlobUnreadableError:
                 raise  # NOT_FOUND would report an intact version as lost.
             except BlobMissingError as error:
@@ -122,11 +123,10 @@ class ObjectApi:
         if version > self.ledger.view.head.version:
             await self.ledger.refresh()
         await self.chain.catch_up()
-        if not (manifests := self.chain.get_manifests(version, version)):
+        if (blobs := await self.chain.read_version(version)) is None:
             raise RefusalError(Reason.NOT_FOUND, f"version {version} does not exist")
-        data = await self.blobs.read_blob(BlobKind.CHAIN, decode_object(manifests[0], Manifest).record_hash)
         scope = get_attribution_scope(caller.member_id, caller.role)
-        return create_json_response(scope.redact_record(decode_object(data, VersionRecord)))
+        return create_json_response(scope.redact_record(decode_object(blobs[1], VersionRecord)))
 
     async def _get_snapshot(self, request: web.Request, caller: Identity) -> web.Response:
         version = parse_fields(request.match_info, VersionPath).version

@@ -16,6 +16,7 @@ from volary.protocol.messages import ReplicaHealth
 from volary.protocol.roster import Role
 from volary.store.api.messages import BlobPath, create_empty_response, create_json_response, parse_fields
 from volary.store.api.routes import Route
+from volary.store.api.segments import SegmentApi
 from volary.store.blobs.directory import Blob
 from volary.store.chain.history import read_local_page
 from volary.store.chain.index import ChainIndex
@@ -65,12 +66,16 @@ class PeerApi:
     get_health: Callable[[], ReplicaHealth]
 
     def list_routes(self) -> list[Route]:
+        segments = SegmentApi(self.chain.segments)
         routes = [
             ("POST", "blobs", self._store_blobs),
             ("POST", "confirmations/{kind}/{name}", self._confirm_blob),
             ("GET", "blobs/{kind}/{name}", self._get_blob),
             ("POST", "reads/{kind}", self._read_blobs),
             ("GET", "history/{manifest_hash}/{version_count}", self._get_history),
+            ("GET", "checkpoint/{min_version}", segments.get_checkpoint),
+            ("GET", "segments/{file_name}/{index}", segments.get_part),
+            ("GET", "locations/{name}", segments.get_locations),
             ("GET", "snapshots/{manifest_hash}/{version}", self._get_snapshot),
             ("GET", "copies/{manifest_hash}/{version}", self._confirm_copy),
             ("GET", "retention/{manifest_hash}/{version}", self._get_copy_status),
@@ -129,6 +134,10 @@ class PeerApi:
             return web.Response(body=(await self._read_local_blob(request)).data)
         except RefusalError:
             path = parse_fields(request.match_info, BlobPath)
+            if path.kind is BlobKind.CHAIN and (
+                data := await self.chain.segments.find_blob(path.name, asks_peers=False)
+            ):
+                return web.Response(body=data)
             await self.blobs.check_absent(path.kind, path.name)
             raise
 

@@ -126,8 +126,11 @@ class UpdateApi:
         update_id = parse_fields(request.match_info, _UpdatePath).update_id
         query, scope = parse_fields(request.query, QuorumQuery), get_attribution_scope(caller.member_id, caller.role)
         if not query.needs_quorum:
-            return create_json_response(scope.redact_outcome(await self.outcomes.find_outcome(update_id)))
-        signed = await certify_outcome(self.certifier, self.ledger, self.outcomes, update_id, scope, query.nonce)
+            outcome = await self.outcomes.find_outcome(update_id, query.min_version)
+            return create_json_response(scope.redact_outcome(outcome))
+        signed = await certify_outcome(
+            self.certifier, self.ledger, self.outcomes, update_id, scope, query.nonce, query.min_version
+        )
         return create_json_response(signed)
 
     async def _get_upload_progress(self, request: web.Request, caller: Identity) -> web.Response:

@@ -174,6 +174,11 @@ class BlobDirectory:
                 self.delete_blobs(BlobKind.CHAIN, readable_blobs)
             del old_names[: len(blobs)]
 
+    def delete_archived_files(self, names: set[str]) -> None:
+        """Delete chain blobs whose disappearance is no loss."""
+        self._chain_files -= names
+        self.delete_blobs(BlobKind.CHAIN, names)
+
     def list_names(self, kind: BlobKind) -> set[str]:
         """Packed and unreadable blobs are not listed."""
         if kind is BlobKind.UPDATE:

@@ -1,4 +1,4 @@
-"""Chain blobs in immutable pack files, so that one file and one fsync cover many versions. Every call blocks.
+"""Hot chain blobs in immutable pack files, so that one file and one fsync cover many versions. Every call blocks.
 
 A pack is the format version followed by length-prefixed blobs, and is named by its hash. A SQLite database maps each
 blob's name to its location. It is derived from the packs, so it is rebuilt if it is missing or damaged.
@@ -80,7 +80,7 @@ class ChainPacks:
 
     def _synchronize_database(self, database: sqlite3.Connection) -> None:
         """Index new packs and forget absent ones."""
-        files = {file for file in os.listdir(self._directory) if file.endswith(_SUFFIX)}
+        files = set(self.list_files())
         indexed_files = {file for (file,) in database.execute("SELECT file FROM packs")}
         self._unreadable_files &= files
         for file in files - indexed_files - self._unreadable_files:
@@ -144,6 +144,33 @@ class ChainPacks:
             _index_pack(database, file, data)
             self._unreadable_files.discard(file)
 
+    def list_files(self) -> list[str]:
+        return [file for file in os.listdir(self._directory) if file.endswith(_SUFFIX)]
+
+    def _read_intact_blobs(self, file: str) -> dict[str, memoryview]:
+        """Return nothing for a damaged pack, whose lengths may hide blobs that the database still locates."""
+        data = memoryview(self._read_file(file) or b"")
+        rows = list_packed_blobs(data) if compute_hash(data) + _SUFFIX == file else []
+        return {name: data[offset : offset + size] for name, offset, size in rows}
+
+    def list_blob_names(self, file: str) -> list[str]:
+        return list(self._read_intact_blobs(file))
+
+    def delete_blobs(self, file: str, names: set[str]) -> None:
+        """Replace the pack `file` by one without the blobs `names`."""
+        if not names & (blobs := self._read_intact_blobs(file)).keys():
+            return
+        if remaining_blobs := [data for name, data in blobs.items() if name not in names]:
+            self.write_pack(remaining_blobs)
+        with self._use_database() as database, database:
+            database.execute(
+                """DELETE FROM blobs WHERE name IN (SELECT value FROM json_each(?))
+                AND pack = (SELECT id FROM packs WHERE file = ?)""",
+                (msgspec.json.encode(list(blobs)).decode(), file),
+            )
+            database.execute("DELETE FROM packs WHERE file = ?", (file,))
+            (self._directory / file).unlink()
+
     def _find_location(self, name: str) -> tuple[str, int, int] | None:
         with self._use_database() as database:
             query = "SELECT file, offset, size FROM blobs JOIN packs ON pack = id WHERE name = ?"
@@ -166,6 +193,8 @@ class ChainPacks:
             return None
         if (data := self._read_file(*location)) is None or compute_hash(data) == name:
             return data
+        if self._find_location(name) != location:  # `delete_blobs` has replaced the pack.
+            return self.read_blob(name)
         logger.warning("deleted a corrupt blob", extra={"pack": location[0], "blob": name})
         self._forget_corrupt_blobs(location[0], name)
         return None

@@ -2,6 +2,7 @@
 
 Invariant: a query returns every row that was written, unchanged, or reports damage. SQLite has no checksums, so a
 manifest is checked against its hash and its child, and the outcomes of each bucket of IDs against their sum.
+Of the archived versions it holds only the manifests of some segments.
 """
 
 import contextlib
@@ -17,6 +18,8 @@ from volary.protocol.chain import Manifest, VersionRecord
 from volary.protocol.encoding import compute_hash, decode_object
 from volary.protocol.errors import UnavailableError
 from volary.store.metadata.sqlite_errors import SQLITE_ERRORS, is_database_damaged
+from volary.store.segments.catalog import Segment
+from volary.store.segments.encoding import SegmentManifests
 
 _PRAGMAS = "PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL; PRAGMA journal_size_limit = 16777216;"
 _SCHEMA = """
@@ -49,6 +52,8 @@ SELECT coalesce(sum({_ROW_CHECKSUM}), 0) = coalesce((SELECT checksum FROM bucket
     group_concat(version) FILTER (WHERE id_prefix = :prefix)
 FROM outcomes WHERE id_prefix >= :bucket << {_BUCKET_SHIFT} AND id_prefix < (:bucket + 1) << {_BUCKET_SHIFT}
 """
+_CREATE_ARCHIVE_TABLE = "CREATE TABLE IF NOT EXISTS archive (id INTEGER PRIMARY KEY, last_version INTEGER NOT NULL)"
+_DELETE_MANIFESTS = "DELETE FROM versions WHERE version BETWEEN ? AND ?"
 _SCHEMA_VERSION = 3
 _MIGRATIONS = {
     0: _SCHEMA + _CREATE_CHECKSUMS,
@@ -61,6 +66,8 @@ _MIGRATIONS = {
 _SORTED_ROW_COUNT = 2**27
 """Update IDs are random, so inserting them one by one writes a page per row. A catch-up sorts this many at a time,
 in about 2 GB of temporary files."""
+_SCANNED_ROW_COUNT = 50_000
+"""Per transaction that deletes archived outcomes, so that a new version waits only briefly to be indexed."""
 
 logger = logging.getLogger(__name__)
 
@@ -99,6 +106,7 @@ class IndexDatabase:
             self._writer.create_function("get_id_prefix", 1, _get_id_prefix)
             if script := _MIGRATIONS.get(self._writer.execute("PRAGMA user_version").fetchone()[0]):
                 self._writer.executescript(f"BEGIN; {script} PRAGMA user_version = {_SCHEMA_VERSION}; COMMIT;")
+            self._writer.execute(_CREATE_ARCHIVE_TABLE)
         # Each bucket may match its checksum although the pages of both are older than the rest of the file.
         if self._select_rows("SELECT * FROM totals") != self._select_rows(_COMPUTE_TOTALS):
             raise self.report_damage("the table totals does not match the other tables")
@@ -140,22 +148,30 @@ class IndexDatabase:
                 return version_count
         raise self.report_damage("the table totals has no version_count")
 
-    def get_manifests(self, first: int, last: int) -> list[bytes]:
+    def get_manifests(self, first: int, last: int, previous: Segment | None = None) -> list[bytes]:
         """Return the manifest of every indexed version from `first` to `last`, each the parent of the next."""
-        return [data for version, data in self.get_enclosing_manifests(first, last) if first <= version <= last]
+        rows = self.get_enclosing_manifests(first, last, previous)
+        return [data for version, data in rows if first <= version <= last]
 
-    def get_enclosing_manifests(self, first: int, last: int) -> list[tuple[int, bytes]]:
-        """Return (version, manifest) pairs. A bound that a restore has skipped extends to the version beyond the gap,
-        so that the parent hashes prove that no row is missing."""
-        first, last = max(first, 0), min(last, self.count_versions() - 1)
+    def get_enclosing_manifests(
+        self, first: int, last: int, previous: Segment | None = None
+    ) -> list[tuple[int, bytes]]:
+        """Return (version, manifest) pairs after the segment `previous`. A bound that a restore has skipped extends to
+        the version beyond the gap, so that the parent hashes prove that no row is missing."""
+        min_version = previous.last + 1 if previous else 0
+        first, last = max(first, min_version), min(last, self.count_versions() - 1)
         if first > last:
             return []
         query = """SELECT version, hash, manifest FROM versions
-            WHERE version >= (SELECT max(version) FROM versions WHERE version <= :first)
+            WHERE version >= coalesce((SELECT max(version) FROM versions WHERE version BETWEEN :min AND :first), :min)
             AND version <= (SELECT min(version) FROM versions WHERE version >= :last) ORDER BY version"""
-        rows, parent_hash = self._select_rows(query, first=first, last=last), None
-        if not rows or rows[0][0] > first or rows[-1][0] < last:
+        rows, parent_hash = self._select_rows(query, first=first, last=last, min=min_version), None
+        if rows and rows[0][0] > first and previous:
+            parent_hash = previous.hash
+        elif not rows or rows[0][0] > first:
             raise self.report_damage(f"versions {first} to {last} have {len(rows)} rows")
+        if rows[-1][0] < last:
+            raise self.report_damage(f"versions {first} to {last} end with the row of version {rows[-1][0]}")
         for version, name, data in rows:
             if not isinstance(data, bytes) or compute_hash(data).encode() != name:
                 raise self.report_damage(f"the manifest of version {version} does not match its hash")
@@ -165,9 +181,75 @@ class IndexDatabase:
             parent_hash = name.decode()
         return [(version, data) for version, _, data in rows]
 
-    def get_hash(self, version: int) -> str | None:
-        manifests = self.get_manifests(version, version)
+    def get_hash(self, version: int, previous: Segment | None = None) -> str | None:
+        manifests = self.get_manifests(version, version, previous)
         return compute_hash(manifests[0]) if manifests else None
+
+    def list_versions(self, first: int, max_count: int) -> list[int]:
+        """Return the lowest numbers from `first` on that have a row."""
+        query = "SELECT version FROM versions WHERE version >= :first ORDER BY version LIMIT :count"
+        return [version for (version,) in self._select_rows(query, first=first, count=max_count)]
+
+    def has_manifests(self, segment: Segment) -> bool:
+        query = """SELECT 1 FROM versions WHERE version = :last AND hash = :hash
+            AND EXISTS (SELECT 1 FROM versions WHERE version = :first)"""
+        return bool(self._select_rows(query, first=segment.first, last=segment.last, hash=segment.hash.encode()))
+
+    def insert_manifests(self, manifests: SegmentManifests) -> None:
+        """Add those of an archived segment that ends below the highest indexed version."""
+        rows = [
+            (version, compute_hash(data).encode(), data)
+            for version, data in zip(manifests.versions, manifests.encoded, strict=True)
+        ]
+        with self._detect_damage(), self._writer:
+            self._writer.execute(_DELETE_MANIFESTS, (manifests.segment.first, manifests.segment.last))
+            self._writer.executemany("INSERT INTO versions VALUES (?, ?, ?)", rows)
+
+    def delete_manifests(self, first: int, last: int) -> None:
+        """The versions are archived, and below the highest indexed one."""
+        with self._detect_damage(), self._writer:
+            self._writer.execute(_DELETE_MANIFESTS, (first, last))
+
+    def get_archived_version(self) -> int:
+        """Return the version up to which outcomes may be absent, or -1."""
+        match self._select_rows("SELECT coalesce(max(last_version), -1) FROM archive"):
+            case [(int(version),)]:
+                return version
+        raise self.report_damage("the table archive has no last_version")
+
+    def set_archived_version(self, version: int) -> None:
+        with self._detect_damage(), self._writer:
+            self._writer.execute("REPLACE INTO archive VALUES (0, ?)", (version,))
+
+    def delete_archived_outcomes(self, first_prefix: int) -> int | None:
+        """Scan a part of the outcomes. Return the `first_prefix` of the next part, or None after the last one."""
+        with self._detect_damage(), self._writer:
+            query = "SELECT id_prefix FROM outcomes WHERE id_prefix >= ? ORDER BY id_prefix LIMIT 1 OFFSET ?"
+            row = self._writer.execute(query, (first_prefix, _SCANNED_ROW_COUNT)).fetchone()
+            self._delete_outcomes(
+                "id_prefix BETWEEN ? AND ? AND version <= (SELECT max(last_version) FROM archive)",
+                (first_prefix, row[0] if row else 2**62),
+            )
+        return row[0] + 1 if row else None
+
+    def _delete_outcomes(self, condition: str, parameters: tuple[int, ...]) -> None:
+        self._writer.execute(
+            f"""UPDATE bucket_checksums SET checksum = checksum - deleted.total FROM (
+                SELECT id_prefix >> {_BUCKET_SHIFT} AS bucket, sum({_ROW_CHECKSUM}) AS total
+                FROM outcomes WHERE {condition} GROUP BY 1
+            ) AS deleted WHERE deleted.bucket = bucket_checksums.bucket""",
+            parameters,
+        )
+        total = f"(SELECT coalesce(sum({_ROW_CHECKSUM}), 0) FROM outcomes WHERE {condition})"
+        self._writer.execute(f"UPDATE totals SET checksum = checksum - {total}", parameters)
+        self._writer.execute(f"DELETE FROM outcomes WHERE {condition}", parameters)
+
+    def release_free_space(self) -> None:
+        """Shrink the file if most of it is free, as after the first checkpoint of a long chain."""
+        with self._detect_damage():
+            query = "SELECT freelist_count > 0.8 * page_count FROM pragma_freelist_count, pragma_page_count"
+            if self._writer.execute(query).fetchone()[0]:
+                self._writer.execute("VACUUM")
 
     def list_candidate_versions(self, update_id: str) -> list[int]:
         """Return the versions whose record lists an ID that begins like `update_id`."""
@@ -187,15 +269,8 @@ class IndexDatabase:
     def delete_versions(self, first_version: int) -> None:
         """Drop versions that the store no longer has, which happens only after faults beyond a minority."""
         with self._detect_damage(), self._writer:
-            self._writer.execute(
-                f"""UPDATE bucket_checksums SET checksum = checksum - deleted.total FROM (
-                    SELECT id_prefix >> {_BUCKET_SHIFT} AS bucket, sum({_ROW_CHECKSUM}) AS total
-                    FROM outcomes WHERE version >= ? GROUP BY 1
-                ) AS deleted WHERE deleted.bucket = bucket_checksums.bucket""",
-                (first_version,),
-            )
-            for table in ("versions", "outcomes"):
-                self._writer.execute(f"DELETE FROM {table} WHERE version >= ?", (first_version,))
+            self._delete_outcomes("version >= ?", (first_version,))
+            self._writer.execute("DELETE FROM versions WHERE version >= ?", (first_version,))
             self._writer.execute("DELETE FROM totals")
             self._writer.execute(f"INSERT INTO totals {_COMPUTE_TOTALS}")
 
@@ -230,3 +305,5 @@ class IndexDatabase:
                 "INSERT OR IGNORE INTO outcomes SELECT * FROM staged_outcomes WHERE rowid BETWEEN ? AND ? ORDER BY 1",
                 (start + 1, start + _SORTED_ROW_COUNT),
             )
+        self._writer.execute("DELETE FROM staged_versions")
+        self._writer.execute("DELETE FROM staged_outcomes")

@@ -14,19 +14,28 @@ class Outcomes:
         """Pending updates whose payload no reachable replica holds, with the monotonic time of the finding."""
 
     def get_cached_outcome(self, update_id: str) -> Outcome:
-        """Answer from what this replica has seen. `unknown` and `pending` may be out of date."""
+        """Answer from what this replica has seen. `unknown` and `pending` may be out of date, or `unknown` archived."""
         return self._describe(update_id, self._ledger.view.pending.get(update_id))
 
-    async def find_outcome(self, update_id: str) -> Outcome:
-        """Answer as of a moment during the call."""
+    async def find_outcome(self, update_id: str, min_version: int = 0) -> Outcome:
+        """Answer as of a moment during the call. An archived outcome before `min_version` may be `unknown`."""
         if outcome := self._chain.get_outcome(update_id):
             return outcome
         await self._ledger.refresh()
-        return await self._find_in_view(update_id)
+        return await self.search_archive(await self._find_in_view(update_id), min_version)
 
-    async def is_saved(self, update_id: str) -> bool:
-        """Answer as of the ledger's current view."""
-        return (await self._find_in_view(update_id)).state is not UpdateState.UNKNOWN
+    async def is_saved(self, update_id: str, base_version: int | None = None) -> bool:
+        """Answer as of the ledger's current view. Without `base_version`, an archived outcome does not count."""
+        outcome = await self._find_in_view(update_id)
+        if base_version is not None:
+            outcome = await self.search_archive(outcome, base_version + 1)
+        return outcome.state is not UpdateState.UNKNOWN
+
+    async def search_archive(self, outcome: Outcome, min_version: int) -> Outcome:
+        """Replace an `unknown` outcome by the archived one. Raise UnavailableError if the archive cannot tell."""
+        if outcome.state is not UpdateState.UNKNOWN:
+            return outcome
+        return await self._chain.find_archived_outcome(outcome.update_id, min_version) or outcome
 
     async def _find_in_view(self, update_id: str) -> Outcome:
         # The inbox is read first: an entry that leaves it during the catch-up must not be missed in both.

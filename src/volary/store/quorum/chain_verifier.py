@@ -16,11 +16,12 @@ import msgspec
 
 from volary.files import read_checksummed_file, write_checksummed_file
 from volary.identity.signatures import Verifier
+from volary.protocol.admission import get_sealed_rejection_reason
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import IntegrityError, UnavailableError
-from volary.protocol.messages import SealedBuffer
+from volary.protocol.messages import Outcome, SealedBuffer
 from volary.protocol.participation import find_seal_errors
 from volary.protocol.quorum import Quorum
 from volary.protocol.roster import Role, Roster, Signed
@@ -141,9 +142,24 @@ class ChainVerifier:
                 raise IntegrityError(f"its parent is version {self.head.version}")
             if seal.rollback and seal.rollback.record_hash != self._get_manifest(seal.rollback.version).record_hash:
                 raise IntegrityError(f"its rule state is not that of version {seal.rollback.version}")
-            for update_id, outcome in self._chain.get_outcomes(entry.update_id for entry in buffer.entries).items():
+            outcomes = self._chain.get_outcomes(entry.update_id for entry in buffer.entries)
+            for update_id, outcome in (outcomes | await self._find_archived_outcomes(buffer, roster)).items():
                 if outcome.version != seal.version:
                     raise IntegrityError(f"update {update_id} already has an outcome in version {outcome.version}")
+
+    async def _find_archived_outcomes(self, buffer: SealedBuffer, roster: Roster) -> dict[str, Outcome]:
+        """The step checks the base version of each update that it reads, and an outcome is later than that. Any other
+        update can only be rejected again, so it is compared with as much of the archive as this replica can read."""
+        outcomes, first_hot_version = {}, self._chain.first_hot_version
+        for entry in buffer.entries if first_hot_version else ():
+            if get_sealed_rejection_reason(entry, buffer.seal, roster):
+                with contextlib.suppress(UnavailableError):
+                    outcomes[entry.update_id] = await self._chain.find_archived_outcome(
+                        entry.update_id, asks_peers=False
+                    )
+            elif entry.base_version < first_hot_version:
+                outcomes[entry.update_id] = await self._chain.find_archived_outcome(entry.update_id, entry.base_version)
+        return {update_id: outcome for update_id, outcome in outcomes.items() if outcome}
 
     def _get_manifest(self, version: int) -> Manifest:
         for data in self._chain.get_manifests(version, version):

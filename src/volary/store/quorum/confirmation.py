@@ -5,6 +5,7 @@ needs a read from the ledger's quorum that began after the request. Of the chain
 """
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
@@ -18,6 +19,7 @@ from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import IntegrityError, UnavailableError
 from volary.protocol.messages import Acknowledgement, HeadStatement, Outcome, UpdateState
 from volary.protocol.statements import (
+    CheckpointStatement,
     EvaluationStatement,
     ModelStatement,
     OutcomeStatement,
@@ -33,6 +35,7 @@ from volary.store.ledger.view import LedgerView
 from volary.store.quorum.chain_verifier import ChainVerifier
 from volary.store.quorum.model_hashes import ModelHashes
 from volary.store.quorum.verdicts import Answers, Statement, Verdict
+from volary.store.segments.catalog import Catalog
 
 _HOLD_SECONDS = 1.0
 """How long a request waits for a step or a model. It is below the stall timeout of a call between replicas."""
@@ -68,6 +71,8 @@ class Confirmations:
     payloads: PayloadLog
     chain_verifier: ChainVerifier
     model_hashes: ModelHashes
+    find_catalog: Callable[[int], Catalog | None]
+    """As in `Archiver`."""
     wait_for_step: Callable[[int], Awaitable[str | None]]
     """Returns the manifest hash that this replica has computed for a sealed version, or None if it is not sealed."""
     check_evaluation: Callable[[EvaluationStatement], Awaitable[Verdict]]
@@ -127,9 +132,14 @@ class Confirmations:
             case HeadStatement():
                 return self._check_head(statement)
             case Acknowledgement():
-                return self._check_acknowledgement(statement)
+                return await self._check_acknowledgement(statement)
             case OutcomeStatement():
-                return self._check_outcome(statement.outcome)
+                return await self._check_outcome(statement.outcome, statement.min_version)
+            case CheckpointStatement():
+                catalog = self.find_catalog(statement.version)
+                if catalog is None:
+                    return Verdict.PENDING
+                return _to_verdict(statement == catalog.create_statement(statement.epoch))
             case StateStatement():
                 return _to_verdict(statement == describe_state(self.ledger.view, statement.nonce))
             case StepStatement():
@@ -153,7 +163,7 @@ class Confirmations:
             return verdict
         return _to_verdict(head.outcome_root == self.outcome_trees.get_tree(head.version).root)
 
-    def _check_acknowledgement(self, acknowledgement: Acknowledgement) -> Verdict:
+    async def _check_acknowledgement(self, acknowledgement: Acknowledgement) -> Verdict:
         """The update's ID covers `sequence` and `base_version`, which the chain's index does not hold."""
         update_id = acknowledgement.update_id
         if entry := self.ledger.view.pending.get(update_id):
@@ -161,21 +171,24 @@ class Confirmations:
             if acknowledgement != Acknowledgement(acknowledgement.epoch, update_id, *fields):
                 return Verdict.REFUTED
             return Verdict.CONFIRMED if self.payloads.find_location(update_id) else Verdict.PENDING
-        outcome = self._find_verified_outcome(update_id)
+        outcome = await self._find_verified_outcome(update_id, acknowledgement.base_version)
         return Verdict.PENDING if outcome is None else _to_verdict(outcome.trainer == acknowledgement.trainer)
 
-    def _check_outcome(self, outcome: Outcome) -> Verdict:
-        if (own := self._find_verified_outcome(outcome.update_id)) is None:
+    async def _check_outcome(self, outcome: Outcome, min_version: int) -> Verdict:
+        if (own := await self._find_verified_outcome(outcome.update_id, min_version)) is None:
             return Verdict.PENDING
         if own.state is UpdateState.PENDING:
             own = msgspec.structs.replace(own, is_payload_missing=outcome.is_payload_missing)
         return _to_verdict(outcome in (own, Outcome(own.update_id, own.state, version=own.version)))
 
-    def _find_verified_outcome(self, update_id: str) -> Outcome | None:
-        """Return None if the answer depends on a version that is not verified yet."""
+    async def _find_verified_outcome(self, update_id: str, min_version: int) -> Outcome | None:
+        """Return None if the answer depends on a version that is not verified yet, or not readable."""
         outcome = self.outcomes.get_cached_outcome(update_id)
         version = self.ledger.view.head.version if outcome.state is UpdateState.UNKNOWN else outcome.version
-        return outcome if version is None or self.chain_verifier.get_verified_hash(version) else None
+        if version is None or self.chain_verifier.get_verified_hash(version):
+            with contextlib.suppress(UnavailableError):
+                return await self.outcomes.search_archive(outcome, min_version)
+        return None
 
     async def _check_model(self, statement: ModelStatement) -> Verdict:
         if statement.genesis_hash != self.genesis_hash:

@@ -7,6 +7,7 @@ import msgspec
 
 from volary.protocol.messages import Acknowledgement, HeadStatement
 from volary.protocol.statements import (
+    CheckpointStatement,
     EvaluationStatement,
     ModelStatement,
     OutcomeStatement,
@@ -25,6 +26,7 @@ Statement: TypeAlias = (
     | ModelStatement
     | StateStatement
     | EvaluationStatement
+    | CheckpointStatement
 )
 
 

@@ -21,6 +21,7 @@ from volary.protocol.errors import InputError, IntegrityError
 from volary.protocol.version_ranges import VersionRanges, collect_ranges
 from volary.store.recovery.history import History
 from volary.store.recovery.ledger_copy import LEDGER_COPY_NAME, MAX_COPY_AGE_SECONDS, read_ledgers, write_ledger_copy
+from volary.store.recovery.segment_sources import SegmentSources
 from volary.store.recovery.sources import (
     PACK_DIRECTORY,
     ROSTER_NAMES,
@@ -30,6 +31,7 @@ from volary.store.recovery.sources import (
     get_blob_directory,
     list_blob_files,
 )
+from volary.store.segments.files import ARCHIVE_DIRECTORY_NAME
 
 DESCRIPTION_NAME = "backup"
 _FRESHNESS_TIMEOUT = 5 * MAX_COPY_AGE_SECONDS
@@ -104,15 +106,30 @@ def open_backup(directory: Path) -> History:
     return History(Sources([directory]))
 
 
-def write_backup(data_directory: Path, path: Path) -> BackupSummary:
-    """Raise InputError, and write nothing, if the data directory holds no version that can be rebuilt."""
+def write_backup(data_directory: Path, path: Path, previous: Path | None = None) -> BackupSummary:
+    """Raise InputError, and write nothing, if the data directory holds no version that can be rebuilt.
+
+    The segments that the backup `previous` has become hard links to its files.
+    """
     read_description(data_directory)
+    if previous is not None and not (previous / DESCRIPTION_NAME).is_file():
+        raise InputError(f"the previous backup {previous} is no output of `volary store backup`")
     age_seconds, description = _wait_for_ledger_copy(data_directory / LEDGER_COPY_NAME), BackupDescription()
     with create_backup_directory(path, description) as staging:
-        # The replica may lack the head's files yet, or replace a snapshot during the copy. A further pass adds those.
-        for _ in range(_MAX_PASS_COUNT):
-            description.unreadable_paths = copy_files([data_directory], staging, is_running=age_seconds is None)
-            history = History(Sources([staging]))
+        if previous is not None:
+            _link_segments(data_directory, previous, staging)
+        # Copying the archive may take hours, after which the files that the ledger names must still exist.
+        _copy_segments([data_directory], staging, reader := FileReader())
+        # The replica may lack the head's files yet, or replace a file during the copy. A further pass adds those.
+        for pass_number in range(1, _MAX_PASS_COUNT + 1):
+            unreadable_paths = copy_files([data_directory], staging, is_running=age_seconds is None)
+            description.unreadable_paths = sorted({*unreadable_paths, *map(str, reader.unreadable_paths)})
+            try:
+                history = History(Sources([staging]))
+            except InputError:
+                if pass_number == _MAX_PASS_COUNT:
+                    raise
+                continue
             if history.complete_versions >= {max(0, history.ledger.head.version), *history.ledger.saved_pins}:
                 break
         version = history.find_newest_complete_version(
@@ -143,8 +160,8 @@ def _wait_for_ledger_copy(path: Path) -> float | None:
 def copy_files(directories: Sequence[Path], target: Path, is_running: bool = False) -> list[str]:
     """Copy the intact files of `directories` and their ledgers. Return the paths of the unreadable ones.
 
-    A running replica writes a version's blobs before the ledger names it, and a pack before it deletes the packed
-    files. So the ledger is read before the blobs, and the packs last.
+    A running replica writes a version's blobs before the ledger names it, and a pack or a segment before it
+    deletes what that holds. So the ledger is read before the blobs, then the packs, and the segments last.
     """
     reader = FileReader()
 
@@ -172,4 +189,26 @@ def copy_files(directories: Sequence[Path], target: Path, is_running: bool = Fal
             copy_blobs(kind, list_blob_files(directory, kind))
         for path in list_files(directory / PACK_DIRECTORY, "*.pack"):
             copy_file(path, target / PACK_DIRECTORY / path.name, reader.read_file)
+    _copy_segments(directories, target, reader)
     return sorted(map(str, reader.unreadable_paths))
+
+
+def _copy_segments(directories: Sequence[Path], target: Path, reader: FileReader) -> None:
+    """Of a damaged segment, the remaining parts are kept for a restore, and the file counts as unreadable."""
+    sources, archive = SegmentSources(directories, reader.unreadable_paths), target / ARCHIVE_DIRECTORY_NAME
+    for segment, paths in sources.paths.items():
+        if not (path := archive / segment.file_name).exists():
+            try:
+                sources.copy_segment(segment, target, verifies_records=False)
+            except IntegrityError:
+                reader.unreadable_paths.add(paths[0])
+                create_directory(archive.resolve())
+                write_file_atomically(path, reader.read_file(paths[0]) or b"")
+
+
+def _link_segments(data_directory: Path, previous: Path, target: Path) -> None:
+    create_directory(archive := target / ARCHIVE_DIRECTORY_NAME)
+    for path in list_files(data_directory / ARCHIVE_DIRECTORY_NAME, "*.segment"):
+        with contextlib.suppress(FileNotFoundError):
+            (archive / path.name).hardlink_to(previous / ARCHIVE_DIRECTORY_NAME / path.name)
+    sync_directory(archive)

@@ -15,15 +15,19 @@ from volary.store.recovery.sources import PACK_DIRECTORY, SNAPSHOT_DIRECTORY, ge
 def write_history(directory: Path, history: History, chain_blobs: Sequence[bytes]) -> None:
     """Write the chain, the deltas of the complete versions, and only those snapshots that nothing else replaces."""
     sources = history.sources
+    first_hot_version, parent = 0, None
+    for segment in history.segments:
+        if segment.parent == parent:  # A replica uses only segments that continue from version 0.
+            sources.segments.copy_segment(segment, directory, verifies_records=True)
+            first_hot_version, parent = segment.last + 1, segment.hash
+    for manifest in map(history.read_manifest, history.complete_versions):
+        if manifest.seal and (delta := history.read_delta(manifest)) is not None:
+            write_blob(directory, BlobKind.DELTA, delta)
 
     def iterate_chain() -> Iterator[bytes]:
         yield encode_object(history.genesis)
-        for version, name in history.hashes.items():
-            manifest = history.read_manifest(version)
-            yield from (sources.require_blob(BlobKind.CHAIN, item) for item in (name, manifest.record_hash))
-            delta = history.read_delta(manifest) if manifest.seal and version in history.complete_versions else None
-            if delta is not None:
-                write_blob(directory, BlobKind.DELTA, delta)
+        for _, manifest, record in history.iterate_versions(first_hot_version):
+            yield from (manifest, record)
 
     for blobs in _split_by_size(iterate_chain()):
         name, data = encode_pack(blobs)

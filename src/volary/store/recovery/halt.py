@@ -56,6 +56,7 @@ class WitnessChecker:
         try:
             if (signed := witness.head) is not None:
                 head, _ = self._verifier.verify(signed, Head, Role.REPLICA)
+                await self._chain.load_manifests([(head.version, head.version)])
                 if not self._is_known_head(head) and self._has_quorum(signed, Head):
                     await self._check_head(head, witness.manifest)
             if (signed := witness.acknowledgement) is not None:
@@ -104,7 +105,7 @@ class WitnessChecker:
 
     async def _check_acknowledgement(self, acknowledgement: Acknowledgement) -> None:
         update_id, base_version = acknowledgement.update_id, acknowledgement.base_version
-        if (await self._outcomes.find_outcome(update_id)).state is UpdateState.UNKNOWN:
+        if (await self._outcomes.find_outcome(update_id, base_version + 1)).state is UpdateState.UNKNOWN:
             await self._chain.verify_entries(base_version + 1, update_id)
             if await self._ledger.halt_store(base_version):
                 logger.critical("a client holds proof of a lost update", extra={"update_id": update_id})

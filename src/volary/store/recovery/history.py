@@ -9,12 +9,13 @@ from volary.codec.layout import FloatArray, Layout
 from volary.codec.snapshot import describe_snapshot
 from volary.codec.sparse import apply_delta
 from volary.protocol.blobs import BlobKind
-from volary.protocol.chain import Genesis, Manifest, Snapshot, VersionRecord
+from volary.protocol.chain import Genesis, Manifest, Snapshot
 from volary.protocol.encoding import decode_object
 from volary.protocol.errors import InputError, IntegrityError
 from volary.protocol.version_ranges import VersionRanges, merge_ranges
 from volary.store.ledger.view import LedgerView
 from volary.store.recovery.sources import Sources
+from volary.store.segments.catalog import Catalog, Segment
 
 
 class History:
@@ -28,13 +29,13 @@ class History:
         Raise InputError if a hole in the chain would cost a later snapshot, unless `max_version` excludes that.
         """
         self.sources = sources
-        self.hashes = _select_chain(
+        self.hashes, self.segments = _select_chain(
             sources,
             _limit_versions(
                 sources, sources.list_committed_versions() if head_names is None else head_names, max_version
             ),
         )
-        """By version, ascending."""
+        """`hashes` is by version, ascending. Of the versions in `segments`, it has only those of their summaries."""
         self.head_version = max(self.hashes)
         self.genesis_hash = self.read_manifest(0).genesis_hash
         self.genesis = decode_object(sources.require_blob(BlobKind.CHAIN, self.genesis_hash), Genesis)
@@ -58,9 +59,11 @@ class History:
 
     def _scan_versions(self) -> Iterator[tuple[int, int]]:
         """Yield the numbers that earlier restores have skipped."""
-        previous_version = -1
-        for version in self.hashes:
+        previous_version, previous_name = -1, None
+        for version, name in self.hashes.items():
             manifest = self.read_manifest(version)
+            if manifest.parent != previous_name:  # A summary omits its parent, which cannot be rebuilt.
+                previous_version = version - 1
             if manifest.rollback:
                 self.rollbacks[version] = manifest.rollback.version
                 is_complete = manifest.rollback.version in self.complete_versions
@@ -72,7 +75,20 @@ class History:
                 self.complete_versions.add(version)
             if version > previous_version + 1:
                 yield previous_version + 1, version - 1
-            previous_version = version
+            previous_version, previous_name = version, name
+
+    def iterate_versions(self, first: int = 0) -> Iterator[tuple[int, bytes, bytes]]:
+        """Yield every version from `first` on, archived or not, with its manifest and its record."""
+        segments = {segment.hash: segment for segment in self.segments}
+        catalog = Catalog(tuple(self.segments))
+        for version, name in self.hashes.items():
+            if version < first:
+                continue
+            if name in segments:
+                yield from (item for item in self.sources.segments.iterate_versions(segments[name]) if item[0] >= first)
+            elif not catalog.select_segments(version, version):
+                record = self.sources.require_blob(BlobKind.CHAIN, self.read_manifest(version).record_hash)
+                yield version, self.sources.require_blob(BlobKind.CHAIN, name), record
 
     def _find_intact_snapshot(self, version: int) -> Snapshot | None:
         if len(snapshots := self.sources.snapshots.get(self.hashes[version], ())) > 1:
@@ -98,10 +114,9 @@ class History:
         return self.ledger.roster_hash
 
     def read_manifest(self, version: int) -> Manifest:
-        return decode_object(self.sources.require_blob(BlobKind.CHAIN, self.hashes[version]), Manifest)
-
-    def read_record(self, manifest: Manifest) -> VersionRecord:
-        return decode_object(self.sources.require_blob(BlobKind.CHAIN, manifest.record_hash), VersionRecord)
+        if (manifest := self.sources.read_manifest(self.hashes[version])) is None:
+            raise IntegrityError(f"no source holds the manifest of version {version}")
+        return manifest
 
     def read_delta(self, manifest: Manifest) -> bytes | None:
         return self.sources.read_blob(BlobKind.DELTA, manifest.delta_hash or "") if manifest.delta_size else b""
@@ -163,20 +178,29 @@ def rank_ledger(ledger: LedgerView) -> tuple[int, int, int]:
     return ledger.control.epoch, ledger.head.version, ledger.revision
 
 
-def _select_chain(sources: Sources, committed_versions: dict[str, int]) -> dict[int, str]:
-    """Return the hashes up to the highest of `committed_versions` whose ancestors are all intact."""
+def _select_chain(sources: Sources, committed_versions: dict[str, int]) -> tuple[dict[int, str], list[Segment]]:
+    """Return the hashes and the segments up to the highest of `committed_versions` whose ancestors are all intact."""
     broken_names: set[str] = set()
     checked_rosters: set[str] = set()
     for head_name in sorted(committed_versions, key=lambda name: (committed_versions[name], name), reverse=True):
         hashes: dict[int, str] = {}
+        segments: list[Segment] = []
         name: str | None = head_name
-        while name and name not in broken_names and (manifest := sources.read_manifest(name)):
-            if not _has_parts(sources, manifest, checked_rosters):
+        while name and name not in broken_names:
+            segment = sources.segments.by_hash.get(name)
+            summary = sources.summarize_segment(segment) if segment else None
+            if segment and summary and _has_rosters(sources, summary.roster_hashes, checked_rosters):
+                hashes.update(reversed(summary.hashes.items()))
+                segments.append(segment)
+                name = segment.parent
+                continue
+            sources.segments.register_ancestors(name)
+            if (manifest := sources.read_manifest(name)) is None or not _has_parts(sources, manifest, checked_rosters):
                 broken_names.add(name)
                 break
             hashes[manifest.version], name = name, manifest.parent
         if name is None:
-            return dict(reversed(hashes.items()))
+            return dict(reversed(hashes.items())), segments[::-1]
         # Blobs lag the ledger only at the end of the chain. A hole below a snapshot is damage that a backup may fill.
         if later_versions := [version for version, item in hashes.items() if item in sources.snapshots]:
             raise InputError(
@@ -198,14 +222,20 @@ def _limit_versions(sources: Sources, names: Iterable[str], max_version: float) 
             visited_names.add(name)
             if manifest.version <= max_version:
                 versions[name] = manifest.version
+            elif (segment := sources.segments.by_hash.get(name)) and segment.first > max_version:
+                name = segment.parent
             else:
+                sources.segments.register_ancestors(name)
                 name = manifest.parent
     return versions
 
 
 def _has_parts(sources: Sources, manifest: Manifest, checked_rosters: set[str]) -> bool:
-    if manifest.seal and manifest.seal.roster_hash not in checked_rosters:
-        if sources.read_blob(BlobKind.CHAIN, manifest.seal.roster_hash) is None:
-            return False
-        checked_rosters.add(manifest.seal.roster_hash)
+    if manifest.seal and not _has_rosters(sources, {manifest.seal.roster_hash}, checked_rosters):
+        return False
     return sources.read_blob(BlobKind.CHAIN, manifest.record_hash) is not None
+
+
+def _has_rosters(sources: Sources, names: set[str], checked_rosters: set[str]) -> bool:
+    checked_rosters.update(name for name in names - checked_rosters if sources.read_blob(BlobKind.CHAIN, name))
+    return names <= checked_rosters

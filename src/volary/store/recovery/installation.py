@@ -36,6 +36,7 @@ from volary.store.recovery.backup import (
 from volary.store.recovery.epochs import check_installation
 from volary.store.recovery.history import History
 from volary.store.recovery.ledger_copy import LEDGER_COPY_NAME, create_view, read_ledger_copy
+from volary.store.segments.directory import link_archive_directory
 from volary.store.supervisor import initialize_member
 
 NONCE_NAME = "restore"
@@ -105,6 +106,7 @@ def install_epoch(config: StoreConfig, path: Path) -> Roster:
     for partial_path in _list_data_files(directory):
         _delete_file(partial_path)
     create_layout(directory)
+    link_archive_directory(directory, config.archive_directory)
     copy_files([path], directory)
     save_roster(directory / ROSTER_NAME, roster_data)
     write_file_atomically(directory / INITIAL_LEDGER_NAME, (directory / LEDGER_COPY_NAME).read_bytes())
@@ -194,5 +196,5 @@ def _retire_files(directory: Path, label: str) -> None:
 
 def _delete_file(path: Path) -> None:
     with contextlib.suppress(FileNotFoundError):
-        shutil.rmtree(path) if path.is_dir() else path.unlink()
+        shutil.rmtree(path) if path.is_dir() and not path.is_symlink() else path.unlink()
     sync_directory(path.parent)

@@ -3,9 +3,12 @@
 Invariant: no file of a source changes, and every returned object matches its hash. A damaged one counts as absent.
 """
 
+import collections
 import contextlib
 import functools
+import itertools
 from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
 from pathlib import Path
 
 from volary.files import TEMPORARY_SUFFIX, list_files, read_file_if_readable
@@ -13,11 +16,14 @@ from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Manifest, Snapshot
 from volary.protocol.encoding import compute_hash, decode_object
 from volary.protocol.errors import IntegrityError
+from volary.protocol.verification import VerificationReport
 from volary.store.blobs.packs import list_packed_blobs
 from volary.store.ledger.membership import ROSTER_NAME
 from volary.store.ledger.view import LedgerView
 from volary.store.recovery.ledger_copy import read_ledgers
+from volary.store.recovery.segment_sources import SegmentSources
 from volary.store.retention.snapshots import has_description_hash
+from volary.store.segments.catalog import Segment
 
 PACK_DIRECTORY = Path("blobs", "packs")
 SNAPSHOT_DIRECTORY = Path("snapshots")
@@ -61,12 +67,24 @@ def find_genesis_hash(directory: Path) -> str | None:
     return None
 
 
+@dataclass(frozen=True)
+class SegmentSummary:
+    hashes: dict[int, str]
+    """By version: the last one, each rollback and its parent, and those for which the sources hold anything else."""
+    roster_hashes: set[str]
+
+
 class Sources:
     """The union of several directories that no process changes."""
 
-    def __init__(self, directories: Sequence[Path]) -> None:
+    def __init__(self, directories: Sequence[Path], verifies_records: bool = False) -> None:
+        """With `verifies_records`, a segment counts only if its records are intact, which takes reading all of them."""
         self._directories = directories
+        self._verifies_records = verifies_records
         self.reader = FileReader()
+        self.segments = SegmentSources(directories, self.reader.unreadable_paths)
+        self._archived_manifests: dict[str, Manifest] = {}
+        self.summarize_segment = functools.cache(self._summarize_segment)
         self._read_pack = functools.lru_cache(_CACHED_PACK_COUNT)(lambda path: self.reader.read_file(path) or b"")
         self._pack_locations = {
             name: (path, offset, size)
@@ -87,7 +105,40 @@ class Sources:
             if compute_hash(data := self._read_pack(path)[offset : offset + size]) == name:
                 return data
         paths = (get_blob_directory(directory, kind) / name for directory in self._directories)
-        return next((data for data in map(self.reader.read_blob_file, paths) if data is not None), None)
+        blob = next((data for data in map(self.reader.read_blob_file, paths) if data is not None), None)
+        return self.segments.read_blob(name) if blob is None and kind is BlobKind.CHAIN else blob
+
+    @functools.cached_property
+    def _delta_names(self) -> set[str]:
+        return {path.name for item in self._directories for path in list_blob_files(item, BlobKind.DELTA)}
+
+    @functools.cached_property
+    def _named_versions(self) -> set[int]:
+        """Those whose hash a ledger or a verification report in it states."""
+        versions = {ledger.head.version for ledger in self.ledgers}
+        for signed in (signed for ledger in self.ledgers for signed in ledger.verification_reports.values()):
+            with contextlib.suppress(IntegrityError):
+                versions.add(decode_object(signed.body, VerificationReport).head_version)
+        return versions
+
+    def _summarize_segment(self, segment: Segment) -> SegmentSummary | None:
+        """Return None if it is damaged in every source."""
+        try:
+            manifests = [decode_object(data, Manifest) for data in self.segments.read_manifests(segment).encoded]
+            if self._verifies_records:
+                collections.deque(self.segments.iterate_versions(segment), maxlen=0)
+        except IntegrityError:
+            return None
+        hashes, listed_manifests = {}, {}
+        for position, (manifest, child) in enumerate(itertools.zip_longest(manifests, manifests[1:])):
+            name = str(child.parent) if child else segment.hash
+            has_delta = not manifest.delta_size or manifest.delta_hash in self._delta_names
+            is_named = name in self.snapshots or manifest.version in self._named_versions
+            if has_delta or is_named or manifest.rollback or not child or child.rollback:
+                hashes[manifest.version] = self.segments.register_version(segment, position)
+                listed_manifests[name] = manifest
+        self._archived_manifests |= listed_manifests
+        return SegmentSummary(hashes, {manifest.seal.roster_hash for manifest in manifests if manifest.seal})
 
     def require_blob(self, kind: BlobKind, name: str) -> bytes:
         if (data := self.read_blob(kind, name)) is None:
@@ -96,7 +147,8 @@ class Sources:
 
     def read_manifest(self, name: str) -> Manifest | None:
         with contextlib.suppress(IntegrityError):
-            return decode_object(self.read_blob(BlobKind.CHAIN, name) or b"", Manifest)
+            manifest = self._archived_manifests.get(name)
+            return manifest or decode_object(self.read_blob(BlobKind.CHAIN, name) or b"", Manifest)
         return None
 
     def list_committed_versions(self) -> dict[str, int]:
@@ -104,6 +156,7 @@ class Sources:
         names = {path.name for item in self._directories for path in list_blob_files(item, BlobKind.CHAIN)}
         names |= {ledger.head.hash for ledger in self.ledgers} | self.snapshots.keys()
         committed_names = {ledger.head.hash for ledger in self.ledgers} | self.snapshots.keys()
+        committed_names |= self.segments.by_hash.keys() - {segment.parent for segment in self.segments.paths}
         committed_names |= {item.parent for item in map(self.read_manifest, names) if item and item.parent}
         return {name: item.version for name in committed_names if (item := self.read_manifest(name))}
 

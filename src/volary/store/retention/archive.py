@@ -8,6 +8,7 @@ from volary.codec.layout import FloatArray
 from volary.concurrency import RETRYABLE_ERRORS
 from volary.protocol.blobs import BlobKind
 from volary.protocol.chain import Snapshot
+from volary.protocol.durability import VersionRange
 from volary.protocol.errors import Reason, RefusalError, UnavailableError
 from volary.store.chain.index import ChainIndex
 from volary.store.config import RetentionConfig
@@ -67,8 +68,15 @@ class Archive:
         await self._expiry.update_boundary(plan, await self.list_local_versions())
         return dataclasses.replace(plan, min_version=self._expiry.min_version)
 
+    def list_required_ranges(self) -> list[VersionRange]:
+        """Return the versions whose manifests retention reads. That of version 0 is always known."""
+        plan = self.get_plan()
+        snapshot_ranges = [(version, version) for version in plan.existing_snapshots if version]
+        return [*plan.list_version_ranges()[1:], plan.get_parent_range(), *snapshot_ranges]
+
     async def list_local_versions(self) -> LocalVersions:
         await self._chain.catch_up()
+        await self._chain.load_manifests(self.list_required_ranges())
         snapshot_versions = await self._snapshots.list_intact_versions()
         delta_names = await self._blobs.list_local_names(BlobKind.DELTA)
         return LocalVersions(self._chain, snapshot_versions, delta_names, self._ledger.view.control.rollbacks)

@@ -1,4 +1,4 @@
-"""Keeps every manifest, record and roster on this replica. The index alone does not prove that their blobs exist."""
+"""Keeps every hot manifest and record, and every roster, on this replica. The index does not prove that they exist."""
 
 import asyncio
 import contextlib
@@ -29,7 +29,7 @@ class ChainRepair:
         self._lock = asyncio.Lock()
         self.missing_versions: set[int] = set()
         self.is_checked = False
-        """Every roster is on the disk, and `missing_versions` covers the whole chain."""
+        """Every roster is on the disk, and `missing_versions` covers the hot versions."""
 
     async def repair_chain(self) -> None:
         """A cancelled call keeps its progress."""
@@ -41,6 +41,10 @@ class ChainRepair:
                 self._next_version, self.checked_rosters, self.is_checked = 0, set(), False
             end_version = self._ledger.view.head.version + 1
             await self._chain.catch_up()
+            self._next_version = max(self._next_version, self._chain.first_hot_version)
+            self.missing_versions = {
+                version for version in self.missing_versions if version >= self._chain.first_hot_version
+            }
             for first in {version - version % _VERSIONS_PER_BATCH for version in self.missing_versions}:
                 await self._repair_versions(range(first, first + _VERSIONS_PER_BATCH))
             while versions := range(self._next_version, end_version)[:_VERSIONS_PER_BATCH]:

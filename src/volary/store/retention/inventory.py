@@ -9,11 +9,12 @@ import math
 import time
 
 from volary.protocol.durability import Inventory
-from volary.protocol.version_ranges import collect_ranges
+from volary.protocol.version_ranges import collect_ranges, merge_ranges
 from volary.store.retention.archive import Archive
 from volary.store.retention.chain_repair import ChainRepair
 from volary.store.retention.payloads import RetainedPayloads
 from volary.store.retention.scrubbing import Scrubber
+from volary.store.segments.repair import SegmentRepair
 from volary.store.submit.payload_repair import PayloadRepair
 
 MAX_INVENTORY_AGE_SECONDS = 6.0
@@ -30,12 +31,14 @@ class InventoryChecker:
         payloads: RetainedPayloads,
         payload_repair: PayloadRepair,
         scrubber: Scrubber,
+        segment_repair: SegmentRepair,
     ) -> None:
         self._archive = archive
         self._chain_repair = chain_repair
         self._payloads = payloads
         self._payload_repair = payload_repair
         self._scrubber = scrubber
+        self._segment_repair = segment_repair
         self._complete_time = -math.inf
         self._head_version = 0
         self._unfetched_ids: set[str] = set()
@@ -45,7 +48,8 @@ class InventoryChecker:
     @property
     def is_complete(self) -> bool:
         is_recent = time.monotonic() - self._complete_time < MAX_INVENTORY_AGE_SECONDS
-        return is_recent and self._chain_repair.is_checked and self._scrubber.is_clean
+        has_chain = self._chain_repair.is_checked and self._segment_repair.is_complete
+        return is_recent and has_chain and self._scrubber.is_clean
 
     async def update_inventory(self) -> None:
         was_clean = self._scrubber.is_clean
@@ -65,7 +69,7 @@ class InventoryChecker:
         )
         payload_count = sum(expired_version < version <= last_version for version in payload_versions.values())
         payload_count += len(unfetched_ids & self._unfetched_ids if was_complete else unfetched_ids)
-        ranges = collect_ranges(versions)
+        ranges = merge_ranges([*collect_ranges(versions), *self._segment_repair.list_missing_versions()])
         # A read error may have ended just after `model_versions` was listed.
         may_be_unreadable = bool(model_versions) and (has_unreadable_files or self._had_unreadable_files)
         self.inventory = Inventory(current_plan.oldest_version, ranges, payload_count, may_be_unreadable)

@@ -28,9 +28,13 @@ class LocalVersions:
         )
 
     def _has_deltas(self, first: int, last: int) -> bool:
-        """The range may be very long if it has expired, so its ends are tested first."""
-        ranges = [(first, first), (last, last), (first, last)] if first <= last else []
-        return all(self.delta_names >= self.chain.collect_delta_hashes([versions]) for versions in ranges)
+        """The range may be very long if it has expired, so it is tested from its end, in growing batches."""
+        batch_size = 1
+        while first <= last:
+            if not self.delta_names >= self.chain.collect_delta_hashes([(max(first, last + 1 - batch_size), last)]):
+                return False
+            last, batch_size = last - batch_size, 2 * batch_size
+        return True
 
     def list_missing_versions(self, first: int, last: int) -> list[int]:
         missing_versions, can_rebuild = [], False

@@ -49,10 +49,12 @@ class Scrubber:
             await asyncio.sleep(_POLL_SECONDS)
 
     async def scrub_history(self, head_version: int) -> None:
-        """Covers the packs and the index. A pass over a long chain takes hours, so it is separate from the other."""
+        """Covers the packs and the index of the hot versions. A pass is slow, so it is separate from the other."""
         start_time = time.monotonic()
         version = min(head_version + 1, self._chain.count_versions())
         while manifests := self._chain.get_enclosing_manifests(version - 1, version - 1):
+            if manifests[0][0] >= version:  # A restore has skipped the numbers down to the checkpoint.
+                break
             version, data = manifests[0]
             record_hash = decode_object(data, Manifest).record_hash
             for name in (compute_hash(data), record_hash):

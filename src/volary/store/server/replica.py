@@ -43,6 +43,7 @@ from volary.store.recovery.halt import WitnessChecker
 from volary.store.recovery.ledger_copy import LedgerCopier
 from volary.store.recovery.lost_revocations import LostRosterReceiver
 from volary.store.retention.archive import Archive
+from volary.store.retention.archiving import Archiver
 from volary.store.retention.chain_repair import ChainRepair
 from volary.store.retention.collection import PayloadCollector
 from volary.store.retention.expiry import ExpiryBoundary
@@ -51,6 +52,9 @@ from volary.store.retention.payloads import RetainedPayloads
 from volary.store.retention.scrubbing import Scrubber
 from volary.store.retention.snapshots import Snapshots
 from volary.store.retention.thinning import delete_redundant_snapshots
+from volary.store.segments.directory import link_archive_directory
+from volary.store.segments.repair import SegmentRepair
+from volary.store.segments.store import SegmentStore
 from volary.store.server.ballast import Ballast
 from volary.store.submit.payload_repair import PayloadRepair
 from volary.store.submit.signatures import UpdateSignatures
@@ -79,6 +83,7 @@ class Replica:
         self.membership = Membership(root / ROSTER_NAME, read_initial_roster(config.genesis_directory), self.verifier)
         if config.etcd is None and list(self.membership.replicas) != [self.member_id]:
             raise InputError(f"without an [etcd] table, the roster's only replica must be {self.member_id}")
+        link_archive_directory(root, config.archive_directory)
         directory = BlobDirectory(root / "blobs", config.min_free_disk_bytes)
         if not directory.has_space_for(0):
             with contextlib.suppress(UnavailableError):
@@ -110,7 +115,9 @@ class Replica:
         self.ledger = Ledger(self._metadata, self._load_roster, self.evaluation_verifier)
         self.ledger_copier = LedgerCopier(root, self.ledger)
         genesis_hash = compute_hash(self.genesis_data)
-        self.chain = ChainIndex(root / "index.sqlite", genesis_hash, self.ledger, self.blobs, self.peers)
+        self.segments = SegmentStore(root, config.min_free_disk_bytes, self.membership, self.peers, self.verifier)
+        self.segment_repair = SegmentRepair(self.segments)
+        self.chain = ChainIndex(root / "index.sqlite", genesis_hash, self.ledger, self.blobs, self.peers, self.segments)
 
     def _create_services(self, layout: Layout) -> None:
         config, ledger, chain, blobs = self.config, self.ledger, self.chain, self.blobs
@@ -161,7 +168,17 @@ class Replica:
         self.retained_payloads = RetainedPayloads(config.retention.update_versions, chain, blobs)
         self.scrubber = Scrubber(chain, blobs, self.chain_repair)
         self.inventory_checker = InventoryChecker(
-            self.archive, self.chain_repair, self.retained_payloads, self.repair, self.scrubber
+            self.archive, self.chain_repair, self.retained_payloads, self.repair, self.scrubber, self.segment_repair
+        )
+        self.archiver = Archiver(
+            ledger=ledger,
+            chain=chain,
+            blobs=blobs,
+            repair=self.segment_repair,
+            certify=self.certifier.certify,
+            get_verified_version=lambda: self.chain_verifier.head.version,
+            list_retained_ranges=self.archive.list_required_ranges,
+            update_version_count=config.retention.update_versions,
         )
         self.collector = PayloadCollector(config.retention.update_versions, ledger, chain, self.outcomes, blobs)
         self.step_process = StepProcess(blobs.directory, config.step_thread_count)
@@ -186,6 +203,7 @@ class Replica:
             payloads=blobs.directory.payloads,
             chain_verifier=self.chain_verifier,
             model_hashes=ModelHashes(self.snapshots, self.archive),
+            find_catalog=self.archiver.find_catalog,
             wait_for_step=self.committer.wait_for_step,
             check_evaluation=self.evaluations.check_statement,
         )
@@ -215,7 +233,7 @@ class Replica:
     async def close(self) -> None:
         await self.ledger_copier.copy_ledger()
         services = self.submissions, self.committer, self.evaluations, self.certifier, self.confirmations.model_hashes
-        for part in (*services, self.chain, self.ledger, self.blobs, self.peers, self._metadata):
+        for part in (*services, self.segments, self.chain, self.ledger, self.blobs, self.peers, self._metadata):
             await part.close()
         self.blobs.directory.packs.close()
 

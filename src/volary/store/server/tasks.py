@@ -36,6 +36,7 @@ SCRUB_INTERVAL = 1.0
 """Besides the scrubber's own pause."""
 INVENTORY_INTERVAL = 1.0
 PACK_INTERVAL = 30.0
+ARCHIVE_INTERVAL = 1.0
 EXPIRY_INTERVAL = 60.0
 _STARTUP_CHAIN_CHECK_SECONDS = 1.0
 """The check of a longer chain continues while the replica serves, so that a restart does not delay commits."""
@@ -77,6 +78,11 @@ class ReplicaTasks:
             run_periodically(self._retry_unreadable_blobs, REPAIR_INTERVAL),
             run_periodically(self._when_ready(self._repair_unreadable_descriptions), REPAIR_INTERVAL),
             run_periodically(self._when_ready(self._pack_chain_blobs), PACK_INTERVAL),
+            run_periodically(replica.chain.load_requested_manifests, 1.0, replica.chain.manifests_requested),
+            run_periodically(replica.segment_repair.list_files_if_due, ARCHIVE_INTERVAL),
+            run_periodically(self._when_ready(replica.archiver.archive_versions), ARCHIVE_INTERVAL),
+            run_periodically(self._when_ready(replica.segment_repair.repair_segments), ARCHIVE_INTERVAL),
+            run_periodically(self._when_ready(replica.segment_repair.scrub_archive), SCRUB_INTERVAL),
             run_periodically(self._when_ready(replica.scrubber.scrub_retained_blobs), SCRUB_INTERVAL),
             run_periodically(self._when_ready(self._scrub_history), SCRUB_INTERVAL),
         ]

@@ -153,7 +153,8 @@ class Submissions:
         refusal = view.find_refusal(header)
         if refusal is None:
             return False
-        if header.sequence <= view.get_last_sequence(header.trainer) and await self._outcomes.is_saved(update_id):
+        is_used = header.sequence <= view.get_last_sequence(header.trainer)
+        if is_used and await self._outcomes.is_saved(update_id, header.base_version):
             return True
         raise refusal
 

@@ -1,0 +1,124 @@
+"""Keeps every segment of the catalog, and its lookup index, intact on this replica."""
+
+import asyncio
+import functools
+import math
+import random
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from volary.protocol.errors import UnavailableError
+from volary.protocol.version_ranges import VersionRanges, merge_ranges
+from volary.store.segments.catalog import Catalog, Segment
+from volary.store.segments.encoding import MANIFEST_PART, decode_block, decode_manifests
+from volary.store.segments.files import iterate_parts
+from volary.store.segments.runs import Run, iterate_entries
+from volary.store.segments.store import SegmentStore
+from volary.store.segments.writer import SegmentWriter
+
+LISTING_INTERVAL_SECONDS = 30.0
+SCRUB_BYTES_PER_SECOND = 20e6
+MIN_SCRUB_SECONDS = 86400.0
+"""From the start of one pass to the next."""
+_SEGMENTS_PER_MERGE = 64
+"""During a long repair, so that a lookup reads few runs meanwhile."""
+_RETRY_SECONDS = 0.2
+"""After a segment that no replica serves."""
+
+
+class SegmentRepair:
+    def __init__(self, segments: SegmentStore) -> None:
+        self._segments = segments
+        self._directory = segments.directory
+        self._listing_time = self._scrub_time = -math.inf
+        self._status_key: tuple[object, ...] = ()
+        self._merged_key: tuple[object, ...] = ()
+        self._missing_ordinals: list[int] = []
+        self._unindexed_ordinals: list[int] = []
+
+    def _update_status(self) -> None:
+        """It is computed only after a change, since that takes time in proportion to the chain's age."""
+        catalog, directory = self._segments.catalog, self._directory
+        if (key := (catalog.last_version, directory.change_count)) != self._status_key:
+            self._status_key = key
+            self._missing_ordinals = [
+                ordinal for ordinal, segment in enumerate(catalog.segments) if not directory.has_segment(segment)
+            ]
+            self._unindexed_ordinals = directory.select_runs(catalog.segments)[1]
+
+    @property
+    def is_complete(self) -> bool:
+        self._update_status()
+        return not self._missing_ordinals and not self._unindexed_ordinals
+
+    def list_missing_versions(self) -> VersionRanges:
+        """Nothing counts as missing before the directory is listed."""
+        self._update_status()
+        segments = self._segments.catalog.segments
+        ordinals = self._missing_ordinals if self._directory.is_listed else ()
+        return merge_ranges((segments[ordinal].first, segments[ordinal].last) for ordinal in ordinals)
+
+    async def list_files_if_due(self) -> None:
+        if time.monotonic() - self._listing_time > LISTING_INTERVAL_SECONDS:
+            await self._directory.list_files()
+            self._listing_time = time.monotonic()
+
+    async def repair_segments(self) -> None:
+        """Fetch and index what is missing, newest first. Raise the first error after the other repairs."""
+        if not (catalog := self._segments.catalog).segments or not self._directory.is_listed:
+            return
+        self._update_status()
+        missing, unindexed = set(self._missing_ordinals), set(self._unindexed_ordinals)
+        errors: list[UnavailableError] = []
+        for ordinal in sorted(missing | unindexed, reverse=True):
+            try:
+                await self._rewrite_segment(catalog, ordinal, ordinal in unindexed)
+            except UnavailableError as error:
+                errors.append(error)
+                await asyncio.sleep(_RETRY_SECONDS)
+            if ordinal % _SEGMENTS_PER_MERGE == 0:
+                await self._directory.merge_runs(self._segments.catalog.segments)
+        self._update_status()
+        if self._merged_key != (key := self._status_key):
+            await self._directory.merge_runs(self._segments.catalog.segments)
+            self._merged_key = key
+        if errors:
+            raise errors[0]
+
+    async def _rewrite_segment(self, catalog: Catalog, ordinal: int, needs_run: bool) -> None:
+        """Each part comes from the local file if it is intact there, and otherwise from any peer."""
+        segment = catalog.segments[ordinal]
+        decode_part = functools.partial(decode_manifests, segment=segment)
+        part, manifests = await self._segments.read_part(segment, MANIFEST_PART, decode_part)
+        writer = SegmentWriter(self._directory, ordinal, manifests, part)
+        for index in range(manifests.block_count):
+            decode_records = functools.partial(decode_block, manifests=manifests, block_index=index)
+            await writer.add_block(*await self._segments.read_part(segment, 1 + index, decode_records))
+        await writer.write_files(not self._directory.has_segment(segment), needs_run)
+
+    async def scrub_archive(self) -> None:
+        """Read every file at a bounded rate. The order is random, so frequent restarts neglect none."""
+        catalog, directory = self._segments.catalog, self._directory
+        if not directory.is_listed or time.monotonic() - self._scrub_time < MIN_SCRUB_SECONDS:
+            return
+        self._scrub_time = time.monotonic()
+        checks = [functools.partial(self._scrub_segment, segment) for segment in catalog.segments] + [
+            functools.partial(self._scrub_run, run) for run in directory.select_runs(catalog.segments)[0]
+        ]
+        for check in random.sample(checks, len(checks)):
+            await check()
+
+    async def _scrub_segment(self, segment: Segment) -> None:
+        def iterate_sizes(path: Path) -> Iterator[int]:
+            return map(len, iterate_parts(path, segment))
+
+        if self._directory.has_segment(segment):
+            await self._directory.verify_file(segment.file_name, iterate_sizes, SCRUB_BYTES_PER_SECOND)
+
+    async def _scrub_run(self, run: Run) -> None:
+        def iterate_sizes(path: Path) -> Iterator[int]:
+            return (entries.nbytes for entries in iterate_entries(path))
+
+        if self._directory.has_run(run):
+            await self._directory.verify_file(run.file_name, iterate_sizes, SCRUB_BYTES_PER_SECOND)

@@ -1,0 +1,198 @@
+"""Reads archived versions from this replica's segments, or from a peer's while it lacks them.
+
+Invariant: every returned manifest and record is verified against the catalog. That an update has no archived outcome is
+answered only from this replica's own index, since no hash proves it.
+"""
+
+import asyncio
+import bisect
+import contextlib
+import functools
+import random
+from collections.abc import Awaitable, Callable, Iterable
+from pathlib import Path
+from typing import TypeAlias, TypeVar
+
+from volary.concurrency import map_concurrently
+from volary.identity.signatures import Verifier
+from volary.protocol.encoding import Count, compute_hash, decode_object
+from volary.protocol.errors import IntegrityError, UnavailableError
+from volary.protocol.statements import CheckpointStatement
+from volary.store.ledger.membership import Membership
+from volary.store.peers.calls import Peers
+from volary.store.segments.catalog import Catalog, Segment, decode_catalog, derive_catalog, load_catalog, save_catalog
+from volary.store.segments.directory import ArchiveDirectory
+from volary.store.segments.encoding import (
+    BLOCK_VERSION_COUNT,
+    MANIFEST_PART,
+    SegmentManifests,
+    decode_manifests,
+    decode_records,
+)
+from volary.store.segments.files import ARCHIVE_DIRECTORY_NAME
+
+T = TypeVar("T")
+_Inspector: TypeAlias = Callable[[SegmentManifests, int], Awaitable[T | None]]
+"""Receives a segment and the position of a version in it."""
+
+CHECKPOINT_FILE_NAME = "checkpoint"
+MAX_LOCATION_COUNT = 16
+"""Per lookup at a peer. Only a record that many versions share has more, and any one of them serves."""
+_CACHED_SEGMENT_COUNT = 8
+_LISTING_TIMEOUT_SECONDS = 10.0
+
+
+class SegmentStore:
+    def __init__(
+        self, data_directory: Path, min_free_bytes: int, membership: Membership, peers: Peers, verifier: Verifier
+    ) -> None:
+        self._catalog_path = data_directory / CHECKPOINT_FILE_NAME
+        self._membership = membership
+        self._peers = peers
+        self._verifier = verifier
+        self.directory = ArchiveDirectory(data_directory / ARCHIVE_DIRECTORY_NAME, min_free_bytes)
+        self.catalog = load_catalog(self._catalog_path)
+        self._catalog_lock = asyncio.Lock()
+        self._manifests: dict[Segment, SegmentManifests] = {}
+
+    async def close(self) -> None:
+        await self.directory.close()
+
+    def is_certified(self, catalog: Catalog, epoch: int) -> bool:
+        """Return whether a quorum of the current roster has signed `catalog` in `epoch`."""
+        with contextlib.suppress(IntegrityError):
+            if catalog.certificate and catalog.segments:
+                quorum = self._membership.quorum
+                statement = self._verifier.verify_quorum(catalog.certificate, CheckpointStatement, quorum)
+                return statement == catalog.create_statement(epoch)
+        return False
+
+    async def adopt_catalog(self, catalog: Catalog) -> None:
+        """Save `catalog` unless the current one is longer."""
+        async with self._catalog_lock:
+            if catalog.last_version >= self.catalog.last_version:
+                await asyncio.to_thread(save_catalog, self._catalog_path, catalog)
+                self.catalog = catalog
+
+    async def fetch_catalog(self, epoch: int, head_version: int) -> None:
+        """Adopt the newest checkpoint below `head_version` that a peer has."""
+
+        async def fetch_from_peer(peer: str) -> None:
+            with contextlib.suppress(UnavailableError, IntegrityError):
+                body = await self._peers.fetch_resource(peer, f"/v1/peer/checkpoint/{self.catalog.last_version + 1}")
+                catalog = await asyncio.to_thread(decode_catalog, body or b"")
+                if catalog.last_version < head_version and self.is_certified(catalog, epoch):
+                    await self.adopt_catalog(catalog)
+
+        await map_concurrently(fetch_from_peer, self._peers.list_reachable_peers())
+
+    async def derive_catalog(self, manifest_hashes: Iterable[str]) -> None:
+        """Adopt the local segments that end at one of `manifest_hashes`, which are the head's ancestors, newest first.
+
+        A restore installs segments without a checkpoint, and the checkpoint's file may be damaged.
+        """
+        if not self.directory.is_listed and not self.catalog.segments:
+            with contextlib.suppress(OSError):
+                await asyncio.wait_for(self.directory.list_files(), _LISTING_TIMEOUT_SECONDS)
+        last_hashes = {segment.hash for segment in self.directory.segments if segment.last > self.catalog.last_version}
+        for name in filter(last_hashes.__contains__, manifest_hashes):
+            if catalog := derive_catalog(self.directory.segments, name):
+                await self.adopt_catalog(catalog)
+                return
+
+    async def read_part(self, segment: Segment, index: int, decode_part: Callable[[bytes], T]) -> tuple[bytes, T]:
+        """Return the first copy that `decode_part` accepts, and its result."""
+        try:
+            part = await self.directory.read_part(segment, index)
+            return part, await asyncio.to_thread(decode_part, part)
+        except IntegrityError as error:
+            self.directory.report_damage(segment.file_name, error)
+            cause = str(error)
+        except UnavailableError as error:
+            cause = str(error)
+        peers = self._peers.list_reachable_peers()
+        for peer in random.sample(peers, len(peers)):
+            with contextlib.suppress(UnavailableError, IntegrityError):
+                if body := await self._peers.fetch_resource(peer, f"/v1/peer/segments/{segment.file_name}/{index}"):
+                    return body, await asyncio.to_thread(decode_part, body)
+        raise UnavailableError(f"no reachable replica can read versions {segment.first} to {segment.last}: {cause}")
+
+    async def read_manifests(self, segment: Segment) -> SegmentManifests:
+        if (manifests := self._manifests.pop(segment, None)) is None:
+            _, manifests = await self.read_part(segment, MANIFEST_PART, lambda part: decode_manifests(part, segment))
+        self._manifests[segment] = manifests
+        if len(self._manifests) > _CACHED_SEGMENT_COUNT:
+            del self._manifests[next(iter(self._manifests))]
+        return manifests
+
+    async def read_record(self, manifests: SegmentManifests, position: int) -> bytes:
+        decode_part = functools.partial(decode_records, manifests=manifests, positions=[position])
+        _, [record] = await self.read_part(manifests.segment, 1 + position // BLOCK_VERSION_COUNT, decode_part)
+        return record
+
+    async def read_version(self, version: int) -> tuple[bytes, bytes] | None:
+        """Return the manifest and the record, or None if `version` is not archived or a restore has skipped it."""
+        for segment in self.catalog.select_segments(version, version):
+            manifests = await self.read_manifests(segment)
+            if manifests.versions[position := bisect.bisect_left(manifests.versions, version)] == version:
+                return manifests.encoded[position], await self.read_record(manifests, position)
+        return None
+
+    async def find_local_locations(self, name: str, min_version: int = 0) -> tuple[list[tuple[int, int]], bool]:
+        """Return where the index has `name`, and whether it covers every version from `min_version` on."""
+        catalog = self.catalog
+        runs, uncovered_ordinals = self.directory.select_runs(catalog.segments, catalog.find_ordinal(min_version))
+        return await self.directory.find_locations(runs, name), not uncovered_ordinals
+
+    async def search_versions(
+        self, name: str, inspect_version: _Inspector[T], min_version: int = 0, asks_peers: bool = True
+    ) -> T | None:
+        """Return the first result of `inspect_version` for a version that may have the update or blob `name`.
+
+        Without a result, raise UnavailableError unless the index covers every version from `min_version` on.
+        """
+        try:
+            locations, is_complete = await self.find_local_locations(name, min_version)
+            cause = "this replica is still fetching or indexing the archive"
+        except UnavailableError as error:
+            locations, is_complete, cause = [], False, str(error)
+        if (result := await self._inspect_locations(locations, inspect_version)) is not None or is_complete:
+            return result
+        for peer in self._peers.list_reachable_peers() if asks_peers else ():
+            with contextlib.suppress(UnavailableError, IntegrityError):
+                body = await self._peers.fetch_resource(peer, f"/v1/peer/locations/{name}")
+                locations = decode_object(body or b"", list[tuple[Count, Count]])[:MAX_LOCATION_COUNT]
+                if (result := await self._inspect_locations(locations, inspect_version)) is not None:
+                    return result
+        raise UnavailableError(f"cannot search every archived version for {name}: {cause}")
+
+    async def _inspect_locations(self, locations: list[tuple[int, int]], inspect_version: _Inspector[T]) -> T | None:
+        for ordinal, position in locations:
+            for segment in self.catalog.segments[ordinal : ordinal + 1]:
+                manifests = await self.read_manifests(segment)
+                if position < len(manifests.encoded) and (result := await inspect_version(manifests, position)):
+                    return result
+        return None
+
+    async def select_local_blobs(self, catalog: Catalog, names: Iterable[str]) -> set[str]:
+        """Return those of the manifests and records `names` that an intact local segment of `catalog` holds."""
+        directory, names = self.directory, set(names)
+        runs, _ = directory.select_runs(catalog.segments)
+        ordinals = await directory.run_in_background(
+            lambda: {ordinal for name in names for ordinal, _ in directory.search_runs(runs, name)}
+        )
+        archived_names: set[str] = set()
+        for segment in filter(directory.has_segment, map(catalog.segments.__getitem__, sorted(ordinals))):
+            manifests = await self.read_manifests(segment)
+            archived_names |= names.intersection([*map(compute_hash, manifests.encoded), *manifests.record_hashes])
+        return archived_names
+
+    async def find_blob(self, name: str, asks_peers: bool = True) -> bytes | None:
+        """Return the archived manifest or record with the hash `name`."""
+
+        async def select_blob(manifests: SegmentManifests, position: int) -> bytes | None:
+            if manifests.record_hashes[position] == name:
+                return await self.read_record(manifests, position)
+            return data if compute_hash(data := manifests.encoded[position]) == name else None
+
+        return await self.search_versions(name, select_blob, asks_peers=asks_peers)

@@ -1,0 +1,130 @@
+"""Backups, their audit and restores of a store whose old versions are in segments."""
+
+import shutil
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from tests.support.archiving import read_history, shorten_segments, wait_until_archived
+from tests.support.restore import create_backup, lose_disks, restore_store
+from tests.support.retention import ModelCluster, create_retention
+from volary.client.download import download_version
+from volary.identity.signatures import Verifier
+from volary.operations.audit import AuditScope, audit_store
+from volary.operations.backup_audit import audit_backup
+from volary.protocol.errors import InputError, IntegrityError
+from volary.store.recovery.backup import open_backup, write_backup
+
+pytestmark = pytest.mark.integration
+
+RETENTION = create_retention(2, 2)
+
+
+@pytest.fixture(autouse=True)
+def use_short_segments(monkeypatch):
+    shorten_segments(monkeypatch)
+
+
+async def age_store(cluster):
+    """Pin version 7, and roll back to it in version 9. Return the history up to the head, version 19."""
+    await cluster.advance_head(7)
+    await cluster.wait_for_retention()
+    await cluster.admin.pin_version(7)
+    await cluster.advance_head(1)
+    await cluster.restore_version(cluster.admin, 7)
+    await cluster.advance_head(10)
+    history = await read_history(cluster.admin, 19)
+    await wait_until_archived(cluster, history[15][0])
+    await cluster.wait_for_retention()
+    return history
+
+
+def audit_directory(cluster, path):
+    return audit_backup(path, Verifier(cluster.configs[0].credentials.authority_certificate))
+
+
+def flip_byte(path, offset):
+    content = bytearray(path.read_bytes())
+    content[offset] ^= 1
+    path.write_bytes(content)
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+async def test_restore_keeps_the_archive_and_archives_across_the_gap(tmp_path, replica_count):
+    async with ModelCluster(tmp_path, RETENTION, replica_count) as cluster:
+        history, backup = await age_store(cluster), await create_backup(cluster)
+        report = audit_directory(cluster, backup)
+        assert (report.findings, report.merged_count) == ([], 18)
+        await lose_disks(cluster)
+        cluster.configs[0] = replace(cluster.configs[0], archive_directory=tmp_path / "cold")
+        epoch = (await restore_store(cluster, backup)).epoch
+        assert await read_history(cluster.admin, 19) == history
+        await cluster.commit_versions(10)
+        history |= await read_history(cluster.admin, epoch + 10, 20)
+        await wait_until_archived(cluster, history[epoch + 3][0])
+        await cluster.restart_replica(0, RETENTION, "index.sqlite" if replica_count == 1 else "")
+        client = await cluster.connect(cluster.admin_id, 0)
+        assert await read_history(client, epoch + 10) == history
+        assert await client.get_manifests(20, epoch - 1) == []
+        assert np.array_equal((await download_version(client, 7))[-1], cluster.models[7])
+        assert (await audit_store(client, AuditScope())).findings == []
+        await wait_until_archived(cluster, history[epoch + 3][0])
+        assert len(list((tmp_path / "cold").glob("*.segment"))) == 6
+        second = open_backup(await create_backup(cluster))
+        assert (second.lost_versions, second.rollbacks) == (((20, epoch - 1),), {9: 7, epoch: 19})
+        assert [version for version, *_ in second.iterate_versions()] == list(history)
+
+
+async def test_restore_to_an_archived_version_gives_up_the_later_segments(tmp_path):
+    async with ModelCluster(tmp_path, RETENTION) as cluster:
+        history = await age_store(cluster)
+        report = await restore_store(cluster, max_version=10)
+        assert (report.restored_version, report.last_version) == (9, 10)
+        await cluster.commit_versions(9)
+        later = await read_history(cluster.admin, report.epoch + 9)
+        assert list(later) == [*range(11), *range(report.epoch, report.epoch + 10)]
+        assert all(later[version] == history[version] for version in range(11))
+        await wait_until_archived(cluster, later[report.epoch + 4][0])
+        assert await read_history(cluster.admin, report.epoch + 9) == later
+        assert (await cluster.admin.get_outcome(history[11][2][0].update_id)).version is None
+
+
+async def test_backups_that_are_damaged_in_different_parts_restore_together(tmp_path):
+    async with ModelCluster(tmp_path, RETENTION) as cluster:
+        history = await age_store(cluster)
+        backups = [await create_backup(cluster) for _ in range(2)]
+        for backup, offset in zip(backups, (-1, 100), strict=True):
+            flip_byte(next(backup.glob("archive/12-15.*")), offset)
+            with pytest.raises((InputError, IntegrityError), match="no source"):
+                audit_directory(cluster, backup)
+        await lose_disks(cluster)
+        with pytest.raises(InputError, match="no source holds"):
+            await restore_store(cluster, backups[0])
+        await restore_store(cluster, *backups)
+        assert await read_history(cluster.admin, 19) == history
+
+
+async def test_incremental_backup_links_the_earlier_segments_and_stands_alone(tmp_path):
+    async with ModelCluster(tmp_path, RETENTION) as cluster:
+        await age_store(cluster)
+        first, directory = await create_backup(cluster), cluster.configs[0].data_directory
+        await cluster.advance_head(4)
+        await wait_until_archived(cluster, *await cluster.admin.get_manifests(19, 19))
+        await cluster.stop_replica(0)
+        with pytest.raises(InputError, match="previous backup"):
+            write_backup(directory, tmp_path / "second", directory)
+        second = tmp_path / "second"
+        assert write_backup(directory, second, first).pins == [7]
+        assert sorted(path.stat().st_nlink for path in second.glob("archive/*")) == [1, 2, 2, 2, 2]
+        shutil.rmtree(first)
+        report = audit_directory(cluster, second)
+        assert (report.findings, report.head_version, report.merged_count) == ([], 23, 22)
+
+
+async def test_backup_names_a_damaged_segment(tmp_path):
+    async with ModelCluster(tmp_path, RETENTION) as cluster:
+        await age_store(cluster)
+        await cluster.stop_replica(0)
+        flip_byte(path := next(cluster.configs[0].data_directory.glob("archive/12-15.*")), -1)
+        assert write_backup(cluster.configs[0].data_directory, tmp_path / "backup").unreadable_paths == [str(path)]

@@ -1,0 +1,284 @@
+"""Old versions move into segments, stay answerable, and are needed neither to vote nor to serve recent versions."""
+
+import asyncio
+import contextlib
+import shutil
+import threading
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from tests.support.archiving import is_hot, read_history, shorten_segments, wait_until_archived
+from tests.support.cluster import wait_until
+from tests.support.retention import ModelCluster, create_retention
+from tests.support.trainers import change_roster
+from volary.client.download import download_version
+from volary.identity import provisioning
+from volary.identity.signatures import Signer
+from volary.protocol.blobs import BlobKind
+from volary.protocol.errors import InputError, Reason, RefusalError, UnavailableError
+from volary.protocol.messages import UpdateState
+from volary.protocol.roster import Roster
+from volary.protocol.update import compute_update_id
+from volary.store.quorum.verdicts import Verdict
+from volary.store.segments import directory as archive_directory
+from volary.store.segments.catalog import Catalog, save_catalog
+
+pytestmark = pytest.mark.integration
+
+RETENTION = create_retention(2, 2)
+UNKNOWN_ID = "ab" * 32
+
+
+@pytest.fixture(autouse=True)
+def use_short_segments(monkeypatch):
+    shorten_segments(monkeypatch)
+
+
+@contextlib.asynccontextmanager
+async def start_aged_cluster(directory, replica_count, head_version=15):
+    """Yield a cluster with the versions up to `head_version` - 4 archived, and its history as it was committed."""
+    async with ModelCluster(directory, RETENTION, replica_count) as cluster:
+        history = await read_history(cluster.admin, 0)
+        for version in range(1, head_version + 1):
+            await cluster.advance_head(1)
+            history |= await read_history(cluster.admin, version, version)
+        await wait_until_archived(cluster, history[head_version - 4][0])
+        yield cluster, history
+
+
+def get_archive(cluster, index):
+    return cluster.configs[index].data_directory / "archive"
+
+
+async def wipe_replica(cluster, index):
+    await cluster.stop_replica(index)
+    shutil.rmtree(cluster.configs[index].data_directory)
+    await cluster.start_replicas(index)
+
+
+async def wait_for_state(cluster, index, state):
+    await wait_until(lambda: cluster.replicas[index].get_health().state == state)
+
+
+def flip_byte(path, offset):
+    content = bytearray(path.read_bytes())
+    content[offset] ^= 1
+    path.write_bytes(content)
+
+
+async def test_archived_versions_give_the_same_answers(tmp_path):
+    async with start_aged_cluster(tmp_path, 1, head_version=39) as (cluster, history):
+        for index, replica in cluster.replicas.items():
+            assert [version for version, item in history.items() if is_hot(replica, item[0])] == [0, 36, 37, 38, 39]
+            client = await cluster.connect(cluster.admin_id, index)
+            assert await read_history(client, 39) == history
+            assert (await client.get_outcome(UNKNOWN_ID)).state is UpdateState.UNKNOWN
+            with pytest.raises(RefusalError) as refusal:
+                await client.get_blob(BlobKind.CHAIN, UNKNOWN_ID)
+            assert refusal.value.reason is Reason.NOT_FOUND
+        await wait_until(lambda: len(list(get_archive(cluster, 0).glob("*.index"))) == 2)
+        database = cluster.replicas[0].chain._database
+        assert database.list_candidate_versions(history[35][2][0].update_id) == []
+        await wait_until(lambda: database.list_versions(0, 100) == [0, 1, 2, 3, 36, 37, 38, 39])
+
+
+async def test_retry_of_an_archived_update_is_acknowledged_and_its_witness_is_accepted(tmp_path):
+    async with ModelCluster(tmp_path, RETENTION, 3) as cluster:
+        trainer = await cluster.connect(trainer_id := cluster.trainer_ids[0])
+        acknowledgement = await trainer.submit_update(*(update := cluster.create_update(trainer_id)))
+        manifest = (await trainer.poll_head(0, 30)).response.manifest
+        await cluster.commit_versions(14)
+        await wait_until_archived(cluster, manifest)
+        await trainer.present_witness()
+        assert await trainer.submit_update(*update) == acknowledgement
+        other_bank = await cluster.connect(cluster.trainer_ids[1])
+        outcome = await other_bank.get_outcome(compute_update_id(update[0]))
+        assert (outcome.state, outcome.version, outcome.trainer) == (UpdateState.MERGED, 1, None)
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+async def test_archived_pin_survives_restarts_and_can_be_restored(tmp_path, replica_count):
+    async with ModelCluster(tmp_path, RETENTION, replica_count) as cluster:
+        await cluster.advance_head(7)
+        await cluster.wait_for_retention()
+        await cluster.admin.pin_version(7)
+        await cluster.advance_head(12)
+        await wait_until_archived(cluster, *await cluster.admin.get_manifests(15, 15))
+        await cluster.restart_replica(0, RETENTION, "index.sqlite" if replica_count == 1 else "")
+        await cluster.check_versions([7])
+        await cluster.restore_version(cluster.admin, 7)
+        await cluster.advance_head(1)
+        await cluster.check_versions([7, 20, 21])
+
+
+async def test_wiped_replica_votes_and_answers_before_it_has_the_archive(tmp_path, monkeypatch):
+    async with start_aged_cluster(tmp_path, 3) as (cluster, history):
+        with monkeypatch.context() as patch:
+            patch.setattr("volary.store.segments.repair.SegmentRepair._rewrite_segment", refuse_repair)
+            await wipe_replica(cluster, 0)
+            replica = cluster.replicas[0]
+            assert not any(is_hot(replica, history[version][0]) for version in range(1, 12))
+            await wait_until(lambda: (item := replica.get_health().inventory) and item.missing_versions == ((0, 11),))
+            assert replica.get_health().state == "repairing"
+            await cluster.stop_and_remove_replica(2)
+            await cluster.advance_head(1)
+            client = await cluster.connect(cluster.admin_id, 0)
+            assert await read_history(client, 15) == history
+            assert np.array_equal((await download_version(client, 16))[-1], cluster.models[16])
+            assert (await client.get_outcome(UNKNOWN_ID, min_version=12)).state is UpdateState.UNKNOWN
+            with pytest.raises(UnavailableError, match="cannot search every archived version"):
+                await replica.outcomes.find_outcome(UNKNOWN_ID)
+        await wait_for_state(cluster, 0, "ready")
+        assert (await client.get_outcome(UNKNOWN_ID)).state is UpdateState.UNKNOWN
+        assert len(list(get_archive(cluster, 0).glob("*.segment"))) == 3
+
+
+async def refuse_repair(*_):
+    raise UnavailableError("the test delays the repair")
+
+
+async def test_replica_returns_after_its_head_was_archived(tmp_path):
+    async with ModelCluster(tmp_path, RETENTION, 3) as cluster:
+        await cluster.advance_head(6)
+        await cluster.wait_for_retention()
+        history = await read_history(cluster.admin, 6)
+        await cluster.stop_and_remove_replica(0)
+        await cluster.advance_head(17)
+        history |= await read_history(cluster.admin, 23, 7)
+        await wait_until_archived(cluster, history[19][0])
+        await cluster.start_replicas(0)
+        await wait_until_archived(cluster, history[6][0])
+        await cluster.stop_and_remove_replica(2)
+        await cluster.advance_head(1)
+        assert await read_history(await cluster.connect(cluster.admin_id, 0), 23) == history
+
+
+async def test_nothing_leaves_the_hot_set_before_a_majority_has_the_segment(tmp_path):
+    async with ModelCluster(tmp_path, RETENTION, 3) as cluster:
+        for index in (1, 2):
+            cluster.replicas[index].segments.directory._min_free_bytes = 2**62
+        await cluster.advance_head(7)
+        first, second, third = (cluster.replicas[index] for index in range(3))
+        catalog = await wait_until(lambda: first.archiver.find_catalog(3))
+        with pytest.raises(UnavailableError, match="pending"):
+            await first.certifier.certify(catalog.create_statement(0), timeout=0.5)
+        [manifest] = await cluster.admin.get_manifests(3, 3)
+        assert is_hot(first, manifest) and not first.segments.catalog.segments
+        second.segments.directory._min_free_bytes = 0
+        await wait_until(lambda: not is_hot(first, manifest) and not is_hot(second, manifest))
+        await third.chain_repair.repair_chain()
+        assert is_hot(third, manifest)
+        false_statement = replace(catalog.create_statement(0), catalog_hash=UNKNOWN_ID)
+        assert await second.confirmations._check_statement(false_statement) is Verdict.REFUTED
+
+
+async def test_checkpoint_of_one_replica_is_not_adopted(tmp_path):
+    async with start_aged_cluster(tmp_path, 3) as (cluster, _):
+        replica, segments = cluster.replicas[1], cluster.replicas[1].segments.catalog.segments
+        forged = Catalog((*segments, replace(segments[-1], first=12, last=13, hash=UNKNOWN_ID)))
+        single_signature = Signer(cluster.configs[1].credentials, "").sign(forged.create_statement(0))
+        for certificate in (single_signature, replica.segments.catalog.certificate):
+            replica.segments.catalog, original = Catalog(forged.segments, certificate), replica.segments.catalog
+            with pytest.MonkeyPatch.context() as patch:
+                patch.setattr(replica.archiver, "_certify_segments", refuse_repair)
+                await cluster.replicas[0].segments.fetch_catalog(0, 15)
+            replica.segments.catalog = original
+            assert cluster.replicas[0].segments.catalog.segments == segments
+
+
+async def test_copies_that_are_damaged_in_different_parts_repair_each_other(tmp_path, monkeypatch):
+    async with start_aged_cluster(tmp_path, 3) as (cluster, history):
+        paths = [next(get_archive(cluster, index).glob("4-7.*")) for index in range(3)]
+        content = paths[0].read_bytes()
+        flip_byte(paths[0], -1)
+        flip_byte(paths[1], 100)
+        paths[2].unlink()
+        next(get_archive(cluster, 0).glob("0+1.*")).write_bytes(bytes(200))
+        monkeypatch.setattr("volary.store.segments.repair.MIN_SCRUB_SECONDS", 0.2)
+        await wait_until(lambda: all(path.exists() and path.read_bytes() == content for path in paths))
+        assert await read_history(await cluster.connect(cluster.admin_id, 0), 15) == history
+        await wait_until_archived(cluster, history[11][0])
+
+
+async def test_only_copy_keeps_its_intact_parts_and_is_reported(tmp_path):
+    async with start_aged_cluster(tmp_path, 1) as (cluster, history):
+        content = (path := next(get_archive(cluster, 0).glob("4-7.*"))).read_bytes()
+        flip_byte(path, -1)
+        with pytest.raises(UnavailableError, match="versions 4 to 7"):
+            await (await cluster.connect(cluster.admin_id, timeout=0)).get_outcome(history[7][2][0].update_id)
+        assert await cluster.admin.get_outcome(history[5][2][0].update_id) == history[5][2][0]
+
+        async def is_reported():
+            return (await cluster.admin.get_status()).unrecoverable_versions == ((4, 7),)
+
+        await wait_until(is_reported)
+        await cluster.advance_head(4)
+        await wait_until(lambda: cluster.replicas[0].segments.catalog.last_version == 15)
+        path.write_bytes(content)
+        await wait_for_state(cluster, 0, "ready")
+        assert await read_history(cluster.admin, 15) == history
+
+
+@pytest.mark.parametrize("damage", ["deleted", "flipped", "old"])
+async def test_embedded_store_derives_a_lost_checkpoint_from_its_segments(tmp_path, damage):
+    async with start_aged_cluster(tmp_path, 1) as (cluster, history):
+        segments, path = cluster.replicas[0].segments.catalog.segments, tmp_path / cluster.replica_ids[0] / "checkpoint"
+        await cluster.stop_replica(0)
+        {
+            "deleted": path.unlink,
+            "flipped": lambda: flip_byte(path, 50),
+            "old": lambda: save_catalog(path, Catalog(segments[:1])),
+        }[damage]()
+        await cluster.start_replicas(0)
+        assert await read_history(cluster.admin, 15) == history
+        await wait_until(lambda: cluster.replicas[0].segments.is_certified(cluster.replicas[0].segments.catalog, 0))
+
+
+async def test_commits_continue_while_the_archive_does_not_respond(tmp_path, monkeypatch):
+    async with start_aged_cluster(tmp_path, 3) as (cluster, history):
+        release = threading.Event()
+        try:
+            for name in ("read_part", "find_locations", "write_segment_file"):
+                function = getattr(archive_directory, name)
+                monkeypatch.setattr(archive_directory, name, lambda *items, f=function: release.wait() and f(*items))
+            for replica in cluster.replicas.values():
+                with pytest.raises(UnavailableError, match="does not respond"):
+                    await replica.outcomes.find_outcome(history[5][2][0].update_id)
+            await cluster.advance_head(8)
+            assert np.array_equal((await download_version(cluster.admin, 23))[-1], cluster.models[23])
+        finally:
+            release.set()
+        await wait_until_archived(cluster, *await cluster.admin.get_manifests(19, 19))
+        assert await read_history(cluster.admin, 15) == history
+
+
+async def test_archive_moves_to_another_directory(tmp_path):
+    async with start_aged_cluster(tmp_path, 1) as (cluster, history):
+        await cluster.stop_replica(0)
+        cluster.configs[0] = replace(cluster.configs[0], archive_directory=(target := tmp_path / "cold"))
+        with pytest.raises(InputError, match="move its files"):
+            await cluster.start_replicas(0)
+        get_archive(cluster, 0).rename(target)
+        await cluster.start_replicas(0)
+        await cluster.advance_head(4)
+        await wait_until_archived(cluster, history[15][0])
+        assert len(list(target.glob("*.segment"))) == 4
+        assert await read_history(cluster.admin, 15) == history
+
+
+async def test_packed_chain_is_archived_once_the_roster_requires_certificates(tmp_path, monkeypatch):
+    monkeypatch.setattr("volary.store.blobs.directory.UNPACKED_CHAIN_BLOB_COUNT", 2)
+    monkeypatch.setattr(provisioning, "Roster", lambda *fields, requires_certificates: Roster(*fields))
+    async with ModelCluster(tmp_path, RETENTION, 1) as cluster:
+        await cluster.advance_head(15)
+        history, replica = await read_history(cluster.admin, 15), cluster.replicas[0]
+        await asyncio.to_thread(replica.blobs.directory.pack_chain_blobs)
+        await replica.archiver.archive_versions()
+        assert not get_archive(cluster, 0).exists()
+        await change_roster(cluster, lambda roster: replace(roster, requires_certificates=True))
+        await wait_until_archived(cluster, history[11][0])
+        assert [version for version, item in history.items() if is_hot(replica, item[0])] == [0, 12, 13, 14, 15]
+        await cluster.restart_replica(0, RETENTION, "blobs/packs/locations.sqlite")
+        assert await read_history(cluster.admin, 15) == history
