@@ -4,8 +4,8 @@ from unittest import mock
 
 import numpy as np
 
-from volary.aggregation import filtering
 from volary.aggregation.bounds import skip_bounds
+from volary.aggregation.rule7 import filtering
 from volary.aggregation.rule8.filter import FilterResult
 from volary.aggregation.state import decode_state
 from volary.aggregation.step import run_step

@@ -21,12 +21,12 @@ def test_parts_hold_every_shared_coordinate_and_decode_each_entry_once(monkeypat
         apply_delta(LAYOUT, row, payload)
     monkeypatch.setattr(coordinates, "_PART_ENTRY_COUNT", 7000)
     monkeypatch.setattr(coordinates, "_MAX_DENSE_VALUE_COUNT", 1000)
-    monkeypatch.setattr(kernels, "decode_blocks", decoder := mock.Mock(wraps=kernels.decode_blocks))
-    batch = kernels.UpdateBatch(LAYOUT, payloads, thread_count)
+    (batch,) = kernels.UpdateBatch(LAYOUT, payloads, thread_count).slice_batches
+    monkeypatch.setattr(batch, "decode_blocks", decoder := mock.Mock(wraps=batch.decode_blocks))
     parts = coordinates.map_coordinates(lambda *part: part, batch, IS_SELECTED, byzantine_count)
     is_expected = (np.count_nonzero(dense, axis=0) > byzantine_count) & np.repeat(IS_SELECTED, np.diff(LAYOUT.offsets))
     np.testing.assert_array_equal(np.concatenate([indices for indices, _ in parts]), np.flatnonzero(is_expected))
     np.testing.assert_array_equal(np.concatenate([values for _, values in parts]), dense[:, is_expected].T)
     assert (
-        sum(call.args[3].sum() for call in decoder.call_args_list) <= UPDATE_COUNT * LAYOUT.block_count < len(parts) * 3
+        sum(len(call.args[0]) for call in decoder.call_args_list) <= LAYOUT.block_count < len(parts) * 3 / UPDATE_COUNT
     )

@@ -5,9 +5,9 @@ import numpy as np
 import pytest
 
 from tests.support.steps import Version7Chain, name_trainers
-from volary.aggregation.averaging import compute_lookahead
-from volary.aggregation.merging import MIN_CONTRIBUTOR_SHARE
 from volary.aggregation.record_weights import MAX_RECORD_WEIGHT
+from volary.aggregation.rule7.lookahead import compute_lookahead
+from volary.aggregation.rule7.merging import MIN_CONTRIBUTOR_SHARE
 from volary.aggregation.step_size import FINAL_LEARNING_RATE, INITIAL_LEARNING_RATE, compute_learning_rate
 from volary.codec.layout import Layout
 

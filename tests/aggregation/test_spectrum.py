@@ -10,6 +10,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from volary.aggregation.matrices import round_operand
+from volary.aggregation.shard import Shard
 from volary.aggregation.spectrum import MAX_AMPLIFICATION, flatten_spectra
 from volary.codec.layout import Layout
 
@@ -18,20 +19,21 @@ pytestmark = pytest.mark.integration
 CORE_TYPES = {"x86_64": ("Nehalem", "Sandybridge"), "aarch64": ("ARMV8", "CORTEXA57")}
 HASH_SCRIPT = """
 import sys, numpy as np
+from volary.aggregation.shard import Shard
 from volary.aggregation.spectrum import flatten_spectra
 from volary.codec.layout import Layout
 from volary.protocol.encoding import compute_hash
 layout = Layout([("small", (90, 33)), ("wide", (200, 700)), ("tall", (900, 10, 30))])
 integers = np.arange(layout.size) ** 2 % 1009 % (5 + np.arange(layout.size) % 300) - 20
 change = integers.astype(np.float32) / np.float32(7)
-flatten_spectra(layout, change, b"seed", int(sys.argv[1]))
+flatten_spectra(Shard(layout, thread_count=int(sys.argv[1])), change, b"seed")
 print(compute_hash((change + np.float32(0)).tobytes()))
 """
 
 
 def flatten_matrix(matrix):
     change = matrix.astype(np.float32).ravel()
-    flatten_spectra(Layout([("weight", matrix.shape)]), change)
+    flatten_spectra(Shard(Layout([("weight", matrix.shape)])), change)
     return change.reshape(matrix.shape).astype(np.float64)
 
 
@@ -69,7 +71,7 @@ def test_tables_vectors_state_and_zero_matrices_are_unchanged():
     layout = Layout(shapes.items())
     change = np.random.default_rng(0).standard_normal(layout.size, np.float32)
     change[layout.slices[0]] = 0
-    flatten_spectra(layout, flattened := change.copy())
+    flatten_spectra(Shard(layout), flattened := change.copy())
     assert np.array_equal(flattened, change)
 
 

@@ -3,6 +3,7 @@
 Usage: python -m tests.codec.fuzz_build ROUND_COUNT [LIBRARY]. LIBRARY replaces the installed extension module.
 """
 
+import contextlib
 import importlib.util
 import sys
 
@@ -25,8 +26,9 @@ def generate_results(seed):
         mutate_payload,
     )
     from volary.aggregation.kernels import UpdateBatch
-    from volary.codec import sparse
-    from volary.protocol.errors import IntegrityError
+    from volary.aggregation.shard import Shard
+    from volary.codec import selection, slicing, sparse
+    from volary.protocol.errors import IntegrityError, RefusalError
 
     rng = np.random.default_rng(seed)
     residual, parameters, base = (generate_values(LAYOUT.size, 3 * seed + i, 1 + seed % 120) for i in range(3))
@@ -53,6 +55,13 @@ def generate_results(seed):
     yield from (residual, batch.is_valid, *batch.statistics, *batch.compute_statistics(limits), *first, *second)
     yield from (first.compute_products(first.select_rows(np.arange(7))), merged)
     yield sparse.encode_delta(LAYOUT, merged, 3000)
+    yield selection.count_magnitudes(merged)
+    for entries in batch.slice_batches[0].decode_blocks(np.arange(seed % 2, LAYOUT.block_count, 2)):
+        yield from entries
+    yield UpdateBatch(LAYOUT, payloads, shard=Shard(LAYOUT, 2)).merge(np.ones(len(payloads)), scales, limits)
+    for payload in payloads:
+        with contextlib.suppress(RefusalError):
+            yield from slicing.split_payload(LAYOUT, payload)
 
 
 def compute_digest(round_count):

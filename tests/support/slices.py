@@ -1,6 +1,13 @@
-"""A layout with several slices."""
+"""A layout with several slices, and a step whose participants are threads."""
 
+import dataclasses
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+from volary.aggregation.step import run_step
 from volary.codec.layout import Layout
+from volary.codec.slicing import split_payload
+from volary.protocol.errors import RefusalError
 
 SLICED_LAYOUT = Layout(
     [
@@ -15,3 +22,72 @@ SLICED_LAYOUT = Layout(
     ]
 )
 """Four slices. `large.weight` spans three, and `narrow.weight` two."""
+
+
+class ExchangeLog:
+    """What the participants of one step sent and received, by call."""
+
+    def __init__(self, participant_count):
+        self.barrier = threading.Barrier(participant_count, timeout=600)
+        self.partials, self.combined = {}, []
+
+
+class ThreadExchange:
+    def __init__(self, log, held_slices, is_combining):
+        self.held_slices, self._log, self._is_combining, self._call_count = held_slices, log, is_combining, 0
+
+    def combine_partials(self, partials, combine):
+        call, self._call_count = self._call_count, self._call_count + 1
+        assert sorted(partials) == sorted(self.held_slices)
+        all_partials = self._log.partials.setdefault(call, {})
+        for index, partial in partials.items():
+            assert all_partials.setdefault(index, partial) == partial, f"holders of slice {index} differ in call {call}"
+        self._log.barrier.wait()
+        if self._is_combining:
+            self._log.combined.append(combine([all_partials[index] for index in range(len(all_partials))]))
+        self._log.barrier.wait()
+        return self._log.combined[call]
+
+
+class ReplayExchange:
+    """A participant that runs after the others, and must send what the log has."""
+
+    def __init__(self, log, held_slices):
+        self.held_slices, self._log, self.call_count = held_slices, log, 0
+
+    def combine_partials(self, partials, combine):
+        assert partials == {index: self._log.partials[self.call_count][index] for index in self.held_slices}
+        self.call_count += 1
+        return self._log.combined[self.call_count - 1]
+
+
+def retain_pieces(inputs, held_slices, whole_ids=()):
+    """Return `inputs` with only the pieces of `held_slices`. A payload that does not split stays whole."""
+
+    def select_pieces(payload):
+        try:
+            pieces = split_payload(inputs.layout, payload)
+        except RefusalError:
+            return payload
+        return {index: pieces[index] for index in held_slices}
+
+    payloads = {name: data if name in whole_ids else select_pieces(data) for name, data in inputs.payloads.items()}
+    return dataclasses.replace(inputs, payloads=payloads)
+
+
+def run_participants(participants):
+    """Each is (inputs, held_slices, thread_count), and the first combines. Return their results and the log."""
+    log = ExchangeLog(len(participants))
+
+    def run_participant(index):
+        inputs, held_slices, thread_count = participants[index]
+        try:
+            return run_step(inputs, thread_count, exchange=ThreadExchange(log, held_slices, index == 0))
+        except threading.BrokenBarrierError:
+            return None
+        except BaseException:
+            log.barrier.abort()
+            raise
+
+    with ThreadPoolExecutor(len(participants)) as executor:
+        return list(executor.map(run_participant, range(len(participants)))), log

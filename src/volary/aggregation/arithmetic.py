@@ -4,10 +4,12 @@ The rules use only these, sorting, and elementwise +, -, *, / and sqrt, which IE
 `np.exp` and `**` depend on the instruction set and the library version.
 """
 
-import numpy as np
-from numpy.typing import ArrayLike
+from typing import TypeAlias
 
-from volary.aggregation.kernels import Table
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+Table: TypeAlias = NDArray[np.float64]
 
 
 def sum_in_order(values: Table, axis: int = -1) -> Table:

@@ -102,7 +102,7 @@ class TrimmedMeanRule:
             retained = values[:, byzantine_count : values.shape[1] - byzantine_count]
             change[coordinates] = sum_in_order(retained) * (self.learning_rate / retained.shape[1])
 
-        map_coordinates(merge_part, inputs.batch, is_selected, byzantine_count)
+        map_coordinates(merge_part, inputs.batch.slice_batches[0], is_selected, byzantine_count)
         return RuleOutput(encode_delta(layout, change, inputs.seal.delta_byte_budget), weights, inputs.state)
 
 

@@ -7,7 +7,8 @@ from typing import TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from volary.aggregation.kernels import Table, UpdateBatch
+from volary.aggregation.arithmetic import Table
+from volary.aggregation.slice_kernels import SliceBatch
 
 T = TypeVar("T")
 
@@ -18,16 +19,17 @@ _MAX_DENSE_VALUE_COUNT = 2**22
 
 def map_coordinates(
     function: Callable[[NDArray[np.intp], Table], T],
-    batch: UpdateBatch,
+    batch: SliceBatch,
     is_selected: NDArray[np.bool_],
     byzantine_count: int,
 ) -> list[T]:
-    """Call `function` on flat indices and their values as [coordinate, update], in parts. An absent entry is 0.
+    """Call `function` on indices into the slice's values and on their entries as [coordinate, update], in parts.
 
-    `is_selected` is by tensor. A coordinate with at most `byzantine_count` contributors is left out. The parts do not
-    depend on the thread count.
+    An absent entry is 0. `is_selected` is by tensor. A coordinate with at most `byzantine_count` contributors is left
+    out. The parts do not depend on the thread count.
     """
-    entry_counts = batch.count_block_entries() * is_selected[batch.layout.block_tensors]
+    entry_counts = batch.entry_counts.sum(axis=0, dtype=np.int64)
+    entry_counts *= is_selected[batch.layout.block_tensors[batch.model_slice.blocks]]
     blocks = np.flatnonzero(entry_counts > byzantine_count)
     part_starts = np.flatnonzero(np.diff(np.cumsum(entry_counts[blocks]) // _PART_ENTRY_COUNT)) + 1
 
@@ -40,10 +42,10 @@ def map_coordinates(
 
 
 def _gather_tables(
-    batch: UpdateBatch, blocks: NDArray[np.intp], byzantine_count: int
+    batch: SliceBatch, blocks: NDArray[np.intp], byzantine_count: int
 ) -> Iterator[tuple[NDArray[np.intp], Table]]:
-    start, stop = batch.layout.block_offsets[[blocks[0], blocks[-1] + 1]]
-    entries = [batch.decode_blocks(update, blocks) for update in range(batch.update_count)]
+    start, stop = batch.model_slice.value_offsets[[blocks[0], blocks[-1] + 1]]
+    entries = batch.decode_blocks(blocks)
     contributor_counts = np.zeros(stop - start, np.int32)
     for indices, _ in entries:
         indices -= start

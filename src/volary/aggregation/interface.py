@@ -9,7 +9,6 @@ from numpy.typing import NDArray
 
 from volary.aggregation.kernels import Table, UpdateBatch
 from volary.protocol.chain import Seal, rank_candidates
-from volary.protocol.encoding import Buffer
 
 MAX_VOTER_COUNT = 256
 """Each update is compared with at most this many others, so the cost is linear in the buffer size."""
@@ -20,7 +19,6 @@ class RuleInput:
     """At least one update. Every update is admissible and well-formed, and they are ordered by trainer."""
 
     batch: UpdateBatch
-    payloads: Sequence[Buffer]
     trainers: Sequence[str]
     staleness: Table
     """Versions since the work was last moved onto a version, by its trainer's own account."""
@@ -67,3 +65,10 @@ class RuleOutput:
 
 class Rule(Protocol):
     def aggregate_updates(self, inputs: RuleInput) -> RuleOutput: ...
+
+
+class SlicedRule:
+    """Marks a rule that runs on any subset of the layout's slices. Any other rule sees the layout as one slice.
+
+    Such a rule reads coordinates only through `batch.shard`, and branches only on values that all participants have.
+    """

@@ -10,8 +10,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from volary.aggregation.arithmetic import sum_in_order
-from volary.aggregation.kernels import Table
+from volary.aggregation.arithmetic import Table, sum_in_order
 
 _SIGNIFICAND_BITS = 53
 _SQUARING_COUNT = 8

@@ -3,14 +3,18 @@
 An update holds its trainer's values minus those of the version that it had at the submit.
 """
 
+from collections.abc import Callable
+
 import numpy as np
 from numpy.typing import NDArray
 
 from volary.aggregation.arithmetic import compute_median, compute_weighted_quantile, divide_or_zero, sum_in_order
 from volary.aggregation.coordinates import map_coordinates
+from volary.aggregation.exchange import Arrays, Reduction
 from volary.aggregation.interface import RuleInput
 from volary.aggregation.kernels import Table
 from volary.aggregation.matrices import multiply_matrices, round_operand
+from volary.aggregation.slice_kernels import SliceBatch
 from volary.codec.layout import FloatArray
 
 STALENESS_FACTOR = 3
@@ -19,29 +23,37 @@ MEDIAN_DIRECTION_COUNT = 4
 _POWER_ITERATION_COUNT = 6
 
 
-def merge_model_state(inputs: RuleInput, votes: Table, change: FloatArray) -> Table:
-    """Overwrite those tensors of `change` with a robust weighted mean.
+def merge_model_state(inputs: RuleInput, votes: Table, change: FloatArray) -> Callable[[], Table]:
+    """Overwrite those tensors of `change` with a robust weighted mean. Each slice merges its part of a tensor alone.
 
-    Return each update's largest factor in that mean, or 0 if the mean has none of its values.
+    Return a function that returns each update's largest factor in that mean, or 0 if the mean has none of its values.
     """
-    layout, byzantine_count = inputs.batch.layout, inputs.seal.max_byzantine_count
-    scales = np.zeros(len(votes))
+    layout, shard, byzantine_count = inputs.batch.layout, inputs.batch.shard, inputs.seal.max_byzantine_count
     if not layout.is_state.any():
-        return scales
-    for index in np.flatnonzero(layout.is_state):
-        change[layout.slices[index]] = 0
+        return lambda: np.zeros(len(votes))
+    for tensor, values in shard.list_parts(change):
+        if layout.is_state[tensor]:
+            values[:] = 0
     divisors = 1 + STALENESS_FACTOR * inputs.staleness
     shares = divide_or_zero(votes, sum_in_order(votes))
 
-    def merge_part(coordinates: NDArray[np.intp], values: Table) -> Table:
-        values /= divisors
-        tensor_starts = np.flatnonzero(np.diff(np.searchsorted(layout.offsets, coordinates, side="right"))) + 1
-        tensors = [_merge_tensor(tensor, shares, byzantine_count) for tensor in np.split(values, tensor_starts)]
-        change[coordinates] = np.concatenate([means for means, _ in tensors])
-        return np.asarray(np.max([factors for _, factors in tensors], axis=0))
+    def merge_slice(batch: SliceBatch, slice_change: FloatArray) -> Arrays:
+        offsets = [part.values.start for part in batch.model_slice.parts]
 
-    parts = map_coordinates(merge_part, inputs.batch, layout.is_state, byzantine_count)
-    return np.asarray(np.max([scales, *parts], axis=0))
+        def merge_part(coordinates: NDArray[np.intp], values: Table) -> Table:
+            values /= divisors
+            tensor_starts = np.flatnonzero(np.diff(np.searchsorted(offsets, coordinates, side="right"))) + 1
+            tensors = [_merge_tensor(tensor, shares, byzantine_count) for tensor in np.split(values, tensor_starts)]
+            slice_change[coordinates] = np.concatenate([means for means, _ in tensors])
+            return np.asarray(np.max([factors for _, factors in tensors], axis=0))
+
+        parts = map_coordinates(merge_part, batch, layout.is_state, byzantine_count)
+        return [np.max([np.zeros(len(votes)), *parts], axis=0)]
+
+    partials = shard.map_in_threads(merge_slice, inputs.batch.slice_batches, shard.split_values(change))
+    reduction = Reduction(partials, lambda partials: [np.max([factors for (factors,) in partials], axis=0)])
+    get_result = shard.collective.submit_reduction(reduction)
+    return lambda: get_result()[0]
 
 
 def _merge_tensor(values: Table, shares: Table, byzantine_count: int) -> tuple[Table, Table]:

@@ -7,8 +7,8 @@ registered, so that its retained model versions can be audited and their lost de
 from collections.abc import Mapping
 
 from volary.aggregation.baselines import CenteredClippingRule, MeanRule, MultiKrumRule, TrimmedMeanRule
-from volary.aggregation.default_rule import DefaultRule
 from volary.aggregation.interface import Rule
+from volary.aggregation.rule7.rule import DefaultRule
 from volary.aggregation.rule8.rule import NormalizedRule
 from volary.protocol.errors import InputError
 

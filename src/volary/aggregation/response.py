@@ -9,11 +9,13 @@ from numpy.typing import NDArray
 
 from volary.aggregation.arithmetic import divide_or_zero
 from volary.aggregation.arrivals import Arrivals
-from volary.aggregation.kernels import Sketches, Table
-from volary.aggregation.similarity import Comparison, compute_cosines
+from volary.aggregation.exchange import Reduction
+from volary.aggregation.kernels import Table
+from volary.aggregation.similarity import REFERENCE_ROW_COUNT, Comparison
+from volary.aggregation.sketches import Sketches, SlicedSketches
 from volary.aggregation.state import Reference
 
-GROUP_COUNT = 4
+GROUP_COUNT = REFERENCE_ROW_COUNT
 """Of banks. An update is compared with the mean of the other groups, since its own noise would pass as a response."""
 REFERENCE_COUNT = 4
 MAX_RESPONSE_ROUNDS = 1.6
@@ -23,13 +25,13 @@ _COEFFICIENT_SCALE = 2.0**24
 
 
 def measure_responses(
-    comparison: Comparison, references: tuple[Reference, ...], histories: NDArray[np.void], arrivals: Arrivals
+    comparison: Comparison, histories: NDArray[np.void], arrivals: Arrivals
 ) -> tuple[Table, NDArray[np.bool_]]:
     """Return the decrease of each trainer's cosine with the reference of its previous update, and which are known."""
     responses, is_known = np.zeros(len(histories)), np.zeros(len(histories), np.bool_)
-    for reference in references:
+    for reference, group_cosines in comparison.reference_cosines:
         is_selected = (histories["clock"] == reference.clock) & (arrivals.intervals < MAX_RESPONSE_ROUNDS)
-        cosines = _compute_reference_cosines(comparison.fixed_sketches, reference, histories["group"])
+        cosines = group_cosines[np.arange(len(histories)), histories["group"]]
         responses[is_selected] = (histories["reference_cosine"] - cosines)[is_selected]
         is_known |= is_selected
     return responses, is_known
@@ -49,18 +51,19 @@ def add_reference(
     if references and REFERENCE_COUNT * (arrivals.clock - references[-1].clock) < arrivals.round_length:
         return references
     sketches, groups = comparison.fixed_sketches, comparison.banks % GROUP_COUNT
-    coefficients = divide_or_zero(
-        _COEFFICIENT_SCALE * votes * sketches.units, np.sqrt(sketches.compute_squared_norms())
-    )
-    is_other_group = np.not_equal.outer(np.arange(GROUP_COUNT), groups)
-    sums = np.einsum("gk,kw->gw", is_other_group * coefficients.astype(np.int64), sketches.rows)
-    reference = Reference(arrivals.clock, np.packbits(sums > 0, axis=1).tobytes())
+    is_other_group, shard = np.not_equal.outer(np.arange(GROUP_COUNT), groups), sketches.shard
+
+    def compute_signs(part: Sketches) -> Sketches:
+        coefficients = divide_or_zero(_COEFFICIENT_SCALE * votes * part.units, comparison.fixed_norms)
+        # Only a row of zeros can have a unit above the norm.
+        integers = np.minimum(coefficients, _COEFFICIENT_SCALE).astype(np.int64)
+        sums = np.einsum("gk,kw->gw", is_other_group * integers, part.rows)
+        return Sketches((sums > 0).astype(np.int16) * 2 - 1, np.ones(GROUP_COUNT))
+
+    signs = SlicedSketches(shard, shard.map_in_threads(compute_signs, sketches.parts), sketches.width)
+    get_cosines = sketches.submit_cosines(signs)
+    partials = [[np.packbits(part.rows > 0, axis=1)] for part in signs.parts]
+    (packed,) = shard.collective.run_reduction(Reduction(partials, lambda partials: [np.array(partials)]))
     histories["group"] = groups
-    histories["reference_cosine"] = _compute_reference_cosines(sketches, reference, groups)
-    return (*references, reference)[-REFERENCE_COUNT:]
-
-
-def _compute_reference_cosines(sketches: Sketches, reference: Reference, groups: NDArray[np.intp]) -> Table:
-    packed = np.frombuffer(reference.signs, np.uint8).reshape(GROUP_COUNT, -1)
-    rows = np.unpackbits(packed, axis=1, count=sketches.rows.shape[1]).astype(np.int16) * 2 - 1
-    return np.asarray(compute_cosines(sketches, Sketches(rows, np.ones(GROUP_COUNT)))[np.arange(len(groups)), groups])
+    histories["reference_cosine"] = get_cosines()[np.arange(len(groups)), groups]
+    return (*references, Reference(arrivals.clock, packed.tobytes()))[-REFERENCE_COUNT:]

@@ -1,5 +1,6 @@
 """Cosines between the bounded updates, and the rule that near copies share one norm budget (journal/trust.md)."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -8,7 +9,9 @@ from numpy.typing import NDArray
 from volary.aggregation.arithmetic import divide_or_zero, sum_in_order
 from volary.aggregation.bounds import Bounds
 from volary.aggregation.interface import RuleInput
-from volary.aggregation.kernels import DEFAULT_SKETCH_WIDTH, Sketches, Table, UpdateBatch
+from volary.aggregation.kernels import DEFAULT_SKETCH_WIDTH, Table, sketch_delta
+from volary.aggregation.sketches import SlicedSketches
+from volary.aggregation.state import Reference
 from volary.protocol.roster import get_bank
 
 COPY_DISTANCE_SHARE = 0.2
@@ -16,6 +19,9 @@ COPY_DISTANCE_SHARE = 0.2
 TOLERATED_GROUP_SHARE = 0.05
 """Of the buffer, but at least the next: the partial copies that an update may have within that whole distance."""
 MIN_TOLERATED_GROUP = 2.0
+REFERENCE_ROW_COUNT = 4
+_MIN_SLICE_SKETCH_WIDTH = 2048
+"""A slice with half of an update's squared norm then adds the error of one sketch of DEFAULT_SKETCH_WIDTH."""
 _FIXED_SKETCH_SEED = b"response"
 _FIXED_SKETCH_WIDTH = 4096
 
@@ -29,22 +35,44 @@ class Comparison(NamedTuple):
     """Of each update with the parent's delta."""
     banks: NDArray[np.intp]
     """The index of each update's bank among those of the buffer."""
-    fixed_sketches: Sketches
+    fixed_sketches: SlicedSketches
     """Under one hash for all versions, so that they compare with earlier buffers."""
+    fixed_norms: Table
+    reference_cosines: list[tuple[Reference, Table]]
+    """[update, row of the reference]."""
 
 
-def compare_updates(inputs: RuleInput, bounds: Bounds, tensor_factors: Table | float = 1.0) -> Comparison:
-    """The cosines' hash comes from the seal's seed, so no trainer can hide a direction from it."""
-    layout, seed, voters = inputs.batch.layout, inputs.seal.seed, inputs.select_voters()
-    scales = bounds.scales * tensor_factors
-    sketches, fixed_sketches = inputs.batch.compute_sketches(
-        [seed, _FIXED_SKETCH_SEED], scales, bounds.limits, [DEFAULT_SKETCH_WIDTH, _FIXED_SKETCH_WIDTH]
+def compare_updates(
+    inputs: RuleInput, bounds: Bounds, references: Sequence[Reference], tensor_factors: Table | float = 1.0
+) -> Comparison:
+    """This costs one exchange. The cosines' hash comes from the seal's seed, so no trainer can hide a direction."""
+    shard, seed, voters = inputs.batch.shard, inputs.seal.seed, inputs.select_voters()
+    width = max(DEFAULT_SKETCH_WIDTH // shard.slice_count, _MIN_SLICE_SKETCH_WIDTH)
+    fixed_width = min(2 * _FIXED_SKETCH_WIDTH // shard.slice_count, _FIXED_SKETCH_WIDTH)
+    sketches, fixed_sketches = inputs.batch.compute_sliced_sketches(
+        [seed, _FIXED_SKETCH_SEED], bounds.scales * tensor_factors, bounds.limits, [width, fixed_width]
     )
-    (delta,) = UpdateBatch(layout, [inputs.parent_delta]).compute_sketches(seed, ~layout.is_state * tensor_factors)
+    delta = sketch_delta(shard, inputs.parent_delta, seed, ~shard.layout.is_state * tensor_factors, width)
+    get_cosines, get_delta_cosines = map(sketches.submit_cosines, [sketches.select_rows(voters), delta])
+    get_fixed_norms = fixed_sketches.submit_norms()
+    # A reference of an unsliced rule has other columns.
+    size = shard.slice_count * REFERENCE_ROW_COUNT * fixed_width // 8
+    pending = [
+        (reference, fixed_sketches.submit_cosines(fixed_sketches.unpack_signs(reference.signs, REFERENCE_ROW_COUNT)))
+        for reference in references
+        if shard.slice_count == 1 or len(reference.signs) == size
+    ]
     banks = np.unique([get_bank(trainer) for trainer in inputs.trainers], return_inverse=True)[1]
-    cosines = compute_cosines(sketches, sketches.select_rows(voters))
-    delta_cosines = compute_cosines(sketches, delta)[:, 0]
-    return Comparison(cosines, banks[:, None] != banks[voters], voters, delta_cosines, banks, fixed_sketches)
+    return Comparison(
+        cosines=get_cosines(),
+        is_other_bank=banks[:, None] != banks[voters],
+        voters=voters,
+        delta_cosines=get_delta_cosines()[:, 0],
+        banks=banks,
+        fixed_sketches=fixed_sketches,
+        fixed_norms=get_fixed_norms(),
+        reference_cosines=[(reference, get_result()) for reference, get_result in pending],
+    )
 
 
 def compute_copy_factors(comparison: Comparison, spent_shares: Table, byzantine_count: int) -> Table:
@@ -81,9 +109,3 @@ def find_nearest_distances(comparison: Comparison, distances: Table, byzantine_c
             median = min(median, nearest[max(len(nearest) // 2, 2 * byzantine_count)])
         nearest_distances[is_pair] = median
     return nearest_distances
-
-
-def compute_cosines(left: Sketches, right: Sketches) -> Table:
-    """Return the cosine of each row of `left` with each row of `right`; 0 for a zero row."""
-    norm_products = np.outer(np.sqrt(left.compute_squared_norms()), np.sqrt(right.compute_squared_norms()))
-    return divide_or_zero(left.compute_products(right), norm_products)

@@ -5,7 +5,7 @@ Small singular values all get nearly the same factor, so a large matrix needs on
 """
 
 import math
-from concurrent.futures import ThreadPoolExecutor
+from collections import Counter
 
 import numpy as np
 from blake3 import blake3
@@ -20,11 +20,12 @@ from volary.aggregation.matrices import (
     multiply_matrices,
     round_operand,
 )
-from volary.codec.layout import FloatArray, Layout
+from volary.aggregation.shard import Shard
+from volary.aggregation.split_matrix import Reducing, SplitMatrix, run_together
+from volary.codec.layout import FloatArray
+from volary.codec.slicing import list_weight_matrices
 
 MAX_AMPLIFICATION = 5.0
-MAX_ASPECT_RATIO = 64
-"""A longer matrix is a lookup table, whose rows are independent."""
 SUBSPACE_RANK = 60
 _PROBE_COUNT = 4
 """Random vectors that measure the singular values outside the subspace."""
@@ -38,40 +39,64 @@ _ROWS_PER_PRODUCT = 256
 
 
 def flatten_spectra(
-    layout: Layout,
-    change: FloatArray,
-    seed: bytes = b"",
-    thread_count: int = 1,
-    max_amplification: float = MAX_AMPLIFICATION,
+    shard: Shard, change: FloatArray, seed: bytes = b"", max_amplification: float = MAX_AMPLIFICATION
 ) -> None:
     """Multiply each singular value s, relative to the largest, by sqrt((1 + d) / (s * s + d)), in place.
 
-    d is `max_amplification` ** -2. No trainer may know `seed` in advance, or it could avoid the subspace.
+    d is `max_amplification` ** -2. No trainer may know `seed` in advance, or it could avoid the subspace. The matrices
+    that span several slices cost four exchanges together.
     """
-    damping = 1 / (max_amplification * max_amplification)
+    damping, shapes = 1 / (max_amplification * max_amplification), list_weight_matrices(shard.layout)
+    part_counts = Counter(part.tensor for model_slice in shard.all_slices for part in model_slice.parts)
     matrices = [
-        tensor.reshape(len(tensor), -1)
-        for tensor, is_state in zip(layout.split(change).values(), layout.is_state, strict=True)
-        if tensor.ndim > 1 and tensor.size and not is_state
+        values.reshape(shapes[tensor])
+        for tensor, values in shard.list_parts(change)
+        if tensor in shapes and part_counts[tensor] == 1
     ]
-    with ThreadPoolExecutor(thread_count) as executor:
-        large_matrices = [matrix for matrix in matrices if matrix.size >= _MIN_THREADED_SIZE]
-        list(executor.map(lambda matrix: _flatten_matrix(matrix, seed, damping), large_matrices))
+    large_matrices = [matrix for matrix in matrices if matrix.size >= _MIN_THREADED_SIZE]
+    shard.map_in_threads(lambda matrix: _flatten_matrix(matrix, seed, damping), large_matrices)
     for matrix in matrices:
         if matrix.size < _MIN_THREADED_SIZE:
             _flatten_matrix(matrix, seed, damping)
 
+    def flatten_split_matrix(tensor: int) -> Reducing[None]:
+        matrix = SplitMatrix(shard, change, tensor, shapes[tensor])
+        if matrix.is_held:
+            yield from _flatten_in_subspace(matrix, seed, damping)
+        else:
+            for multiply in (matrix.multiply_transposed, matrix.multiply) * 2:
+                yield from multiply(np.empty((0, 0)))
 
-def is_lookup_table(shape: tuple[int, ...]) -> bool:
-    return len(shape) == 2 and max(shape) > MAX_ASPECT_RATIO * min(shape) > MAX_ASPECT_RATIO
+    run_together(shard, [flatten_split_matrix(tensor) for tensor in shapes if part_counts[tensor] > 1])
+
+
+class _LocalMatrix:
+    """Like SplitMatrix, without reductions."""
+
+    def __init__(self, matrix: FloatArray) -> None:
+        self.shape, self._matrix, self._rounded = matrix.shape, matrix, round_operand(matrix, max(matrix.shape))
+
+    def multiply(self, operand: Table) -> Reducing[Table]:
+        yield from ()
+        return self._rounded @ operand
+
+    def multiply_transposed(self, operand: Table) -> Reducing[Table]:
+        yield from ()
+        return self._rounded.T @ operand
+
+    def scale_and_add(self, factor: float, left: Table, right: Table) -> None:
+        for start in range(0, len(left), _ROWS_PER_PRODUCT):
+            rows = slice(start, start + _ROWS_PER_PRODUCT)
+            self._matrix[rows] *= np.float32(factor)
+            self._matrix[rows] += (left[rows] @ right).astype(np.float32)
 
 
 def _flatten_matrix(matrix: FloatArray, seed: bytes, damping: float) -> None:
     rank, length = sorted(matrix.shape)
-    if rank == 1 or is_lookup_table(matrix.shape) or not 0 < max(matrix.max(), -matrix.min()) < math.inf:
+    if not 0 < max(matrix.max(), -matrix.min()) < math.inf:
         return
     if rank > _MAX_FULL_RANK:
-        _flatten_in_subspace(matrix, seed, damping)
+        next(_flatten_in_subspace(_LocalMatrix(matrix), seed, damping), None)
         return
     matrix = matrix if len(matrix) == length else matrix.T
     rounded = round_operand(matrix, length)
@@ -79,19 +104,17 @@ def _flatten_matrix(matrix: FloatArray, seed: bytes, damping: float) -> None:
     matrix[:] = multiply_matrices(rounded, _compute_factors(gram / estimate_largest_eigenvalue(gram), damping))
 
 
-def _flatten_in_subspace(matrix: FloatArray, seed: bytes, damping: float) -> None:
+def _flatten_in_subspace(matrix: _LocalMatrix | SplitMatrix, seed: bytes, damping: float) -> Reducing[None]:
     """Find the largest singular values by one subspace iteration. All others get the factor of their typical one."""
     length, column_count = max(matrix.shape), SUBSPACE_RANK + _PROBE_COUNT
-    rounded = round_operand(matrix, length)
-    random_values = np.frombuffer(blake3(seed).digest(len(matrix) * column_count), np.int8) + 0.5
-    sample = rounded.T @ round_operand(random_values.reshape(-1, column_count), length)
-    image = rounded @ round_operand(_orthonormalize(sample[:, :SUBSPACE_RANK]), length)
-    basis = _orthonormalize(rounded.T @ round_operand(image, length))
+    random_values = np.frombuffer(blake3(seed).digest(matrix.shape[0] * column_count), np.int8) + 0.5
+    sample = yield from matrix.multiply_transposed(round_operand(random_values.reshape(-1, column_count), length))
+    image = yield from matrix.multiply(round_operand(_orthonormalize(sample[:, :SUBSPACE_RANK]), length))
+    basis = _orthonormalize((yield from matrix.multiply_transposed(round_operand(image, length))))
     probes = sample[:, SUBSPACE_RANK:]
     probes = probes - multiply_matrices(basis, multiply_matrices(basis.T, probes))
-    image, probe_image = np.hsplit(
-        rounded @ round_operand(np.hstack([basis, _normalize(probes)]), length), [SUBSPACE_RANK]
-    )
+    images = yield from matrix.multiply(round_operand(np.hstack([basis, _normalize(probes)]), length))
+    image, probe_image = np.hsplit(images, [SUBSPACE_RANK])
     if not (gram := compute_gram(image)).any():
         return
     largest = estimate_largest_eigenvalue(gram)
@@ -100,10 +123,7 @@ def _flatten_in_subspace(matrix: FloatArray, seed: bytes, damping: float) -> Non
     ).item()
     factors = _compute_factors(gram / largest, damping) - tail_factor * np.eye(SUBSPACE_RANK)
     left, right = (round_operand(part, SUBSPACE_RANK) for part in (multiply_matrices(image, factors), basis.T))
-    for start in range(0, len(matrix), _ROWS_PER_PRODUCT):
-        rows = slice(start, start + _ROWS_PER_PRODUCT)
-        matrix[rows] *= np.float32(tail_factor)
-        matrix[rows] += (left[rows] @ right).astype(np.float32)
+    matrix.scale_and_add(tail_factor, left, right)
 
 
 def _compute_factors(relative_gram: Table, damping: float) -> Table:

@@ -7,15 +7,18 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from volary.aggregation.interface import Rule, RuleInput, RuleOutput
-from volary.aggregation.kernels import UpdateBatch
+from volary.aggregation.exchange import Exchange
+from volary.aggregation.interface import Rule, RuleInput, RuleOutput, SlicedRule
+from volary.aggregation.kernels import Payload, UpdateBatch
 from volary.aggregation.registry import get_rule
+from volary.aggregation.shard import Shard
 from volary.codec.layout import Layout
+from volary.codec.slicing import get_slice_count, join_pieces
 from volary.codec.sparse import count_entries
 from volary.protocol.admission import get_sealed_rejection_reason
 from volary.protocol.chain import Manifest, MergedUpdate, RejectedUpdate, Seal, VersionRecord, encode_rollback_delta
 from volary.protocol.encoding import Buffer, compute_hash, encode_object
-from volary.protocol.errors import Reason, RefusalError
+from volary.protocol.errors import InputError, Reason, RefusalError
 from volary.protocol.roster import Role, Roster
 from volary.protocol.update import BufferEntry
 
@@ -30,7 +33,7 @@ class StepInput:
     roster: Roster
     entries: Sequence[BufferEntry]
     """At most one per trainer."""
-    payloads: Mapping[str, Buffer]
+    payloads: Mapping[str, Payload]
     """By update ID. Stale, revoked and unavailable updates need none."""
     record_salt: str | msgspec.UnsetType = msgspec.UNSET
     parent_delta: bytes = b""
@@ -47,17 +50,27 @@ class StepResult:
     delta: bytes
 
 
-def run_step(inputs: StepInput, thread_count: int = 1, rule: Rule | None = None) -> StepResult:
+def is_sliced(seal: Seal) -> bool:
+    """Return whether the step of `seal` takes an exchange. Raise InputError if this release lacks its rule."""
+    return isinstance(get_rule(seal.rule, seal.rule_version), SlicedRule)
+
+
+def run_step(
+    inputs: StepInput, thread_count: int = 1, rule: Rule | None = None, exchange: Exchange | None = None
+) -> StepResult:
     """Return the version that follows `inputs.parent`. The bytes do not depend on `thread_count` or entry order.
 
     `rule` replaces the rule that the seal names, for experiments. Raise InputError if this release lacks that rule.
+    With `exchange`, this call reads only the slices that it holds. Every participant gets the same bytes as one call
+    without it.
     """
     entries = sorted(inputs.entries, key=lambda entry: (entry.trainer, entry.update_id))
     reasons = {
         entry: reason for entry in entries if (reason := get_sealed_rejection_reason(entry, inputs.seal, inputs.roster))
     }
-    candidates, batch = _read_payloads(inputs, entries, reasons, thread_count)
-    output = _apply_rule(inputs, rule or get_rule(inputs.seal.rule, inputs.seal.rule_version), candidates, batch)
+    rule = rule or get_rule(inputs.seal.rule, inputs.seal.rule_version)
+    candidates, batch = _read_payloads(inputs, entries, reasons, _create_shard(inputs, rule, thread_count, exchange))
+    output = _apply_rule(inputs, rule, candidates, batch)
     reasons |= {candidates[index]: reason for index, reason in output.rejection_reasons.items()}
     outcomes = _create_record(entries, candidates, reasons, output)
     record = encode_object(msgspec.structs.replace(outcomes, salt=inputs.record_salt))
@@ -74,17 +87,39 @@ def run_step(inputs: StepInput, thread_count: int = 1, rule: Rule | None = None)
     return StepResult(encode_object(manifest), record, output.delta)
 
 
+def _create_shard(inputs: StepInput, rule: Rule, thread_count: int, exchange: Exchange | None) -> Shard:
+    if isinstance(rule, SlicedRule):
+        return Shard(inputs.layout, get_slice_count(inputs.layout), exchange, thread_count)
+    if exchange is not None:
+        raise InputError(f"rule {inputs.seal.rule!r} at rule_version {inputs.seal.rule_version} takes no exchange")
+    return Shard(inputs.layout, thread_count=thread_count)
+
+
 def _read_payloads(
-    inputs: StepInput, entries: Sequence[BufferEntry], reasons: dict[BufferEntry, str], thread_count: int
+    inputs: StepInput, entries: Sequence[BufferEntry], reasons: dict[BufferEntry, str], shard: Shard
 ) -> tuple[list[BufferEntry], UpdateBatch]:
     """Add the malformed and the empty updates to `reasons`. Return the entries without a reason, and their batch."""
     candidates = [entry for entry in entries if entry not in reasons]
-    batch = UpdateBatch(inputs.layout, [inputs.payloads[entry.update_id] for entry in candidates], thread_count)
-    if not (is_empty := _find_empty_updates(batch)).any():
-        return candidates, batch
+    payloads = [inputs.payloads[entry.update_id] for entry in candidates]
+    if shard.slice_count != get_slice_count(inputs.layout):
+        payloads = [_join_payload(inputs.layout, payload) for payload in payloads]
+    batch = UpdateBatch(inputs.layout, payloads, shard=shard)
+    is_empty = _find_empty_updates(batch)
     for index in np.flatnonzero(is_empty):
         reasons[candidates[index]] = "empty" if batch.is_valid[index] else Reason.PAYLOAD_MALFORMED.value
-    return _read_payloads(inputs, candidates, reasons, thread_count)
+    if is_empty.any():
+        batch.retain_updates(np.flatnonzero(~is_empty))
+    return [entry for entry in candidates if entry not in reasons], batch
+
+
+def _join_payload(layout: Layout, payload: Payload) -> Buffer:
+    """Return b"", which is malformed, if no payload splits into the given pieces."""
+    if not isinstance(payload, Mapping):
+        return payload
+    try:
+        return join_pieces(layout, [payload[index] for index in range(get_slice_count(layout))])
+    except RefusalError:
+        return b""
 
 
 def _find_empty_updates(batch: UpdateBatch) -> NDArray[np.bool_]:
@@ -105,7 +140,6 @@ def _apply_rule(inputs: StepInput, rule: Rule, entries: Sequence[BufferEntry], b
     rebased_count = int((rebased_versions >= base_versions).sum())
     rule_input = RuleInput(
         batch=batch,
-        payloads=[inputs.payloads[entry.update_id] for entry in entries],
         trainers=[entry.trainer for entry in entries],
         staleness=inputs.parent.version - np.clip(rebased_versions, base_versions, inputs.parent.version),
         seal=inputs.seal,

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import TypeAlias
 
+from volary.aggregation.kernels import Payload
 from volary.aggregation.registry import RULES
 from volary.aggregation.step import StepInput, StepResult, run_step
 from volary.codec.layout import Layout
@@ -40,7 +41,7 @@ async def compute_version(buffer: SealedBuffer, read_blobs: BlobReader, thread_c
 
 
 async def create_step_input(
-    buffer: SealedBuffer, headers: Mapping[str, UpdateHeader], payloads: Mapping[str, Buffer], read_blobs: BlobReader
+    buffer: SealedBuffer, headers: Mapping[str, UpdateHeader], payloads: Mapping[str, Payload], read_blobs: BlobReader
 ) -> StepInput:
     """`headers` and `payloads` have exactly the IDs of `list_required_updates`. No update blob is read."""
     seal = buffer.seal

@@ -15,7 +15,7 @@ _Indices: TypeAlias = NDArray[np.uint32]
 _Rows: TypeAlias = NDArray[np.int16]
 _Table: TypeAlias = NDArray[np.float64]
 _Batch: TypeAlias = tuple[_Indices, _Indices, int, tuple[Buffer, ...], _Indices, int, int]
-"""(block_offsets, block_tensors, tensor_count, payloads, positions, start, stop); see native/batch.h."""
+"""(block_offsets, blocks, tensor_count, payloads, positions, start, stop); see native/batch.h."""
 
 def check_payload(block_offsets: _Indices, payload: Buffer, /) -> tuple[int, int]:
     """Return the status and the entry count of the blocks between header and trailer."""
@@ -47,6 +47,7 @@ def select_entries(
 def retain_largest(indices: _Indices, values: _Floats, limit: int, /) -> int:
     """Move the `limit` largest entries to the front, in index order, and return their count."""
 
+def count_magnitudes(values: _Floats, histogram: _Indices, /) -> None: ...
 def update_residual(residual: _Floats, parameters: _Floats, base: _Floats, decay: float, /) -> None: ...
 def transfer_entries(indices: _Indices, values: _Floats, source: _Floats, target: _Floats, /) -> None: ...
 def encode_body(
@@ -54,8 +55,12 @@ def encode_body(
 ) -> bytes:
     """Return the blocks and the trailer."""
 
+def index_updates(batch: _Batch, entry_counts: NDArray[np.uint16], is_valid: NDArray[np.bool_], /) -> None:
+    """Read the block headers of updates start to stop, and fill their rows of positions, entry_counts and is_valid."""
+
+def decode_updates(batch: _Batch, indices: _Indices, values: _Floats, /) -> None: ...
 def scan_updates(batch: _Batch, statistics: _Table, is_valid: NDArray[np.bool_], /) -> None:
-    """Validate the blocks of updates start to stop, and fill their rows of positions, statistics and is_valid."""
+    """Decode the valid updates among start to stop, fill their statistics, and clear is_valid on a malformed block."""
 
 def measure_updates(batch: _Batch, transforms: _Table, statistics: _Table, /) -> None:
     """Add the statistics of the clipped, unscaled values of each tensor whose scale is positive."""

@@ -18,6 +18,7 @@ _EMPTY = np.empty(0, np.float32)
 _SAMPLE_SIZE = 16_384
 _MIN_SAMPLE_STRIDE = 17
 _CAPACITY_SLACK = 4096
+_BIN_COUNT = 1024
 
 
 class Segment(NamedTuple):
@@ -48,6 +49,13 @@ def select_largest(segments: Sequence[Segment], limit: int) -> Selection:
     if threshold and len(candidates.indices) < limit:
         candidates = _collect_candidates(segments, limit, 0)
     return candidates.retain_largest(limit)
+
+
+def count_magnitudes(values: FloatArray) -> NDArray[np.uint32]:
+    """Return a histogram of the magnitudes that a payload can carry, in increasing bins of a quarter octave."""
+    histogram = np.zeros(_BIN_COUNT, np.uint32)
+    _native.count_magnitudes(values, histogram)
+    return histogram
 
 
 def select_update_entries(layout: Layout, segments: Sequence[Segment], limit: int) -> Selection:

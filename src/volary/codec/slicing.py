@@ -37,6 +37,10 @@ class Part(NamedTuple):
     values: slice
     """Within the slice's values."""
 
+    @property
+    def size(self) -> int:
+        return int(self.values.stop - self.values.start)
+
 
 @dataclass(frozen=True, eq=False)
 class Slice:
@@ -46,10 +50,21 @@ class Slice:
     value_offsets: NDArray[np.uint32]
     """Of each block within the slice's values, followed by their number."""
     parts: tuple[Part, ...]
+    tensors: NDArray[np.intp]
+    """Of each part."""
+    block_table: NDArray[np.uint32]
+    """An array of the C type BatchBlock: each block's index, the index of its part, and its value offset."""
+    flat_offsets: NDArray[np.uint32]
+    """Of each block within the flat model."""
 
     @property
     def size(self) -> int:
         return int(self.value_offsets[-1])
+
+    def convert_to_flat(self, indices: NDArray[np.uint32]) -> NDArray[np.uint32]:
+        """Return the flat indices of the increasing `indices` into the slice's values."""
+        counts = np.diff(np.searchsorted(indices, self.value_offsets))
+        return indices + np.repeat(self.flat_offsets - self.value_offsets[:-1], counts)
 
 
 def is_lookup_table(shape: tuple[int, ...]) -> bool:
@@ -97,14 +112,21 @@ def _assign_blocks(layout: Layout, slice_count: int) -> NDArray[np.intp]:
 
 def _create_slice(layout: Layout, blocks: NDArray[np.intp]) -> Slice:
     value_offsets = np.append(0, np.cumsum(np.diff(layout.block_offsets)[blocks], dtype=np.int64))
-    tensors, firsts = np.unique(layout.block_tensors[blocks], return_index=True)
+    tensors, firsts, part_indices = np.unique(layout.block_tensors[blocks], return_index=True, return_inverse=True)
     bounds = value_offsets[np.append(firsts, len(blocks))].tolist()
     starts = layout.block_offsets[blocks[firsts]].tolist()
     parts = (
         Part(tensor, starts[index] - layout.offsets[tensor], slice(bounds[index], bounds[index + 1]))
         for index, tensor in enumerate(tensors.tolist())
     )
-    return Slice(blocks.astype(np.uint32), value_offsets.astype(np.uint32), tuple(parts))
+    return Slice(
+        blocks=blocks.astype(np.uint32),
+        value_offsets=value_offsets.astype(np.uint32),
+        parts=tuple(parts),
+        tensors=tensors.astype(np.intp),
+        block_table=np.column_stack([blocks, part_indices, value_offsets[:-1]]).astype(np.uint32),
+        flat_offsets=layout.block_offsets[blocks],
+    )
 
 
 def split_payload(layout: Layout, payload: Buffer) -> list[bytes]:

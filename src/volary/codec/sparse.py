@@ -93,8 +93,24 @@ def encode_delta(layout: Layout, values: ArrayLike, byte_budget: int) -> bytes:
     flat = _convert_flat(layout, values)
     if byte_budget < _EMPTY_SIZE:
         return b""
+    selection = select_largest([Segment(flat)], get_max_delta_entry_count(layout, byte_budget))
+    return encode_selected_delta(layout, selection, byte_budget)
+
+
+def get_max_delta_entry_count(layout: Layout, byte_budget: int) -> int:
+    return min(layout.size, 8 * byte_budget // (_WIDE_PRECISION.min_width + 1))
+
+
+def encode_candidates(layout: Layout, selection: Selection) -> bytes:
+    """Encode entries with a delta's range and the finest precision, for a later `encode_selected_delta`."""
+    return _encode_selection(layout, selection, _WIDE_PRECISION._replace(min_width=_MAX_VALUE_WIDTH))
+
+
+def encode_selected_delta(layout: Layout, selection: Selection, byte_budget: int) -> bytes:
+    """Like `encode_delta`, for the entries of `selection`, whose arrays this overwrites."""
+    if byte_budget < _EMPTY_SIZE:
+        return b""
     min_width = _WIDE_PRECISION.min_width
-    selection = select_largest([Segment(flat)], min(layout.size, 8 * byte_budget // (min_width + 1)))
     delta = _encode_selection(layout, selection, _WIDE_PRECISION)
     if len(delta) > byte_budget:
         return _shrink_payload(layout, selection, _WIDE_PRECISION, delta, byte_budget)
@@ -132,22 +148,6 @@ def decode_sparse(layout: Layout, data: Buffer) -> tuple[NDArray[np.uint32], Flo
     indices, values = np.empty(entry_count, np.uint32), np.empty(entry_count, np.float32)
     _native.decode_payload(layout.block_offsets, data, indices, values)
     return indices, values
-
-
-def read_block_entry_counts(payload: Buffer, positions: NDArray[np.uint32]) -> NDArray[np.int64]:
-    """Return the `count` field of the blocks of a valid `payload` that start at the byte offsets `positions`."""
-    data = np.frombuffer(payload, np.uint8)
-    return data[positions + 2] + (data[positions + 3].astype(np.int64) << 8)
-
-
-def decode_blocks(
-    layout: Layout, payload: Buffer, positions: NDArray[np.uint32], is_decoded: NDArray[np.bool_]
-) -> tuple[NDArray[np.uint32], FloatArray]:
-    """Like `decode_sparse`, for some blocks. `positions` has every block's offset."""
-    bounds = [*positions.tolist(), len(payload) - _TRAILER_SIZE]
-    blocks = (payload[bounds[index] : bounds[index + 1]] for index in np.flatnonzero(is_decoded))
-    entry_count = int(read_block_entry_counts(payload, positions[is_decoded]).sum())
-    return decode_sparse(layout, create_payload(layout, blocks, entry_count))
 
 
 def create_payload(layout: Layout, encoded_blocks: Iterable[Buffer], entry_count: int) -> bytes:

@@ -9,7 +9,7 @@ import math
 
 import numpy as np
 
-from volary.aggregation.arithmetic import compute_median, sum_in_order
+from volary.aggregation.arithmetic import compute_median, divide_or_zero, sum_in_order
 from volary.aggregation.bounds import Bounds
 from volary.aggregation.interface import RuleInput
 from volary.aggregation.kernels import Table
@@ -35,21 +35,26 @@ MAX_MEDIAN_AGE = 0.6
 _CHUNK_SIZE = 2**16
 
 
-def compute_step(inputs: RuleInput, bounds: Bounds, votes: Table, masses: Table) -> FloatArray:
-    """An update enters the means with its vote over its mass. They include `inputs.missing_count` zero updates."""
+def compute_step(inputs: RuleInput, bounds: Bounds, votes: Table, masses: Table) -> tuple[FloatArray, float]:
+    """Return the shard's values of the step, and the whole step's effective number of entries.
+
+    An update enters the means with its vote over its mass. They include `inputs.missing_count` zero updates.
+    """
     batch = inputs.batch
     total_mass = max(float(sum_in_order(masses)) + inputs.missing_count, float(sum_in_order(votes)))
     scales = bounds.scales / masses[:, None]
     step = batch.merge(votes / MAX_RECORD_WEIGHT, scales, bounds.limits, total_mass / MAX_RECORD_WEIGHT)
     bound_rare_entries(inputs, bounds, votes, masses, total_mass, step)
     amplification = min(AMPLIFICATION_PER_ROOT * math.sqrt(batch.update_count), MAX_SPECTRAL_AMPLIFICATION)
-    flatten_spectra(batch.layout, step, inputs.seal.seed, batch.thread_count, amplification)
-    norms = votes[:, None] * scales * np.sqrt(batch.statistics.squared_norms)
+    flatten_spectra(batch.shard, step, inputs.seal.seed, amplification)
+    mean_norms = sum_in_order(votes[:, None] * scales * np.sqrt(batch.statistics.squared_norms), axis=0) / total_mass
     max_rescaling = 1.0 if inputs.missing_count else MAX_RESCALING  # Attackers may have chosen the direction.
-    for part, mean_norm in zip(batch.layout.slices, sum_in_order(norms, axis=0) / total_mass, strict=True):
-        if norm := _compute_norm(step[part]):
-            step[part] *= np.float32(min(mean_norm / norm, max_rescaling))
-    return step
+    absolute_sums, squared_norms = batch.shard.sum_by_tensor(_measure_values, step, 2)
+    factors = np.minimum(divide_or_zero(mean_norms, np.sqrt(squared_norms)), max_rescaling)
+    for tensor, values in batch.shard.list_parts(step):
+        values *= np.float32(factors[tensor])
+    total = sum_in_order(factors * absolute_sums)
+    return step, float(divide_or_zero(total * total, sum_in_order(factors * factors * squared_norms)))
 
 
 def compute_learning_rate(elapsed_rounds: float, ages: Table) -> float:
@@ -58,8 +63,9 @@ def compute_learning_rate(elapsed_rounds: float, ages: Table) -> float:
     return rate * MAX_MEDIAN_AGE / max(compute_median(ages), MAX_MEDIAN_AGE)
 
 
-def _compute_norm(values: FloatArray) -> float:
-    """Each chunk's sum of squares is exact, so the result does not depend on the order of additions in BLAS."""
+def _measure_values(values: FloatArray) -> tuple[float, float]:
+    """Return the absolute sum and the squared norm. Each chunk's sums are exact, in any order of additions."""
     chunks = (values[start : start + _CHUNK_SIZE] for start in range(0, len(values), _CHUNK_SIZE))
-    rounded_chunks = (round_operand(chunk, len(chunk)) for chunk in chunks)
-    return math.sqrt(math.fsum(float(chunk @ chunk) for chunk in rounded_chunks))
+    rounded_chunks = (np.abs(round_operand(chunk, len(chunk))) for chunk in chunks)
+    absolute_sums, squares = zip(*((chunk.sum(), chunk @ chunk) for chunk in rounded_chunks), strict=True)
+    return math.fsum(absolute_sums), math.fsum(squares)

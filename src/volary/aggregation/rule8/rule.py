@@ -4,14 +4,14 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from volary.aggregation.averaging import average_step, measure_coverage
-from volary.aggregation.interface import RuleInput, RuleOutput
+from volary.aggregation.averaging import average_step, compute_coverage
+from volary.aggregation.delta_encoding import encode_shard_delta
+from volary.aggregation.interface import RuleInput, RuleOutput, SlicedRule
 from volary.aggregation.model_state import merge_model_state
 from volary.aggregation.record_weights import compute_record_weights
 from volary.aggregation.rule8.filter import filter_updates
 from volary.aggregation.rule8.optimizer import compute_learning_rate, compute_step
 from volary.aggregation.step_size import compute_staleness_discounts
-from volary.codec.sparse import encode_delta
 
 MAX_UNDISCOUNTED_AGE = 4.0
 """In rounds, which may last only 5 s. A synchronizing trainer on the slowest link then reaches about 2.5."""
@@ -21,7 +21,7 @@ MAX_AVERAGED_ROUNDS = 12.0
 
 
 @dataclass(frozen=True)
-class NormalizedRule:
+class NormalizedRule(SlicedRule):
     is_filtering: bool = True
     """False drops all bounds and the weights. That measures their cost, and gives no protection against attackers."""
 
@@ -33,15 +33,14 @@ class NormalizedRule:
         weights = filtered.weights * compute_staleness_discounts(ages, MAX_UNDISCOUNTED_AGE)
         votes = weights * record_weights * masses
 
-        change = compute_step(inputs, filtered.bounds, votes, masses)
+        change, entry_count = compute_step(inputs, filtered.bounds, votes, masses)
         averaged_rounds = min(AVERAGED_SHARE * filtered.elapsed_rounds, MAX_AVERAGED_ROUNDS)
-        lookahead = measure_coverage(change, byte_budget) * averaged_rounds / round_share
+        lookahead = compute_coverage(entry_count, byte_budget) * averaged_rounds / round_share
         average_step(inputs, change, compute_learning_rate(filtered.elapsed_rounds, ages) * round_share, lookahead)
 
-        state_scales, trained_scales = merge_model_state(inputs, votes, change), filtered.bounds.scales.max(axis=1)
-        scales = record_weights * np.where(trained_scales > 0, trained_scales, state_scales)
-        if (weights * scales).any():
-            delta = encode_delta(inputs.batch.layout, change, byte_budget)
-        else:
+        get_state_scales, trained_scales = merge_model_state(inputs, votes, change), filtered.bounds.scales.max(axis=1)
+        delta = encode_shard_delta(inputs.batch.shard, change, byte_budget)
+        scales = record_weights * np.where(trained_scales > 0, trained_scales, get_state_scales())
+        if not (weights * scales).any():
             delta, lookahead = b"", 0.0
         return RuleOutput(delta, weights, filtered.state, filtered.rejection_reasons, lookahead, scales)

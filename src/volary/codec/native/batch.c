@@ -28,21 +28,21 @@ INLINE uint32_t get_ceiling(const Block *block, const Transform *transform) {
 INLINE float clip_magnitude(float value, uint32_t ceiling) { return to_float(MIN(get_magnitude(value), ceiling)); }
 
 INLINE const Transform *get_transform(Batch batch, const Transform *transforms, size_t update, size_t block_index) {
-    return transforms + update * batch.tensor_count + batch.block_tensors[block_index];
+    return transforms + update * batch.tensor_count + batch.blocks[block_index].tensor;
 }
 
 INLINE bool find_block(Batch batch, size_t update, size_t block_index, Block *block) {
     Payload payload = batch.payloads[update];
-    size_t position = batch.positions[update * batch.layout.count + block_index];
+    size_t position = batch.positions[update * batch.block_count + block_index];
     if (!position || position + TRAILER_SIZE > payload.size) return false;
     Reader reader = {payload.data + position, payload.data + payload.size - TRAILER_SIZE, 0};
-    return read_block(&reader, batch.layout, block) == STATUS_OK && block->index == block_index;
+    return read_block(&reader, batch.layout, block) == STATUS_OK && block->index == batch.blocks[block_index].index;
 }
 
 INLINE void prefetch_block(Batch batch, size_t update, size_t block_index, size_t size) {
     if (update >= batch.update_count) return;
     Payload payload = batch.payloads[update];
-    size_t position = batch.positions[update * batch.layout.count + block_index];
+    size_t position = batch.positions[update * batch.block_count + block_index];
     for (size_t stop = MIN(position + size, payload.size); position && position < stop; position += CACHE_LINE_SIZE)
         __builtin_prefetch(payload.data + position);
 }
@@ -63,34 +63,64 @@ INLINE void measure_block(const Block *block, uint32_t ceiling, const float *val
     statistics->max_magnitude = MAX(statistics->max_magnitude, (double)to_float(ceiling));
 }
 
-INLINE bool scan_update(Batch batch, size_t update, Entries *entries, Statistics *statistics) {
+INLINE bool index_update(Batch batch, size_t update, uint32_t *positions, uint16_t *entry_counts) {
     Payload payload = batch.payloads[update];
     if (payload.size < HEADER_SIZE + TRAILER_SIZE || payload.size > UINT32_MAX) return false;
     Reader reader = open_payload(payload.data, payload.size);
     uint64_t entry_count = 0;
+    size_t index = 0;
     for (Block block; reader.position < reader.end; entry_count += block.count) {
         uint32_t position = (uint32_t)(reader.position - payload.data);
-        if (read_entries(&reader, batch.layout, &block, entries)) return false;
-        batch.positions[update * batch.layout.count + block.index] = position;
-        measure_block(&block, block.top, entries->values, statistics + batch.block_tensors[block.index]);
+        if (read_block(&reader, batch.layout, &block)) return false;
+        while (index < batch.block_count && batch.blocks[index].index < block.index) index++;
+        if (index == batch.block_count || batch.blocks[index].index != block.index) return false;
+        positions[index] = position;
+        entry_counts[index] = (uint16_t)block.count;
     }
     return entry_count == load_word(reader.end);
 }
 
-DISPATCHED void scan_updates(Batch batch, Workspace *workspace, Statistics *statistics, uint8_t *is_valid) {
+/* The results of an invalid update are incomplete, here and in scan_updates. */
+void index_updates(Batch batch, uint16_t *entry_counts, uint8_t *is_valid) {
     for (size_t update = batch.start; update < batch.stop; update++) {
-        Statistics *row = statistics + update * batch.tensor_count;
-        is_valid[update] = scan_update(batch, update, &workspace->entries, row);
-        if (is_valid[update]) continue;
-        memset(row, 0, batch.tensor_count * sizeof *row);
-        memset(batch.positions + update * batch.layout.count, 0, batch.layout.count * sizeof *batch.positions);
+        size_t row = update * batch.block_count;
+        is_valid[update] = index_update(batch, update, batch.positions + row, entry_counts + row);
     }
+}
+
+DISPATCHED void scan_updates(Batch batch, Workspace *workspace, Statistics *statistics, uint8_t *is_valid) {
+    for (size_t update = batch.start; update < batch.stop; update++)
+        for (size_t index = 0; index < batch.block_count && is_valid[update]; index++) {
+            Block block;
+            if (!find_block(batch, update, index, &block)) continue;
+            is_valid[update] = decode_entries(&block, &workspace->entries) == STATUS_OK;
+            Statistics *row = statistics + update * batch.tensor_count;
+            if (is_valid[update])
+                measure_block(&block, block.top, workspace->entries.values, row + batch.blocks[index].tensor);
+        }
+}
+
+/* Write the `count` entries of all updates, by update. */
+DISPATCHED Status decode_updates(Batch batch, Workspace *workspace, uint32_t *indices, float *values, size_t count) {
+    for (size_t update = batch.start; update < batch.stop; update++)
+        for (size_t index = 0; index < batch.block_count; index++) {
+            Block block;
+            if (!find_block(batch, update, index, &block)) continue;
+            if (block.count > count || decode_entries(&block, &workspace->entries)) return STATUS_MALFORMED;
+            for (size_t i = 0; i < block.count; i++)
+                indices[i] = batch.blocks[index].value_offset + workspace->entries.offsets[i];
+            memcpy(values, workspace->entries.values, block.count * sizeof *values);
+            indices += block.count;
+            values += block.count;
+            count -= block.count;
+        }
+    return count ? STATUS_MALFORMED : STATUS_OK;
 }
 
 DISPATCHED void measure_updates(Batch batch, Workspace *workspace, const Transform *transforms,
                                 Statistics *statistics) {
     for (size_t update = batch.start; update < batch.stop; update++)
-        for (size_t index = 0; index < batch.layout.count; index++) {
+        for (size_t index = 0; index < batch.block_count; index++) {
             const Transform *transform = get_transform(batch, transforms, update, index);
             Block block;
             if (!(transform->scale > 0) || !find_block(batch, update, index, &block)) continue;
@@ -144,14 +174,14 @@ INLINE double write_sketch(const uint32_t *sums, size_t width, int16_t *row) {
 INLINE void sketch_update(Batch batch, size_t update, Workspace *workspace, const Transform *transforms,
                           const Sketches *sketches) {
     memset(workspace->sketch_sums, 0, sketches->total_width * sizeof *workspace->sketch_sums);
-    for (size_t index = 0; index < batch.layout.count; index++) {
+    for (size_t index = 0; index < batch.block_count; index++) {
         const Transform *transform = get_transform(batch, transforms, update, index);
         Block block;
         if (!find_block(batch, update, index, &block)) continue;
         uint32_t ceiling = get_ceiling(&block, transform), *sums = workspace->sketch_sums;
         if (!ceiling || !decode_block(&block, &workspace->entries)) continue;
         for (size_t i = 0; i < sketches->count; sums += sketches->hashes[i++].width)
-            sketch_block(&workspace->entries, block.count, batch.layout.offsets[index], ceiling,
+            sketch_block(&workspace->entries, block.count, batch.layout.offsets[block.index], ceiling,
                          (float)transform->scale, sketches->hashes[i], sums);
     }
 }
@@ -247,7 +277,7 @@ DISPATCHED Status merge_updates(Batch batch, Workspace *workspace, const Transfo
             add_contribution(workspace, contributions + i, unit, count_unit);
         }
         write_quotients(workspace->merge_sums, contributions->block.length, unit, count_unit,
-                        floors[batch.block_tensors[index]], merged + batch.layout.offsets[index]);
+                        floors[batch.blocks[index].tensor], merged + batch.blocks[index].value_offset);
     }
     free(contributions);
     return STATUS_OK;
@@ -283,7 +313,7 @@ DISPATCHED void replace_rare_entries(Batch batch, Workspace *workspace, const Tr
                                      uint32_t max_contributor_count, uint32_t group_count, float *merged) {
     memset(workspace->extremes, 0, sizeof workspace->extremes);
     for (size_t index = batch.start; index < batch.stop; index++) {
-        size_t start = batch.layout.offsets[index], length = batch.layout.offsets[index + 1] - start;
+        size_t start = batch.blocks[index].value_offset, length = get_block_length(batch, index);
         bool has_entries = false;
         for (size_t group = 0; group < group_count; group++) {
             if (has_entries) complete_group(workspace->extremes, length);

@@ -11,13 +11,25 @@ typedef struct {
 } Payload;
 
 typedef struct {
+    uint32_t index;        /* in the layout */
+    uint32_t tensor;       /* the column of the tables */
+    uint32_t value_offset; /* of the block's first coordinate in the results */
+} BatchBlock;
+
+/* Some blocks of the layout, by increasing index. "Block" and `block_index` refer to this list. */
+typedef struct {
     BlockLayout layout;
-    const uint32_t *block_tensors;
+    const BatchBlock *blocks;
     const Payload *payloads;
     uint32_t *positions; /* [update][block]: byte offset of the block in the payload, 0 if absent */
-    size_t update_count, tensor_count;
+    size_t block_count, update_count, tensor_count;
     size_t start, stop;
 } Batch;
+
+INLINE size_t get_block_length(Batch batch, size_t block_index) {
+    const uint32_t *offsets = batch.layout.offsets + batch.blocks[block_index].index;
+    return offsets[1] - offsets[0];
+}
 
 /* How one tensor of one update enters a kernel: as scale * clip(value, -limit, limit). */
 typedef struct {
@@ -57,6 +69,8 @@ typedef struct {
     double *units; /* [hash][update] */
 } Sketches;
 
+void index_updates(Batch batch, uint16_t *entry_counts, uint8_t *is_valid);
+Status decode_updates(Batch batch, Workspace *workspace, uint32_t *indices, float *values, size_t count);
 void scan_updates(Batch batch, Workspace *workspace, Statistics *statistics, uint8_t *is_valid);
 void measure_updates(Batch batch, Workspace *workspace, const Transform *transforms, Statistics *statistics);
 void sketch_updates(Batch batch, Workspace *workspace, const Transform *transforms, Sketches sketches);

@@ -5,7 +5,7 @@
 /* A Batch together with the buffers that keep its memory alive. */
 typedef struct {
     Batch batch;
-    Py_buffer offsets, block_tensors, positions, *buffers;
+    Py_buffer offsets, blocks, positions, *buffers;
     Payload *payloads;
     size_t table_size;
 } BoundBatch;
@@ -15,7 +15,7 @@ static void release_batch(BoundBatch *bound) {
     PyMem_Free(bound->buffers);
     PyMem_Free(bound->payloads);
     PyBuffer_Release(&bound->offsets);
-    PyBuffer_Release(&bound->block_tensors);
+    PyBuffer_Release(&bound->blocks);
     PyBuffer_Release(&bound->positions);
 }
 
@@ -23,19 +23,26 @@ static void release_batch(BoundBatch *bound) {
 
 static bool is_consistent(const BoundBatch *bound) {
     Batch batch = bound->batch;
-    if (!is_block_layout(bound->offsets) || LENGTH(bound->block_tensors, uint32_t) != batch.layout.count) return false;
-    bool is_valid = LENGTH(bound->positions, uint32_t) == batch.update_count * batch.layout.count;
-    for (size_t index = 0; index < batch.layout.count; index++)
-        is_valid &= batch.block_tensors[index] < batch.tensor_count;
+    bool is_valid =
+        is_block_layout(bound->offsets) && LENGTH(bound->positions, uint32_t) == batch.update_count * batch.block_count;
+    for (size_t index = 0; index < batch.block_count; index++)
+        is_valid &= batch.blocks[index].index < batch.layout.count && batch.blocks[index].tensor < batch.tensor_count;
     return is_valid;
 }
 
-/* An "O&" converter from (block_offsets, block_tensors, tensor_count, payloads, positions, start, stop). */
+static bool holds_blocks(Batch batch, Py_buffer values) {
+    bool is_valid = batch.stop <= batch.block_count;
+    for (size_t index = 0; index < batch.block_count; index++)
+        is_valid &= batch.blocks[index].value_offset + get_block_length(batch, index) <= LENGTH(values, float);
+    return is_valid;
+}
+
+/* An "O&" converter from (block_offsets, blocks, tensor_count, payloads, positions, start, stop). */
 static int convert_batch(PyObject *object, BoundBatch *bound) {
     PyObject *payloads;
     unsigned int tensor_count, start, stop;
-    if (!PyArg_Parse(object, "(y*y*IO!w*II)", &bound->offsets, &bound->block_tensors, &tensor_count, &PyTuple_Type,
-                     &payloads, &bound->positions, &start, &stop))
+    if (!PyArg_Parse(object, "(y*y*IO!w*II)", &bound->offsets, &bound->blocks, &tensor_count, &PyTuple_Type, &payloads,
+                     &bound->positions, &start, &stop))
         return 0;
     size_t count = (size_t)PyTuple_Size(payloads);
     bound->buffers = PyMem_Calloc(count, sizeof *bound->buffers);
@@ -43,9 +50,10 @@ static int convert_batch(PyObject *object, BoundBatch *bound) {
     if (!bound->buffers || !bound->payloads) return PyErr_NoMemory(), 0;
     bound->table_size = count * tensor_count;
     bound->batch = (Batch){get_block_layout(bound->offsets),
-                           bound->block_tensors.buf,
+                           bound->blocks.buf,
                            bound->payloads,
                            bound->positions.buf,
+                           LENGTH(bound->blocks, BatchBlock),
                            count,
                            tensor_count,
                            start,
@@ -56,8 +64,34 @@ static int convert_batch(PyObject *object, BoundBatch *bound) {
         bound->payloads[update] = (Payload){buffer->buf, (size_t)buffer->len};
     }
     if (is_consistent(bound)) return 1;
-    PyErr_SetString(PyExc_ValueError, "block_offsets, block_tensors, tensor_count and positions are inconsistent");
+    PyErr_SetString(PyExc_ValueError, "block_offsets, blocks, tensor_count and positions are inconsistent");
     return 0;
+}
+
+PyObject *call_index_updates(PyObject *module, PyObject *arguments) {
+    BOUND_BATCH(bound);
+    BUFFER(entry_counts);
+    BUFFER(is_valid);
+    if (!PyArg_ParseTuple(arguments, "O&w*w*", convert_batch, &bound, &entry_counts, &is_valid)) return NULL;
+    REQUIRE(bound.batch.stop <= bound.batch.update_count && LENGTH(is_valid, uint8_t) == bound.batch.update_count);
+    REQUIRE(LENGTH(entry_counts, uint16_t) == LENGTH(bound.positions, uint32_t));
+    Py_BEGIN_ALLOW_THREADS
+    index_updates(bound.batch, entry_counts.buf, is_valid.buf);
+    Py_END_ALLOW_THREADS
+    Py_RETURN_NONE;
+}
+
+PyObject *call_decode_updates(PyObject *module, PyObject *arguments) {
+    BOUND_BATCH(bound);
+    BUFFER(indices);
+    BUFFER(values);
+    if (!PyArg_ParseTuple(arguments, "O&w*w*", convert_batch, &bound, &indices, &values)) return NULL;
+    REQUIRE(bound.batch.stop <= bound.batch.update_count && indices.len == values.len);
+    Status status;
+    RUN_WITH_SCRATCH(Workspace,
+                     status = decode_updates(bound.batch, scratch, indices.buf, values.buf, LENGTH(values, float)));
+    REQUIRE(status == STATUS_OK);
+    Py_RETURN_NONE;
 }
 
 PyObject *call_scan_updates(PyObject *module, PyObject *arguments) {
@@ -109,9 +143,8 @@ PyObject *call_merge_updates(PyObject *module, PyObject *arguments) {
     BUFFER(floors);
     BUFFER(merged);
     if (!PyArg_ParseTuple(arguments, "O&y*y*w*", convert_batch, &bound, &transforms, &floors, &merged)) return NULL;
-    REQUIRE(bound.batch.stop <= bound.batch.layout.count && LENGTH(transforms, Transform) == bound.table_size);
-    REQUIRE(LENGTH(floors, double) == bound.batch.tensor_count &&
-            LENGTH(merged, float) == get_model_size(bound.offsets));
+    REQUIRE(holds_blocks(bound.batch, merged) && LENGTH(transforms, Transform) == bound.table_size);
+    REQUIRE(LENGTH(floors, double) == bound.batch.tensor_count);
     Status status;
     RUN_WITH_SCRATCH(Workspace, status = merge_updates(bound.batch, scratch, transforms.buf, floors.buf, merged.buf));
     if (status) return PyErr_NoMemory();
@@ -126,8 +159,7 @@ PyObject *call_replace_rare_entries(PyObject *module, PyObject *arguments) {
     if (!PyArg_ParseTuple(arguments, "O&y*IIw*", convert_batch, &bound, &transforms, &max_count, &group_count, &merged))
         return NULL;
     REQUIRE(group_count > 0);
-    REQUIRE(bound.batch.stop <= bound.batch.layout.count && LENGTH(transforms, Transform) == bound.table_size);
-    REQUIRE(LENGTH(merged, float) == get_model_size(bound.offsets));
+    REQUIRE(holds_blocks(bound.batch, merged) && LENGTH(transforms, Transform) == bound.table_size);
     RUN_WITH_SCRATCH(Workspace,
                      replace_rare_entries(bound.batch, scratch, transforms.buf, max_count, group_count, merged.buf));
     Py_RETURN_NONE;

@@ -43,6 +43,8 @@ INLINE bool is_block_layout(Py_buffer buffer) {
 INLINE size_t get_model_size(Py_buffer offsets) { return ((uint32_t *)offsets.buf)[LENGTH(offsets, uint32_t) - 1]; }
 
 /* batch_binding.c */
+PyObject *call_index_updates(PyObject *module, PyObject *arguments);
+PyObject *call_decode_updates(PyObject *module, PyObject *arguments);
 PyObject *call_scan_updates(PyObject *module, PyObject *arguments);
 PyObject *call_measure_updates(PyObject *module, PyObject *arguments);
 PyObject *call_sketch_updates(PyObject *module, PyObject *arguments);

@@ -45,6 +45,7 @@ enum {
     MAX_VALUE_WIDTH = 16,
     MAX_RANGE_WIDTH = 6,
     TOP_SHIFT = 7,    /* low bits of a block's largest magnitude that are not stored */
+    BIN_COUNT = 1024, /* of a histogram of magnitudes */
     VECTOR_SLACK = 64 /* elements that a decoder may write past the last entry */
 };
 
@@ -134,6 +135,7 @@ Reader open_payload(const uint8_t *payload, size_t size);
 Status read_block(Reader *reader, BlockLayout layout, Block *block);
 extern Status (*decode_offsets)(const Block *block, uint32_t *offsets);
 extern void (*decode_values)(const Block *block, float *values);
+Status decode_entries(const Block *block, Entries *entries);
 Status read_entries(Reader *reader, BlockLayout layout, Block *block, Entries *entries);
 int list_blocks(const uint8_t *payload, size_t size, BlockLayout layout, BlockExtent *extents);
 Status check_payload(Reader reader, BlockLayout layout, Entries *entries, uint64_t *entry_count);
@@ -144,6 +146,7 @@ Status add_payload(Reader reader, BlockLayout layout, Entries *entries, float *m
 /* select.c */
 Status select_entries(Selection *selection, Source source, uint32_t first_index);
 void retain_largest(Selection *selection);
+void count_magnitudes(const float *values, size_t count, uint32_t *histogram);
 void update_residual(Source source);
 Status transfer_entries(const uint32_t *indices, const float *values, size_t count, float *source, float *target,
                         size_t size);

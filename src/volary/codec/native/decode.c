@@ -118,13 +118,18 @@ void select_decoder(void) {
 
 /* `top` must occur in the block. The kernels derive their fixed-point units from it, so an inflated `top` would round
  * the block's norm, and the other updates' terms in the merge, to zero. */
-DISPATCHED Status read_entries(Reader *reader, BlockLayout layout, Block *block, Entries *entries) {
-    Status status = read_block(reader, layout, block);
-    if (status || (status = decode_offsets(block, entries->offsets))) return status;
+DISPATCHED Status decode_entries(const Block *block, Entries *entries) {
+    Status status = decode_offsets(block, entries->offsets);
+    if (status) return status;
     decode_values(block, entries->values);
     uint32_t largest = 0;
     for (size_t i = 0; i < block->count; i++) largest = MAX(largest, get_magnitude(entries->values[i]));
     return largest == block->top ? STATUS_OK : STATUS_MALFORMED;
+}
+
+Status read_entries(Reader *reader, BlockLayout layout, Block *block, Entries *entries) {
+    Status status = read_block(reader, layout, block);
+    return status ? status : decode_entries(block, entries);
 }
 
 Status check_payload(Reader reader, BlockLayout layout, Entries *entries, uint64_t *entry_count) {

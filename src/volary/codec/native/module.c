@@ -93,6 +93,17 @@ static PyObject *call_retain_largest(PyObject *module, PyObject *arguments) {
     return PyLong_FromSize_t(selection.count);
 }
 
+static PyObject *call_count_magnitudes(PyObject *module, PyObject *arguments) {
+    BUFFER(values);
+    BUFFER(histogram);
+    if (!PyArg_ParseTuple(arguments, "y*w*", &values, &histogram)) return NULL;
+    REQUIRE(LENGTH(histogram, uint32_t) == BIN_COUNT);
+    Py_BEGIN_ALLOW_THREADS
+    count_magnitudes(values.buf, LENGTH(values, float), histogram.buf);
+    Py_END_ALLOW_THREADS
+    Py_RETURN_NONE;
+}
+
 static PyObject *call_update_residual(PyObject *module, PyObject *arguments) {
     BUFFER(residual);
     BUFFER(parameters);
@@ -155,9 +166,12 @@ static PyMethodDef methods[] = {
     {"add_payload", call_add_payload, METH_VARARGS, NULL},
     {"select_entries", call_select_entries, METH_VARARGS, NULL},
     {"retain_largest", call_retain_largest, METH_VARARGS, NULL},
+    {"count_magnitudes", call_count_magnitudes, METH_VARARGS, NULL},
     {"update_residual", call_update_residual, METH_VARARGS, NULL},
     {"transfer_entries", call_transfer_entries, METH_VARARGS, NULL},
     {"encode_body", call_encode_body, METH_VARARGS, NULL},
+    {"index_updates", call_index_updates, METH_VARARGS, NULL},
+    {"decode_updates", call_decode_updates, METH_VARARGS, NULL},
     {"scan_updates", call_scan_updates, METH_VARARGS, NULL},
     {"measure_updates", call_measure_updates, METH_VARARGS, NULL},
     {"sketch_updates", call_sketch_updates, METH_VARARGS, NULL},

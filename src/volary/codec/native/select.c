@@ -76,6 +76,16 @@ DISPATCHED Status select_entries(Selection *selection, Source source, uint32_t f
     return STATUS_OK;
 }
 
+/* Neighbouring values count in separate histograms, so that runs of one bin do not wait for each other's stores. */
+DISPATCHED void count_magnitudes(const float *values, size_t count, uint32_t *histogram) {
+    enum { LANE_COUNT = 8, BIN_WIDTH = SIGN_BIT / BIN_COUNT };
+    uint32_t lanes[BIN_COUNT][LANE_COUNT] = {{0}};
+#pragma GCC unroll 8
+    for (size_t i = 0; i < count; i++) lanes[get_magnitude(values[i]) / BIN_WIDTH][i % LANE_COUNT]++;
+    for (size_t bin = MIN_MAGNITUDE / BIN_WIDTH; bin < BIN_COUNT; bin++)
+        for (size_t lane = 0; lane < LANE_COUNT; lane++) histogram[bin] += lanes[bin][lane];
+}
+
 /* Magnitudes that no payload can carry become zero, so that decay never produces subnormal numbers. */
 DISPATCHED void update_residual(Source source) {
     for (size_t i = 0; i < source.size; i++) {

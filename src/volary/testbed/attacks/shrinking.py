@@ -6,7 +6,7 @@ oppose it, and the attackers keep their weight.
 
 import numpy as np
 
-from volary.aggregation.spectrum import is_lookup_table
+from volary.codec.slicing import is_lookup_table
 from volary.testbed.attacks.covert import SATURATING_SCALE
 from volary.testbed.attacks.interface import Attack, AttackInput, Vector, compute_norm, retain_largest, scale_to_norm
 

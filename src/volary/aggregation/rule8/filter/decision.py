@@ -72,7 +72,7 @@ def _weight_updates(
 ) -> tuple[Weighting, RuleState]:
     """Add this buffer's evidence to `histories` in place, and to the returned state."""
     byzantine_count = inputs.seal.max_byzantine_count
-    comparison = compare_balanced_updates(inputs, bounds, boosts * arrivals.masses)
+    comparison = compare_balanced_updates(inputs, bounds, boosts * arrivals.masses, state.references)
     norms = bounds.relative_norms / boosts
     spent_shares = norms / arrivals.masses
     trusts = compute_trusts(histories, state.elapsed_rounds)
@@ -84,7 +84,7 @@ def _weight_updates(
     statistics = compute_statistics(comparison, votes, spent_shares, trusts > 0, byzantine_count)
     record_conflicts(histories, statistics, norms, state.elapsed_rounds)
 
-    responses, has_response = measure_responses(comparison, state.references, histories, arrivals)
+    responses, has_response = measure_responses(comparison, histories, arrivals)
     stale_shares = inputs.staleness * arrivals.round_share / arrivals.intervals
     scores = score_responses(responses, has_response, stale_shares, votes, np.zeros_like(votes)) * spent_shares
     histories["response_penalty"] = np.clip(histories["response_penalty"] + scores, 0.0, MAX_PENALTY)

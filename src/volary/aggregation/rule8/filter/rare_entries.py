@@ -12,8 +12,8 @@ import numpy as np
 from volary.aggregation.bounds import Bounds
 from volary.aggregation.interface import RuleInput
 from volary.aggregation.kernels import Table
-from volary.aggregation.spectrum import is_lookup_table
 from volary.codec.layout import FloatArray
+from volary.codec.slicing import is_lookup_table
 
 REMAINDER_PEAK_SHARE = 0.5
 GROUP_SIZE = 40
@@ -41,11 +41,10 @@ def bound_rare_entries(
     batch.replace_rare_entries(coefficients, limits, max_contributor_count, extremes)
 
     group_count = max(1.0, batch.update_count / GROUP_SIZE)
-    for index in np.flatnonzero(is_table):
-        part, scales = batch.layout.slices[index], bounds.scales[:, index]
-        peak = np.min(limits[:, index] * scales / masses, where=scales > 0, initial=_MAX_MAGNITUDE)
-        bound = np.float32(REMAINDER_PEAK_SHARE * group_count * peak / divisor)
-        table = mean[part]
-        table -= extremes[part]
-        np.clip(table, -bound, bound, out=table)
-        table += extremes[part]
+    peaks = np.min(limits * bounds.scales / masses[:, None], axis=0, where=bounds.scales > 0, initial=_MAX_MAGNITUDE)
+    for (index, table), (_, extreme) in zip(*map(batch.shard.list_parts, (mean, extremes)), strict=True):
+        if is_table[index]:
+            bound = np.float32(REMAINDER_PEAK_SHARE * group_count * peaks[index] / divisor)
+            table -= extreme
+            np.clip(table, -bound, bound, out=table)
+            table += extreme

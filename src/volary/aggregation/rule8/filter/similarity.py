@@ -11,6 +11,7 @@ from volary.aggregation.evidence import TRIMMED_SHARE
 from volary.aggregation.interface import RuleInput
 from volary.aggregation.kernels import Table
 from volary.aggregation.similarity import COPY_DISTANCE_SHARE, Comparison, compare_updates, find_nearest_distances
+from volary.aggregation.state import Reference
 
 FULL_TENSOR_SIZE = 2000
 """Tensors of at least this size count equally in a cosine, and smaller ones in proportion to their size."""
@@ -32,7 +33,9 @@ class Statistics(NamedTuple):
     """How much more than is tolerated each update resembles a group of at most f updates of other banks."""
 
 
-def compare_balanced_updates(inputs: RuleInput, bounds: Bounds, budgets: Table) -> Comparison:
+def compare_balanced_updates(
+    inputs: RuleInput, bounds: Bounds, budgets: Table, references: tuple[Reference, ...]
+) -> Comparison:
     """Divide each tensor by its norm bound, so that no tensor with a small norm can hide an attack.
 
     `budgets` are the multiples of those bounds that the updates may spend.
@@ -40,7 +43,7 @@ def compare_balanced_updates(inputs: RuleInput, bounds: Bounds, budgets: Table) 
     batch = inputs.batch
     norm_bounds = (bounds.scales * np.sqrt(batch.statistics.squared_norms) / budgets[:, None]).max(axis=0)
     factors = divide_or_zero(np.sqrt(np.minimum(np.diff(batch.layout.offsets) / FULL_TENSOR_SIZE, 1.0)), norm_bounds)
-    return compare_updates(inputs, bounds, factors)
+    return compare_updates(inputs, bounds, references, factors)
 
 
 def compute_statistics(

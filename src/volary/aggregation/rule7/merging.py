@@ -6,8 +6,8 @@ from volary.aggregation.arithmetic import sum_in_order
 from volary.aggregation.bounds import Bounds
 from volary.aggregation.kernels import Table, UpdateBatch
 from volary.aggregation.record_weights import MAX_RECORD_WEIGHT
-from volary.aggregation.spectrum import is_lookup_table
 from volary.codec.layout import FloatArray
+from volary.codec.slicing import is_lookup_table
 
 MIN_CONTRIBUTOR_SHARE = 0.2
 """A coordinate of a lookup table is divided by its own contributors, but by at least this share of the buffer."""

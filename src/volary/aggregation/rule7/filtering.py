@@ -72,7 +72,7 @@ def _weight_updates(
     record_weights: Table,
 ) -> tuple[Weighting, RuleState]:
     """Add this buffer's evidence to `histories` in place, and to the returned state."""
-    comparison, byzantine_count = compare_updates(inputs, bounds), inputs.seal.max_byzantine_count
+    comparison, byzantine_count = compare_updates(inputs, bounds, state.references), inputs.seal.max_byzantine_count
     # Votes and scores count by norm, or negligible updates could imitate others and erase a penalty for free.
     norms = bounds.relative_norms / boosts
     spent_shares = norms / arrivals.masses
@@ -118,7 +118,7 @@ def _score_updates(
         comparison, votes, influences, state.alignment_spread, arrivals.round_share
     )
     alignment_scores = np.minimum(alignment_scores * norms, MAX_SCORE)
-    responses, has_response = measure_responses(comparison, state.references, histories, arrivals)
+    responses, has_response = measure_responses(comparison, histories, arrivals)
     stale_shares = inputs.staleness * arrivals.round_share / arrivals.intervals
     response_scores = score_responses(responses, has_response, stale_shares, votes, alignment_scores) * spent_shares
     direction_scores = np.maximum(alignment_scores, opposition_scores * spent_shares)

@@ -13,8 +13,8 @@ from volary.aggregation.arithmetic import compute_median, sum_in_order
 from volary.aggregation.bounds import Bounds
 from volary.aggregation.interface import RuleInput
 from volary.aggregation.kernels import Table
-from volary.aggregation.spectrum import is_lookup_table
 from volary.codec.layout import FloatArray
+from volary.codec.slicing import is_lookup_table
 
 GROUP_SIZE = 40.0
 """In updates. Only two values of a rare entry count, so a larger divisor would stop its training in large buffers.

@@ -1,0 +1,103 @@
+"""Reductions over slices, for a step that runs on several nodes (journal/sliced-step.md).
+
+Every participant runs the same step on the slices that it holds, which may be none or all of them.
+
+Invariant: a partial result depends on one slice only, and partial results are combined in slice order. So no result
+depends on which participant holds which slices.
+"""
+
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any, NamedTuple, Protocol, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from volary.protocol.encoding import decode_object, encode_object
+
+Arrays: TypeAlias = Sequence[NDArray[Any]]
+_EncodedArrays: TypeAlias = list[list[tuple[str, tuple[int, ...], bytes]]]
+
+
+class Exchange(Protocol):
+    """One participant's connection to the others. All make the same number of calls, in the same order."""
+
+    @property
+    def held_slices(self) -> Sequence[int]: ...
+
+    def combine_partials(self, partials: Mapping[int, bytes], combine: Callable[[Sequence[bytes]], bytes]) -> bytes:
+        """Block until `combine` of every slice's partial result, in slice order, is known here or elsewhere.
+
+        `partials` has those of `held_slices`. An exception ends the step.
+        """
+        ...
+
+
+class Reduction(NamedTuple):
+    partials: Sequence[Arrays]
+    """One for each held slice."""
+    combine: Callable[[Sequence[Arrays]], Arrays]
+    """Receives one for each slice of the layout. It may run on another participant only, so it has no side effects."""
+
+
+class Collective:
+    """Sends all reductions that were submitted since the last exchange in one round trip."""
+
+    def __init__(self, slice_count: int, exchange: Exchange | None = None) -> None:
+        """Without `exchange`, this participant holds every slice."""
+        self.held_slices = sorted(exchange.held_slices) if exchange else list(range(slice_count))
+        self._exchange = exchange
+        self._pending: list[tuple[Reduction, list[NDArray[Any]]]] = []
+
+    def submit_reduction(self, reduction: Reduction) -> Callable[[], Arrays]:
+        """Return a function that returns the combined arrays, after an exchange if they are still pending."""
+        result: list[NDArray[Any]] = []
+        self._pending.append((reduction, result))
+
+        def get_result() -> Arrays:
+            if not result:
+                self._complete_pending()
+            return result
+
+        return get_result
+
+    def run_reduction(self, reduction: Reduction) -> Arrays:
+        return self.submit_reduction(reduction)()
+
+    def _complete_pending(self) -> None:
+        pending, self._pending = self._pending, []
+        reductions = [reduction for reduction, _ in pending]
+        if self._exchange is None:
+            combined = [reduction.combine(reduction.partials) for reduction in reductions]
+        else:
+            combined = self._exchange_partials(self._exchange, reductions)
+        for (_, result), arrays in zip(pending, combined, strict=True):
+            result.extend(arrays)
+
+    def _exchange_partials(self, exchange: Exchange, reductions: Sequence[Reduction]) -> list[Arrays]:
+        def combine(encoded_partials: Sequence[bytes]) -> bytes:
+            by_reduction = zip(reductions, zip(*map(_decode_arrays, encoded_partials), strict=True), strict=True)
+            return _encode_arrays([reduction.combine(partials) for reduction, partials in by_reduction])
+
+        partials = {
+            slice_index: _encode_arrays([reduction.partials[position] for reduction in reductions])
+            for position, slice_index in enumerate(self.held_slices)
+        }
+        return _decode_arrays(exchange.combine_partials(partials, combine))
+
+
+def _encode_arrays(groups: Sequence[Arrays]) -> bytes:
+    return encode_object(
+        [[(array.dtype.str, array.shape, _encode_values(array)) for array in group] for group in groups]
+    )
+
+
+def _encode_values(array: NDArray[Any]) -> bytes:
+    """The sign of a zero may depend on the BLAS build, and holders of one slice must send equal bytes."""
+    return (array + 0.0 if array.dtype.kind == "f" else array).tobytes()
+
+
+def _decode_arrays(data: bytes) -> list[Arrays]:
+    return [
+        [np.frombuffer(values, dtype).reshape(shape).copy() for dtype, shape, values in group]
+        for group in decode_object(data, _EncodedArrays)
+    ]

@@ -1,0 +1,128 @@
+"""Products with a matrix whose entries lie in several slices."""
+
+from collections.abc import Callable, Generator, Iterator, Sequence
+from typing import TypeAlias, TypeVar
+
+import numpy as np
+
+from volary.aggregation.arithmetic import Table
+from volary.aggregation.exchange import Arrays, Reduction
+from volary.aggregation.matrices import round_operand
+from volary.aggregation.shard import Shard
+from volary.codec.layout import FloatArray
+from volary.codec.slicing import Part
+
+T = TypeVar("T")
+Reducing: TypeAlias = Generator[Reduction, Arrays, T]
+"""A computation that yields reductions and receives their results, so that many share each exchange."""
+
+_CHUNK_SIZE = 2**16
+"""Entries that are converted to float64 at a time, and stay in the cache."""
+_MANTISSA_BITS = 14
+
+
+class SplitMatrix:
+    """The matrix is the sum of its parts, each padded with zeros, and so is each product."""
+
+    def __init__(self, shard: Shard, values: FloatArray, tensor: int, shape: tuple[int, int]) -> None:
+        self.shape, self._held_count = shape, len(shard.slices)
+        self._parts = {
+            index: part for index, each in enumerate(shard.all_slices) for part in each.parts if part.tensor == tensor
+        }
+        held = zip(shard.collective.held_slices, shard.split_values(values), strict=True)
+        self._held_parts = {
+            position: (self._parts[index], slice_values[self._parts[index].values])
+            for position, (index, slice_values) in enumerate(held)
+            if index in self._parts
+        }
+        self._rounded = {position: self._round_part(*held) for position, held in self._held_parts.items()}
+
+    @property
+    def is_held(self) -> bool:
+        return bool(self._held_parts)
+
+    def multiply(self, operand: Table) -> Reducing[Table]:
+        """Return the matrix times the rounded `operand`."""
+
+        def multiply_part(_: slice, rounded: FloatArray) -> Table:
+            return np.concatenate(
+                [rounded[rows].astype(np.float64) @ operand for rows in self._chunk_rows(len(rounded))]
+            )
+
+        return (yield from self._sum_products(multiply_part, self.shape[0], self._get_rows))
+
+    def multiply_transposed(self, operand: Table) -> Reducing[Table]:
+        def multiply_part(part_rows: slice, rounded: FloatArray) -> Table:
+            product = np.zeros((operand.shape[1], self.shape[1]))
+            for rows in self._chunk_rows(len(rounded), 4):
+                product += operand[part_rows][rows].T @ rounded[rows].astype(np.float64)
+            return product.T
+
+        return (yield from self._sum_products(multiply_part, self.shape[1], lambda _: slice(None)))
+
+    def scale_and_add(self, factor: float, left: Table, right: Table) -> None:
+        """Set the held entries to `factor` times themselves plus the product of the rounded `left` and `right`."""
+        for position, (part, values) in self._held_parts.items():
+            product, part_left = self._rounded.pop(position), left[self._get_rows(part)]
+            for rows in self._chunk_rows(len(product)):
+                product[rows] = part_left[rows] @ right
+            values *= np.float32(factor)
+            values += self._remove_padding(part, product)
+
+    def _sum_products(
+        self, multiply_part: Callable[[slice, FloatArray], Table], row_count: int, get_rows: Callable[[Part], slice]
+    ) -> Reducing[Table]:
+        def combine(partials: Sequence[Arrays]) -> Arrays:
+            products = {index: _unpack_columns(partials[index]) for index in self._parts}
+            total = np.zeros((row_count, products[min(products)].shape[1]))
+            for index, part in self._parts.items():
+                total[get_rows(part)] += products[index]
+            return _pack_columns(total)
+
+        partials: list[Arrays] = [[]] * self._held_count
+        for position, (part, _) in self._held_parts.items():
+            partials[position] = _pack_columns(multiply_part(self._get_rows(part), self._rounded[position]))
+        return _unpack_columns((yield Reduction(partials, combine)))
+
+    def _get_rows(self, part: Part) -> slice:
+        return slice(part.start // self.shape[1], -(-(part.start + part.size) // self.shape[1]))
+
+    def _chunk_rows(self, row_count: int, chunk_count: int = 1) -> Iterator[slice]:
+        stride = max(64, chunk_count * _CHUNK_SIZE // self.shape[1])
+        return (slice(start, start + stride) for start in range(0, row_count, stride))
+
+    def _round_part(self, part: Part, values: FloatArray) -> FloatArray:
+        """Rounding to fewer bits gives a float32 again, or leaves a value as it is."""
+        rows = self._get_rows(part)
+        padded = np.zeros((rows.stop - rows.start, self.shape[1]), np.float32)
+        self._remove_padding(part, padded)[:] = round_operand(values, max(self.shape))
+        return padded
+
+    def _remove_padding(self, part: Part, padded: FloatArray) -> FloatArray:
+        start = part.start % self.shape[1]
+        return padded.reshape(-1)[start : start + part.size]
+
+
+def run_together(shard: Shard, computations: Sequence[Reducing[None]]) -> None:
+    """Advance `computations`, which yield equally many reductions, in threads and with one exchange per reduction."""
+
+    def advance(computation: Reducing[None], result: Arrays | None) -> Reduction | None:
+        try:
+            return next(computation) if result is None else computation.send(result)
+        except StopIteration:
+            return None
+
+    results: Sequence[Arrays | None] = [None] * len(computations)
+    while reductions := list(filter(None, shard.map_in_threads(advance, computations, results))):
+        results = [get_result() for get_result in list(map(shard.collective.submit_reduction, reductions))]
+
+
+def _pack_columns(table: Table) -> Arrays:
+    """Return 16-bit mantissas, and an exponent for each column."""
+    exponents = np.frexp(np.abs(table).max(axis=0))[1] - _MANTISSA_BITS
+    return [np.rint(table * np.ldexp(1.0, -exponents)).astype(np.int16), exponents.astype(np.int16)]
+
+
+def _unpack_columns(packed: Arrays) -> Table:
+    mantissas, exponents = packed
+    return np.asarray(mantissas * np.ldexp(1.0, exponents))
