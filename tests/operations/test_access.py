@@ -23,6 +23,7 @@ ALLOWED_ROLES = {
     ("POST", "/v1/warm-up"): {Role.TRAINER},
     ("GET", f"/v1/uploads/{NAME}"): {Role.TRAINER},
     ("GET", f"/v1/updates/{NAME}"): ALL_ROLES,
+    ("POST", "/v1/registrations"): {Role.STORAGE},
     ("GET", "/v1/head"): ALL_ROLES,
     ("POST", "/v1/witness"): ALL_ROLES,
     ("GET", "/v1/state"): ALL_ROLES,
@@ -71,7 +72,7 @@ ALLOWED_ROLES = {
 
 @pytest.fixture
 async def store(tmp_path):
-    async with Cluster(tmp_path) as cluster:
+    async with Cluster(tmp_path, storage_node_count=1) as cluster:
         yield cluster
 
 
@@ -101,6 +102,7 @@ async def test_table_covers_every_route(tmp_path, monkeypatch):
 
 async def test_each_role_reaches_exactly_its_endpoints(store):
     member_ids = [store.admin_id, store.replica_ids[0], store.trainer_ids[0], AGGREGATOR_ID, OBSERVER_ID]
+    member_ids.append(store.storage_specs[0].member_id)
     members = {store.consortium.roster.members[member_id].role: member_id for member_id in member_ids}
     assert members.keys() == ALL_ROLES
     for role, member_id in members.items():

@@ -4,6 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from tests.support.no_storage import NoStorageNodes
 from volary.protocol.blobs import BlobKind
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
 from volary.protocol.errors import UnavailableError
@@ -35,7 +36,9 @@ class Peer:
 
 
 async def fetch_missing(directory, peer, names):
-    blobs = ReplicatedBlobs("own", BlobDirectory(directory), SimpleNamespace(majority_size=2), peer, None)
+    blobs = ReplicatedBlobs(
+        "own", BlobDirectory(directory), SimpleNamespace(majority_size=2), peer, None, NoStorageNodes()
+    )
     try:
         errors = await blobs.fetch_missing(BlobKind.DELTA, names)
         assert await blobs.select_missing(BlobKind.DELTA, names) == errors.keys()

@@ -208,7 +208,7 @@ async def test_readiness_does_not_wait_for_the_routine_rate_of_the_scrub(tmp_pat
     for blob in blobs:
         damage_file(tmp_path / blob.kind / blob.name, "flipped")
     assert directory.read_blob(BlobKind.DELTA, blobs[0].name) is None
-    scrubber = Scrubber(None, ReplicatedBlobs("replica", directory, None, None, None), None)
+    scrubber = Scrubber(None, ReplicatedBlobs("replica", directory, None, None, None, None), None)
     await asyncio.wait_for(scrubber.scrub_retained_blobs(), 60)
     assert (directory.count_corrupt_blobs(), scrubber.is_clean) == (len(blobs), False)
 

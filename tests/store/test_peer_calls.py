@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.cluster import Cluster, wait_until
+from tests.support.no_storage import NoStorageNodes
 from tests.support.proxy import Proxy
 from tests.support.trainers import change_roster
 from volary.identity.roster import add_members
@@ -44,7 +45,12 @@ async def open_caller(cluster, chain_id="", **peer_fields):
     membership = Membership(cluster.directory / "absent", signed, verifier=None)
     peers = Peers(CALLER_ID, membership, create_client_context(consortium.credentials[CALLER_ID]), chain_id)
     blobs = ReplicatedBlobs(
-        CALLER_ID, BlobDirectory(cluster.directory / os.urandom(4).hex()), membership, peers, lambda _: None
+        CALLER_ID,
+        BlobDirectory(cluster.directory / os.urandom(4).hex()),
+        membership,
+        peers,
+        lambda _: None,
+        NoStorageNodes(),
     )
     try:
         yield peers, blobs

@@ -74,6 +74,7 @@ class Cluster(contextlib.AsyncExitStack):
         parameters=DEFAULT_PARAMETERS,
         tensors=None,
         application=b"",
+        storage_node_count=0,
         **store_options,
     ):
         super().__init__()
@@ -87,8 +88,12 @@ class Cluster(contextlib.AsyncExitStack):
             MemberSpec(member_id, Role.REPLICA, self.reserve_url(), self.reserve_url())
             for member_id in self.replica_ids
         ]
+        self.storage_specs = [
+            MemberSpec(f"shard{index}/storage", Role.STORAGE, self.reserve_url()) for index in range(storage_node_count)
+        ]
         members = [
             *self.replica_specs,
+            *self.storage_specs,
             *(MemberSpec(member_id, Role.TRAINER) for member_id in trainer_ids),
             MemberSpec(AGGREGATOR_ID, Role.AGGREGATOR),
             MemberSpec(OBSERVER_ID, Role.OBSERVER),

@@ -158,7 +158,7 @@ def add_applicants(
     requests: RequestsArgument,
     bank: BankOption = None,
     role: RoleOption = Role.TRAINER,
-    url: Annotated[str | None, typer.Option(help="A replica's HTTPS API, https://HOST:PORT.")] = None,
+    url: Annotated[str | None, typer.Option(help="A replica's or storage node's https://HOST:PORT.")] = None,
     peer_url: Annotated[str | None, typer.Option(help="A replica's etcd peer port, https://HOST:PORT.")] = None,
     record_count: Annotated[int | None, typer.Option(min=1, help="Training records of each requested trainer.")] = None,
     validity_days: ValidityOption = DEFAULT_VALIDITY_DAYS,

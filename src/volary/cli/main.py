@@ -13,6 +13,7 @@ COMMAND_MODULES = {
     **dict.fromkeys(("demo", "testbed"), "testbed"),
     "consortium": "consortium",
     "store": "store",
+    "storage": "storage",
     "train": "train",
     "aggregate": "aggregate",
     **dict.fromkeys(("status", "outcome", "dashboard"), "inspection"),

@@ -54,7 +54,7 @@ def print_status(status: Status) -> None:
             replica.url,
             replica.state + (" (leader)" if replica.is_metadata_leader else ""),
             replica.head_version,
-            None if replica.free_disk_bytes is None else f"{replica.free_disk_bytes / 1e9:.1f} GB",
+            _format_gigabytes(replica.free_disk_bytes),
         ]
         for replica in status.replicas
     ]
@@ -62,6 +62,17 @@ def print_status(status: Status) -> None:
     for replica in status.replicas:
         if replica.etcd_error is not None:
             typer.echo(f"\n{replica.member_id}: {replica.etcd_error}")
+    if status.storage is not None:
+        typer.echo()
+        rows = [
+            [node.member_id, node.url, node.state, node.update_count, _format_gigabytes(node.free_disk_bytes)]
+            for node in status.storage.nodes
+        ]
+        print_table(["Storage node", "URL", "State", "Updates", "Free disk"], rows)
+
+
+def _format_gigabytes(size: int | None) -> str | None:
+    return None if size is None else f"{size / 1e9:.1f} GB"
 
 
 def convert_trainers(trainer_list: TrainerList | None) -> dict[str, object]:

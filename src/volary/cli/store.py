@@ -1,7 +1,6 @@
 """`volary store`."""
 
 import asyncio
-import gc
 from pathlib import Path
 from typing import Annotated
 
@@ -9,7 +8,7 @@ import typer
 
 from volary.cli.common import report_system_errors
 from volary.cli.restore import create_restore_commands
-from volary.cli.service import run_until_signal
+from volary.cli.service import run_until_signal, tune_collector
 from volary.identity.node_config import load_node_config
 from volary.protocol.errors import VolaryError
 from volary.protocol.roster import Role
@@ -49,12 +48,6 @@ def initialize_replica(config_path: ConfigArgument) -> None:
 def run_replica(config_path: ConfigArgument) -> None:
     """Run a replica until SIGTERM or Ctrl-C."""
     config = load_node_config(config_path, StoreConfig, Role.REPLICA)
-
-    def tune_collector(_: object) -> None:
-        gc.freeze()
-        # At the default of 700, requests reach the oldest generation, and collections take 15% of a busy core.
-        gc.set_threshold(10_000, 5, 5)
-
     run_until_signal(lambda: run_store(config, tune_collector))
 
 

@@ -6,6 +6,7 @@ a blob only with its hash, and heads never go backwards.
 
 import asyncio
 import contextlib
+import functools
 import itertools
 import math
 import secrets
@@ -22,11 +23,12 @@ from volary.client.proxied_upload import ProxiedUpload
 from volary.client.replica_list import ReplicaList
 from volary.client.responses import decode_json, decode_manifest_page, encode_query
 from volary.client.roster_trust import FetchBlob, RosterTrust
+from volary.client.storage_nodes import StorageEndpoints
 from volary.client.transport import MIN_RESUMABLE_SIZE, Request, Transport
 from volary.client.upload_path import UploadPath
 from volary.codec.snapshot import decompress_chunk
 from volary.configuration import ClientConfig
-from volary.identity.certificates import REPLICA_DNS_NAME
+from volary.identity.certificates import REPLICA_DNS_NAME, STORAGE_DNS_NAME
 from volary.identity.expiry import ExpiryMonitor
 from volary.identity.roster import compute_roster_hash, parse_url
 from volary.identity.signatures import Signer, Verifier
@@ -62,6 +64,7 @@ from volary.protocol.statements import (
     OutcomeStatement,
     StateStatement,
 )
+from volary.protocol.storage import REGISTRATIONS_PATH, Registration, RegistrationResult
 from volary.protocol.update import UpdateHeader, UpdateStatement, compute_update_id
 from volary.protocol.verification import VerificationReports
 from volary.retry import SYSTEM_RANDOM
@@ -109,6 +112,7 @@ class StoreClient:
         self.verifier = Verifier(config.credentials.authority_certificate, config.chain_id)
         self._configured_urls = set(map(_check_replica_url, config.replica_urls))
         self.replicas = ReplicaSet(self._configured_urls)
+        self.storage = StorageEndpoints()
         self.roster: Roster | None = None
         self._roster_hash: str | None = None
         self._context = create_client_context(config.credentials)
@@ -138,15 +142,15 @@ class StoreClient:
 
     async def __aenter__(self) -> Self:
         self._transport = self._create_transport()
+        self._storage_transport = self._create_transport(STORAGE_DNS_NAME)
         return self
 
     async def __aexit__(self, *exception_info: object) -> None:
         await self._transport.aclose()
+        await self._storage_transport.aclose()
 
-    def _create_transport(self) -> Transport:
-        return Transport(
-            self._context, REPLICA_DNS_NAME, may_use_proxy=True, get_chain_id=lambda: self.verifier.chain_id
-        )
+    def _create_transport(self, server_name: str = REPLICA_DNS_NAME) -> Transport:
+        return Transport(self._context, server_name, may_use_proxy=True, get_chain_id=lambda: self.verifier.chain_id)
 
     async def maintain_upload_path(self) -> NoReturn:
         """Until cancelled, keep a connection ready for `submit_update`. It saves round trips with large updates."""
@@ -177,7 +181,7 @@ class StoreClient:
         attempt_numbers, held_size = itertools.count(int(is_retry)), 0
         proxied_upload = ProxiedUpload(self.replicas, self._transport, size)
 
-        async def upload(url: str, stall_timeout: float, offset: int) -> bytes:
+        async def upload(url: str, stall_timeout: float, offset: int, is_storage: bool) -> bytes:
             query = SubmitQuery(
                 header.sequence,
                 header.base_version,
@@ -187,6 +191,7 @@ class StoreClient:
                 header.nonce,
                 header.rebased_version,
                 self._signer.sign(UpdateStatement(update_id), self.verifier.chain_id).signature.hex(),
+                header.slice_root,
             )
             request = Request("PUT", f"/v1/updates/{update_id}?{encode_query(query)}", memoryview(payload)[offset:])
             request.server_fingerprints = self.replica_list.fingerprints
@@ -194,17 +199,23 @@ class StoreClient:
             request.on_progress = lambda body: proxied_upload.record_offset(
                 url, decode_json(body, UploadProgress).offset
             )
+            if is_storage:
+                request.server_fingerprints = self.storage.fingerprints
+                return await self._storage_transport.send_request(url, request, stall_timeout)
             return await (self._upload_path or self._transport).send_request(url, request, stall_timeout)
 
-        async def attempt(url: str, stall_timeout: float) -> Acknowledgement:
+        async def attempt(url: str, stall_timeout: float, is_storage: bool = False) -> Acknowledgement:
             nonlocal held_size
             offset = size if next(attempt_numbers) and size >= MIN_RESUMABLE_SIZE else 0
-            await self._present_witness_if_due(url, stall_timeout)
-            if self.verifier.chain_id is None:  # The signature covers it.
-                await self._trust.fetch_roster(url)
+            if not is_storage:
+                await self._present_witness_if_due(url, stall_timeout)
+                if self.verifier.chain_id is None:  # The signature covers it.
+                    await self._trust.fetch_roster(url)
             for _ in range(3):
                 try:
-                    return await self._accept_acknowledgement(await upload(url, stall_timeout, offset), header, url)
+                    body = await upload(url, stall_timeout, offset, is_storage)
+                    replica_url = self.replicas.rank_endpoints()[0].url if is_storage else url
+                    return await self._accept_acknowledgement(body, header, replica_url)
                 except RefusalError as error:
                     if error.reason is not Reason.OFFSET_MISMATCH:
                         raise
@@ -212,9 +223,27 @@ class StoreClient:
                     held_size = max(held_size, offset)
             raise UnavailableError(f"upload offset of update {update_id} keeps changing")
 
+        if header.slice_root and self.storage.is_listed:
+            if self.replicas.failure_count != self._witnessed_failure_count:
+                await self.replicas.call_any(self._present_witness_if_due, self.timeout)
+            storage_attempt = functools.partial(attempt, is_storage=True)
+            if acknowledgement := await self.storage.call_any(storage_attempt, self.timeout, lambda: held_size, True):
+                return acknowledgement
         return await proxied_upload.run_upload(
             lambda: self.replicas.call_any(attempt, self.timeout, lambda: held_size, is_urgent=True)
         )
+
+    async def register_updates(self, registrations: list[Registration], rotation: int) -> list[RegistrationResult]:
+        """For a storage node. The acknowledgements are not verified: their trainers do that."""
+        request = Request("POST", REGISTRATIONS_PATH, encode_object(registrations), wait_seconds=1.0)
+
+        async def attempt(url: str, stall_timeout: float) -> list[RegistrationResult]:
+            body = await self._transport.send_request(url, request, stall_timeout)
+            if len(results := decode_object(body, list[RegistrationResult])) != len(registrations):
+                raise IntegrityError(f"received {len(results)} results for {len(registrations)} registrations")
+            return results
+
+        return await self.replicas.call_any(attempt, self.timeout, is_urgent=True, rotation=rotation)
 
     async def get_outcome(self, update_id: str, min_version: int = 0) -> Outcome:
         """With the update's base version as `min_version`, the answer needs no older version's archive."""
@@ -311,9 +340,9 @@ class StoreClient:
         query = "?is_compressed=true" if is_compressed else ""
         request = Request("GET", f"/v1/blobs/{kind}/{quote(name, safe='')}{query}", received=partial)
 
-        async def attempt(url: str, stall_timeout: float) -> bytes:
+        async def attempt(url: str, stall_timeout: float, transport: Transport | None = None) -> bytes:
             try:
-                data = await self._transport.send_request(url, request, stall_timeout)
+                data = await (transport or self._transport).send_request(url, request, stall_timeout)
                 if is_compressed:
                     data = decompress_chunk(data)
                 verify_blob(kind, name, data)
@@ -323,6 +352,10 @@ class StoreClient:
                 raise
             return data
 
+        if kind in (BlobKind.DELTA, BlobKind.CHUNK) and self._signer.identity.role is not Role.STORAGE:
+            storage_attempt = functools.partial(attempt, transport=self._storage_transport)
+            if (data := await self.storage.call_any(storage_attempt, self.timeout, partial.__len__)) is not None:
+                return data
         # Payloads arrive faster than one replica's `download_bytes_per_second`, so every replica serves a share.
         rotation = next(self._payload_indices) if kind is BlobKind.UPDATE else 0
         return await self.replicas.call_any(attempt, self.timeout, partial.__len__, rotation=rotation)
@@ -385,6 +418,7 @@ class StoreClient:
         if self.roster is not None and roster.number < min(self.roster.number, self.replica_list.roster_number):
             return
         self.roster = roster
+        self.storage.apply_roster(roster)
         self.replace_replica_list(self.replica_list.apply_roster(roster))
 
     def replace_replica_list(self, replica_list: ReplicaList, saved_roster: Signed | None = None) -> None:

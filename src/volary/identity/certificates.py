@@ -28,6 +28,8 @@ PublicKey = ec.EllipticCurvePublicKey
 ROLE_DOMAIN = "volary.invalid"
 REPLICA_DNS_NAME = f"replica.{ROLE_DOMAIN}"
 """A DNS name in every replica certificate and in no other. It never resolves."""
+STORAGE_DNS_NAME = f"{Role.STORAGE}.{ROLE_DOMAIN}"
+"""Likewise for storage nodes."""
 
 DEFAULT_VALIDITY_DAYS = 365
 AUTHORITY_VALIDITY_DAYS = 20 * 365

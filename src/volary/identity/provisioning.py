@@ -42,7 +42,9 @@ class MemberSpec:
 
     @property
     def hosts(self) -> list[str]:
-        return [parse_url(url)[0] for url in (self.url, self.peer_url) if url is not None]
+        """A storage node's certificate has none, since a host name proves the replica role."""
+        hosts = [parse_url(url)[0] for url in (self.url, self.peer_url) if url is not None]
+        return [] if self.role == Role.STORAGE else hosts
 
     def create_member(self, fingerprint: str) -> Member:
         return Member(Role(self.role), (fingerprint,), self.url, self.peer_url, self.record_count)

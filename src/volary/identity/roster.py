@@ -84,6 +84,11 @@ def check_roster(roster: Roster, parent: Roster | None = None) -> None:
     for bank, count in Counter(map(get_bank, roster.select_members(Role.TRAINER))).most_common(1):
         if count > limit:
             raise InputError(f"bank {bank} would have {count} trainers; max_trainers_per_bank is {limit}")
+    for (host, port), count in Counter(map(split_url, _list_urls(roster.members))).items():
+        if count > 1:
+            raise InputError(f"address {host}:{port} occurs {count} times among the members' URLs")
+    if roster.select_members(Role.STORAGE) and not roster.requires_certificates:
+        raise InputError("a storage node needs requires_certificates, which states that every node has release 0.8.0")
     _check_replicas(roster.select_members(Role.REPLICA), parent.select_members(Role.REPLICA) if parent else None)
 
 
@@ -197,10 +202,13 @@ def _check_member(member_id: str, member: Member) -> None:
     parse_member_id(member_id)
     if not 1 <= len(member.fingerprints) <= MAX_FINGERPRINT_COUNT:
         raise InputError(f"{member_id} needs 1 to {MAX_FINGERPRINT_COUNT} certificate fingerprints")
-    if member.role is Role.REPLICA and member.url is None:
-        raise InputError(f"replica {member_id} needs a url")
-    if member.role is not Role.REPLICA and (member.url, member.peer_url) != (None, None):
-        raise InputError(f"{member_id} has role {member.role}; only a replica has a url or peer_url")
+    if member.role in (Role.REPLICA, Role.STORAGE):
+        if member.url is None:
+            raise InputError(f"{member.role} {member_id} needs a url")
+    elif member.url is not None:
+        raise InputError(f"{member_id} has role {member.role}; only a replica or a storage node has a url")
+    if member.role is not Role.REPLICA and member.peer_url is not None:
+        raise InputError(f"{member_id} has role {member.role}; only a replica has a peer_url")
     if member.record_count is not None and member.role is not Role.TRAINER:
         raise InputError(f"{member_id} has role {member.role}; only a trainer has a record_count")
     if member.record_count is not None and not 1 <= member.record_count <= MAX_RECORD_COUNT:
@@ -212,9 +220,6 @@ def _list_urls(members: Mapping[str, Member]) -> list[str]:
 
 
 def _check_replicas(replicas: Mapping[str, Member], previous_replicas: Mapping[str, Member] | None) -> None:
-    for (host, port), count in Counter(map(split_url, _list_urls(replicas))).items():
-        if count > 1:
-            raise InputError(f"address {host}:{port} occurs {count} times among the replicas' URLs")
     if len(replicas) > 1 and any(member.peer_url is None for member in replicas.values()):
         raise InputError("with more than one replica each needs a peer_url; an embedded store cannot gain replicas")
     if previous_replicas is not None and len(replicas.keys() ^ previous_replicas.keys()) > 1:

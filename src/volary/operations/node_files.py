@@ -36,6 +36,7 @@ from volary.identity.pem import (
 from volary.identity.roster import parse_url, split_url
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Member, Role, Roster
+from volary.storage.config import StorageConfig
 from volary.store.config import EtcdConfig, StoreConfig
 from volary.trainer.config import TrainerConfig
 
@@ -197,14 +198,16 @@ def write_node_config(directory: Path, stem: str, member_id: str, chain: Chain) 
 
 def has_listed_ports(config_path: Path, replica: Member) -> bool:
     """Return whether the configuration listens on the ports of `replica`'s URLs. Behind a forwarder it need not."""
+    if replica.role is Role.STORAGE:
+        return load_config(config_path, StorageConfig).listen_port == parse_url(str(replica.url))[1]
     config = load_config(config_path, StoreConfig)
     ports = [config.listen_port, *([urlsplit(config.etcd.listen_peer_url).port] if config.etcd else [])]
     return ports == [parse_url(url)[1] for url in (replica.url, replica.peer_url) if url is not None]
 
 
 def list_replica_addresses(roster: Roster) -> set[tuple[str, int]]:
-    """Return the hosts and ports on which the replicas listen with their generated configurations."""
-    addresses = set()
+    """Return the hosts and ports on which replicas and storage nodes listen with generated configurations."""
+    addresses = {split_url(str(node.url)) for node in roster.select_members(Role.STORAGE).values()}
     for replica in roster.select_members(Role.REPLICA).values():
         addresses.add(split_url(str(replica.url)))
         if replica.peer_url is not None:
@@ -222,6 +225,16 @@ def _create_node_config(stem: str, member: Member, chain: Chain) -> Section:
     urls, suffix = _list_replica_urls(chain.roster), _get_suffix(chain.chain_id)
     if member.role is Role.REPLICA:
         return _create_store_config(credentials, stem, suffix, member, chain.roster)
+    if member.role is Role.STORAGE:
+        host, port = parse_url(str(member.url))
+        return StorageConfig(
+            credentials=credentials,
+            replica_urls=urls,
+            chain_id=chain.chain_id,
+            slice_directory=Path(f"{stem}{suffix}-slices"),
+            listen_host=_select_listen_host(host),
+            listen_port=port,
+        )
     if member.role is Role.TRAINER:
         # Banks upgrade trainers last, and release 0.6.0 refuses the key, so a first model's trainer file omits it.
         return TrainerConfig(

@@ -8,6 +8,7 @@ from datetime import UTC, datetime
 from volary.protocol.evaluation import AlarmKind
 from volary.protocol.messages import Status
 from volary.protocol.monitoring import Health, Problem, ProblemCode, Severity
+from volary.protocol.placement import COPY_COUNT
 from volary.protocol.rejections import DATA_PROBLEM_DESCRIPTIONS
 from volary.protocol.verification import describe_alarm
 from volary.protocol.version_ranges import format_ranges, merge_ranges
@@ -51,6 +52,7 @@ def assess_health(status: Status) -> Health:
             *_find_progress_problems(status),
             *_find_trainer_problems(status),
             *_find_missing_copies(status),
+            *_find_storage_problems(status),
             *_find_overdue_versions(status),
             *_find_evaluation_gap(status),
             *_find_missing_comparisons(status),
@@ -140,6 +142,23 @@ def _find_replica_problems(status: Status) -> Iterator[Problem]:
             title = f"{replica.member_id} {_REPLICA_STATES.get(replica.state, f'is {replica.state}')}"
             detail = replica.etcd_error or f"{ready_count} of {count} replicas ready; commits need {count // 2 + 1}"
             yield Problem(ProblemCode.REPLICA_NOT_READY, Severity.WARNING, title, detail)
+
+
+def _find_storage_problems(status: Status) -> Iterator[Problem]:
+    if (storage := status.storage) is None:
+        return
+    ready_count = sum(node.state == "ready" for node in storage.nodes)
+    detail = f"{ready_count} of {len(storage.nodes)} storage nodes ready"
+    if not storage.is_active:
+        title = "the replicas do the work of the storage nodes"
+        yield Problem(ProblemCode.STORAGE_NODE_NOT_READY, Severity.WARNING, title, f"{detail}; {COPY_COUNT} are needed")
+    for node in storage.nodes:
+        if node.state != "ready":
+            title = f"{node.member_id} {_REPLICA_STATES.get(node.state, f'is {node.state}')}"
+            yield Problem(ProblemCode.STORAGE_NODE_NOT_READY, Severity.WARNING, title, detail)
+    if count := storage.under_replicated_count:
+        title = f"the slices of {count:,} updates have fewer than {COPY_COUNT} copies"
+        yield Problem(ProblemCode.UNDER_REPLICATED, Severity.WARNING, title, "wait before you remove a storage node")
 
 
 def _find_progress_problems(status: Status) -> Iterator[Problem]:

@@ -10,7 +10,7 @@ from volary.protocol.durability import Inventory, VersionCopies
 from volary.protocol.encoding import Count, Hash, PositiveCount
 from volary.protocol.errors import Reason
 from volary.protocol.evaluation import EvaluationStatus
-from volary.protocol.monitoring import ExpiringCertificates, Health, Rates, TrainerActivity
+from volary.protocol.monitoring import ExpiringCertificates, Health, Rates, StorageStatus, TrainerActivity
 from volary.protocol.roster import Parameters, Signed
 from volary.protocol.update import BufferEntry, Nonce, SliceRoot
 from volary.protocol.version_ranges import VersionRanges
@@ -249,6 +249,8 @@ class Status(msgspec.Struct, frozen=True):
     authority_expiry_time: float | None = None
     is_evaluation_confirmed: bool = False
     """Set by the client, once it has replaced `evaluation` with that of a quorum's certificate."""
+    storage: StorageStatus | None = None
+    """None if the roster has no storage node."""
 
     @property
     def is_current(self) -> bool:

@@ -28,6 +28,7 @@ class ProblemCode(StrEnum):
     WORK_NOT_MERGED = "work_not_merged"
     DATA_PROBLEM = "data_problem"
     REPLICA_NOT_READY = "replica_not_ready"
+    STORAGE_NODE_NOT_READY = "storage_node_not_ready"
     UNRECOVERABLE = "unrecoverable"
     UNDER_REPLICATED = "under_replicated"
     LOST_REVOCATIONS = "lost_revocations"
@@ -159,3 +160,21 @@ class TrainerList(msgspec.Struct, frozen=True):
     first_version: int
     """The replica does not look for a trainer's last outcome before this version."""
     trainers: list[TrainerSummary]
+
+
+class StorageNodeHealth(msgspec.Struct, frozen=True):
+    member_id: str
+    url: str
+    state: str
+    """`ready`, `disk_full`, `starting` or `unreachable`; in its own status, `no_quorum` without the replicas."""
+    update_count: int
+    """Updates of which it holds a slice."""
+    free_disk_bytes: int | None = None
+
+
+class StorageStatus(msgspec.Struct, frozen=True):
+    nodes: tuple[StorageNodeHealth, ...]
+    is_active: bool
+    """Three or more nodes are ready. Otherwise the replicas receive the updates and compute the step."""
+    under_replicated_count: int
+    """Updates with a slice that has fewer than three copies."""

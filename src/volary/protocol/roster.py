@@ -17,6 +17,7 @@ class Role(StrEnum):
     AGGREGATOR = "aggregator"
     TRAINER = "trainer"
     OBSERVER = "observer"
+    STORAGE = "storage"
 
 
 class Signature(msgspec.Struct, frozen=True, array_like=True):
@@ -42,7 +43,7 @@ class Member(msgspec.Struct, frozen=True, omit_defaults=True):
     fingerprints: tuple[str, ...]
     """`compute_hash` of each accepted DER certificate: two during a renewal."""
     url: str | None = None
-    """Replicas only: the HTTPS API."""
+    """Replicas and storage nodes only: the HTTPS API."""
     peer_url: str | None = None
     """Replicas only: the etcd peer port."""
     record_count: PositiveCount | None = None

@@ -111,7 +111,9 @@ class SessionConnection:
 
     def queue_update(self, base_version: int, rebased_version: int, payload: bytes) -> str:
         shared = self._shared
-        update = create_update(self._member_id, shared.last_sequence + 1, base_version, rebased_version, payload)
+        layout = self.model.layout if shared.client.storage.is_listed else None
+        sequence = shared.last_sequence + 1
+        update = create_update(self._member_id, sequence, base_version, rebased_version, payload, layout)
         self._timer.record_update(time.monotonic(), self.trainer_count, len(payload))
         try:
             shared.directory.save_outbox(update)

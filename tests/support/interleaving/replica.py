@@ -9,6 +9,7 @@ import numpy as np
 from tests.support.interleaving.infrastructure import InlineStepProcess, Membership, NullSignatures, ScheduledPeers
 from tests.support.interleaving.invariants import RETAINED_DELTA_VERSIONS, RETAINED_PAYLOAD_VERSIONS
 from tests.support.interleaving.loop import Process
+from tests.support.no_storage import NoStorageNodes
 from volary.aggregation.registry import RULE_VERSION
 from volary.codec.layout import Layout
 from volary.codec.snapshot import describe_snapshot
@@ -60,7 +61,9 @@ class SimulatedReplica:
         self.process = Process()
         self.running_actions = set()
         peers = ScheduledPeers(member_id, schedule.network, schedule.disks, schedule.is_running)
-        self.blobs = blobs = ReplicatedBlobs(member_id, disk, Membership(list(schedule.disks)), peers, lambda _: None)
+        self.blobs = blobs = ReplicatedBlobs(
+            member_id, disk, Membership(list(schedule.disks)), peers, lambda _: None, NoStorageNodes()
+        )
         self.ledger = ledger = Ledger(schedule.metadata, self._load_roster)
         index_path = Path(member_id, schedule.rng.choice(["index", "other index"]))
         segments = SimpleNamespace(catalog=Catalog())

@@ -6,25 +6,23 @@ Invariant: every request needs a certificate that the current roster lists, and 
 import errno
 import logging
 import sqlite3
+from collections.abc import Awaitable, Callable, Mapping
+from dataclasses import KW_ONLY, dataclass
 from typing import cast
 from urllib.parse import unquote
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
 from cryptography import x509
+from prometheus_client import Counter
 
 from volary.identity.certificates import Identity, read_fingerprint, read_identity
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from volary.protocol.messages import CHAIN_HEADER, Refusal
-from volary.protocol.roster import Role
 from volary.store.api.connections import MAX_UNADMITTED_BYTES, Connection
 from volary.store.api.messages import create_json_response
-from volary.store.api.routes import Route, check_role
-from volary.store.commit.publisher import Publisher
+from volary.store.api.routes import SERVER_ROLES, Route, check_role
 from volary.store.ledger.membership import Membership
-from volary.store.ledger.transactions import Ledger
-from volary.store.monitoring.contacts import Contacts
-from volary.store.monitoring.metrics import Metrics
 
 _STATUS_BY_REASON = {
     Reason.CERTIFICATE_REQUIRED: 401,
@@ -68,22 +66,19 @@ def _get_header_size(request: web.Request) -> int:
     return len(f"{request.method} {request.raw_path} HTTP/1.1\r\n\r\n") + field_size
 
 
+@dataclass
 class AccessControl:
-    def __init__(
-        self,
-        chain_id: str,
-        membership: Membership,
-        ledger: Ledger,
-        publisher: Publisher,
-        metrics: Metrics,
-        contacts: Contacts,
-    ) -> None:
-        self._chain_id = chain_id
-        self._membership = membership
-        self._ledger = ledger
-        self._publisher = publisher
-        self._metrics = metrics
-        self._contacts = contacts
+    """For a replica or a storage node."""
+
+    chain_id: str
+    membership: Membership
+    _: KW_ONLY
+    check_ready: Callable[[], None]
+    refresh_roster: Callable[[Identity, Mapping[str, str]], Awaitable[None]]
+    """Receives a caller whose certificate the roster does not list, and the query. The caller may be a new member."""
+    refusals: Counter
+    check_writable: Callable[[], None] = lambda: None
+    record_certificate: Callable[[str, x509.Certificate], None] = lambda member_id, certificate: None
 
     def get_identity(self, request: web.Request) -> Identity:
         return _get_connection(request).caller or read_identity(get_peer_certificate(request))
@@ -93,9 +88,9 @@ class AccessControl:
             caller = self.get_identity(request)
             check_role(request, caller, route.roles)
             if route.requires_ready:
-                self._publisher.check_ready()
+                self.check_ready()
             if route.is_write:
-                self._ledger.view.check_writable()
+                self.check_writable()
             return await route.handler(request, caller)
 
         return web.route(route.method, route.path, handle_if_allowed)
@@ -114,7 +109,7 @@ class AccessControl:
                 raise RefusalError(Reason.BAD_REQUEST, message)
             connection.admit_request(header_size, request.content_length or 0)
             is_admitted = True
-            if caller.role is Role.REPLICA:
+            if caller.role in SERVER_ROLES:
                 return await handler(request)
             return await connection.queue.run_metered(caller.member_id, handler(request))
         except RefusalError as error:
@@ -129,7 +124,7 @@ class AccessControl:
             logger.exception("request failed", extra={"method": request.method, "path": request.path})
             is_disk_full = isinstance(error, OSError) and error.errno == errno.ENOSPC
             refusal = Refusal(Reason.DISK_FULL if is_disk_full else Reason.UNAVAILABLE, _describe_failure(error))
-        self._metrics.refusals.labels(refusal.reason).inc()
+        self.refusals.labels(refusal.reason).inc()
         response = create_json_response(refusal, _STATUS_BY_REASON.get(refusal.reason, 400))
         if not is_admitted:
             response.force_close()
@@ -137,7 +132,7 @@ class AccessControl:
 
     def _check_chain(self, request: web.Request) -> None:
         """Successors share their certificates. The refusal is transient, so that the client tries its other URLs."""
-        if CHAIN_HEADER in request.headers and (chain_id := unquote(request.headers[CHAIN_HEADER])) != self._chain_id:
+        if CHAIN_HEADER in request.headers and (chain_id := unquote(request.headers[CHAIN_HEADER])) != self.chain_id:
             raise UnavailableError(f"this replica serves another model than that of chain_id {chain_id[:128]!r}")
 
     async def _authenticate_caller(self, request: web.Request, connection: Connection) -> Identity:
@@ -146,15 +141,10 @@ class AccessControl:
             caller, fingerprint = read_identity(certificate), read_fingerprint(certificate)
         except IntegrityError as error:
             raise RefusalError(Reason.NOT_A_MEMBER, str(error)) from error
-        if not self._membership.has_certificate(caller.member_id, caller.role, fingerprint):
-            if caller.role is Role.REPLICA and (not self._publisher.is_ready or len(self._membership.replicas) == 1):
-                query = request.query
-                self._membership.record_announcement(caller.member_id, query.get("url", ""), query.get("chain_id", ""))
-            # A member that was just added may be ahead of this replica's view.
-            self._publisher.check_ready()
-            await self._ledger.refresh(barrier=False)
-        if not self._membership.has_certificate(caller.member_id, caller.role, fingerprint):
+        if not self.membership.has_certificate(caller.member_id, caller.role, fingerprint):
+            await self.refresh_roster(caller, request.query)
+        if not self.membership.has_certificate(caller.member_id, caller.role, fingerprint):
             raise RefusalError(Reason.NOT_A_MEMBER, f"the roster does not list this certificate of {caller.member_id}")
         connection.admit_member(caller, fingerprint)
-        self._contacts.record_certificate(caller.member_id, x509.load_der_x509_certificate(certificate))
+        self.record_certificate(caller.member_id, x509.load_der_x509_certificate(certificate))
         return caller

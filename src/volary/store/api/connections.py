@@ -16,15 +16,15 @@ from concurrent.futures import ThreadPoolExecutor
 
 from volary.concurrency import cancel_tasks
 from volary.identity.certificates import Identity
-from volary.protocol.roster import Role
 from volary.store.api.fair_queue import FairQueue, measure_step_seconds
 from volary.store.api.handshakes import InterceptedSslObject
 from volary.store.api.listener import accept_connections
 from volary.store.api.metered_socket import MAX_READ_SIZE, MIN_READ_SIZE, MeteredSocket
+from volary.store.api.routes import SERVER_ROLES
 from volary.store.ledger.membership import Membership
 
 MAX_CONNECTIONS_PER_MEMBER = 32
-"""A further one replaces the least recently used. Replicas are exempt."""
+"""A further one replaces the least recently used. Replicas and storage nodes are exempt."""
 MAX_ANONYMOUS_CONNECTIONS = 1024
 """A further one replaces one of the address that has the most."""
 MAX_UNADMITTED_BYTES = 16 * 1024
@@ -107,7 +107,7 @@ class Connections:
         else:
             group = self._by_member.setdefault(connection.account, [])
             group.append(connection)
-            if len(group) > MAX_CONNECTIONS_PER_MEMBER and connection.caller.role is not Role.REPLICA:
+            if len(group) > MAX_CONNECTIONS_PER_MEMBER and connection.caller.role not in SERVER_ROLES:
                 min(group, key=lambda other: other.activity_time).abort()
 
     def remove_connection(self, connection: "Connection") -> None:
@@ -147,7 +147,7 @@ class Connection(asyncio.Protocol):
         self.queue = self._connections.member_queue
         if not self.socket.transport.is_closing():
             self._connections.add_connection(self)
-        if caller.role is Role.REPLICA:
+        if caller.role in SERVER_ROLES:
             self._readable_size = math.inf
             self.socket.stop_metering()
 

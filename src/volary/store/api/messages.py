@@ -7,8 +7,8 @@ import msgspec
 from aiohttp import web
 
 from volary.protocol.blobs import BlobKind
-from volary.protocol.encoding import Count, Hash
-from volary.protocol.errors import Reason, RefusalError
+from volary.protocol.encoding import Count, Hash, decode_object
+from volary.protocol.errors import IntegrityError, Reason, RefusalError
 
 MAX_MESSAGE_BYTES = 64 * 1024
 MAX_ROSTER_BYTES = 16 * 2**20
@@ -25,6 +25,14 @@ class BlobPath(msgspec.Struct):
     name: Hash
 
 
+class BlobQuery(msgspec.Struct):
+    is_compressed: bool = False
+
+
+class UpdatePath(msgspec.Struct):
+    update_id: Hash
+
+
 def create_json_response(value: object, status: int = 200) -> web.Response:
     return web.Response(body=msgspec.json.encode(value), status=status, content_type="application/json")
 
@@ -38,6 +46,14 @@ def parse_fields(fields: Mapping[str, str], message_type: type[T]) -> T:
     try:
         return msgspec.convert(dict(fields), message_type, strict=False)
     except msgspec.ValidationError as error:
+        raise RefusalError(Reason.BAD_REQUEST, str(error)) from error
+
+
+async def read_object(request: web.Request, object_type: type[T], max_size: int = MAX_MESSAGE_BYTES) -> T:
+    """Like `read_message`, for a body from `encode_object`."""
+    try:
+        return decode_object(await request.clone(client_max_size=max_size).read(), object_type)
+    except IntegrityError as error:
         raise RefusalError(Reason.BAD_REQUEST, str(error)) from error
 
 

@@ -27,6 +27,7 @@ from volary.store.api.certificates import certify_model
 from volary.store.api.downloads import DownloadPacer
 from volary.store.api.messages import (
     BlobPath,
+    BlobQuery,
     VersionPath,
     create_json_response,
     parse_fields,
@@ -42,10 +43,6 @@ from volary.store.submit.uploads import RateLimiter
 
 MANIFESTS_PER_SECOND = 16 * MAX_MANIFESTS_PER_REQUEST
 """Per member. A page is read on the event loop, which one member could otherwise occupy."""
-
-
-class _BlobQuery(msgspec.Struct):
-    is_compressed: bool = False
 
 
 class _ManifestQuery(msgspec.Struct):
@@ -92,7 +89,7 @@ class ObjectApi:
         return create_json_response(manifests)
 
     async def _get_blob(self, request: web.Request, caller: Identity) -> web.StreamResponse:
-        path, query = parse_fields(request.match_info, BlobPath), parse_fields(request.query, _BlobQuery)
+        path, query = parse_fields(request.match_info, BlobPath), parse_fields(request.query, BlobQuery)
         if query.is_compressed and path.kind is not BlobKind.CHUNK:
             raise RefusalError(Reason.BAD_REQUEST, f"is_compressed requires kind {BlobKind.CHUNK}, not {path.kind}")
         if path.kind is BlobKind.UPDATE:

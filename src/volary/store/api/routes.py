@@ -11,6 +11,8 @@ from volary.protocol.errors import Reason, RefusalError
 from volary.protocol.roster import Role
 
 ANY_ROLE = frozenset(Role)
+SERVER_ROLES = frozenset({Role.REPLICA, Role.STORAGE})
+"""Their requests are not metered."""
 
 
 @dataclass(frozen=True)

@@ -4,13 +4,11 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-import msgspec
 from aiohttp import web
 
 from volary.identity.certificates import Identity
 from volary.identity.signatures import Signer
 from volary.protocol.attribution import get_attribution_scope
-from volary.protocol.encoding import Hash
 from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from volary.protocol.messages import (
     MAX_WARM_UP_BYTES,
@@ -23,6 +21,7 @@ from volary.protocol.update import UpdateHeader
 from volary.store.api.access import get_peer_certificate
 from volary.store.api.certificates import certify_outcome
 from volary.store.api.messages import (
+    UpdatePath,
     create_empty_response,
     create_json_response,
     parse_fields,
@@ -42,8 +41,18 @@ MIN_SUBMITS_PER_SECOND = 1.0
 """Per trainer, however large `max_trainers_per_bank` is."""
 
 
-class _UpdatePath(msgspec.Struct):
-    update_id: Hash
+def parse_submit(request: web.Request, trainer: str) -> tuple[str, SubmitQuery, UpdateHeader, Signature | None]:
+    """Return the update's ID and its parts as the request states them. Nothing is verified."""
+    update_id, query = parse_fields(request.match_info, UpdatePath).update_id, parse_fields(request.query, SubmitQuery)
+    optional_fields = query.nonce, query.rebased_version, query.slice_root
+    header = UpdateHeader(trainer, query.sequence, query.base_version, query.payload_hash, *optional_fields)
+    signature = Signature(get_peer_certificate(request), bytes.fromhex(query.signature)) if query.signature else None
+    return update_id, query, header, signature
+
+
+async def discard_body(request: web.Request, caller: Identity) -> web.Response:
+    await request.clone(client_max_size=MAX_WARM_UP_BYTES + 1).read()
+    return create_empty_response()
 
 
 @dataclass(kw_only=True)
@@ -68,7 +77,7 @@ class UpdateApi:
             Route("PUT", "/v1/updates/{update_id}", self._submit_update, [Role.TRAINER], is_write=True),
             Route("GET", "/v1/updates/{update_id}", self._get_outcome, ANY_ROLE),
             Route("GET", "/v1/uploads/{update_id}", self._get_upload_progress, [Role.TRAINER]),
-            Route("POST", "/v1/warm-up", self._discard_body, [Role.TRAINER], requires_ready=False),
+            Route("POST", "/v1/warm-up", discard_body, [Role.TRAINER], requires_ready=False),
         ]
 
     async def _submit_update(self, request: web.Request, caller: Identity) -> web.Response:
@@ -77,8 +86,7 @@ class UpdateApi:
         trainers_per_bank = self.membership.roster.parameters.max_trainers_per_bank
         submit_rate = max(MIN_SUBMITS_PER_SECOND, self.bank_submits_per_second / trainers_per_bank)
         self._submit_limiter.check_rate(trainer, submit_rate)
-        update_id = parse_fields(request.match_info, _UpdatePath).update_id
-        query = parse_fields(request.query, SubmitQuery)
+        update_id, query, header, signature = parse_submit(request, trainer)
         receive_time = None
 
         async def receive_payload() -> bytes:
@@ -90,18 +98,6 @@ class UpdateApi:
             self.metrics.received_bytes.inc(len(payload))
             return payload
 
-        header = UpdateHeader(
-            trainer,
-            query.sequence,
-            query.base_version,
-            query.payload_hash,
-            query.nonce,
-            query.rebased_version,
-            query.slice_root,
-        )
-        signature = (
-            Signature(get_peer_certificate(request), bytes.fromhex(query.signature)) if query.signature else None
-        )
         try:
             self.update_signatures.verify_signature(update_id, trainer, signature)
         except IntegrityError as error:
@@ -118,12 +114,8 @@ class UpdateApi:
             self.metrics.acknowledgement_seconds.observe(time.monotonic() - receive_time)
         return create_json_response(signed)
 
-    async def _discard_body(self, request: web.Request, caller: Identity) -> web.Response:
-        await request.clone(client_max_size=MAX_WARM_UP_BYTES + 1).read()
-        return create_empty_response()
-
     async def _get_outcome(self, request: web.Request, caller: Identity) -> web.Response:
-        update_id = parse_fields(request.match_info, _UpdatePath).update_id
+        update_id = parse_fields(request.match_info, UpdatePath).update_id
         query, scope = parse_fields(request.query, QuorumQuery), get_attribution_scope(caller.member_id, caller.role)
         if not query.needs_quorum:
             outcome = await self.outcomes.find_outcome(update_id, query.min_version)
@@ -134,6 +126,6 @@ class UpdateApi:
         return create_json_response(signed)
 
     async def _get_upload_progress(self, request: web.Request, caller: Identity) -> web.Response:
-        update_id = parse_fields(request.match_info, _UpdatePath).update_id
+        update_id = parse_fields(request.match_info, UpdatePath).update_id
         offset = self.uploads.get_offset(caller.member_id, update_id)
         return create_json_response(UploadProgress(offset))

@@ -16,6 +16,7 @@ import zlib
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
+from typing import TypeAlias
 
 import msgspec
 
@@ -35,6 +36,14 @@ _MAX_OVERLAP_FACTOR = 4
 logger = logging.getLogger(__name__)
 
 
+RecordCheck: TypeAlias = Callable[[str, Buffer], None]
+"""Raises IntegrityError unless the bytes are the record with that name."""
+
+
+def _verify_envelope(update_id: str, envelope: Buffer) -> None:
+    verify_blob(BlobKind.UPDATE, update_id, envelope)
+
+
 class Location(msgspec.Struct, frozen=True, array_like=True):
     segment: int
     offset: int
@@ -47,12 +56,13 @@ def read_envelope_into(
     location: Location,
     target: Buffer,
     on_read_error: Callable[[OSError], None] = lambda _: None,
+    verify_record: RecordCheck = _verify_envelope,
 ) -> bool:
     """Fill `target`, which has `location.size` bytes. Return False if the record is gone, corrupt or unreadable."""
     try:
         with open(f"{directory}/{location.segment}.log", "rb", buffering=0) as file:
             os.preadv(file.fileno(), [target], location.offset)
-        verify_blob(BlobKind.UPDATE, update_id, target)
+        verify_record(update_id, target)
     except (IntegrityError, FileNotFoundError):
         return False
     except OSError as error:
@@ -66,7 +76,10 @@ def read_envelope_into(
 class PayloadLog:
     """Thread-safe. Appends are serialized; lookups never wait for the disk."""
 
-    def __init__(self, directory: Path, segment_size: int = SEGMENT_SIZE) -> None:
+    def __init__(
+        self, directory: Path, segment_size: int = SEGMENT_SIZE, verify_record: RecordCheck = _verify_envelope
+    ) -> None:
+        self._verify_record = verify_record
         self.directory = directory
         self._segment_size = segment_size
         self._locations: dict[str, Location] = {}
@@ -133,7 +146,8 @@ class PayloadLog:
 
     def _add_intact_record(self, update_id: str, location: Location) -> None:
         errors: list[OSError] = []
-        if read_envelope_into(self.directory, update_id, location, bytearray(location.size), errors.append):
+        target = bytearray(location.size)
+        if read_envelope_into(self.directory, update_id, location, target, errors.append, self._verify_record):
             self._add_locations(location.segment, [(update_id, location)])
         elif errors:
             raise errors[0]
@@ -220,6 +234,13 @@ class PayloadLog:
         with self._index_lock:
             return dict(self._locations)
 
+    def read_prefix(self, name: str, size: int) -> bytes:
+        """Return the first bytes of a record without verifying them, or b"" if they cannot be read."""
+        if (location := self.find_location(name)) is not None:
+            with contextlib.suppress(OSError), self._get_path(location.segment).open("rb", buffering=0) as file:
+                return os.pread(file.fileno(), min(size, location.size), location.offset)
+        return b""
+
     def read_envelope(self, update_id: str) -> bytes | None:
         """A corrupt record is dropped from the index, so that repair sees it as missing."""
         location = self.find_location(update_id)
@@ -227,7 +248,7 @@ class PayloadLog:
             return None
         errors: list[OSError] = []
         data = bytearray(location.size)
-        is_intact = read_envelope_into(self.directory, update_id, location, data, errors.append)
+        is_intact = read_envelope_into(self.directory, update_id, location, data, errors.append, self._verify_record)
         with self._index_lock:
             if self._locations.get(update_id) is location:
                 if is_intact:

@@ -157,7 +157,7 @@ class Committer:
         roster = view.roster if is_current else decode_roster(await self._read_chain_blob(buffer.seal.roster_hash))
         update_ids = list_required_updates(buffer, roster)
         for _ in range(_MAX_STEP_ATTEMPTS):
-            if missing_ids := await self._repair.fetch_payloads(update_ids):
+            if missing_ids := await self._repair.fetch_payloads(update_ids, needs_local_copy=True):
                 await self._exclude_payloads(buffer.seal, missing_ids, len(update_ids))
                 return
             start_time = time.monotonic()

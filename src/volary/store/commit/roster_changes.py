@@ -54,6 +54,9 @@ class RosterChanges:
             roster = validate_roster_change(view.roster, parent_hash, signed, self._verifier)
             self._check_support(roster, signed)
             self._check_remaining_replicas(roster)
+            if view.roster.select_members(Role.STORAGE):
+                sliced_ids = self._blobs.directory.payloads.select_missing(view.pending)
+                self._blobs.storage.check_removal(roster.select_members(Role.STORAGE), sliced_ids)
             replicas = roster.select_members(Role.REPLICA)
             supervisor = None if replicas == view.roster.select_members(Role.REPLICA) else self._supervisor
             blob = Blob(BlobKind.CHAIN, roster_hash, memoryview(data))

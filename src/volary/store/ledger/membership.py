@@ -70,6 +70,7 @@ class Membership:
         self.hash = compute_hash(data)
         self.roster = decode_roster(data)
         self.replicas: dict[str, Member] = self.roster.select_members(Role.REPLICA)
+        self.storage_nodes: dict[str, Member] = self.roster.select_members(Role.STORAGE)
         self.quorum = Quorum.from_roster(self.roster)
 
     @property

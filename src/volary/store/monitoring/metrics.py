@@ -8,7 +8,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from volary.protocol.messages import Status
-from volary.protocol.monitoring import ProblemCode, TrainerState, TrainerSummary
+from volary.protocol.monitoring import ProblemCode, StorageStatus, TrainerState, TrainerSummary
 from volary.protocol.version_ranges import count_versions
 
 
@@ -74,6 +74,7 @@ def _read_store_gauges(status: Status) -> dict[str, tuple[str, float | None]]:
     peers = {replica.member_id: replica for replica in status.replicas}
     local, expiring = peers.pop(status.replica), status.expiring_certificates
     under_replicated_count = sum(count_versions(copies.ranges) for copies in status.under_replicated_versions)
+    storage = status.storage or StorageStatus((), False, 0)
     return {
         "health": ("0 healthy, 1 warning, 2 critical.", status.health.severity.level if status.health else None),
         "ready": ("1 while this replica's state is ready.", local.state == "ready"),
@@ -82,6 +83,8 @@ def _read_store_gauges(status: Status) -> dict[str, tuple[str, float | None]]:
         "reachable_peers": ("Other replicas that answer.", sum(peer.state != "unreachable" for peer in peers.values())),
         "free_disk_bytes": ("Free space under data_directory.", local.free_disk_bytes),
         "under_replicated_versions": ("Retained versions that a replica lacks.", under_replicated_count),
+        "ready_storage_nodes": ("As this replica sees them.", sum(node.state == "ready" for node in storage.nodes)),
+        "under_replicated_updates": ("With a slice on under three storage nodes.", storage.under_replicated_count),
         "unrecoverable_versions": ("Versions that every replica lacks.", count_versions(status.unrecoverable_versions)),
         "mismatch_alarms": ("Members that report a wrong version.", len(status.mismatched_versions)),
         "unverified_versions": ("Versions that no member has recomputed.", count_versions(status.unverified_versions)),

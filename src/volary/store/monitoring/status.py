@@ -12,7 +12,7 @@ from volary.protocol.attribution import AttributionScope
 from volary.protocol.durability import VersionCopies, VersionRange, count_copies
 from volary.protocol.health import assess_health
 from volary.protocol.messages import ReplicaHealth, Status
-from volary.protocol.monitoring import ExpiringCertificates, TrainerList
+from volary.protocol.monitoring import ExpiringCertificates, StorageStatus, TrainerList
 from volary.protocol.roster import Role
 from volary.protocol.version_ranges import subtract_ranges
 from volary.store.chain.outcomes import Outcomes
@@ -44,6 +44,7 @@ class StatusReporter:
     publisher: Publisher
     supervisor: EtcdSupervisor | None
     list_replica_health: Callable[[], list[ReplicaHealth]]
+    get_storage_status: Callable[[], StorageStatus | None]
 
     async def read_status(self, scope: AttributionScope) -> Status:
         """If the result `is_current`, its head is at least as new as any that was committed before the call."""
@@ -103,6 +104,7 @@ class StatusReporter:
             unrecoverable_versions=unrecoverable_versions,
             mismatched_versions=self.verifications.get_alarms(),
             authority_expiry_time=self.authority_expiry_time,
+            storage=self.get_storage_status(),
             unverified_versions=self.verifications.get_unverified_versions(),
         )
 

@@ -16,6 +16,7 @@ from volary.protocol.errors import IntegrityError, Reason, RefusalError, Unavail
 from volary.store.blobs.directory import Blob, BlobDirectory
 from volary.store.ledger.membership import Membership
 from volary.store.peers.calls import Peers
+from volary.store.shards.nodes import StorageNodes
 
 _MAX_NAMES_PER_REQUEST = 1024
 _TARGET_REQUEST_SECONDS = 1.0
@@ -32,7 +33,7 @@ class BlobMissingError(UnavailableError):
 
 
 class BlobDestroyedError(BlobMissingError):
-    """Every replica answered that it lacks the blob, and has no unreadable file that may hold it."""
+    """Every replica and storage node answered that it lacks the blob, and has no unreadable file that may hold it."""
 
 
 class BlobUnreadableError(BlobMissingError):
@@ -47,10 +48,12 @@ class ReplicatedBlobs:
         membership: Membership,
         peers: Peers,
         verify_origin: Callable[[Blob], None],
+        storage: StorageNodes,
     ) -> None:
         """`verify_origin` raises SignatureError for an update that its trainer has not signed."""
         self._verify_origin = verify_origin
         self.directory = directory
+        self.storage = storage
         self._member_id = member_id
         self._membership = membership
         self._peers = peers
@@ -204,6 +207,8 @@ class ReplicatedBlobs:
         return data
 
     async def _fetch_from_peers(self, kind: BlobKind, name: str) -> bytes:
+        if kind is BlobKind.UPDATE and (envelope := await self.storage.fetch_envelope(name)) is not None:
+            return envelope
         peers = self._peers.list_reachable_peers()
         missing_count = 1
         for peer in random.sample(peers, len(peers)):
@@ -214,7 +219,8 @@ class ReplicatedBlobs:
                         self.verify_peer_blob(Blob(kind, name, memoryview(data)))
                         return data
                 missing_count += 1
-        if missing_count > len(self._peers.list_peers()):
+        is_destroyed = missing_count > len(self._peers.list_peers())
+        if is_destroyed and (kind is not BlobKind.UPDATE or await self.storage.is_absent(name)):
             await self.check_absent(kind, name)
             raise BlobDestroyedError(f"no replica holds {kind} blob {name}")
         error_type = BlobMissingError if missing_count >= self._membership.majority_size else UnavailableError

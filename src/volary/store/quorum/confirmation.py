@@ -26,7 +26,6 @@ from volary.protocol.statements import (
     StateStatement,
     StepStatement,
 )
-from volary.store.blobs.payload_log import PayloadLog
 from volary.store.chain.index import ChainIndex
 from volary.store.chain.outcome_trees import OutcomeTrees
 from volary.store.chain.outcomes import Outcomes
@@ -68,7 +67,8 @@ class Confirmations:
     chain: ChainIndex
     outcomes: Outcomes
     outcome_trees: OutcomeTrees
-    payloads: PayloadLog
+    is_stored: Callable[[str], bool]
+    """Whether this replica holds an update, or knows that the storage nodes hold it durably."""
     chain_verifier: ChainVerifier
     model_hashes: ModelHashes
     find_catalog: Callable[[int], Catalog | None]
@@ -170,7 +170,7 @@ class Confirmations:
             fields = entry.update.trainer, entry.sequence, entry.update.base_version
             if acknowledgement != Acknowledgement(acknowledgement.epoch, update_id, *fields):
                 return Verdict.REFUTED
-            return Verdict.CONFIRMED if self.payloads.find_location(update_id) else Verdict.PENDING
+            return Verdict.CONFIRMED if self.is_stored(update_id) else Verdict.PENDING
         outcome = await self._find_verified_outcome(update_id, acknowledgement.base_version)
         return Verdict.PENDING if outcome is None else _to_verdict(outcome.trainer == acknowledgement.trainer)
 

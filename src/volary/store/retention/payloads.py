@@ -1,4 +1,7 @@
-"""Keeps on this replica the payloads from which an audit recomputes the recent versions."""
+"""Keeps on this replica the payloads from which an audit recomputes the recent versions.
+
+It needs no copy of those on the storage nodes.
+"""
 
 from volary.protocol.admission import UNREAD_PAYLOAD_REASONS
 from volary.protocol.blobs import BlobKind
@@ -26,7 +29,7 @@ class RetainedPayloads:
             update_id: version
             for version, update_ids in enumerate(ids_by_manifest.values(), head_version + 1 - len(manifests))
             for update_id in update_ids
-            if update_id not in local_ids
+            if update_id not in local_ids and not self._blobs.storage.is_retained(update_id)
         }
         self._missing_ids = set(versions)
         return {update_id: version for update_id, version in versions.items() if update_id not in self._destroyed_ids}

@@ -1,8 +1,12 @@
 """Assembles a replica's HTTP application: each group of handlers receives the services that it uses."""
 
+from collections.abc import Mapping
+
 from aiohttp import web
 
+from volary.identity.certificates import Identity
 from volary.protocol.errors import Reason, RefusalError
+from volary.protocol.roster import Role
 from volary.store.api.access import AccessControl
 from volary.store.api.administration import AdministrationApi
 from volary.store.api.certificates import CertificateApi
@@ -12,6 +16,7 @@ from volary.store.api.heads import HeadApi
 from volary.store.api.monitoring import MonitoringApi
 from volary.store.api.objects import ObjectApi
 from volary.store.api.peers import PeerApi
+from volary.store.api.registrations import RegistrationApi
 from volary.store.api.routes import RouteGroup
 from volary.store.api.updates import UpdateApi
 from volary.store.api.verifications import VerificationApi
@@ -25,8 +30,22 @@ from volary.store.server.replica import Replica
 
 def create_application(replica: Replica) -> web.Application:
     metrics = Metrics(replica.status_reporter.get_status)
+
+    async def refresh_roster(caller: Identity, query: Mapping[str, str]) -> None:
+        membership = replica.membership
+        if caller.role is Role.REPLICA and (not replica.publisher.is_ready or len(membership.replicas) == 1):
+            membership.record_announcement(caller.member_id, query.get("url", ""), query.get("chain_id", ""))
+        replica.publisher.check_ready()
+        await replica.ledger.refresh(barrier=False)
+
     access = AccessControl(
-        replica.signer.chain_id, replica.membership, replica.ledger, replica.publisher, metrics, replica.contacts
+        replica.signer.chain_id,
+        replica.membership,
+        check_ready=lambda: replica.publisher.check_ready(),
+        refresh_roster=refresh_roster,
+        refusals=metrics.refusals,
+        check_writable=lambda: replica.ledger.view.check_writable(),
+        record_certificate=replica.contacts.record_certificate,
     )
     app = web.Application(middlewares=[access.handle_request])
     for group in _create_route_groups(replica, metrics):
@@ -55,6 +74,14 @@ def _create_route_groups(replica: Replica, metrics: Metrics) -> list[RouteGroup]
             metrics=metrics,
             is_slow=lambda: replica.member_id in select_slow_replicas(replica.list_replica_health()),
             bank_submits_per_second=replica.config.bank_submits_per_second,
+        ),
+        RegistrationApi(
+            submissions=replica.submissions,
+            storage=replica.storage,
+            membership=replica.membership,
+            verifier=replica.verifier,
+            certifier=replica.certifier,
+            contacts=replica.contacts,
         ),
         HeadApi(
             publisher=replica.publisher,

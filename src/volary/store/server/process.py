@@ -2,42 +2,30 @@
 
 import asyncio
 import contextlib
-import fcntl
 import logging
 import os
-from collections.abc import AsyncIterator, Callable, Iterator
-from pathlib import Path
+from collections.abc import AsyncIterator, Callable
 from typing import NoReturn
 
-from aiohttp import web
-from aiohttp.http import HttpProcessingError
-
 from volary.concurrency import cancel_tasks
-from volary.files import create_directory
 from volary.identity.genesis import read_genesis_directory
 from volary.identity.signatures import Signer
 from volary.identity.tls import create_server_context
 from volary.limits import raise_descriptor_limit
 from volary.protocol.errors import InputError
 from volary.protocol.roster import Role
-from volary.store.api.connections import MAX_UNADMITTED_BYTES, Connections
-from volary.store.api.http_protocol import RefusingRequestHandler
-from volary.store.api.metered_socket import MAX_READ_SIZE
+from volary.store.api.connections import Connections
+from volary.store.api.server import serve_application
 from volary.store.config import StoreConfig
 from volary.store.ledger.membership import EpochEndedError
 from volary.store.metadata.sqlite import SQLITE_FILE_NAME
 from volary.store.recovery.installation import check_can_serve, leave_ended_epoch
 from volary.store.server.bootstrap import get_founding_record_path, save_founding_record
 from volary.store.server.endpoints import create_application
+from volary.store.server.locking import lock_directory
 from volary.store.server.replica import Replica
 from volary.store.server.tasks import ReplicaTasks
 from volary.store.supervisor import initialize_member
-
-KEEPALIVE_SECONDS = 300.0
-
-_http_logger = logging.getLogger(f"{__name__}.http")
-# Any client can send malformed requests, and their tracebacks would fill the disk.
-_http_logger.addFilter(lambda record: not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError)))
 
 
 def initialize_store(config: StoreConfig) -> bool:
@@ -47,7 +35,7 @@ def initialize_store(config: StoreConfig) -> bool:
     """
     _check_role(config)
     read_genesis_directory(config.genesis_directory)
-    with _lock_directory(config.data_directory):
+    with lock_directory(config.data_directory):
         check_can_serve(config.data_directory)
         if config.etcd is None:
             (config.data_directory / SQLITE_FILE_NAME).touch(mode=0o600)
@@ -70,12 +58,15 @@ async def serve_store(config: StoreConfig) -> AsyncIterator[Replica]:
         )
     raise_descriptor_limit()
     async with contextlib.AsyncExitStack() as stack:
-        stack.enter_context(_lock_directory(config.data_directory))
+        stack.enter_context(lock_directory(config.data_directory))
         check_can_serve(config.data_directory)
         leave_ended_epoch(config.data_directory)
         replica = Replica(config)
         stack.push_async_callback(replica.close)
-        await stack.enter_async_context(_serve_api(replica))
+        context = create_server_context(config.credentials)
+        connections = Connections(context, replica.membership, config.upload_bytes_per_second)
+        server = serve_application(create_application(replica), connections, config.listen_host, config.listen_port)
+        await stack.enter_async_context(server)
         await stack.enter_async_context(_run_in_background(replica))
         yield replica
 
@@ -98,56 +89,12 @@ def lock_stopped_replica(config: StoreConfig) -> contextlib.AbstractContextManag
         raise InputError(
             f"{path} belongs to user ID {owner_id}; run this command as that user, with `runuser -u USER --`"
         )
-    return _lock_directory(config.data_directory)
+    return lock_directory(config.data_directory)
 
 
 def _check_role(config: StoreConfig) -> None:
     if (role := Signer(config.credentials).identity.role) is not Role.REPLICA:
         raise InputError(f"credentials.certificate has role {role}, a store needs role {Role.REPLICA}")
-
-
-@contextlib.contextmanager
-def _lock_directory(directory: Path) -> Iterator[None]:
-    try:
-        create_directory(directory)
-        lock_file = (directory / "lock").open("a")
-    except OSError as error:
-        raise InputError(f"data_directory: {error}") from error
-    with lock_file:
-        try:
-            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError as error:
-            raise InputError(f"data_directory {directory} is in use by another process") from error
-        yield
-
-
-@contextlib.asynccontextmanager
-async def _serve_api(replica: Replica) -> AsyncIterator[None]:
-    config = replica.config
-    runner = web.AppRunner(create_application(replica), handler_cancellation=True, shutdown_timeout=0.5)
-    await runner.setup()
-
-    def create_handler() -> RefusingRequestHandler:
-        assert runner.server is not None
-        return RefusingRequestHandler(
-            runner.server,
-            loop=asyncio.get_running_loop(),
-            access_log=None,  # type: ignore[arg-type]
-            auto_decompress=False,
-            keepalive_timeout=KEEPALIVE_SECONDS,
-            max_line_size=MAX_UNADMITTED_BYTES,
-            max_field_size=MAX_UNADMITTED_BYTES,
-            read_bufsize=MAX_READ_SIZE,
-            logger=_http_logger,
-        )
-
-    try:
-        context = create_server_context(config.credentials)
-        connections = Connections(context, replica.membership, config.upload_bytes_per_second)
-        async with connections.listen(create_handler, config.listen_host, config.listen_port):
-            yield
-    finally:
-        await runner.cleanup()
 
 
 @contextlib.asynccontextmanager

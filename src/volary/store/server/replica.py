@@ -1,6 +1,7 @@
 """Assembles a replica from its parts. `volary.store.server.tasks` runs them."""
 
 import contextlib
+import time
 
 from volary.aggregation.registry import RULE_VERSION
 from volary.codec.layout import Layout
@@ -22,7 +23,7 @@ from volary.store.commit.committer import Committer
 from volary.store.commit.pacing import Pacing
 from volary.store.commit.publisher import Publisher
 from volary.store.commit.roster_changes import RosterChanges
-from volary.store.commit.scheduler import CommitScheduler
+from volary.store.commit.scheduler import CommitScheduler, rank_replicas
 from volary.store.commit.step_process import StepProcess
 from volary.store.config import StoreConfig
 from volary.store.ledger.evaluation_verifier import EvaluationVerifier
@@ -50,17 +51,21 @@ from volary.store.retention.expiry import ExpiryBoundary
 from volary.store.retention.inventory import InventoryChecker
 from volary.store.retention.payloads import RetainedPayloads
 from volary.store.retention.scrubbing import Scrubber
+from volary.store.retention.slices import SliceMaintenance
 from volary.store.retention.snapshots import Snapshots
 from volary.store.retention.thinning import delete_redundant_snapshots
 from volary.store.segments.directory import link_archive_directory
 from volary.store.segments.repair import SegmentRepair
 from volary.store.segments.store import SegmentStore
 from volary.store.server.ballast import Ballast
+from volary.store.shards.nodes import StorageNodes
 from volary.store.submit.payload_repair import PayloadRepair
 from volary.store.submit.signatures import UpdateSignatures
 from volary.store.submit.submission import Submissions
 from volary.store.submit.uploads import Uploads
 from volary.store.supervisor import EtcdSupervisor
+
+_REPAIR_TURN_SECONDS = 10
 
 
 class Replica:
@@ -73,12 +78,13 @@ class Replica:
         genesis = read_genesis_directory(config.genesis_directory).genesis
         self.genesis_data = encode_object(genesis)
         self.ballast = Ballast(config.data_directory / "ballast")
-        self._create_storage()
-        self._create_services(Layout(genesis.tensor_shapes))
+        layout = Layout(genesis.tensor_shapes)
+        self._create_storage(layout)
+        self._create_services(layout)
         self._create_monitoring()
         self.free_disk_bytes = self.blobs.directory.get_free_bytes()
 
-    def _create_storage(self) -> None:
+    def _create_storage(self, layout: Layout) -> None:
         config, root = self.config, self.config.data_directory
         self.membership = Membership(root / ROSTER_NAME, read_initial_roster(config.genesis_directory), self.verifier)
         if config.etcd is None and list(self.membership.replicas) != [self.member_id]:
@@ -101,12 +107,14 @@ class Replica:
         # After the supervisor: if it refuses the configuration, no HTTP session is left open.
         context = create_client_context(config.credentials)
         self.peers: Peers = Peers(self.member_id, self.membership, context, self.signer.chain_id)
+        self.storage = StorageNodes(layout, self.membership, context, self.verifier, config.retention.update_versions)
         self.blobs = ReplicatedBlobs(
             self.member_id,
             directory,
             self.membership,
             self.peers,
             lambda blob: self.update_signatures.verify_blob(blob),
+            self.storage,
         )
         self._metadata = self.supervisor.metadata if self.supervisor else SqliteMetadataStore(root / SQLITE_FILE_NAME)
         self.evaluation_verifier = EvaluationVerifier(
@@ -181,6 +189,9 @@ class Replica:
             update_version_count=config.retention.update_versions,
         )
         self.collector = PayloadCollector(config.retention.update_versions, ledger, chain, self.outcomes, blobs)
+        self.slice_maintenance = SliceMaintenance(
+            config.retention.update_versions, ledger, chain, self.storage, self._is_slice_repairer
+        )
         self.step_process = StepProcess(blobs.directory, config.step_thread_count)
         self.committer = Committer(
             ledger,
@@ -200,7 +211,7 @@ class Replica:
             chain=chain,
             outcomes=self.outcomes,
             outcome_trees=self.publisher.outcome_trees,
-            payloads=blobs.directory.payloads,
+            is_stored=self._is_update_stored,
             chain_verifier=self.chain_verifier,
             model_hashes=ModelHashes(self.snapshots, self.archive),
             find_catalog=self.archiver.find_catalog,
@@ -228,14 +239,26 @@ class Replica:
             publisher=self.publisher,
             supervisor=self.supervisor,
             list_replica_health=self.list_replica_health,
+            get_storage_status=self.slice_maintenance.get_status,
         )
 
     async def close(self) -> None:
         await self.ledger_copier.copy_ledger()
         services = self.submissions, self.committer, self.evaluations, self.certifier, self.confirmations.model_hashes
-        for part in (*services, self.segments, self.chain, self.ledger, self.blobs, self.peers, self._metadata):
+        transports = self.storage, self.peers, self._metadata
+        for part in (*services, self.segments, self.chain, self.ledger, self.blobs, *transports):
             await part.close()
         self.blobs.directory.packs.close()
+
+    def _is_update_stored(self, update_id: str) -> bool:
+        return bool(self.blobs.directory.payloads.find_location(update_id)) or self.storage.holdings.is_durable(
+            update_id
+        )
+
+    def _is_slice_repairer(self) -> bool:
+        """Replicas take turns by time, so that one that does nothing cannot stop repair."""
+        ranking = rank_replicas(self.list_replica_health(), int(time.time() // _REPAIR_TURN_SECONDS))
+        return ranking[:1] in ([], [self.member_id])
 
     def _requires_certificates(self) -> bool:
         """Any replica can put an older roster into the ledger, so the verified head counts too."""

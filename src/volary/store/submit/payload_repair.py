@@ -1,4 +1,7 @@
-"""Keeps the payload of every pending update on this replica, and finds the ones that are destroyed or unreachable."""
+"""Keeps the payload of every pending update on this replica, unless the storage nodes hold it.
+
+It also finds the payloads that are destroyed or unreachable.
+"""
 
 import time
 from collections.abc import Sequence
@@ -33,9 +36,12 @@ class PayloadRepair:
         if overdue_ids:
             await self.fetch_payloads(list(overdue_ids))
 
-    async def fetch_payloads(self, update_ids: Sequence[str]) -> list[str]:
-        """Copy the payloads that this replica lacks from its peers. Return the IDs that it still lacks."""
-        local_ids = await self._blobs.list_local_names(BlobKind.UPDATE)
+    async def fetch_payloads(self, update_ids: Sequence[str], needs_local_copy: bool = False) -> list[str]:
+        """Copy the payloads that neither this replica nor the storage nodes have. Return the IDs that both lack."""
+        local_ids, storage = await self._blobs.list_local_names(BlobKind.UPDATE), self._blobs.storage
+        await storage.refresh_unless_readable(remote_ids := set(update_ids) - local_ids)
+        if not needs_local_copy:
+            local_ids |= storage.select_readable(remote_ids)
         for update_id in self._missing_since.keys() & local_ids:
             self._clear_missing(update_id)
         absent_ids = [update_id for update_id in update_ids if update_id not in local_ids]
@@ -66,7 +72,8 @@ class PayloadRepair:
     async def list_unfetched(self) -> set[str]:
         """Return the pending updates whose payload this replica lacks, although a reachable one may hold it."""
         update_ids = self._ledger.view.pending.keys() - self._missing_since.keys()
-        return await self._blobs.select_missing(BlobKind.UPDATE, update_ids)
+        missing_ids = await self._blobs.select_missing(BlobKind.UPDATE, update_ids)
+        return missing_ids - self._blobs.storage.select_readable(missing_ids)
 
     def select_destroyed(self, update_ids: Sequence[str]) -> list[str]:
         """Return those that every replica has lacked for REUPLOAD_GRACE_SECONDS."""

@@ -1,7 +1,8 @@
 """The submit procedure.
 
 Invariant: an acknowledgement is returned only for an ID that is in the inbox or the chain, and an ID enters the
-inbox only after its payload is on a majority. A refusal that is not transient is decided after a barrier read.
+inbox only after its payload is on a majority, or each slice on three storage nodes. A refusal that is not transient is
+decided after a barrier read.
 """
 
 import asyncio
@@ -34,7 +35,8 @@ logger = logging.getLogger(__name__)
 
 
 class _Upload(NamedTuple):
-    payload: bytes
+    payload: bytes | None
+    """None: it is on the storage nodes."""
     signature: Signature | None
 
 
@@ -58,12 +60,12 @@ class Submissions:
         update_id: str,
         header: UpdateHeader,
         query: SubmitQuery,
-        receive_payload: Callable[[], Awaitable[bytes]],
+        receive_payload: Callable[[], Awaitable[bytes | None]],
         signature: Signature | None = None,
     ) -> Acknowledgement:
         """`receive_payload` is called only if the update is admitted and this replica needs its bytes.
 
-        The caller has verified `signature`.
+        It returns None if the storage nodes hold them durably. The caller has verified `signature`.
         """
         if compute_update_id(header) != update_id:
             raise RefusalError(Reason.ID_MISMATCH, f"{update_id} is not the ID of this update of {header.trainer}")
@@ -161,17 +163,19 @@ class Submissions:
     async def _store_payload(self, update_id: str, header: UpdateHeader, upload: _Upload) -> str:
         """Return the hash of the roster that was current before the first byte was written."""
         roster_hash = self._ledger.view.roster_hash
-        if len(upload.payload) <= INLINE_VALIDATION_BYTES:
-            envelope = self._validate_and_wrap(header, upload)
+        if (payload := upload.payload) is None:
+            return roster_hash
+        if len(payload) <= INLINE_VALIDATION_BYTES:
+            envelope = self._validate_and_wrap(header, payload, upload.signature)
         else:
-            envelope = await asyncio.to_thread(self._validate_and_wrap, header, upload)
+            envelope = await asyncio.to_thread(self._validate_and_wrap, header, payload, upload.signature)
         await self._blobs.store_on_majority(Blob(BlobKind.UPDATE, update_id, memoryview(envelope)))
         return roster_hash
 
-    def _validate_and_wrap(self, header: UpdateHeader, upload: _Upload) -> bytes:
-        if compute_hash(upload.payload) != header.payload_hash:
+    def _validate_and_wrap(self, header: UpdateHeader, payload: bytes, signature: Signature | None) -> bytes:
+        if compute_hash(payload) != header.payload_hash:
             raise RefusalError(Reason.ID_MISMATCH, f"the body does not have payload_hash {header.payload_hash}")
-        validate_payload(self._layout, upload.payload)
-        if header.slice_root and compute_payload_root(self._layout, upload.payload) != header.slice_root:
+        validate_payload(self._layout, payload)
+        if header.slice_root and compute_payload_root(self._layout, payload) != header.slice_root:
             raise RefusalError(Reason.ID_MISMATCH, f"the body does not have slice_root {header.slice_root}")
-        return encode_envelope(header, upload.payload, upload.signature)
+        return encode_envelope(header, payload, signature)

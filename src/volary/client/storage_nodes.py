@@ -1,0 +1,80 @@
+"""Sends uploads and downloads to the roster's storage nodes. Whatever they do not serve goes to the replicas.
+
+No answer of a storage node is final: an acknowledgement needs a quorum's signatures, a blob its hash, and a refusal
+only sends the client to the replicas.
+"""
+
+import itertools
+import logging
+import time
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+from volary.client.failover import ReplicaSet
+from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
+from volary.protocol.placement import COPY_COUNT
+from volary.protocol.roster import Role, Roster
+from volary.retry import add_jitter
+
+T = TypeVar("T")
+
+_TIMEOUT_SECONDS = 5.0
+_MIN_BYPASS_SECONDS = 20.0
+_MAX_BYPASS_SECONDS = 1800.0
+"""A bank's firewall may block the storage nodes for good."""
+
+logger = logging.getLogger(__name__)
+
+
+class StorageEndpoints:
+    def __init__(self) -> None:
+        self.fingerprints: frozenset[str] = frozenset()
+        self._nodes = ReplicaSet(())
+        self._bypass_seconds = self._bypass_end = 0.0
+
+    @property
+    def is_listed(self) -> bool:
+        """Whether the roster has enough storage nodes to use them."""
+        return bool(self._nodes.urls)
+
+    def apply_roster(self, roster: Roster) -> None:
+        nodes = roster.select_members(Role.STORAGE).values()
+        self._nodes.replace_urls([str(node.url) for node in nodes] if len(nodes) >= COPY_COUNT else ())
+        self.fingerprints = frozenset(fingerprint for node in nodes for fingerprint in node.fingerprints)
+
+    async def call_any(
+        self,
+        attempt: Callable[[str, float], Awaitable[T]],
+        timeout: float,
+        get_progress: Callable[[], int],
+        is_urgent: bool = False,
+    ) -> T | None:
+        """Like `ReplicaSet.call_any`. Return None if the caller should ask the replicas.
+
+        Busy nodes raise UnavailableError after `timeout`, since the replicas have even less capacity.
+        """
+        deadline = time.monotonic() + timeout
+        for rotation in itertools.count():
+            if not self.is_listed or time.monotonic() < self._bypass_end:
+                break
+            try:
+                result = await self._nodes.call_any(
+                    attempt, min(timeout, _TIMEOUT_SECONDS), get_progress, is_urgent=is_urgent, rotation=rotation
+                )
+            except (RefusalError, IntegrityError):
+                break
+            except UnavailableError as error:
+                if not (isinstance(error.__cause__, RefusalError) and error.__cause__.reason is Reason.RATE_LIMITED):
+                    self._start_bypass(error)
+                elif time.monotonic() >= deadline:
+                    raise
+            else:
+                self._bypass_seconds = 0.0
+                return result
+        return None
+
+    def _start_bypass(self, error: UnavailableError) -> None:
+        if time.monotonic() >= self._bypass_end:
+            logger.warning("no storage node is available; using the replicas: %s", error)
+            self._bypass_seconds = min(2 * self._bypass_seconds or _MIN_BYPASS_SECONDS, _MAX_BYPASS_SECONDS)
+            self._bypass_end = time.monotonic() + add_jitter(self._bypass_seconds)

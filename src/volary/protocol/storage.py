@@ -1,0 +1,108 @@
+"""The messages between storage nodes and replicas. Each request is a POST, and each body a stored object."""
+
+from typing import Annotated, TypeAlias
+
+import msgspec
+
+from volary.protocol.encoding import Count, Hash
+from volary.protocol.messages import Refusal, SealedBuffer
+from volary.protocol.roster import Signature, Signed
+from volary.protocol.update import UpdateHeader
+
+Mask: TypeAlias = Annotated[int, msgspec.Meta(ge=0, lt=2**32)]
+
+BUNDLES_PATH = "/v1/storage/bundles"
+"""`list[Bundle]`. The node answers once it has fsynced them."""
+READS_PATH = "/v1/storage/reads"
+"""`list[tuple[update ID, Mask]]` to `list[Bundle | None]`, with those of the slices that the node holds."""
+COPIES_PATH = "/v1/storage/copies"
+"""`list[CopyOrder]` to whether the node holds all of them afterwards."""
+INVENTORY_PATH = "/v1/storage/inventory"
+"""`InventoryQuery` to `InventoryChanges`."""
+STEPS_PATH = "/v1/storage/steps"
+"""`StepCall` to `StepProgress`."""
+OUTPUTS_PATH = "/v1/storage/outputs"
+"""`list[Hash]` to `list[bytes | None]`: outputs of the steps that the caller drives."""
+REGISTRATIONS_PATH = "/v1/registrations"
+"""At a replica: `list[Registration]` to `list[RegistrationResult]`."""
+
+MAX_BATCH_SIZE = 128
+"""Of reads, copy orders and registrations."""
+HOLD_SECONDS = 0.3
+"""How long a node holds an inventory query or a step call for which it has no news."""
+
+
+class Bundle(msgspec.Struct, frozen=True, array_like=True):
+    """Some slices of an update, with everything that verifies them."""
+
+    header: UpdateHeader
+    signature: Signature
+    piece_hashes: list[bytes]
+    """Of every slice. Empty if the header has no `slice_root`: piece 0 is then the whole payload."""
+    pieces: list[tuple[int, memoryview]]
+    """Each with its slice index."""
+
+
+class CopyOrder(msgspec.Struct, frozen=True, array_like=True):
+    update_id: Hash
+    mask: Mask
+    source_id: str
+    """A storage node that holds these slices."""
+
+
+class InventoryQuery(msgspec.Struct, frozen=True):
+    log_id: str
+    cursor: Count
+    releases: list[tuple[Hash, Count]]
+    """Updates that the replica no longer needs, each with the cursor at which it decided that."""
+
+
+class InventoryChanges(msgspec.Struct, frozen=True):
+    log_id: str
+    """Changes with each start of the node. If it differs from the query's, `masks` is the whole inventory."""
+    cursor: Count
+    masks: dict[Hash, Mask]
+    """By update ID: the slices that the node has fsynced."""
+    free_disk_bytes: Count
+    is_disk_full: bool
+
+
+class StepContext(msgspec.Struct, frozen=True):
+    """Input 1 of a step. Input 0 lists the update IDs, and each later one is the combination of a round's outputs."""
+
+    buffer: SealedBuffer
+    blobs: dict[str, bytes]
+    """By name: the chain objects and the delta that the step reads."""
+
+
+class StepCall(msgspec.Struct, frozen=True):
+    """Asks for the outputs of the slices in `mask` that follow the inputs with `input_hashes`."""
+
+    mask: Mask
+    input_hashes: Annotated[list[Hash], msgspec.Meta(min_length=1, max_length=256)]
+    inputs: list[bytes]
+    """The last of those inputs, as far as the node may lack them."""
+
+
+class StepProgress(msgspec.Struct, frozen=True):
+    input_count: Count
+    """The inputs that the node has."""
+    output_hashes: list[Hash]
+    """In ascending order of slice. Empty until the node has computed them."""
+    small_outputs: list[bytes]
+    """They save the round trip to OUTPUTS_PATH."""
+
+
+class Registration(msgspec.Struct, frozen=True, array_like=True):
+    header: UpdateHeader
+    signature: Signature
+    payload_size: Count
+    is_stored: bool
+    """False: the node has not received the payload, and asks whether it should."""
+
+
+class RegistrationResult(msgspec.Struct, frozen=True, array_like=True):
+    """With neither field, the update is admitted and the store needs its payload."""
+
+    acknowledgement: Signed | None = None
+    refusal: Refusal | None = None

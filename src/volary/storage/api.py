@@ -1,0 +1,184 @@
+"""A storage node's endpoints. Those for trainers and for downloads have the paths and the format of a replica's."""
+
+import asyncio
+import itertools
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+import msgspec
+from aiohttp import web
+from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
+
+from volary.codec.layout import Layout
+from volary.codec.sparse import get_max_payload_size
+from volary.identity.certificates import Identity
+from volary.identity.signatures import Verifier
+from volary.protocol import storage as messages
+from volary.protocol.blobs import BlobKind
+from volary.protocol.encoding import Hash, encode_object
+from volary.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
+from volary.protocol.messages import SubmitQuery, UploadProgress
+from volary.protocol.monitoring import StorageNodeHealth
+from volary.protocol.placement import COPY_COUNT
+from volary.protocol.roster import Role
+from volary.protocol.storage import Bundle, CopyOrder, InventoryChanges, InventoryQuery, Mask, Registration
+from volary.protocol.update import compute_update_id
+from volary.storage.downloads import BlobCache
+from volary.storage.metrics import StorageMetrics
+from volary.storage.scatter import Scatter
+from volary.storage.slice_log import SliceLog
+from volary.storage.submission import StorageSubmissions
+from volary.store.api.downloads import DownloadPacer
+from volary.store.api.messages import BlobPath, BlobQuery, UpdatePath, create_json_response, parse_fields, read_object
+from volary.store.api.routes import ANY_ROLE, SERVER_ROLES, Route
+from volary.store.api.updates import discard_body, parse_submit
+from volary.store.ledger.membership import Membership
+from volary.store.shards.calls import StorageCalls
+from volary.store.submit.uploads import RateLimiter, Uploads
+
+SUBMITS_PER_SECOND = 8.0
+"""Per trainer."""
+_MAX_BODY_BYTES = 256 * 2**20
+
+
+def _create_response(value: object) -> web.Response:
+    return web.Response(body=encode_object(value))
+
+
+def _check_batch_size(size: int) -> None:
+    if size > messages.MAX_BATCH_SIZE:
+        raise RefusalError(Reason.BAD_REQUEST, f"the batch has {size} elements, the limit is {messages.MAX_BATCH_SIZE}")
+
+
+@dataclass(kw_only=True)
+class MemberApi:
+    layout: Layout
+    verifier: Verifier
+    submissions: StorageSubmissions
+    scatter: Scatter
+    uploads: Uploads
+    cache: BlobCache
+    downloads: DownloadPacer
+    metrics: StorageMetrics
+    get_health: Callable[[], StorageNodeHealth]
+    _submit_limiter: RateLimiter = field(default_factory=lambda: RateLimiter("submits"), init=False)
+
+    def list_routes(self) -> list[Route]:
+        return [
+            Route("PUT", "/v1/updates/{update_id}", self._submit_update, [Role.TRAINER]),
+            Route("GET", "/v1/uploads/{update_id}", self._get_upload_progress, [Role.TRAINER]),
+            Route("POST", "/v1/warm-up", discard_body, [Role.TRAINER], requires_ready=False),
+            Route("GET", "/v1/blobs/{kind}/{name}", self._get_blob, ANY_ROLE),
+            Route("GET", "/v1/status", self._get_status, ANY_ROLE, requires_ready=False),
+            Route("GET", "/metrics", self._get_metrics, ANY_ROLE, requires_ready=False),
+        ]
+
+    async def _submit_update(self, request: web.Request, caller: Identity) -> web.Response:
+        trainer = caller.member_id
+        self._submit_limiter.check_rate(trainer, SUBMITS_PER_SECOND)
+        update_id, query, header, signature = parse_submit(request, trainer)
+        if compute_update_id(header) != update_id or not header.slice_root:
+            raise RefusalError(Reason.ID_MISMATCH, f"{update_id} is not the ID of an update with a slice_root")
+        if query.payload_size > (max_size := get_max_payload_size(self.layout)):
+            raise RefusalError(Reason.PAYLOAD_TOO_LARGE, f"payload_size is {query.payload_size}, over {max_size}")
+        try:
+            if signature is None:
+                raise IntegrityError(f"update {update_id} has no signature")
+            self.verifier.verify_update(update_id, trainer, signature)
+        except IntegrityError as error:
+            raise RefusalError(Reason.SIGNATURE_INVALID, str(error)) from error
+        if (node_count := len(self.scatter.available_ids)) < COPY_COUNT:
+            raise UnavailableError(f"{node_count} storage nodes are available, and an upload needs {COPY_COUNT}")
+        admission = Registration(header, signature, query.payload_size, is_stored=False)
+        acknowledgement = await self.submissions.submit_update(
+            update_id, admission, lambda: self._receive_payload(request, trainer, update_id, query)
+        )
+        return create_json_response(acknowledgement)
+
+    async def _receive_payload(self, request: web.Request, trainer: str, update_id: str, query: SubmitQuery) -> bytes:
+        size, body = query.payload_size, request.content
+        payload = await self.uploads.receive_payload(trainer, update_id, query.offset, size, body)
+        self.metrics.received_bytes.inc(len(payload))
+        return payload
+
+    async def _get_upload_progress(self, request: web.Request, caller: Identity) -> web.Response:
+        update_id = parse_fields(request.match_info, UpdatePath).update_id
+        return create_json_response(UploadProgress(self.uploads.get_offset(caller.member_id, update_id)))
+
+    async def _get_blob(self, request: web.Request, caller: Identity) -> web.StreamResponse:
+        path, query = parse_fields(request.match_info, BlobPath), parse_fields(request.query, BlobQuery)
+        if path.kind is not BlobKind.CHUNK and (path.kind is not BlobKind.DELTA or query.is_compressed):
+            raise RefusalError(Reason.BAD_REQUEST, "a storage node serves only chunks and uncompressed deltas")
+        response = await self.downloads.send_blob(
+            request, caller.member_id, lambda: self.cache.read_blob(path.kind, path.name, query.is_compressed)
+        )
+        self.metrics.sent_bytes.labels(path.kind).inc(response.content_length or 0)
+        return response
+
+    async def _get_status(self, request: web.Request, caller: Identity) -> web.Response:
+        return web.Response(body=msgspec.json.encode(self.get_health()), content_type="application/json")
+
+    async def _get_metrics(self, request: web.Request, caller: Identity) -> web.Response:
+        return web.Response(body=generate_latest(self.metrics.registry), headers={"Content-Type": CONTENT_TYPE_LATEST})
+
+
+@dataclass(kw_only=True)
+class SliceApi:
+    """For replicas and other storage nodes. It also works while this node cannot reach a quorum of the replicas."""
+
+    membership: Membership
+    log: SliceLog
+    calls: StorageCalls
+    _copy_locks: dict[str, asyncio.Lock] = field(default_factory=dict, init=False)
+    """By source. Several replicas send the same orders, and the later ones then find the slices here."""
+
+    def list_routes(self) -> list[Route]:
+        routes = [
+            (messages.BUNDLES_PATH, self._store_bundles, SERVER_ROLES),
+            (messages.READS_PATH, self._read_bundles, SERVER_ROLES),
+            (messages.COPIES_PATH, self._copy_slices, {Role.REPLICA}),
+            (messages.INVENTORY_PATH, self._get_inventory, {Role.REPLICA}),
+        ]
+        return [Route("POST", path, handler, roles, requires_ready=False) for path, handler, roles in routes]
+
+    async def _store_bundles(self, request: web.Request, caller: Identity) -> web.Response:
+        bundles = await read_object(request, list[Bundle], _MAX_BODY_BYTES)
+        try:
+            update_ids = list(map(self.calls.verify_bundle, bundles))
+        except IntegrityError as error:
+            raise RefusalError(Reason.BAD_REQUEST, str(error)) from error
+        await self.log.store_bundles(zip(update_ids, bundles, strict=True))
+        return _create_response(True)
+
+    async def _read_bundles(self, request: web.Request, caller: Identity) -> web.Response:
+        masks = await read_object(request, list[tuple[Hash, Mask]])
+        _check_batch_size(len(masks))
+        return _create_response(await self.log.read_bundles(masks))
+
+    async def _copy_slices(self, request: web.Request, caller: Identity) -> web.Response:
+        orders = await read_object(request, list[CopyOrder])
+        _check_batch_size(len(orders))
+        for source_id, group in itertools.groupby(orders, lambda order: order.source_id):
+            if source_id in self.membership.storage_nodes:
+                async with self._copy_locks.setdefault(source_id, asyncio.Lock()):
+                    await self._copy_from_node(source_id, list(group))
+        return _create_response(not any(order.mask & ~self.log.get_mask(order.update_id) for order in orders))
+
+    async def _copy_from_node(self, source_id: str, orders: list[CopyOrder]) -> None:
+        masks = [(order.update_id, order.mask & ~self.log.get_mask(order.update_id)) for order in orders]
+        if missing_masks := [(update_id, mask) for update_id, mask in masks if mask]:
+            try:
+                bundles = await self.calls.read_bundles(source_id, missing_masks)
+            except UnavailableError:
+                return  # The replica then names another source.
+            await self.log.store_bundles((compute_update_id(bundle.header), bundle) for bundle in bundles)
+
+    async def _get_inventory(self, request: web.Request, caller: Identity) -> web.Response:
+        query, log = await read_object(request, InventoryQuery, _MAX_BODY_BYTES), self.log
+        cursor = 0
+        if query.log_id == log.log_id:
+            await log.release_updates(query.releases, caller.member_id, self.membership.replicas)
+            if (cursor := query.cursor) == log.cursor:
+                await log.changed.wait(messages.HOLD_SECONDS)
+        masks = log.list_changes(cursor)
+        return _create_response(InventoryChanges(log.log_id, log.cursor, masks, log.get_free_bytes(), log.is_full))

@@ -1,0 +1,105 @@
+"""Writes the slices of an update to their holders.
+
+Invariant: `store_bundle` returns only after COPY_COUNT different nodes have fsynced each slice.
+"""
+
+import asyncio
+import logging
+import math
+import time
+from collections import defaultdict
+
+from volary.codec.layout import Layout
+from volary.codec.slicing import get_slice_count
+from volary.protocol.errors import UnavailableError
+from volary.protocol.placement import COPY_COUNT, assign_slices, select_covered
+from volary.protocol.storage import BUNDLES_PATH, Bundle
+from volary.storage.slice_log import SliceLog
+from volary.store.ledger.membership import Membership
+from volary.store.shards.bundles import get_full_mask, select_pieces
+from volary.store.shards.calls import StorageCalls
+
+MIN_SLOW_SECONDS = 1.0
+_SLOW_FACTOR = 3
+"""A node is slow if it takes this many times as long as half of the nodes, and at least MIN_SLOW_SECONDS."""
+_SLOW_PENALTY_SECONDS = 5.0
+
+logger = logging.getLogger(__name__)
+
+
+class Scatter:
+    def __init__(
+        self, member_id: str, layout: Layout, membership: Membership, calls: StorageCalls, log: SliceLog
+    ) -> None:
+        self._member_id = member_id
+        self._layout = layout
+        self._membership = membership
+        self._calls = calls
+        self._log = log
+        self._probe_times: dict[str, float] = {}
+        """By node that receives no slices for now: the earliest time of its next probe."""
+
+    @property
+    def available_ids(self) -> frozenset[str]:
+        return frozenset(self._membership.storage_nodes.keys() - self._probe_times.keys())
+
+    async def probe_nodes(self) -> None:
+        """Use a node again once it accepts an empty write."""
+
+        async def probe_node(node_id: str) -> None:
+            try:
+                if node_id != self._member_id and node_id in self._membership.storage_nodes:
+                    await self._calls.call_node(node_id, BUNDLES_PATH, [], bool)
+            except UnavailableError:
+                return
+            del self._probe_times[node_id]
+
+        due_ids = [node_id for node_id, probe_time in self._probe_times.items() if probe_time <= time.monotonic()]
+        await asyncio.gather(*map(probe_node, due_ids))
+
+    async def store_bundle(self, update_id: str, bundle: Bundle) -> None:
+        """A failed or slow node is replaced for each of its slices, and its write still counts if it ends."""
+        sent_masks, stored_masks = defaultdict[str, int](int), defaultdict[str, int](int)
+        writes: dict[asyncio.Future[bool], tuple[str, int]] = {}
+        failed_ids: set[str] = set()
+        start_time, slow_time = time.monotonic(), math.inf
+        while select_covered(stored_masks.values(), COPY_COUNT) != get_full_mask(self._layout):
+            for node_id, mask in self._assign_slices(failed_ids).items():
+                if added_mask := mask & ~sent_masks[node_id]:
+                    sent_masks[node_id] |= added_mask
+                    write = self._start_write(node_id, update_id, select_pieces(bundle, added_mask))
+                    writes[write] = node_id, added_mask
+            timeout = None if slow_time == math.inf else slow_time - time.monotonic()
+            done, _ = await asyncio.wait(writes, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
+            for write in done:
+                node_id, mask = writes.pop(write)
+                if write.result():
+                    stored_masks[node_id] |= mask
+                else:
+                    failed_ids.add(node_id)
+                    self._suspend_node(node_id, 0.0)
+            now = time.monotonic()
+            if not done:
+                for node_id, _ in writes.values():
+                    self._suspend_node(node_id, _SLOW_PENALTY_SECONDS)
+                start_time, slow_time = now, math.inf
+            elif slow_time == math.inf and len(stored_masks) >= len(writes):
+                slow_time = start_time + max(MIN_SLOW_SECONDS, _SLOW_FACTOR * (now - start_time))
+
+    def _assign_slices(self, failed_ids: set[str]) -> dict[str, int]:
+        """Suspended nodes are used if the others are too few."""
+        node_ids = frozenset(self._membership.storage_nodes)
+        for available_ids in (self.available_ids - failed_ids, node_ids - failed_ids):
+            if len(available_ids) >= COPY_COUNT:
+                return dict(assign_slices(get_slice_count(self._layout), node_ids, available_ids))
+        raise UnavailableError(f"{len(node_ids - failed_ids)} storage nodes accept slices, {COPY_COUNT} must")
+
+    def _suspend_node(self, node_id: str, seconds: float) -> None:
+        if node_id not in self._probe_times:
+            logger.warning("a storage node is slow or down", extra={"node": node_id})
+            self._probe_times[node_id] = time.monotonic() + seconds
+
+    def _start_write(self, node_id: str, update_id: str, bundle: Bundle) -> asyncio.Future[bool]:
+        if node_id != self._member_id:
+            return self._calls.push_bundle(node_id, bundle)
+        return self._log.enqueue_write(update_id, bundle)

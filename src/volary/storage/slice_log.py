@@ -1,0 +1,177 @@
+"""The bundles on this node's disk, and the changes that the replicas follow.
+
+Invariant: the inventory lists a slice only after it was fsynced, and only until a read finds it damaged. An update is
+deleted only after a majority of the replicas has released it since this node last stored it.
+"""
+
+import asyncio
+import functools
+import logging
+import operator
+import secrets
+import shutil
+import struct
+from collections.abc import Collection, Iterable, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from volary.codec.layout import Layout
+from volary.concurrency import Batcher, Notifier
+from volary.protocol.encoding import Buffer, compute_hash, decode_object, encode_object
+from volary.protocol.errors import IntegrityError, Reason, RefusalError
+from volary.protocol.storage import Bundle
+from volary.store.blobs.payload_log import Location, PayloadLog
+from volary.store.shards.bundles import get_bundle_mask, merge_bundles, select_pieces, verify_pieces
+from volary.store.shards.calls import count_bundle_bytes
+
+_KEY = struct.Struct("<32sI")
+"""A record starts with its update ID and its mask, and is named by their hash. The encoded bundle follows."""
+_MAX_APPEND_BYTES = 8 * 2**20
+
+logger = logging.getLogger(__name__)
+
+
+def _encode_key(update_id: str, mask: int) -> bytes:
+    return _KEY.pack(bytes.fromhex(update_id), mask)
+
+
+def _get_record_name(update_id: str, mask: int) -> str:
+    return compute_hash(_encode_key(update_id, mask))
+
+
+@dataclass(slots=True)
+class _Entry:
+    record_masks: tuple[int, ...]
+    cursor: int
+    releaser_ids: set[str] = field(default_factory=set)
+
+    @property
+    def mask(self) -> int:
+        return functools.reduce(operator.or_, self.record_masks, 0)
+
+
+class SliceLog:
+    def __init__(self, directory: Path, layout: Layout, min_free_bytes: int = 0) -> None:
+        """Blocks while it scans `directory`."""
+        self._min_free_bytes = min_free_bytes
+        self._layout = layout
+        self._records = PayloadLog(directory, verify_record=self._verify_record)
+        self.log_id = secrets.token_hex(16)
+        self.cursor = 0
+        self.changed = Notifier()
+        self._entries: dict[str, _Entry] = {}
+        """By update ID, in ascending order of cursor."""
+        self._writes = Batcher[tuple[str, Bundle], bool](
+            self._write_batch,
+            concurrency=1,
+            max_batch_size=_MAX_APPEND_BYTES,
+            get_size=lambda item: count_bundle_bytes(item[1]),
+        )
+        for name in self._records.list_update_ids():
+            key = self._records.read_prefix(name, _KEY.size)
+            if len(key) == _KEY.size and compute_hash(key) == name:
+                update_id, mask = _KEY.unpack(key)
+                self._record_change(update_id.hex(), [mask])
+            else:
+                self._records.delete_envelopes([name])
+
+    async def close(self) -> None:
+        await self._writes.close()
+
+    def __len__(self) -> int:
+        return len(self._entries)
+
+    def get_mask(self, update_id: str) -> int:
+        return self._entries[update_id].mask if update_id in self._entries else 0
+
+    def list_changes(self, cursor: int) -> dict[str, int]:
+        """Return the mask of each update that has changed after `cursor`."""
+        masks = {}
+        for update_id, entry in reversed(self._entries.items()):
+            if entry.cursor <= cursor:
+                break
+            masks[update_id] = entry.mask
+        return masks
+
+    def get_free_bytes(self) -> int:
+        return shutil.disk_usage(self._records.directory).free
+
+    @property
+    def is_full(self) -> bool:
+        return self.get_free_bytes() < self._min_free_bytes
+
+    def enqueue_write(self, update_id: str, bundle: Bundle) -> asyncio.Future[bool]:
+        """`bundle` is verified. The future tells whether it was fsynced."""
+        return self._writes.enqueue((update_id, bundle))
+
+    async def store_bundles(self, bundles: Iterable[tuple[str, Bundle]]) -> None:
+        """`bundles` are verified, and paired with their update IDs. Return once they are fsynced."""
+        if self.is_full or not all(await asyncio.gather(*map(self._writes.enqueue, bundles))):
+            raise RefusalError(Reason.DISK_FULL, f"cannot write slices; {self.get_free_bytes()} bytes are free")
+
+    async def read_bundles(self, masks: Sequence[tuple[str, int]]) -> list[Bundle | None]:
+        """`masks` pairs update IDs with slices. Return the intact ones of each update, or None if there is none."""
+        record_masks = [self._list_record_masks(update_id, mask) for update_id, mask in masks]
+
+        def read_update(request: tuple[str, int], held_masks: list[int]) -> Bundle | None:
+            records = (self._records.read_envelope(_get_record_name(request[0], mask)) for mask in held_masks)
+            bundles = [decode_object(memoryview(record)[_KEY.size :], Bundle) for record in records if record]
+            return select_pieces(merge_bundles(bundles), request[1]) if bundles else None
+
+        corrupt_count = self._records.corrupt_record_count
+        bundles = await asyncio.to_thread(lambda: list(map(read_update, masks, record_masks)))
+        if self._records.corrupt_record_count > corrupt_count:
+            for update_id, _ in masks:
+                self._record_change(update_id, [])
+        return bundles
+
+    async def release_updates(
+        self, releases: Iterable[tuple[str, int]], replica_id: str, replica_ids: Collection[str]
+    ) -> None:
+        """Each release has the cursor that `replica_id` had reached. A later write cancels it."""
+        locations: dict[str, Location] = {}
+        for update_id, cursor in releases:
+            if (entry := self._entries.get(update_id)) is not None and entry.cursor <= cursor:
+                entry.releaser_ids.add(replica_id)
+                if 2 * len(entry.releaser_ids.intersection(replica_ids)) > len(replica_ids):
+                    names = (_get_record_name(update_id, mask) for mask in self._entries.pop(update_id).record_masks)
+                    locations |= {name: found for name in names if (found := self._records.find_location(name))}
+        if locations:
+            await asyncio.to_thread(self._records.delete_records, locations)
+
+    def _list_record_masks(self, update_id: str, mask: int) -> list[int]:
+        entry = self._entries.get(update_id)
+        return [record_mask for record_mask in entry.record_masks if record_mask & mask] if entry else []
+
+    def _record_change(self, update_id: str, added_masks: Iterable[int]) -> None:
+        previous = self._entries.pop(update_id, _Entry((), 0))
+        masks = {_get_record_name(update_id, mask): mask for mask in (*added_masks, *previous.record_masks)}
+        if missing_names := self._records.select_missing(masks):
+            self._records.delete_envelopes(missing_names)
+        self.cursor += 1
+        self._entries[update_id] = _Entry(tuple(masks[name] for name in masks.keys() - missing_names), self.cursor)
+        self.changed.notify_all()
+
+    async def _write_batch(self, bundles: list[tuple[str, Bundle]]) -> list[bool]:
+        masks = [(update_id, get_bundle_mask(self._layout, bundle)) for update_id, bundle in bundles]
+
+        def append_records() -> None:
+            keys = (_encode_key(*item) for item in masks)
+            records = [(key, encode_object(bundle)) for key, (_, bundle) in zip(keys, bundles, strict=True)]
+            self._records.append_envelopes([(compute_hash(key), key + data) for key, data in records])
+
+        try:
+            if self.is_full:
+                return [False] * len(bundles)
+            await asyncio.to_thread(append_records)
+        except OSError as error:
+            logger.warning("cannot write slices", extra={"error": str(error)})
+            return [False] * len(bundles)
+        for update_id, mask in masks:
+            self._record_change(update_id, [mask])
+        return [True] * len(bundles)
+
+    def _verify_record(self, name: str, record: Buffer) -> None:
+        bundle = decode_object(memoryview(record)[_KEY.size :], Bundle)
+        if _get_record_name(verify_pieces(self._layout, bundle), get_bundle_mask(self._layout, bundle)) != name:
+            raise IntegrityError(f"record {name} holds other slices than its name states")

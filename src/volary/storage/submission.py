@@ -1,0 +1,116 @@
+"""Receives an upload, scatters it, and has a replica register it.
+
+The node decides nothing: the replicas admit the update, and sign its acknowledgement once they have heard of its
+copies from the holders themselves.
+"""
+
+import asyncio
+import itertools
+from collections.abc import Awaitable, Callable
+
+from volary.client.store_client import StoreClient
+from volary.codec.layout import Layout
+from volary.codec.sparse import validate_payload
+from volary.concurrency import Batcher, cancel_tasks, retrieve_exception
+from volary.protocol.encoding import compute_hash
+from volary.protocol.errors import Reason, RefusalError, UnavailableError
+from volary.protocol.roster import Signed
+from volary.protocol.storage import MAX_BATCH_SIZE, Bundle, Registration, RegistrationResult
+from volary.protocol.update import compute_slice_root
+from volary.retry import retry_operation
+from volary.storage.scatter import Scatter
+from volary.store.shards.bundles import create_bundle
+from volary.store.submit.submission import RESPONSE_SECONDS
+
+MAX_SAVE_COUNT = 64
+"""Updates that are received and not yet acknowledged. A further upload is refused before its first byte is read."""
+SAVE_TIMEOUT_SECONDS = 20.0
+
+_REGISTRATION_CONCURRENCY = 8
+_REGISTRATION_RETRY_SECONDS = 5.0
+
+
+class StorageSubmissions:
+    def __init__(self, layout: Layout, client: StoreClient, scatter: Scatter) -> None:
+        self._layout = layout
+        self._client = client
+        self._scatter = scatter
+        self._saves: dict[str, tuple[str, asyncio.Task[Signed]]] = {}
+        """By trainer: the ID of the update that is being saved, and its task."""
+        self._batch_indices = itertools.count()
+        self._queues = {
+            is_stored: Batcher(self._send_batch, concurrency=_REGISTRATION_CONCURRENCY, max_batch_size=MAX_BATCH_SIZE)
+            for is_stored in (False, True)
+        }
+        """An admission does not wait behind registrations, which wait for etcd and for signatures."""
+
+    async def close(self) -> None:
+        await cancel_tasks(task for _, task in self._saves.values())
+        for queue in self._queues.values():
+            await queue.close()
+
+    async def submit_update(
+        self, update_id: str, admission: Registration, receive_payload: Callable[[], Awaitable[bytes]]
+    ) -> Signed:
+        """Return the acknowledgement. The caller has verified that the trainer has signed `admission.header`."""
+        trainer = admission.header.trainer
+        if (task := self._find_save(update_id, trainer)) is None:
+            if len(self._saves) >= MAX_SAVE_COUNT:
+                raise RefusalError(Reason.RATE_LIMITED, f"the node is saving {len(self._saves)} updates")
+            if acknowledgement := await self._register_update(admission):
+                return acknowledgement
+            payload = await receive_payload()
+            task = self._find_save(update_id, trainer) or self._start_save(update_id, admission, payload)
+        await asyncio.wait([task], timeout=RESPONSE_SECONDS)
+        if not task.done():
+            raise RefusalError(Reason.RATE_LIMITED, f"update {update_id} is received and queued; ask again")
+        return task.result()
+
+    def _find_save(self, update_id: str, trainer: str) -> asyncio.Task[Signed] | None:
+        saving_id, task = self._saves.get(trainer, (update_id, None))
+        if saving_id != update_id:
+            raise RefusalError(Reason.RATE_LIMITED, f"update {saving_id} of {trainer} is still being saved")
+        return task
+
+    def _start_save(self, update_id: str, admission: Registration, payload: bytes) -> asyncio.Task[Signed]:
+        """The task outlives its request, or a trainer could leave unreferenced slices by disconnecting."""
+        trainer = admission.header.trainer
+        task = asyncio.create_task(self._save_update(update_id, admission, payload))
+        task.add_done_callback(lambda _: retrieve_exception(self._saves.pop(trainer)[1]))
+        self._saves[trainer] = (update_id, task)
+        return task
+
+    async def _save_update(self, update_id: str, admission: Registration, payload: bytes) -> Signed:
+        bundle = await asyncio.to_thread(self._validate_and_split, admission, payload)
+        registration = Registration(admission.header, admission.signature, admission.payload_size, is_stored=True)
+        try:
+            async with asyncio.timeout(SAVE_TIMEOUT_SECONDS):
+                await self._scatter.store_bundle(update_id, bundle)
+                acknowledgement = await retry_operation(
+                    lambda: self._register_update(registration), _REGISTRATION_RETRY_SECONDS
+                )
+        except TimeoutError:
+            raise UnavailableError(f"update {update_id} was not saved within {SAVE_TIMEOUT_SECONDS} s") from None
+        if acknowledgement is None:
+            raise UnavailableError(f"a replica neither acknowledged nor refused update {update_id}")
+        return acknowledgement
+
+    def _validate_and_split(self, admission: Registration, payload: bytes) -> Bundle:
+        header = admission.header
+        if compute_hash(payload) != header.payload_hash:
+            raise RefusalError(Reason.ID_MISMATCH, f"the body does not have payload_hash {header.payload_hash}")
+        validate_payload(self._layout, payload)
+        bundle = create_bundle(self._layout, header, admission.signature, payload)
+        if not header.slice_root or compute_slice_root(bundle.piece_hashes) != header.slice_root:
+            raise RefusalError(Reason.ID_MISMATCH, f"the body does not have slice_root {header.slice_root!r}")
+        return bundle
+
+    async def _register_update(self, registration: Registration) -> Signed | None:
+        """Return None if the store needs the payload."""
+        result = await self._queues[registration.is_stored].enqueue(registration)
+        if refusal := result.refusal:
+            raise RefusalError(refusal.reason, refusal.message, refusal.expected)
+        return result.acknowledgement
+
+    async def _send_batch(self, registrations: list[Registration]) -> list[RegistrationResult]:
+        return await self._client.register_updates(registrations, next(self._batch_indices))

@@ -1,0 +1,66 @@
+"""Conversion between payloads and bundles of slices, and the check that a bundle is its trainer's. No I/O."""
+
+from collections.abc import Sequence
+
+import msgspec
+
+from volary.codec.layout import Layout
+from volary.codec.slicing import get_slice_count, hash_pieces, join_pieces, split_payload, verify_piece
+from volary.protocol.encoding import Buffer, compute_hash
+from volary.protocol.errors import IntegrityError
+from volary.protocol.placement import create_mask
+from volary.protocol.roster import Signature
+from volary.protocol.storage import Bundle
+from volary.protocol.update import UpdateHeader, compute_update_id, encode_envelope
+
+
+def get_full_mask(layout: Layout) -> int:
+    return (1 << get_slice_count(layout)) - 1
+
+
+def create_bundle(layout: Layout, header: UpdateHeader, signature: Signature, payload: Buffer) -> Bundle:
+    """Return the bundle of every slice. It is not verified."""
+    if not header.slice_root:
+        return Bundle(header, signature, [], [(0, memoryview(payload))])
+    pieces = split_payload(layout, payload)
+    return Bundle(
+        header, signature, hash_pieces(pieces), [(index, memoryview(item)) for index, item in enumerate(pieces)]
+    )
+
+
+def get_bundle_mask(layout: Layout, bundle: Bundle) -> int:
+    return create_mask(dict(bundle.pieces)) if bundle.header.slice_root else get_full_mask(layout)
+
+
+def select_pieces(bundle: Bundle, mask: int) -> Bundle:
+    """An update without `slice_root` stays whole, since no part of it can be verified."""
+    if not bundle.header.slice_root:
+        return bundle
+    pieces = [(index, piece) for index, piece in bundle.pieces if mask >> index & 1]
+    return msgspec.structs.replace(bundle, pieces=pieces)
+
+
+def merge_bundles(bundles: Sequence[Bundle]) -> Bundle:
+    """`bundles` are verified, and of one update."""
+    pieces = {index: piece for bundle in bundles for index, piece in bundle.pieces}
+    return msgspec.structs.replace(bundles[0], pieces=sorted(pieces.items()))
+
+
+def verify_pieces(layout: Layout, bundle: Bundle) -> str:
+    """Return the ID of the update that the pieces belong to, or raise IntegrityError. The signature is not checked."""
+    header = bundle.header
+    if not (pieces := dict(bundle.pieces)) or len(pieces) < len(bundle.pieces):
+        raise IntegrityError(f"a bundle of {header.trainer} has no piece, or one twice")
+    if header.slice_root:
+        for index, piece in bundle.pieces:
+            verify_piece(layout, header, bundle.piece_hashes, index, piece)
+    elif pieces.keys() != {0} or compute_hash(pieces[0]) != header.payload_hash:
+        raise IntegrityError(f"a bundle of {header.trainer} does not have payload_hash {header.payload_hash}")
+    return compute_update_id(header)
+
+
+def join_envelope(layout: Layout, bundle: Bundle) -> bytes:
+    """`bundle` has every slice."""
+    pieces = [piece for _, piece in sorted(bundle.pieces)]
+    payload = join_pieces(layout, pieces) if bundle.header.slice_root else pieces[0]
+    return encode_envelope(bundle.header, payload, bundle.signature)

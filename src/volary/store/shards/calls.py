@@ -1,0 +1,98 @@
+"""Calls to storage nodes, from a replica or from another storage node.
+
+Invariant: a request is sent only to a server whose certificate the current roster lists for that node, so a response
+is that node's own statement. A returned bundle is verified.
+"""
+
+import asyncio
+import functools
+import ssl
+from collections.abc import Sequence
+from typing import TypeVar
+
+from volary.client.transport import Request, Transport
+from volary.codec.layout import Layout
+from volary.concurrency import Batcher
+from volary.identity.certificates import STORAGE_DNS_NAME
+from volary.identity.signatures import Verifier
+from volary.protocol.encoding import decode_object, encode_object
+from volary.protocol.errors import IntegrityError, UnavailableError, VolaryError
+from volary.protocol.storage import BUNDLES_PATH, READS_PATH, Bundle
+from volary.store.ledger.membership import Membership
+from volary.store.shards.bundles import verify_pieces
+
+T = TypeVar("T")
+
+STALL_SECONDS = 3.0
+CALL_TIMEOUT_SECONDS = 60.0
+"""Ends a response that trickles."""
+
+_PUSH_CONCURRENCY = 4
+_MAX_PUSH_BYTES = 2 * 2**20
+
+
+def count_bundle_bytes(bundle: Bundle) -> int:
+    return sum(len(piece) for _, piece in bundle.pieces)
+
+
+class StorageCalls:
+    def __init__(self, layout: Layout, membership: Membership, context: ssl.SSLContext, verifier: Verifier) -> None:
+        self._layout = layout
+        self._membership = membership
+        self._verifier = verifier
+        self._transport = Transport(context, STORAGE_DNS_NAME, get_chain_id=lambda: verifier.chain_id)
+        self._pushes: dict[str, Batcher[Bundle, bool]] = {}
+
+    async def close(self) -> None:
+        for queue in self._pushes.values():
+            await queue.close()
+        await self._transport.aclose()
+
+    async def call_node(
+        self, node_id: str, path: str, message: object, response_type: type[T], stall_timeout: float = STALL_SECONDS
+    ) -> T:
+        """Raise UnavailableError for every failure."""
+        if (member := self._membership.storage_nodes.get(node_id)) is None:
+            raise UnavailableError(f"{node_id} is not a storage node in the roster")
+        request = Request("POST", path, encode_object(message), server_fingerprints=member.fingerprints)
+        try:
+            async with asyncio.timeout(CALL_TIMEOUT_SECONDS):
+                body = await self._transport.send_request(str(member.url), request, stall_timeout)
+            return decode_object(body, response_type)
+        except (VolaryError, TimeoutError) as error:
+            raise UnavailableError(f"{node_id} {path}: {str(error) or 'timeout'}") from error
+
+    def verify_bundle(self, bundle: Bundle) -> str:
+        """Return the update's ID, or raise IntegrityError."""
+        update_id = verify_pieces(self._layout, bundle)
+        self._verifier.verify_update(update_id, bundle.header.trainer, bundle.signature)
+        return update_id
+
+    def push_bundle(self, node_id: str, bundle: Bundle) -> asyncio.Future[bool]:
+        """The future tells whether the node has fsynced `bundle`."""
+        if node_id not in self._pushes:
+            self._pushes[node_id] = Batcher(
+                functools.partial(self._send_bundles, node_id),
+                concurrency=_PUSH_CONCURRENCY,
+                max_batch_size=_MAX_PUSH_BYTES,
+                get_size=count_bundle_bytes,
+            )
+        return self._pushes[node_id].enqueue(bundle)
+
+    async def _send_bundles(self, node_id: str, bundles: list[Bundle]) -> list[bool]:
+        try:
+            return [await self.call_node(node_id, BUNDLES_PATH, bundles, bool)] * len(bundles)
+        except UnavailableError:
+            return [False] * len(bundles)
+
+    async def read_bundles(self, node_id: str, masks: Sequence[tuple[str, int]]) -> list[Bundle]:
+        """`masks` pairs update IDs with slices. Return what the node holds of them."""
+        response = await self.call_node(node_id, READS_PATH, masks, list[Bundle | None])
+        bundles = [bundle for bundle in response if bundle is not None]
+        try:
+            update_ids = await asyncio.to_thread(lambda: set(map(self.verify_bundle, bundles)))
+        except IntegrityError as error:
+            raise UnavailableError(f"{node_id} sent an invalid bundle: {error}") from error
+        if not update_ids <= dict(masks).keys():
+            raise UnavailableError(f"{node_id} sent a bundle of an update that was not requested")
+        return bundles

@@ -1,0 +1,56 @@
+"""What each storage node has told this replica that it holds. No I/O.
+
+A node may lie about itself, which makes it one of the two nodes whose loss an update survives.
+"""
+
+import sys
+from collections.abc import Collection, Iterable, Mapping
+
+from volary.protocol.placement import COPY_COUNT, select_covered
+
+
+class Holdings:
+    def __init__(self, full_mask: int, max_update_count: int) -> None:
+        """`max_update_count` is per node, and bounds the memory that a lying one can occupy."""
+        self.full_mask = full_mask
+        self._max_update_count = max_update_count
+        self.masks: dict[str, dict[str, int]] = {}
+        """By node, and then by update ID."""
+        self.change_times: dict[str, float] = {}
+        """By update ID: when a node last reported it."""
+
+    def apply_changes(self, node_id: str, masks: Mapping[str, int], now: float) -> None:
+        node_masks = self.masks.setdefault(node_id, {})
+        for name, mask in masks.items():
+            if name in node_masks or len(node_masks) < self._max_update_count:
+                update_id = sys.intern(name)
+                node_masks[update_id], self.change_times[update_id] = mask & self.full_mask, now
+
+    def remove_node(self, node_id: str) -> None:
+        for update_id in self.masks.pop(node_id, {}):
+            if not any(update_id in masks for masks in self.masks.values()):
+                del self.change_times[update_id]
+
+    def remove_update(self, update_id: str) -> list[str]:
+        """Return the nodes that had reported it."""
+        self.change_times.pop(update_id, None)
+        return [node_id for node_id, masks in self.masks.items() if masks.pop(update_id, None) is not None]
+
+    def get_mask(self, node_id: str, update_id: str) -> int:
+        return self.masks[node_id].get(update_id, 0) if node_id in self.masks else 0
+
+    def find_scarce_slices(self, update_id: str, copy_count: int, node_ids: Collection[str] | None = None) -> int:
+        """Return the slices with fewer than `copy_count` copies on `node_ids`, by default on all nodes."""
+        masks = (masks.get(update_id, 0) for key, masks in self.masks.items() if node_ids is None or key in node_ids)
+        return self.full_mask & ~select_covered(filter(None, masks), copy_count)
+
+    def is_durable(self, update_id: str) -> bool:
+        return not self.find_scarce_slices(update_id, COPY_COUNT)
+
+    def select_sources(self, update_id: str, mask: int, node_ids: Iterable[str]) -> dict[str, int]:
+        """Divide the slices in `mask` among their first holders in `node_ids`. One without a holder is omitted."""
+        sources = {}
+        for node_id in node_ids:
+            if held := self.get_mask(node_id, update_id) & mask:
+                sources[node_id], mask = held, mask & ~held
+        return sources

@@ -1,0 +1,131 @@
+"""Follows the inventory of each storage node with a long poll, which is also its heartbeat.
+
+Invariant: a replica removes an update from its holdings before it releases it. A node deletes only what a majority
+of the replicas has released, so no majority can acknowledge an update by copies that are deleted.
+"""
+
+import asyncio
+import logging
+import math
+import time
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+
+from volary.concurrency import Notifier, cancel_tasks
+from volary.protocol.errors import UnavailableError
+from volary.protocol.monitoring import StorageNodeHealth
+from volary.protocol.storage import INVENTORY_PATH, InventoryChanges, InventoryQuery
+from volary.store.ledger.membership import Membership
+from volary.store.shards.calls import STALL_SECONDS, StorageCalls
+from volary.store.shards.holdings import Holdings
+
+_MIN_POLL_SECONDS = 0.04
+"""Lets changes form batches on a fast network."""
+_RETRY_SECONDS = 0.5
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass
+class _Follower:
+    log_id: str = ""
+    cursor: int = 0
+    releases: list[tuple[str, int]] = field(default_factory=list)
+    state: str = "starting"
+    free_disk_bytes: int | None = None
+    poll_time: float = -math.inf
+    """When the last poll that has ended began."""
+
+
+class Inventories:
+    def __init__(self, membership: Membership, calls: StorageCalls, holdings: Holdings) -> None:
+        self._membership = membership
+        self._calls = calls
+        self._holdings = holdings
+        self._followers: dict[str, _Follower] = {}
+        self._tasks: dict[str, asyncio.Task[None]] = {}
+        self._changed = Notifier()
+
+    async def close(self) -> None:
+        await cancel_tasks(self._tasks.values())
+
+    async def follow_roster(self) -> None:
+        """Start polling each new storage node, and forget the revoked ones."""
+        for node_id in self._membership.storage_nodes.keys() - self._tasks.keys():
+            follower = self._followers[node_id] = _Follower()
+            self._tasks[node_id] = asyncio.create_task(self._follow_node(node_id, follower))
+        for node_id, task in list(self._tasks.items()):
+            if task.done():
+                task.result()
+            if node_id not in self._membership.storage_nodes:
+                await cancel_tasks([task])
+                del self._tasks[node_id], self._followers[node_id]
+                self._holdings.remove_node(node_id)
+
+    def select_nodes(self, *states: str) -> frozenset[str]:
+        return frozenset(node_id for node_id in self._membership.storage_nodes if self._get_state(node_id) in states)
+
+    def _get_state(self, node_id: str) -> str:
+        return self._followers[node_id].state if node_id in self._followers else "starting"
+
+    def list_health(self) -> list[StorageNodeHealth]:
+        return [
+            StorageNodeHealth(
+                node_id,
+                str(member.url),
+                self._get_state(node_id),
+                len(self._holdings.masks.get(node_id, ())),
+                self._followers.get(node_id, _Follower()).free_disk_bytes,
+            )
+            for node_id, member in self._membership.storage_nodes.items()
+        ]
+
+    def release_updates(self, update_ids: Iterable[str]) -> None:
+        for update_id in update_ids:
+            for follower in map(self._followers.__getitem__, self._holdings.remove_update(update_id)):
+                follower.releases.append((update_id, follower.cursor))
+
+    async def wait_until(self, condition: Callable[[], bool], timeout: float) -> bool:
+        """Evaluate `condition` after each poll. Return False on timeout."""
+        deadline = time.monotonic() + timeout
+        while not condition():
+            if time.monotonic() >= deadline:
+                return False
+            await self._changed.wait(deadline - time.monotonic())
+        return True
+
+    async def refresh(self) -> bool:
+        """Wait for a new answer of each node that is reachable. Return whether every node has given one."""
+        start_time = time.monotonic()
+
+        def select_outdated() -> set[str]:
+            current_ids = {key for key, follower in self._followers.items() if follower.poll_time >= start_time}
+            return self._membership.storage_nodes.keys() - current_ids
+
+        await self.wait_until(lambda: select_outdated() <= self.select_nodes("unreachable"), 2 * STALL_SECONDS)
+        return not select_outdated() and not self.select_nodes("unreachable")
+
+    async def _follow_node(self, node_id: str, follower: _Follower) -> None:
+        while True:
+            start_time, interval = time.monotonic(), _MIN_POLL_SECONDS
+            try:
+                await self._poll_node(node_id, follower)
+            except UnavailableError as error:
+                if follower.state != "unreachable":
+                    logger.info("storage node is unreachable", extra={"node": node_id, "error": str(error)})
+                follower.state, interval = "unreachable", _RETRY_SECONDS
+            follower.poll_time = start_time
+            self._changed.notify_all()
+            await asyncio.sleep(start_time + interval - time.monotonic())
+
+    async def _poll_node(self, node_id: str, follower: _Follower) -> None:
+        query = InventoryQuery(follower.log_id, follower.cursor, follower.releases.copy())
+        changes = await self._calls.call_node(node_id, INVENTORY_PATH, query, InventoryChanges)
+        del follower.releases[: len(query.releases)]
+        if changes.log_id != follower.log_id:
+            follower.releases.clear()
+            self._holdings.remove_node(node_id)
+        self._holdings.apply_changes(node_id, changes.masks, time.monotonic())
+        follower.log_id, follower.cursor = changes.log_id, changes.cursor
+        follower.state = "disk_full" if changes.is_disk_full else "ready"
+        follower.free_disk_bytes = changes.free_disk_bytes

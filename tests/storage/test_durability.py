@@ -1,0 +1,111 @@
+"""Updates on storage nodes that fail, lose their disks, join and leave."""
+
+import shutil
+
+import pytest
+
+from tests.support.cluster import wait_until
+from tests.support.storage import ShardedCluster
+from volary.protocol.errors import UnavailableError
+from volary.store.config import RetentionConfig
+from volary.store.submit import payload_repair
+
+pytestmark = pytest.mark.integration
+
+
+async def test_an_acknowledged_update_survives_two_lost_disks_at_a_time(tmp_path):
+    async with ShardedCluster(tmp_path, replica_count=3) as cluster:
+        update_ids = await cluster.submit_updates(cluster.trainer_ids[:2])
+        assert min(map(cluster.count_copies, update_ids)) >= 3
+        for indices in ((0, 1), (2, 3), (4, 0)):
+            await cluster.stop_nodes(*indices, wipe=True)
+            await wait_until(lambda: min(map(cluster.count_copies, update_ids)) >= 3)
+            await cluster.start_nodes(*indices)
+        await cluster.stop_nodes(1, 2, wipe=True)
+        await cluster.check_merged([*update_ids, await cluster.submit_update(cluster.trainer_ids[2])])
+
+
+async def test_a_node_with_an_old_disk_is_brought_up_to_date_and_drops_expired_updates(tmp_path):
+    async with ShardedCluster(tmp_path, 3, retention=RetentionConfig(update_versions=1)) as cluster:
+        expired_ids = await cluster.submit_updates(cluster.trainer_ids[:3])
+        await cluster.check_merged(expired_ids)
+        shutil.copytree(cluster.get_slice_directory(0), tmp_path / "old")
+        retained_ids = await cluster.submit_updates(cluster.trainer_ids[:3])
+        await cluster.check_merged(retained_ids)
+        pending_id = await cluster.submit_update(cluster.trainer_ids[0])
+        await cluster.stop_nodes(0, wipe=True)
+        shutil.copytree(tmp_path / "old", cluster.get_slice_directory(0))
+        await cluster.start_nodes(0)
+        expected_ids = {*retained_ids, pending_id}
+        await wait_until(
+            lambda: all(node.log.list_changes(0).keys() == expected_ids for node in cluster.nodes.values())
+        )
+        await wait_until(lambda: min(map(cluster.count_copies, expected_ids)) == 3)
+
+
+async def test_the_replicas_take_over_when_fewer_than_three_nodes_remain(tmp_path):
+    async with ShardedCluster(tmp_path, 4) as cluster:
+        first_id = await cluster.submit_update(cluster.trainer_ids[0])
+        await cluster.stop_nodes(0, 1, wipe=True)
+        await wait_until(lambda: cluster.is_on_replica(first_id))
+        await cluster.stop_nodes(2, 3, wipe=True)
+        await cluster.check_merged([first_id, *await cluster.submit_updates(cluster.trainer_ids[1:3])])
+        status = await (await cluster.get_client(cluster.admin_id)).get_status()
+        assert "storage_node_not_ready" in {problem.code for problem in status.health.problems}
+        assert {node.state for node in status.storage.nodes} == {"unreachable"}
+
+
+async def test_an_update_on_unreachable_nodes_is_deferred_and_not_rejected(tmp_path, monkeypatch):
+    monkeypatch.setattr(payload_repair, "REUPLOAD_GRACE_SECONDS", 0.0)
+    async with ShardedCluster(tmp_path, 3) as cluster:
+        deferred_id = await cluster.submit_update(cluster.trainer_ids[0])
+        await cluster.stop_replica(0)
+        await cluster.stop_nodes(0, 1, 2)
+        await cluster.start_replicas(0)
+        await cluster.check_merged([await cluster.submit_update(key, False) for key in cluster.trainer_ids[1:]])
+        assert deferred_id in cluster.replicas[0].ledger.view.pending
+        await cluster.start_nodes(0, 1, 2)
+        await cluster.check_merged([deferred_id, *await cluster.submit_updates(cluster.trainer_ids[1:3])])
+
+
+async def test_a_trainer_uploads_an_update_again_that_every_node_has_lost(tmp_path):
+    async with ShardedCluster(tmp_path, 3) as cluster:
+        trainer = cluster.trainer_ids[0]
+        update_id, client = await cluster.submit_update(trainer), await cluster.get_client(trainer)
+        await cluster.stop_replica(0)
+        await cluster.stop_nodes(0, 1, 2, wipe=True)
+        await cluster.start_replicas(0)
+        await cluster.start_nodes(0, 1, 2)
+
+        async def is_reported_missing():
+            return (await client.get_outcome(update_id)).is_payload_missing
+
+        await wait_until(is_reported_missing)
+        await client.submit_update(*cluster.create_sliced_update(trainer), is_retry=True)
+        assert cluster.count_copies(update_id) == 3
+        await cluster.check_merged([update_id, *await cluster.submit_updates(cluster.trainer_ids[1:3])])
+
+
+async def test_nodes_join_and_leave_while_updates_are_pending(tmp_path):
+    async with ShardedCluster(tmp_path, 0) as cluster:
+        whole_id = await cluster.submit_update(cluster.trainer_ids[0], is_sliced=False)
+        await cluster.add_nodes(3)
+        sliced_id = await cluster.submit_update(cluster.trainer_ids[1])
+        assert cluster.count_copies(sliced_id) == 3
+        await cluster.add_nodes(3)
+        with pytest.raises(UnavailableError, match="at most two"):
+            await cluster.revoke_nodes(*range(6), timeout=0)
+        for indices in ((0, 1), (2,)):
+            await cluster.revoke_nodes(*indices)
+            await cluster.stop_nodes(*indices, wipe=True)
+            await wait_until(lambda: cluster.count_copies(sliced_id) == 3)
+        await cluster.check_merged([whole_id, sliced_id, await cluster.submit_update(cluster.trainer_ids[2])])
+
+
+async def test_a_node_with_a_full_disk_is_replaced(tmp_path):
+    async with ShardedCluster(tmp_path, 4) as cluster:
+        await cluster.stop_nodes(0)
+        await cluster.start_nodes(0, min_free_disk_bytes=2**53)
+        update_ids = await cluster.submit_updates(cluster.trainer_ids[:3])
+        assert (len(cluster.nodes[0].log), min(map(cluster.count_copies, update_ids))) == (0, 3)
+        await cluster.check_merged(update_ids)

@@ -1,0 +1,48 @@
+import itertools
+import random
+
+import pytest
+
+from volary.protocol.placement import assign_slices, list_slices, select_covered
+from volary.store.shards.holdings import Holdings
+
+
+def create_nodes(count):
+    return frozenset(f"bank{index}/storage" for index in range(count))
+
+
+@pytest.mark.parametrize(("slice_count", "node_count"), list(itertools.product((1, 4, 32), (3, 4, 5, 8, 14, 40))))
+def test_any_two_failures_move_only_their_own_copies_and_keep_the_balance(slice_count, node_count):
+    node_ids = create_nodes(node_count)
+    initial = assign_slices(slice_count, node_ids, node_ids)
+    for failed_ids in [(), *itertools.islice(itertools.combinations(sorted(node_ids), 2), 100)]:
+        available_ids = node_ids.difference(failed_ids)
+        masks, copy_count = assign_slices(slice_count, node_ids, available_ids), min(3, len(available_ids))
+        assert masks.keys() <= available_ids
+        assert all(sum(mask >> index & 1 for mask in masks.values()) == copy_count for index in range(slice_count))
+        assert all(not initial.get(node_id, 0) & ~masks.get(node_id, 0) for node_id in available_ids)
+        mean_count = slice_count * copy_count / len(available_ids)
+        assert max(mask.bit_count() for mask in masks.values()) < mean_count + (2 if failed_ids else 1)
+
+
+def test_coverage_equals_a_count_per_slice():
+    rng = random.Random(0)
+    for _ in range(200):
+        masks, copy_count = [rng.getrandbits(8) for _ in range(rng.randrange(7))], rng.randint(1, 3)
+        expected = [index for index in range(8) if sum(mask >> index & 1 for mask in masks) >= copy_count]
+        assert list_slices(select_covered(masks, copy_count)) == expected
+
+
+def test_one_node_cannot_make_an_update_durable_or_fill_the_memory():
+    holdings = Holdings(0b11, max_update_count=2)
+    for _ in range(3):
+        holdings.apply_changes("liar", {"a": 0xFF, "b": 0b11, "c": 0b11}, 0.0)
+    holdings.apply_changes("first", {"a": 0b11}, 0.0)
+    holdings.apply_changes("second", {"a": 0b01}, 0.0)
+    assert not holdings.is_durable("a")
+    assert holdings.change_times.keys() == {"a", "b"}
+    holdings.apply_changes("third", {"a": 0b10}, 0.0)
+    assert holdings.is_durable("a")
+    holdings.remove_node("liar")
+    assert not holdings.is_durable("a")
+    assert holdings.change_times.keys() == {"a"}

@@ -1,0 +1,142 @@
+"""What a storage node and a replica accept from each other and from members."""
+
+import asyncio
+
+import aiohttp
+import pytest
+from msgspec.structs import replace
+
+from tests.support.cluster import AGGREGATOR_ID, OBSERVER_ID, wait_until
+from tests.support.storage import ShardedCluster
+from volary.client.download import download_version
+from volary.identity.signatures import Signer
+from volary.identity.tls import create_client_context
+from volary.protocol import storage as messages
+from volary.protocol.errors import Reason, RefusalError, UnavailableError
+from volary.protocol.roster import Role, Signature
+from volary.protocol.storage import Registration
+from volary.protocol.update import UpdateStatement, compute_update_id
+from volary.storage import scatter
+from volary.store.retention import slices
+from volary.store.shards.bundles import create_bundle
+
+pytestmark = pytest.mark.integration
+
+NAME = "0" * 64
+ALLOWED_ROLES = {
+    ("PUT", f"/v1/updates/{NAME}"): {Role.TRAINER},
+    ("GET", f"/v1/uploads/{NAME}"): {Role.TRAINER},
+    ("POST", "/v1/warm-up"): {Role.TRAINER},
+    ("GET", f"/v1/blobs/update/{NAME}"): set(Role),  # It answers `bad_request`.
+    ("GET", "/v1/status"): set(Role),
+    ("GET", "/metrics"): set(Role),
+    ("POST", messages.BUNDLES_PATH): {Role.REPLICA, Role.STORAGE},
+    ("POST", messages.READS_PATH): {Role.REPLICA, Role.STORAGE},
+    ("POST", messages.COPIES_PATH): {Role.REPLICA},
+    ("POST", messages.INVENTORY_PATH): {Role.REPLICA},
+}
+
+
+def sign_update(cluster, header, signer_id=None):
+    signer = Signer(cluster.consortium.credentials[signer_id or header.trainer])
+    return Signature(signer.certificate, signer.sign(UpdateStatement(compute_update_id(header))).signature)
+
+
+async def test_each_role_reaches_exactly_its_endpoints(tmp_path):
+    async with ShardedCluster(tmp_path, 1) as cluster:
+        routes = [route for route in cluster.nodes[0].create_application().router.routes() if route.method != "HEAD"]
+        assert len(routes) == len(ALLOWED_ROLES)
+        members = {member.role: member_id for member_id, member in cluster.consortium.roster.members.items()}
+        assert members.keys() == set(Role)
+        for role, member_id in members.items():
+            context = create_client_context(cluster.consortium.credentials[member_id])
+            async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=context)) as session:
+                for (method, path), roles in ALLOWED_ROLES.items():
+                    url = cluster.storage_specs[0].url + path
+                    async with session.request(method, url, server_hostname="storage.volary.invalid") as response:
+                        expected = (200, 204, 400) if role in roles else (403,)
+                        assert response.status in expected, (role, path)
+                        assert "/blobs/" not in path or response.status == 400
+
+
+async def test_a_node_cannot_obtain_an_acknowledgement_without_three_copies(tmp_path, monkeypatch):
+    async with ShardedCluster(tmp_path, 3) as cluster:
+        header, payload = cluster.create_sliced_update(cluster.trainer_ids[0])
+        update_id, signature = compute_update_id(header), sign_update(cluster, header)
+        bundle, liar = create_bundle(cluster.layout, header, signature, payload), cluster.nodes[0]
+        for index in (0, 0, 1):
+            assert await liar.calls.push_bundle(cluster.get_node_id(index), bundle)
+        registration = Registration(header, signature, len(payload), is_stored=True)
+        forgery = replace(registration, signature=sign_update(cluster, header, cluster.trainer_ids[1]))
+        client = await cluster.get_client(cluster.get_node_id(0))
+        results = await client.register_updates([registration, forgery], 0)
+        assert [result.refusal.reason for result in results] == [Reason.UNAVAILABLE, Reason.SIGNATURE_INVALID]
+        assert not cluster.replicas[0].ledger.view.pending
+        assert not await liar.calls.push_bundle(cluster.get_node_id(2), replace(bundle, signature=forgery.signature))
+        monkeypatch.setattr(slices, "ABANDONED_SECONDS", 0.0)
+        await wait_until(lambda: not any(node.log.get_mask(update_id) for node in cluster.nodes.values()))
+
+
+async def test_a_false_refusal_only_sends_the_trainer_to_the_replicas(tmp_path):
+    async def refuse_update(*_):
+        raise RefusalError(Reason.TOO_STALE, "false")
+
+    async with ShardedCluster(tmp_path, 3) as cluster:
+        for node in cluster.nodes.values():
+            node.submissions.submit_update = refuse_update
+        assert cluster.is_on_replica(await cluster.submit_update(cluster.trainer_ids[0]))
+
+
+@pytest.mark.parametrize(
+    ("changes", "reason"),
+    [
+        ({"slice_root": NAME}, Reason.ID_MISMATCH),
+        ({"payload_hash": NAME}, Reason.ID_MISMATCH),
+        ({"sequence": 2}, Reason.SEQUENCE_MISMATCH),
+        ({"base_version": 5}, Reason.FUTURE_BASE),
+    ],
+)
+async def test_an_invalid_update_is_refused_and_stored_nowhere(tmp_path, changes, reason):
+    async with ShardedCluster(tmp_path, 3) as cluster:
+        header, payload = cluster.create_sliced_update(cluster.trainer_ids[0])
+        with pytest.raises(RefusalError) as error:
+            await (await cluster.get_client(header.trainer)).submit_update(replace(header, **changes), payload)
+        assert error.value.reason is reason
+        assert not any(len(node.log) for node in cluster.nodes.values())
+
+
+async def test_a_slow_node_is_replaced_for_its_slices(tmp_path, monkeypatch):
+    monkeypatch.setattr(scatter, "MIN_SLOW_SECONDS", 0.05)
+    async with ShardedCluster(tmp_path, 4) as cluster:
+        entry, slow_id = cluster.nodes[0], cluster.get_node_id(1)
+        push_bundle, silence = entry.calls.push_bundle, asyncio.get_running_loop().create_future()
+        entry.calls.push_bundle = lambda node_id, bundle: (
+            silence if node_id == slow_id else push_bundle(node_id, bundle)
+        )
+        header, payload = cluster.create_sliced_update(cluster.trainer_ids[0])
+        bundle = create_bundle(cluster.layout, header, sign_update(cluster, header), payload)
+        await entry.scatter.store_bundle(update_id := compute_update_id(header), bundle)
+        assert (len(cluster.nodes[1].log), cluster.count_copies(update_id)) == (0, 3)
+        await cluster.stop_nodes(2)
+        entry.calls.push_bundle = push_bundle
+        await cluster.stop_nodes(1)
+        with pytest.raises(UnavailableError):
+            await entry.scatter.store_bundle(update_id, bundle)
+
+
+async def test_downloads_come_from_the_nodes_and_survive_false_bytes(tmp_path):
+    async with ShardedCluster(tmp_path, 3) as cluster:
+        await cluster.check_merged(await cluster.submit_updates(cluster.trainer_ids[:3]))
+        *_, expected = await download_version(await cluster.connect(AGGREGATOR_ID), 1)
+        client = await cluster.get_client(OBSERVER_ID)
+        assert ((await download_version(client, 1))[-1] == expected).all()
+        for kind in ("delta", "chunk"):
+            registries = [node.metrics.registry for node in cluster.nodes.values()]
+            assert any(item.get_sample_value("volary_blob_sent_bytes_total", {"kind": kind}) for item in registries)
+
+        async def read_false_blob(*_):
+            return b"false"
+
+        for node in cluster.nodes.values():
+            node.cache.read_blob = read_false_blob
+        assert ((await download_version(client, 1))[-1] == expected).all()

@@ -1,0 +1,85 @@
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from tests.support.slices import SLICED_LAYOUT
+from volary.codec.slicing import compute_payload_root
+from volary.codec.sparse import encode_update
+from volary.protocol.encoding import compute_hash
+from volary.protocol.errors import IntegrityError, Reason, RefusalError
+from volary.protocol.roster import Signature
+from volary.protocol.update import UpdateHeader, compute_update_id, decode_envelope
+from volary.storage.slice_log import SliceLog
+from volary.store.shards.bundles import create_bundle, join_envelope, select_pieces, verify_pieces
+
+PAYLOAD = encode_update(SLICED_LAYOUT, np.random.default_rng(0).normal(size=SLICED_LAYOUT.size).astype(np.float32))
+HEADER = UpdateHeader("a/b", 1, 0, compute_hash(PAYLOAD), slice_root=compute_payload_root(SLICED_LAYOUT, PAYLOAD))
+UPDATE_ID = compute_update_id(HEADER)
+BUNDLE = create_bundle(SLICED_LAYOUT, HEADER, Signature(b"certificate", b"signature"), PAYLOAD)
+REPLICAS = ("r1", "r2", "r3")
+
+
+async def create_log(directory, *masks):
+    log = SliceLog(directory, SLICED_LAYOUT)
+    for mask in masks:
+        await log.store_bundles([(UPDATE_ID, select_pieces(BUNDLE, mask))])
+    return log
+
+
+async def test_records_of_one_update_join_after_a_restart(tmp_path):
+    first = await create_log(tmp_path, 0b0011, 0b1110)
+    log = await create_log(tmp_path)
+    assert log.log_id != first.log_id
+    assert log.list_changes(0) == {UPDATE_ID: 0b1111}
+    whole, part, unknown = await log.read_bundles([(UPDATE_ID, 0b1111), (UPDATE_ID, 0b0100), ("0" * 64, 1)])
+    assert decode_envelope(join_envelope(SLICED_LAYOUT, whole)) == (HEADER, PAYLOAD)
+    assert (list(dict(part.pieces)), unknown) == ([2], None)
+
+
+async def test_a_damaged_record_leaves_the_inventory(tmp_path):
+    log = await create_log(tmp_path, 0b0011, 0b1100)
+    (path,) = tmp_path.glob("*.log")
+    data, cursor = bytearray(path.read_bytes()), log.cursor
+    data[-100] ^= 1
+    path.write_bytes(data)
+    (bundle,) = await log.read_bundles([(UPDATE_ID, 0b1111)])
+    assert sorted(dict(bundle.pieces)) == [0, 1]
+    assert log.list_changes(cursor) == {UPDATE_ID: 0b0011}
+
+
+async def test_deletion_needs_a_majority_of_releases_after_the_last_write(tmp_path):
+    log = await create_log(tmp_path, 0b0011)
+    old_cursor = log.cursor
+    for replica_id in ("r1", "r1", "revoked"):
+        await log.release_updates([(UPDATE_ID, old_cursor)], replica_id, REPLICAS)
+    await log.store_bundles([(UPDATE_ID, select_pieces(BUNDLE, 0b0011))])
+    await log.release_updates([(UPDATE_ID, log.cursor)], "r2", REPLICAS)
+    await log.release_updates([(UPDATE_ID, old_cursor)], "r3", REPLICAS)
+    assert log.get_mask(UPDATE_ID) == 0b0011
+    await log.release_updates([(UPDATE_ID, log.cursor)], "r3", REPLICAS)
+    assert await log.read_bundles([(UPDATE_ID, 0b1111)]) == [None]
+
+
+async def test_a_full_disk_refuses_slices(tmp_path):
+    log = SliceLog(tmp_path, SLICED_LAYOUT, min_free_bytes=2**60)
+    with pytest.raises(RefusalError) as error:
+        await log.store_bundles([(UPDATE_ID, BUNDLE)])
+    assert (error.value.reason, len(log)) == (Reason.DISK_FULL, 0)
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {"pieces": []},
+        {"pieces": BUNDLE.pieces[:1] * 2},
+        {"pieces": [(0, BUNDLE.pieces[1][1])]},
+        {"pieces": [(4, BUNDLE.pieces[0][1])]},
+        {"pieces": [(-1, BUNDLE.pieces[3][1])]},
+        {"piece_hashes": BUNDLE.piece_hashes[::-1]},
+        {"header": replace(HEADER, slice_root="")},
+    ],
+)
+def test_an_altered_bundle_does_not_verify(changes):
+    assert verify_pieces(SLICED_LAYOUT, BUNDLE) == UPDATE_ID
+    with pytest.raises(IntegrityError):
+        verify_pieces(SLICED_LAYOUT, replace(BUNDLE, **changes))

@@ -1,0 +1,13 @@
+"""`StorageNodes` for a roster without storage nodes, with no transport and no event loop."""
+
+from types import SimpleNamespace
+
+from volary.store.shards.holdings import Holdings
+from volary.store.shards.nodes import StorageNodes
+
+
+class NoStorageNodes(StorageNodes):
+    def __init__(self):
+        self._membership = SimpleNamespace(storage_nodes={})
+        self.holdings = Holdings(full_mask=1, max_update_count=0)
+        self.inventories = SimpleNamespace(select_nodes=lambda *_: frozenset())
