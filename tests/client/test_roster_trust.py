@@ -26,7 +26,8 @@ class Store:
         self.consortium = provision_consortium(directory, specs, {"weight": np.zeros(1, np.float32)})
         self.rosters, self.served_indices = [], {}
         verifier = Verifier(self.consortium.credentials["x/admin"].authority_certificate)
-        self.trust = RosterTrust(verifier, self.read_path, lambda: REPLICA_IDS[:3])
+        self.create_trust = lambda: RosterTrust(verifier, self.read_path, lambda: REPLICA_IDS[:3], directory / "a.crt")
+        self.trust = self.create_trust()
 
     def get_signer(self, name):
         return Signer(self.consortium.credentials[f"{name}/admin" if name in "xyz" else f"{name}/store"])
@@ -93,3 +94,26 @@ async def test_revoked_admin_cannot_replace_the_trusted_roster(store, forged_nam
     with pytest.raises(SignatureError, match="roster 2 is not signed by an admin"):
         await store.verify_head("a")
     assert store.trust.trusted.number == 1
+
+
+@pytest.mark.parametrize("is_own_change", [False, True])
+async def test_later_process_accepts_no_majority_of_revoked_replicas_and_no_revoked_admin(store, is_own_change):
+    store.append_roster("abcxy", "x")
+    await store.verify_head("ab")
+    store.trust.save_roster()
+    for names in ("abcdx", "bcdx", "cdx"):
+        store.append_roster(names, "x")
+    if is_own_change:
+        store.trust.record_commit(store.rosters[-1])
+    else:
+        await store.trust.fetch_roster("c/store")
+    store.trust.save_roster()
+    store.served_indices["a/store"], store.trust = 0, store.create_trust()
+    with pytest.raises(UnavailableError, match="valid signatures of 0 "):
+        await store.verify_head("ab")
+    store.append_roster("aby", "y")
+    store.trust = store.create_trust()
+    with pytest.raises(SignatureError, match="not signed by an admin"):
+        await store.verify_head("ba")
+    store.served_indices["c/store"], store.trust = 3, store.create_trust()
+    assert await store.verify_head("cd") == HEAD

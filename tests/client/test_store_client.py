@@ -13,7 +13,7 @@ from tests.support.proxy import Proxy
 from tests.support.trainers import SINGLE_UPDATE
 from volary.client import failover, hedging, upload_path
 from volary.client.replica_list import ReplicaList
-from volary.client.roster_trust import TrustedRoster
+from volary.client.saved_roster import TrustedRoster
 from volary.client.store_client import ForkError, StoreClient
 from volary.codec.snapshot import compress_chunk
 from volary.concurrency import cancel_tasks

@@ -16,8 +16,8 @@ from volary.protocol.chain import RejectedUpdate, VersionRecord
 from volary.protocol.encoding import compute_hash, decode_object, encode_object
 from volary.protocol.errors import InputError, Reason, RefusalError
 from volary.protocol.messages import Acknowledgement
-from volary.protocol.roster import Parameters
-from volary.protocol.update import compute_update_id
+from volary.protocol.roster import Parameters, Signature
+from volary.protocol.update import UpdateStatement, compute_update_id, decode_envelope, encode_envelope
 from volary.store.config import RetentionConfig
 from volary.trainer.state import ACKNOWLEDGEMENTS_FILE_NAME, StateDirectory
 
@@ -173,3 +173,22 @@ def test_recomputation_covers_what_is_retained_and_readable(cluster, run_volary)
     assert json.loads(run_volary("audit observer.toml --json"))["recomputed_versions"] == []
     with pytest.raises(InputError, match="role"):
         run_volary("audit observer.toml --recompute 6")
+
+
+@pytest.mark.parametrize(("fault", "count"), [("missing", 99), ("of another update", 99), ("missing", 1)])
+def test_update_without_its_trainers_signature_is_found_unless_a_copy_has_it(store, client, fault, count):
+    update_id, get_blob, served = client.record.merged[0].update_id, client.get_blob, []
+
+    async def get_altered_blob(kind, name):
+        data = await get_blob(kind, name)
+        if name != update_id or len(served) >= count:
+            return data
+        served.append(name)
+        header, payload = decode_envelope(data)
+        signed = Signer(store.consortium.credentials[header.trainer]).sign(UpdateStatement(OTHER_HASH))
+        signature = None if fault == "missing" else Signature(signed.certificate, signed.signature)
+        return encode_envelope(header, payload, signature)
+
+    client.get_blob = get_altered_blob
+    assert find_codes(store, client, recomputed_versions=[HEAD_VERSION]) == ({"wrong_version"} if count > 1 else set())
+    assert served

@@ -15,6 +15,7 @@ import pytest
 from tests.support.etcd import find_etcd
 from tests.support.ports import reserve_port_offset
 from volary.testbed.network import Network
+from volary.trainer.version_mark import delete_marks
 
 pytestmark = pytest.mark.integration
 
@@ -39,6 +40,7 @@ def run_script(script, directory):
     finally:
         with contextlib.suppress(ProcessLookupError):
             os.killpg(process.pid, signal.SIGKILL)
+        delete_marks(directory)
     assert process.wait() == 0, output_path.read_text()
     return output_path.read_text()
 
@@ -56,7 +58,8 @@ def test_walkthrough_trains_a_model_that_passes_the_audit(tmp_path):
     fraud_rate = read_figures("fraud_count")[0] / read_figures("record_count")[0]
     assert read_figures("auprc")[0] > 10 * fraud_rate
     assert output.count("Audit passed.") + output.count("Audit incomplete: no finding") == 2
-    assert read_figures("Acknowledgements")[0] > 0 and read_figures("Recomputed")[1] > 0
+    assert re.search("^Verified .* as signed by west/aggregator$", output, re.MULTILINE)
+    assert max(read_figures("Acknowledgements")) > 0 and read_figures("Recomputed")[0] > 0
     assert re.search("^Verified .* as signed by north/store$", output, re.MULTILINE)
     assert re.search("^(merged into|rejected in) version", output, re.MULTILINE)
     assert "the data was refreshed" in output

@@ -201,6 +201,7 @@ def test_one_corrupt_read_reports_every_corrupt_blob_of_the_pack(tmp_path):
 async def test_readiness_does_not_wait_for_the_routine_rate_of_the_scrub(tmp_path, monkeypatch):
     monkeypatch.setattr("volary.store.retention.scrubbing.MIN_PAUSE_SECONDS", 600)
     monkeypatch.setattr("volary.store.retention.scrubbing._MIN_SECONDS_PER_BLOB", 600)
+    monkeypatch.setattr("volary.store.retention.scrubbing.SCRUB_BYTES_PER_SECOND", 1e-3)
     monkeypatch.setattr("volary.store.retention.scrubbing._BATCH_SIZE", 2)
     directory = BlobDirectory(tmp_path)
     blobs = [Blob(BlobKind.DELTA, compute_hash(data), memoryview(data)) for data in map(str.encode, "abcdefg")]

@@ -24,6 +24,7 @@ from volary.store.server.process import initialize_store, run_store
 from volary.store.supervisor.cluster_api import apply_operation
 from volary.store.supervisor.messages import ListMembers, RemoveMember
 from volary.testbed.network import Network
+from volary.trainer.version_mark import delete_marks
 
 AGGREGATOR_ID = "operator/aggregator"
 OBSERVER_ID = "operator/observer"
@@ -99,6 +100,7 @@ class Cluster(contextlib.AsyncExitStack):
             MemberSpec(OBSERVER_ID, Role.OBSERVER),
         ]
         self.consortium = provision_consortium(directory / "consortium", members, self.tensors, parameters, application)
+        self.callback(delete_marks, directory)
         self.admin_id = self.consortium.admin_id
         self.urls = tuple(spec.url for spec in self.replica_specs)
         self._store_options = store_options

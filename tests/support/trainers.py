@@ -22,7 +22,6 @@ SINGLE_UPDATE = Parameters(buffer_size=1, max_byzantine_count=0, rule="mean")
 def create_trainer_config(cluster, index=0, **fields):
     member_id = cluster.trainer_ids[index]
     defaults = {"replica_urls": cluster.urls, "state_directory": cluster.directory / "state" / member_id}
-    defaults["min_submit_interval_seconds"] = 1e6  # No test depends on the time between two of its calls.
     return volary.TrainerConfig(credentials=cluster.consortium.credentials[member_id], **defaults | fields)
 
 

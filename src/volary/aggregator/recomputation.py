@@ -4,6 +4,7 @@ import functools
 from collections.abc import Sequence
 
 from volary.aggregation.registry import RULES
+from volary.aggregator.update_signatures import ForgedUpdateError, verify_update_signature
 from volary.aggregator.worker import FalseEntryError, compute_version
 from volary.client.download import download_version
 from volary.client.store_client import StoreClient
@@ -36,7 +37,7 @@ async def find_mismatch(client: StoreClient, encoded_manifest: bytes, thread_cou
         return "it has no seal"
     try:
         recomputed = await recompute_manifest(client, manifest, thread_count)
-    except (FalseEntryError, InputError) as error:
+    except (FalseEntryError, ForgedUpdateError, InputError) as error:
         return str(error)
     if recomputed == encoded_manifest:
         return await find_rollback_mismatch(client, manifest)
@@ -83,7 +84,11 @@ async def recompute_manifest(client: StoreClient, manifest: Manifest, thread_cou
 
     async def read_blobs(kind: BlobKind, names: Sequence[str]) -> list[bytes]:
         try:
-            return await read_remote_blobs(client, kind, names)
+            blobs = await read_remote_blobs(client, kind, names)
+            if kind is BlobKind.UPDATE:
+                for update_id, envelope in zip(names, blobs, strict=True):
+                    await verify_update_signature(client, seal, update_id, envelope)
+            return blobs
         except RefusalError as error:
             if kind is not BlobKind.CHAIN and error.reason is Reason.NOT_FOUND:
                 description = "every payload" if kind is BlobKind.UPDATE else "the parent's delta"

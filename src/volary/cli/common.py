@@ -57,7 +57,10 @@ def create_verifier(path: Path) -> Verifier:
 def run_with_client(config: ClientConfig, timeout: float, operation: Callable[[StoreClient], Awaitable[T]]) -> T:
     async def run_operation() -> T:
         async with StoreClient(config, timeout) as client:
-            return await operation(client)
+            try:
+                return await operation(client)
+            finally:
+                client.save_roster()
 
     with report_system_errors():
         return asyncio.run(run_operation())

@@ -4,7 +4,7 @@ from collections.abc import Set
 
 import msgspec
 
-from volary.client.roster_trust import TrustedRoster
+from volary.client.saved_roster import TrustedRoster
 from volary.protocol.roster import Role, Roster
 
 

@@ -2,17 +2,18 @@
 
 Invariant: the trusted roster is signed by an admin. It is replaced only by one with a higher number whose signer it
 lists as an admin, directly or through the rosters in between, or by the authority's first roster of an epoch. So no
-replica and no revoked admin can replace it.
+replica and no revoked admin can replace it. The first trusted roster is the saved one. Only without that file is it
+a replica's.
 """
 
 import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable, Collection
+from pathlib import Path
 from typing import TypeAlias, TypeVar
 
-import msgspec
-
 from volary.client.responses import decode_json
+from volary.client.saved_roster import TrustedRoster, get_roster_path, read_trusted_roster, write_trusted_roster
 from volary.identity.certificates import read_fingerprint
 from volary.identity.roster import compute_roster_hash, validate_roster_change
 from volary.identity.signatures import MissingQuorumError, SignatureError, Verifier
@@ -27,28 +28,15 @@ T = TypeVar("T")
 FetchBlob: TypeAlias = Callable[[BlobKind, str], Awaitable[bytes]]
 
 
-class TrustedRoster(msgspec.Struct, frozen=True):
-    """The part of a roster that decides what a client accepts. A trainer saves it."""
-
-    number: int
-    quorum: Quorum
-    admin_fingerprints: frozenset[str]
-
-    @classmethod
-    def from_roster(cls, roster: Roster) -> "TrustedRoster":
-        admins = roster.select_members(Role.ADMIN).values()
-        fingerprints = frozenset(fingerprint for member in admins for fingerprint in member.fingerprints)
-        return cls(roster.number, Quorum.from_roster(roster), fingerprints)
-
-
 class RosterTrust:
     def __init__(
         self,
         verifier: Verifier,
         read_path: Callable[[str, str], Awaitable[bytes]],
         list_urls: Callable[[], Collection[str]],
+        certificate_path: Path,
     ) -> None:
-        """`read_path(url, path)` sends one GET request to one replica."""
+        """`read_path(url, path)` sends one GET request to one replica. `certificate_path` locates the saved roster."""
         self.trusted: TrustedRoster | None = None
         self.signed_roster: Signed | None = None
         """Of `trusted`, unless that was loaded from a file without it."""
@@ -57,6 +45,24 @@ class RosterTrust:
         self._verifier = verifier
         self._read_path = read_path
         self._list_urls = list_urls
+        self._certificate_path = certificate_path
+        self._committed: TrustedRoster | None = None
+
+    def record_commit(self, signed: Signed) -> None:
+        """The store has accepted this client's own roster `signed`, whose new replica may not have started yet."""
+        self._committed = TrustedRoster.from_roster(decode_object(signed.body, Roster))
+
+    def save_roster(self) -> None:
+        """Replace the saved roster if a later one is known. The directory may be read-only."""
+        known = [item for item in (self.trusted, self._committed) if item is not None]
+        if known and self._verifier.chain_id is not None:
+            newest = max(known, key=lambda item: item.number)
+            with contextlib.suppress(OSError):
+                if (saved := read_trusted_roster(path := self._get_path())) is None or saved.number < newest.number:
+                    write_trusted_roster(path, newest)
+
+    def _get_path(self) -> Path:
+        return get_roster_path(self._certificate_path, self._verifier.chain_id or "")
 
     async def verify_statement(self, signed: Signed, body_type: type[T], url: str) -> T:
         """Return the body of the quorum certificate `signed`. The replica at `url` sent it, and may have a new roster.
@@ -108,6 +114,7 @@ class RosterTrust:
     async def adopt_roster(self, signed: Signed, fetch_blob: FetchBlob) -> Roster:
         """Return the body of `signed`, and trust it unless it is older. Raise IntegrityError if it is unauthorized."""
         roster, _ = self._verifier.verify(signed, Roster, Role.ADMIN)
+        self.trusted = self.trusted or read_trusted_roster(self._get_path())
         if self.trusted is not None and roster.number > self.trusted.number:
             await self._verify_succession(self.trusted, signed, roster, fetch_blob)
         candidate = TrustedRoster.from_roster(roster)

@@ -123,7 +123,9 @@ class StoreClient:
         self.encode_report: Callable[[], str] = str
         """Returns the `HeadQuery.report` of each poll."""
         self._signer = Signer(config.credentials)
-        self._trust = RosterTrust(self.verifier, self._read_path, lambda: self.replicas.urls)
+        self._trust = RosterTrust(
+            self.verifier, self._read_path, lambda: self.replicas.urls, config.credentials.certificate
+        )
         self._replica_list = ReplicaList()
         self._cached_manifest = b""
         self._fresh_head_time = -math.inf
@@ -456,6 +458,11 @@ class StoreClient:
             await self._call(request)  # That replica is the quorum, and one that it adds has not started yet.
         else:
             await self._apply_change(request, lambda state: self._is_roster_ancestor(signed, state.roster_hash))
+        self._trust.record_commit(signed)
+
+    def save_roster(self) -> None:
+        """Make the member's later clients start from the newest roster that this one knows."""
+        self._trust.save_roster()
 
     async def is_roster_committed(self, signed: Signed) -> bool:
         return await self._is_roster_ancestor(signed, (await self.get_state()).roster_hash)

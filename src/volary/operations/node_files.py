@@ -1,6 +1,6 @@
-"""A node's files. They share a directory and a stem: STEM.key, STEM.csr, STEM.crt and STEM.toml.
+"""A node's files. They share a directory and a stem: STEM.key, STEM.csr, STEM.crt, STEM.roster and STEM.toml.
 
-A successor model NAME shares the key and certificate, and adds STEM-NAME.toml.
+A successor model NAME shares the key and certificate, and adds STEM-NAME.roster and STEM-NAME.toml.
 """
 
 import ipaddress
@@ -12,6 +12,7 @@ from urllib.parse import urlsplit
 
 from msgspec.structs import replace
 
+from volary.client.saved_roster import TrustedRoster, get_roster_path, write_trusted_roster
 from volary.configuration import ClientConfig, Credentials, Section, load_config, save_config
 from volary.files import TEMPORARY_SUFFIX, create_directory, write_file_atomically
 from volary.identity.certificates import (
@@ -161,11 +162,17 @@ def write_node_files(applicant: Applicant, authority: Authority, chain: Chain) -
     directory, stem = applicant.path.parent, applicant.path.stem
     write_file_atomically(directory / AUTHORITY_CERTIFICATE_NAME, encode_pem(authority.certificate), PUBLIC_FILE_MODE)
     copy_genesis_directory(directory, applicant.member_id, chain)
+    write_roster_file(directory, stem, chain)
     path = get_config_path(directory, stem, chain.chain_id)
     # Release 0.6.0 left an empty file on a full disk.
     if not path.exists() or path.stat().st_size == 0:
         write_node_config(directory, stem, applicant.member_id, chain)
     return path
+
+
+def write_roster_file(directory: Path, stem: str, chain: Chain) -> None:
+    path = get_roster_path(directory / f"{stem}.crt", chain.chain_id)
+    write_trusted_roster(path, TrustedRoster.from_roster(chain.roster))
 
 
 def _get_suffix(chain_id: str) -> str:

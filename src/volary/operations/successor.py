@@ -27,6 +27,7 @@ from volary.operations.node_files import (
     get_genesis_name,
     list_replica_addresses,
     write_node_config,
+    write_roster_file,
 )
 from volary.operations.sibling_chains import check_addresses_unused, read_sibling_rosters
 from volary.protocol.errors import InputError
@@ -77,6 +78,7 @@ def create_successor(
         for member_id, (directory, stem) in locations.items():
             create_directory(directory)
             copy_genesis_directory(directory, member_id, chain)
+            write_roster_file(directory, stem, chain)
             write_node_config(directory, stem, member_id, chain)
         pending_directory.replace(genesis_directory)
         sync_directory(admin_directory)

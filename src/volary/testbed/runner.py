@@ -50,6 +50,7 @@ from volary.testbed.reporting.display import show_progress, write_plot
 from volary.testbed.reporting.report import Measurements, Report, create_report
 from volary.testbed.scenario.spec import Scenario
 from volary.testbed.scenario.topology import Topology
+from volary.trainer.version_mark import delete_marks
 
 _STORE_TIMEOUT_SECONDS = 120.0
 """For the store to serve version 0 at the start, and to answer every outcome lookup at the end."""
@@ -176,7 +177,12 @@ class _Run:
 
     async def measure(self, network: Network, history: HistoryWriter) -> Measurements:
         module_names = [TRAINER_MODULE, get_module_name(self._scenario.model.name)]
-        async with open_process_pool(module_names) as pool, run_in_background(self._raise_fatal_exit()):
+        async with (
+            contextlib.AsyncExitStack() as stack,
+            open_process_pool(module_names) as pool,
+            run_in_background(self._raise_fatal_exit()),
+        ):
+            stack.callback(delete_marks, self._paths.state / "consortium")
             cluster = Cluster(
                 scenario=self._scenario,
                 workload=self._workload,

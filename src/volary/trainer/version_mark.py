@@ -6,6 +6,7 @@ the memory does, but its revert steps the wall clock. Without a valid mark, the 
 """
 
 import contextlib
+import fnmatch
 import os
 import secrets
 import struct
@@ -36,7 +37,7 @@ class VersionMark:
         self._clock_offset = get_clock_offset()
         self._lock = threading.Lock()
         self._descriptor: int | None = None
-        path = SHARED_MEMORY_DIRECTORY / (_PREFIX + compute_hash(certificate)[:32])
+        path = _get_mark_path(certificate)
         with contextlib.suppress(OSError, struct.error):
             if not path.exists():
                 _delete_old_marks()
@@ -70,6 +71,18 @@ class VersionMark:
                 os.pwrite(self._descriptor, _FORMAT.pack(self.run_id.encode(), self._clock_offset, self.version), 0)
             except OSError:
                 os.ftruncate(self._descriptor, 0)
+
+
+def _get_mark_path(certificate: bytes) -> Path:
+    return SHARED_MEMORY_DIRECTORY / (_PREFIX + compute_hash(certificate)[:32])
+
+
+def delete_marks(directory: Path) -> None:
+    """For a temporary consortium that has stopped, with its certificates below `directory`."""
+    for parent, _, names in os.walk(directory):
+        for name in fnmatch.filter(names, "*.crt"):
+            with contextlib.suppress(OSError):
+                _get_mark_path(Path(parent, name).read_bytes()).unlink()
 
 
 def get_clock_offset() -> float:

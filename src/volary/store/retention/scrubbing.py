@@ -16,7 +16,7 @@ MIN_PAUSE_SECONDS = 10.0
 MAX_PAUSE_SECONDS = 600.0
 _POLL_SECONDS = 0.5
 _MIN_SECONDS_PER_BLOB = 0.005
-"""Limits the CPU time of a routine pass over small blobs. It does not apply while readiness waits for the pass."""
+"""Limits the CPU time of a routine pass over small blobs."""
 _BATCH_SIZE = 64
 """Blobs per call of a worker thread. On a busy replica, each call waits for the event loop."""
 
@@ -36,17 +36,26 @@ class Scrubber:
         return self._blobs.directory.count_corrupt_blobs() == self._covered_corruption_count
 
     async def scrub_retained_blobs(self) -> None:
+        """While readiness waits for a pass, it uses half of the time instead of the routine rate."""
         start_time, corruption_count = time.monotonic(), self._blobs.directory.count_corrupt_blobs()
+        is_routine = self.is_clean
         for kind in BlobKind:
             names = list(await self._blobs.list_local_names(kind))
             while names:
-                batch = await asyncio.to_thread(self._blobs.directory.read_blobs, kind, names[:_BATCH_SIZE])
+                batch, seconds = await asyncio.to_thread(self._read_batch, kind, names[:_BATCH_SIZE])
                 del names[: len(batch)]
-                await _limit_rate(batch, _MIN_SECONDS_PER_BLOB if self.is_clean else 0.0)
+                if is_routine and not self.is_clean:
+                    return  # The blobs that were read before the finding may have been damaged with it.
+                await (_limit_rate(batch) if is_routine else asyncio.sleep(seconds))
         self._covered_corruption_count = corruption_count
         end_time = time.monotonic() + _get_pause_seconds(start_time)
         while self.is_clean and time.monotonic() < end_time:
             await asyncio.sleep(_POLL_SECONDS)
+
+    def _read_batch(self, kind: BlobKind, names: Sequence[str]) -> tuple[list[bytes | None], float]:
+        """Also return the duration, which omits the wait for the event loop."""
+        start_time = time.monotonic()
+        return self._blobs.directory.read_blobs(kind, names), time.monotonic() - start_time
 
     async def scrub_history(self, head_version: int) -> None:
         """Covers the packs and the index of the hot versions. A pass is slow, so it is separate from the other."""
@@ -62,7 +71,7 @@ class Scrubber:
                     self._repair.missing_versions.add(version)
                 elif name == record_hash:
                     self._chain.verify_outcomes(version, blob)
-                await _limit_rate([blob], _MIN_SECONDS_PER_BLOB)
+                await _limit_rate([blob])
         self._repair.checked_rosters.clear()
         await asyncio.sleep(_get_pause_seconds(start_time))
 
@@ -71,6 +80,6 @@ def _get_pause_seconds(start_time: float) -> float:
     return min(max(MIN_PAUSE_SECONDS, 2 * (time.monotonic() - start_time)), MAX_PAUSE_SECONDS)
 
 
-async def _limit_rate(blobs: Sequence[bytes | None], min_seconds_per_blob: float) -> None:
+async def _limit_rate(blobs: Sequence[bytes | None]) -> None:
     size = sum(len(blob or b"") for blob in blobs)
-    await asyncio.sleep(max(len(blobs) * min_seconds_per_blob, size / SCRUB_BYTES_PER_SECOND))
+    await asyncio.sleep(max(len(blobs) * _MIN_SECONDS_PER_BLOB, size / SCRUB_BYTES_PER_SECOND))

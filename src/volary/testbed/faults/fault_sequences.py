@@ -67,7 +67,7 @@ async def _isolate_next_payload(fault: Fault) -> Outcome:
     holder, *others = fault.rng.sample(replicas, len(replicas))
     try:
         await _kill_nodes(others[: len(others) // 2])
-        update_id = await _wait_for_acknowledgement(fault)
+        update_id = await _wait_for_pending_update(fault, holder)
         await _kill_nodes([fault.node, *replicas])
         for node in others:
             _corrupt_payload(node, update_id)
@@ -100,7 +100,8 @@ async def _run_without_payloads(node: Node) -> AsyncIterator[None]:
         hidden_path.rename(path)
 
 
-async def _wait_for_acknowledgement(fault: Fault) -> str:
+async def _wait_for_pending_update(fault: Fault, replica: Node) -> str:
+    """An acknowledgement can follow the commit, as when a restarted trainer repeats its last update."""
     follower = LineFollower(fault.cluster.paths.history)
 
     def find_update_id() -> str | None:
@@ -108,7 +109,11 @@ async def _wait_for_acknowledgement(fault: Fault) -> str:
         events = [msgspec.json.decode(line, type=AckEvent) for line in lines]
         return next((event.update_id for event in events if event.trainer == fault.node.member_id), None)
 
-    return await wait_for_effect(find_update_id, "an acknowledgement", _ACKNOWLEDGEMENT_POLL_SECONDS)
+    for _ in range(_MAX_ATTEMPT_COUNT):
+        update_id = await wait_for_effect(find_update_id, "an acknowledgement", _ACKNOWLEDGEMENT_POLL_SECONDS)
+        if (await fault.probes[replica.member_id].wait_for_outcome(update_id)).state is UpdateState.PENDING:
+            break
+    return update_id
 
 
 async def _wait_for_merge(fault: Fault, head_version: int) -> None:
