@@ -22,11 +22,23 @@ an admin's `set -f` from an enrolment, and would have delayed that too.
 The count must include the buffer itself, or 1,195 trainers that start together would be merged under f = 1. A seal normally cuts the inbox at its own revision, which can hold
 updates that the sealing replica has not seen. While f is below the ceiling, it cuts at the revision that it has counted. A test sends 17 first updates between the count and the seal.
 
-## What it does not give
-- If the compromised tenth of the enrolled trainers starts first, it is more than a tenth of those that have started. `consortium set -f` applies the full f at once.
-- Trainers that send one update and stop still count. K is 40% of them, so commits stop if more than 60% stay away, as with any crash.
-- Both limits were looked at again, and have strict expected failures. Among n started trainers any F of the enrolled tenth can be compromised, so a guarantee
-  needs K > 2F before the first newcomer merges. Limiting newcomers to the old f per buffer would keep it, but would merge one of 600 new trainers per version.
+## Enrolments that wait
+Counting started trainers left two holes. If the compromised tenth of the enrolled trainers started first, it was more than a tenth of those that had started: 10 of 15,
+under f = 1. And 20 trainers that sent one update and left raised K to 8 above five running ones, which stopped the commits.
+
+Five honest trainers and ten compromised newcomers look the same as five and ten honest ones, so no rule can merge the second group and not the first. Newcomers must wait.
+
+| Rule | Verdict |
+|---|---|
+| At most the old f newcomers per buffer | Safe, but merges one of 600 new trainers per version |
+| Lower K and f again when a buffer starves | Whoever cuts off the honest trainers gets the model |
+| Each trainer needs the f of the roster that added it | One bank that is added after 1,000 absent trainers would wait for those |
+| Keep waiting updates pending | Each version would have to rewrite up to K inbox keys, and the updates become stale anyway |
+| **A joint enrolment counts in full or not at all, and its updates are rejected while it waits** | Chosen |
+
+It takes part once the started trainers reach K + f, so the f compromised ones can leave. A rejected update is still acknowledged, so the ledger and the audit learn of a start as before.
+The seal lists the waiting enrolments, which keeps the step a function of the seal and the roster. The cost is that the first half of a large enrolment trains for nothing. A single bank never waits, so for
+banks that are added one by one both holes remain, and the admin's timing decides. An enrolment of which over 60% stop after it has taken part still stops the commits, as any crash of that size does.
 
 ## Results
 Real processes on two loaded cores, one run: one command enrolled 1,200 trainers of 300 banks in 22 s, with one roster. The five running trainers kept committing 58 versions a minute

@@ -3,6 +3,7 @@
 import functools
 
 import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from tests.support.cluster import Cluster, wait_until
@@ -10,7 +11,7 @@ from tests.support.trainers import change_roster
 from volary.identity.roster import MAX_MEMBER_COUNT, add_members, check_member_count, revoke_members
 from volary.protocol.chain import Seal
 from volary.protocol.errors import InputError, RefusalError
-from volary.protocol.participation import find_seal_errors, select_parameters
+from volary.protocol.participation import find_seal_errors, is_trainer_waiting, select_participation
 from volary.protocol.roster import Member, Parameters, Role, Roster
 
 pytestmark = pytest.mark.integration
@@ -24,29 +25,54 @@ def grow_roster(parameters, old_count, new_count):
     return add_members(Roster(0, None, parameters, create_trainers(old_count)), create_trainers(new_count, "new"))
 
 
+def select_parameters(roster, started_ids):
+    return select_participation(roster, started_ids).parameters
+
+
+def list_merged_trainers(roster, started_ids):
+    waiting = select_participation(roster, started_ids).waiting_indices
+    return [key for key in started_ids if key in roster.members and not is_trainer_waiting(key, roster, waiting)]
+
+
+@pytest.mark.parametrize("enrolment_size", [1, 7, 200])
 @pytest.mark.parametrize(("initial", "old_count"), [((4, 1), 5), ((4, 1), 0), ((1, 0), 2), ((30, 1), 30), ((7, 3), 8)])
-def test_parameters_rise_with_the_started_trainers_and_never_need_another(initial, old_count):
-    roster = grow_roster(Parameters(*initial), old_count, 200)
+def test_parameters_rise_with_the_started_trainers_and_never_need_another(initial, old_count, enrolment_size):
+    roster, added = Roster(0, None, Parameters(*initial), create_trainers(old_count)), create_trainers(200, "new")
+    for start in range(0, len(added), enrolment_size):
+        roster = add_members(roster, dict(list(added.items())[start : start + enrolment_size]))
     member_ids, previous = list(roster.members), initial
     for count in range(len(member_ids) + 1):
-        parameters = select_parameters(roster, {*member_ids[:count], "revoked/trainer"})
+        parameters = select_parameters(roster, started_ids := {*member_ids[:count], "revoked/trainer"})
+        merged_count = len(list_merged_trainers(roster, started_ids))
         buffer_size, byzantine_count = parameters.buffer_size, parameters.max_byzantine_count
-        assert buffer_size >= previous[0] and byzantine_count >= max(previous[1], count // 10)
-        assert 2 * byzantine_count < buffer_size <= max(initial[0], count)
+        assert buffer_size >= previous[0] and byzantine_count >= max(previous[1], merged_count // 10)
+        assert 2 * byzantine_count < buffer_size <= max(initial[0], merged_count)
+        assert merged_count == count or (enrolment_size > 1 and 2 * count <= len(member_ids))
         previous = buffer_size, byzantine_count
     assert previous == (roster.parameters.buffer_size, roster.parameters.max_byzantine_count)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="f follows the number of trainers that have started")
-def test_f_covers_a_tenth_of_the_enrolled_trainers_that_starts_first():
+@pytest.mark.parametrize("honest_count", range(0, 86, 5))
+def test_f_covers_a_tenth_of_the_enrolled_trainers_that_starts_first(honest_count):
     roster, compromised = grow_roster(Parameters(4, 1), 5, 95), create_trainers(10, "new")
-    assert select_parameters(roster, create_trainers(5) | compromised).max_byzantine_count >= len(compromised)
+    started_ids = create_trainers(5) | create_trainers(len(compromised) + honest_count, "new")
+    merged_compromised = compromised.keys() & list_merged_trainers(roster, started_ids)
+    assert select_parameters(roster, started_ids).max_byzantine_count >= len(merged_compromised)
+    assert bool(merged_compromised) == (len(started_ids) >= 50)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a trainer counts from its first update on")
-def test_trainers_that_send_one_update_and_leave_stop_no_commit():
-    roster, running = grow_roster(Parameters(4, 1), 5, 195), create_trainers(5)
-    assert select_parameters(roster, running | create_trainers(20, "new")).buffer_size <= len(running)
+@pytest.mark.parametrize("honest_count", range(0, 176, 5))
+def test_trainers_that_send_one_update_and_leave_stop_no_commit(honest_count):
+    roster, departed = grow_roster(Parameters(4, 1), 5, 195), create_trainers(20, "new")
+    started_ids = create_trainers(5) | create_trainers(len(departed) + honest_count, "new")
+    running = set(list_merged_trainers(roster, started_ids)) - departed.keys()
+    assert select_parameters(roster, started_ids).buffer_size <= len(running)
+
+
+def test_single_bank_does_not_wait_for_an_enrolment_that_never_starts():
+    bank = {f"later/trainer{index}": Member(Role.TRAINER, ("0" * 64,)) for index in range(6)}
+    roster, running = add_members(grow_roster(Parameters(4, 1), 5, 1000), bank), [*create_trainers(5), "later/trainer0"]
+    assert list_merged_trainers(roster, [*running, *create_trainers(30, "new")]) == running
 
 
 def test_second_enrolment_and_revocation_keep_the_minimum():
@@ -60,9 +86,46 @@ def test_second_enrolment_and_revocation_keep_the_minimum():
     [(8, 2, True), (16, 4, True), (4, 1, False), (8, 1, False), (7, 2, False), (8, 4, False), (20, 5, False)],
 )
 def test_seal_must_cover_the_started_trainers(buffer_size, byzantine_count, is_valid):
-    roster = grow_roster(Parameters(4, 1), 5, 35)
+    roster = replace(grow_roster(Parameters(4, 1), 5, 35), enrolments=UNSET)
     seal = Seal(1, 0, b"", 0, "", buffer_size, byzantine_count, 128, "default", 1, 0.0)
     assert (not find_seal_errors(seal, roster, list(roster.members)[:20])) == is_valid
+
+
+@pytest.mark.parametrize(
+    ("parameters", "waiting", "is_valid"), [((4, 1), (0,), True), ((8, 2), UNSET, False), ((16, 4), UNSET, True)]
+)
+def test_seal_must_cover_a_whole_enrolment_unless_it_waits(parameters, waiting, is_valid):
+    roster = grow_roster(Parameters(4, 1), 5, 35)
+    seal = Seal(1, 0, b"", 0, "", *parameters, 128, "default", 1, 0.0, waiting_enrolments=waiting)
+    assert (not find_seal_errors(seal, roster, list(roster.members)[:6])) == is_valid
+
+
+@pytest.mark.parametrize(
+    "cluster", [{"trainer_ids": list(create_trainers(21)), "parameters": Parameters(4, 1, rule="mean")}], indirect=True
+)
+def test_enrolment_is_rejected_until_enough_have_started(cluster, run_volary):
+    trainer_ids, members = cluster.trainer_ids, cluster.consortium.roster.members
+    cluster.call(change_roster(cluster, functools.partial(revoke_members, member_ids=trainer_ids[4:])))
+    cluster.call(
+        change_roster(cluster, lambda roster: add_members(roster, {key: members[key] for key in trainer_ids[4:]}))
+    )
+
+    async def submit_and_commit(new_ids, base_version):
+        clients = [await cluster.connect(trainer) for trainer in new_ids]
+        updates = [cluster.create_update(trainer, 1, base_version) for trainer in new_ids]
+        acknowledgements = [
+            await client.submit_update(*update) for client, update in zip(clients, updates, strict=True)
+        ]
+        seal, admin = (await cluster.commit_versions()).manifest.seal, await cluster.connect(cluster.admin_id)
+        return seal.buffer_size, {(await admin.get_outcome(item.update_id)).reason for item in acknowledgements}
+
+    cluster.call(cluster.commit_versions())
+    assert cluster.call(submit_and_commit(trainer_ids[4:9], 1)) == (4, {"enrolment_waiting"})
+    assert "5 of 17 trainers that were added together have started" in (text := run_volary("status admin.toml"))
+    assert "until 1 more do" in text
+    assert cluster.call(submit_and_commit(trainer_ids[9:13], 2)) == (8, {None})
+    assert "added together" not in run_volary("status admin.toml")
+    assert "Audit passed" in run_volary("audit aggregator.toml")
 
 
 async def test_commits_continue_and_a_burst_of_new_trainers_is_covered(tmp_path):

@@ -359,5 +359,7 @@ def _print_summary(roster: Roster) -> None:
             f"K and f rise to these values from K = {minimum.buffer_size}, f = {minimum.max_byzantine_count} "
             "as the trainers start. `volary status` shows the current ones."
         )
+        if roster.enrolments:
+            typer.echo("Banks that are added together can be rejected until about half of their trainers have started.")
     if trainer_count < (minimum or parameters).buffer_size:
         typer.echo("No version can commit until there are K trainers: add trainers, or lower K and f.")

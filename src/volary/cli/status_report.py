@@ -33,6 +33,11 @@ def print_status(status: Status) -> None:
             f"{status.trainer_count} trainers, f = {parameters.max_byzantine_count}, "
             f"S = {parameters.max_staleness}, rule {parameters.rule}"
         )
+    lines["Enrolments"] = "; ".join(
+        f"{item.started_count} of {item.trainer_count} trainers that were added together have started, and their "
+        f"updates are rejected until {item.missing_count} more do (`--trainers` lists them)"
+        for item in status.waiting_enrolments
+    )
     lines["Waiting for"] = f"{status.waiting_for}: {status.explanation}"
     if (rates := status.rates) is not None:
         lines["Last minute"] = (

@@ -145,6 +145,15 @@ def add_members(roster: Roster, members: Mapping[str, Member]) -> Roster:
     f = 0 rises too: once there are enough trainers for the default K, and with each addition from 10 trainers on.
     The previous values become the `minimum`, so the new ones apply only as the new trainers start.
     """
+    extended = _raise_parameters(roster, members)
+    trainers = frozenset(key for key, member in members.items() if member.role is Role.TRAINER)
+    # An earlier enrolment is covered by a new `minimum`, and loses the members that were revoked since.
+    earlier = [item.intersection(roster.members) for item in roster.enrolments or () if roster.parameters.minimum]
+    added = [trainers] if extended.parameters.minimum and len(set(map(get_bank, trainers))) > 1 else []
+    return replace(extended, enrolments=tuple(filter(None, earlier + added)) or msgspec.UNSET)
+
+
+def _raise_parameters(roster: Roster, members: Mapping[str, Member]) -> Roster:
     for member_id in members.keys() & roster.members.keys():
         raise InputError(f"{member_id} is already a member; renew its certificate instead")
     extended = replace(roster, members={**roster.members, **members})

@@ -16,7 +16,7 @@ from volary.protocol.participation import find_seal_errors
 from volary.protocol.roster import Roster
 from volary.protocol.update import BufferEntry
 
-_ADMISSION_REASONS = ("stale", "revoked")
+_ADMISSION_REASONS = ("stale", "revoked", "enrolment_waiting")
 
 
 class FindingCode(StrEnum):
@@ -151,7 +151,9 @@ def _check_record(
         if count > 1:
             yield FindingCode.DUPLICATE_TRAINER, f"trainer {trainer} has {count} updates in one version"
     reasons = {
-        entry.update_id: get_rejection_reason(entry, seal.version - 1, roster.parameters.max_staleness, roster)
+        entry.update_id: get_rejection_reason(
+            entry, seal.version - 1, roster.parameters.max_staleness, roster, seal.waiting_enrolments or ()
+        )
         for entry in entries
     }
     for merged in record.merged:

@@ -71,6 +71,8 @@ class Seal(msgspec.Struct, frozen=True):
     An unset field is not encoded, so a seal from before its introduction keeps its bytes."""
     rollback: Rollback | msgspec.UnsetType = msgspec.UNSET
     """The step rejects the whole buffer as `rolled_back`."""
+    waiting_enrolments: tuple[int, ...] | msgspec.UnsetType = msgspec.UNSET
+    """Indices into the roster's `enrolments`. The step rejects their trainers' updates as `enrolment_waiting`."""
 
 
 class MergedUpdate(msgspec.Struct, frozen=True, array_like=True):

@@ -11,6 +11,8 @@ from volary.protocol.encoding import Count, Hash, PositiveCount
 from volary.protocol.errors import Reason
 from volary.protocol.evaluation import EvaluationStatus
 from volary.protocol.monitoring import ExpiringCertificates, Health, Rates, StorageStatus, TrainerActivity
+from volary.protocol.monitoring import ExpiringCertificates, Health, Rates, TrainerActivity
+from volary.protocol.participation import WaitingEnrolment
 from volary.protocol.roster import Parameters, Signed
 from volary.protocol.update import BufferEntry, Nonce, SliceRoot
 from volary.protocol.version_ranges import VersionRanges
@@ -247,6 +249,7 @@ class Status(msgspec.Struct, frozen=True):
     withdrawn_pins: tuple[int, ...] = ()
     """Pinned versions whose numbers release 0.7.0 has withdrawn. The store retains their parameters until an unpin."""
     authority_expiry_time: float | None = None
+    waiting_enrolments: tuple[WaitingEnrolment, ...] = ()
     is_evaluation_confirmed: bool = False
     """Set by the client, once it has replaced `evaluation` with that of a quorum's certificate."""
     storage: StorageStatus | None = None

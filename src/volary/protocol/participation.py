@@ -1,12 +1,16 @@
 """The K and f of a buffer, which follow the trainers that take part and not those that are merely enrolled.
 
-A trainer takes part from its first acknowledged update until it is revoked. Invariant: under one roster, K and f never
-fall, and f covers a tenth of the trainers that have taken part, including those of the buffer itself. Silence, a
-partition or an outage therefore cannot lower them, and an audit counts the same trainers in the chain's records.
+Invariant: f covers a tenth of every enrolment with a trainer that can be merged. An enrolment is the trainers of
+several banks that one roster change has added, or else a single trainer. It counts in full from the first update of
+any of its trainers, unless it would raise K beyond what the started trainers can fill even if f of them leave. Until
+then it *waits*: its updates are rejected, and the others continue. So its compromised trainers gain nothing by starting
+first, and cannot stop the commits by leaving. A trainer that stops still counts, so an outage cannot lower f.
 """
 
 from collections.abc import Collection
+from typing import NamedTuple
 
+import msgspec
 from msgspec import UNSET
 from msgspec.structs import replace
 
@@ -17,12 +21,70 @@ TRAINERS_PER_BYZANTINE_TRAINER = 10
 BUFFER_SIZE_PER_BYZANTINE_TRAINER = 4
 
 
-def select_parameters(roster: Roster, started_ids: Collection[str]) -> Parameters:
-    """Return the parameters in force once the members in `started_ids` have sent an update."""
+class WaitingEnrolment(msgspec.Struct, frozen=True):
+    position: int
+    """In `Roster.enrolments`."""
+    trainer_count: int
+    started_count: int
+    missing_count: int
+    """It takes part once this many more trainers have started."""
+
+
+class Participation(NamedTuple):
+    parameters: Parameters
+    waiting: tuple[WaitingEnrolment, ...] = ()
+
+    @property
+    def waiting_indices(self) -> tuple[int, ...]:
+        return tuple(item.position for item in self.waiting)
+
+
+class _StartedEnrolment(NamedTuple):
+    position: int
+    trainer_count: int
+    started_count: int
+
+
+def select_participation(roster: Roster, started_ids: Collection[str]) -> Participation:
+    """Return what is in force once the members in `started_ids` have sent an update."""
+    if roster.parameters.minimum is UNSET:
+        return Participation(roster.parameters)
+    started_count, enrolments = _count_started_trainers(roster, started_ids)
+    covered_count, waiting = started_count, []
+    for item in enrolments:
+        current, raised = (_scale_parameters(roster, covered_count + size) for size in (0, item.trainer_count))
+        # The margin keeps commits going. If the others cannot fill a buffer either, there are none to keep.
+        margin = raised.max_byzantine_count if started_count >= current.buffer_size else 0
+        required_count = min(raised.buffer_size + margin, started_count + item.trainer_count)
+        if raised != current and (missing_count := required_count - started_count - item.started_count) > 0:
+            waiting.append(WaitingEnrolment(*item, missing_count))
+        else:
+            covered_count, started_count = covered_count + item.trainer_count, started_count + item.started_count
+    return Participation(_scale_parameters(roster, covered_count), tuple(waiting))
+
+
+def is_trainer_waiting(trainer: str, roster: Roster, waiting_indices: Collection[int]) -> bool:
+    return bool(waiting_indices) and any(
+        index in waiting_indices and trainer in trainers for index, trainers in enumerate(roster.enrolments or ())
+    )
+
+
+def _count_started_trainers(roster: Roster, started_ids: Collection[str]) -> tuple[int, list[_StartedEnrolment]]:
+    """Return the number of those that are in none of `roster.enrolments`, and the enrolments that have any."""
+    trainers = roster.select_members(Role.TRAINER).keys()
+    started, enrolments = {trainer for trainer in trainers if trainer in started_ids}, []
+    for index, enrolled in enumerate(roster.enrolments or ()):
+        if count := len(started & enrolled):
+            enrolments.append(_StartedEnrolment(index, len(trainers & enrolled), count))
+            started -= enrolled
+    return len(started), enrolments
+
+
+def _scale_parameters(roster: Roster, count: int) -> Parameters:
+    """Return the K and f that cover `count` trainers, between the roster's minimum and its own values."""
     parameters = roster.parameters
     if parameters.minimum is UNSET:
         return parameters
-    count = sum(trainer in started_ids for trainer in roster.select_members(Role.TRAINER))
     required_count = max(count // TRAINERS_PER_BYZANTINE_TRAINER, int(count >= BUFFER_SIZE_PER_BYZANTINE_TRAINER))
     byzantine_count = min(max(required_count, parameters.minimum.max_byzantine_count), parameters.max_byzantine_count)
     buffer_size = parameters.minimum.buffer_size
@@ -34,7 +96,11 @@ def select_parameters(roster: Roster, started_ids: Collection[str]) -> Parameter
 
 def find_seal_errors(seal: Seal, roster: Roster, started_ids: Collection[str]) -> list[str]:
     """Compare `seal` with its roster. `started_ids` may be incomplete, so a higher K or f is accepted."""
-    lowest, errors = select_parameters(roster, started_ids), []
+    lowest, errors = roster.parameters, []
+    if roster.parameters.minimum is not UNSET:
+        count, enrolments = _count_started_trainers(roster, started_ids)
+        count += sum(item.trainer_count for item in enrolments if item.position not in (seal.waiting_enrolments or ()))
+        lowest = _scale_parameters(roster, count)
     for name in ("buffer_size", "max_byzantine_count", "max_staleness", "rule"):
         sealed, low, high = (getattr(item, name) for item in (seal, lowest, roster.parameters))
         if not low <= sealed <= high:

@@ -106,6 +106,8 @@ class Roster(msgspec.Struct, frozen=True):
 
     epoch: Epoch | msgspec.UnsetType = msgspec.UNSET
     """Unset until the first restore."""
+    enrolments: tuple[frozenset[str], ...] | msgspec.UnsetType = msgspec.UNSET
+    """The trainers of each change that added several banks. It applies while `parameters.minimum` is set."""
 
     @property
     def epoch_number(self) -> int:

@@ -15,7 +15,7 @@ from volary.protocol.chain import Seal
 from volary.protocol.encoding import decode_object, encode_object
 from volary.protocol.errors import Reason, RefusalError
 from volary.protocol.messages import Head, SealedBuffer
-from volary.protocol.participation import select_parameters
+from volary.protocol.participation import Participation, select_participation
 from volary.protocol.roster import Parameters, Roster, Signed
 from volary.protocol.update import BufferEntry, UpdateHeader
 from volary.protocol.version_ranges import VersionRanges, merge_ranges
@@ -140,8 +140,8 @@ class LedgerView:
 
     roster: Roster
     roster_hash: str
-    parameters: Parameters
-    """Those of the next seal: the roster's, with K and f for the trainers that take part."""
+    participation: Participation
+    """Of the next seal."""
     seal: Seal
     """The newest seal: of version `head.version + 1` while a step is in progress, otherwise of the head."""
 
@@ -177,6 +177,11 @@ class LedgerView:
     @property
     def is_initialized(self) -> bool:
         return self.head.version >= 0
+
+    @property
+    def parameters(self) -> Parameters:
+        """Those of the next seal: the roster's, with K and f for the trainers that take part."""
+        return self.participation.parameters
 
     @property
     def is_sealed(self) -> bool:
@@ -219,21 +224,23 @@ class LedgerView:
         self.control = msgspec.structs.replace(self._saved_control, is_halted=is_halted)
         if any(entry.key in (PINS_KEY, LOSSES_KEY) for entry in changes.entries):
             self.pins = tuple(pin for pin in self.saved_pins if not self.is_version_lost(pin))
-        if len(self.inbox) != started_count or any(entry.key == ROSTER_KEY for entry in changes.entries):
-            self.parameters = select_parameters(self.roster, self.inbox)
+        has_new_participants = len(self.inbox) != started_count
+        if has_new_participants or any(entry.key == ROSTER_KEY for entry in changes.entries):
+            self.participation = select_participation(self.roster, self.inbox)
         if self.head.cut != previous_cut:
             self.pending = {key: entry for key, entry in self.pending.items() if entry.revision > self.head.cut}
-        if any(entry.key in (HEAD_KEY, SEAL_KEY, ROSTER_KEY) for entry in changes.entries):
+        may_admit = has_new_participants and bool(self.roster.enrolments)
+        if may_admit or any(entry.key in (HEAD_KEY, SEAL_KEY, ROSTER_KEY) for entry in changes.entries):
             self._mergeable_ids, self._stale_ids, new_ids = set(), set(), list(self.pending)
         if self._key_revisions.keys() >= {SEAL_KEY, ROSTER_KEY}:
             self._classify_updates(self.pending[update_id] for update_id in new_ids)
         self.revision = changes.revision
 
     def _classify_updates(self, entries: Iterable[InboxEntry]) -> None:
-        max_staleness = self.roster.parameters.max_staleness
+        max_staleness, waiting = self.roster.parameters.max_staleness, self.participation.waiting_indices
         for entry in entries:
-            reason = get_rejection_reason(entry.update, self.seal.version, max_staleness, self.roster)
-            if entry.revision > self.seal.cut and reason != "revoked":
+            reason = get_rejection_reason(entry.update, self.seal.version, max_staleness, self.roster, waiting)
+            if entry.revision > self.seal.cut and reason in (None, "stale"):
                 (self._stale_ids if reason else self._mergeable_ids).add(entry.update.update_id)
 
     def _apply_inbox_entry(self, entry: Entry) -> str:

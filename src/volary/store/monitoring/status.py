@@ -90,6 +90,7 @@ class StatusReporter:
             mergeable_count=self.ledger.view.count_mergeable_updates() if waiting_for == "updates" else None,
             parameters=self.ledger.view.parameters if self.ledger.view.is_initialized else roster.parameters,
             trainer_count=trainer_count,
+            waiting_enrolments=self.ledger.view.participation.waiting if self.ledger.view.is_initialized else (),
             replicas=tuple(sorted(replicas, key=lambda health: health.member_id)),
             pinned_versions=self.ledger.view.pins,
             lost_roster_hashes=self.ledger.view.list_unmerged_rosters(),
