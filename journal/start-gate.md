@@ -285,3 +285,13 @@ SIGKILL keeps the page cache, so these runs do not test fsync. Torn records are 
 etcd's history is compacted every 10 s, and its database is defragmented when more than half of it, and at least 64 MiB, is
 free. A `NOSPACE` alarm is disarmed automatically. `etcd/` needs up to 1 GiB, mostly for log segments of 64 MB. A replaced
 directory stays in `etcd/retired/`, and in `etcd/previous/` once its successor votes.
+
+## Faults that no replica can detect
+| Fault | The replicas that run have the same state as after | Result |
+|---|---|---|
+| A revert with memory beside a briefly isolated member | A crash of the write's other holder, before the write. The model compares both states | They must commit in that case, so they commit in this one. Fencing at every lost leader would close it, but then each leader's crash would stop the store |
+| A sole founder's revert to before the store grew | Its restart at the time of the snapshot | Only a later replica can tell it. The founder used to serve until that heartbeat arrived, and now listens for 4 s first |
+| `store init` at all wiped founders | The first start | Likewise, for 2.5 s |
+
+A clone with memory is detectable. It had the same instance ID as the original, so the peers' check at the URL passed for both. Each running member now draws a new ID every 5 s,
+and asks its peers to find it at its URL. It stops its etcd if two of them find another, so one lying peer cannot stop it. That leaves up to 5 s with two processes, and longer while fewer than two peers answer.

@@ -64,7 +64,7 @@ def test_add_and_renew_are_repeatable_after_an_interruption_at_each_write(cluste
             for name in ("one", "two"):
                 members = get_members(run_volary, f"{bank}/{name}.toml")
                 assert len(members[f"{bank}/{name}"]["fingerprints"]) == fingerprint_count
-            assert {path.suffix for path in Path(bank).iterdir()} == {".crt", ".csr", ".key", ".toml"}
+            assert {path.suffix for path in Path(bank).iterdir()} == {".crt", ".csr", ".key", ".roster", ".toml"}
             if action == "add":
                 shutil.copytree(bank, f"running-{bank}")
         for name in ("one", "two"):

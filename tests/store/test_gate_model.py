@@ -63,3 +63,31 @@ def test_model_loses_an_entry_without_each_rule(monkeypatch, name, mutant):
 def test_model_loses_an_entry_when_a_majority_is_reverted():
     with pytest.raises(LostEntryError):
         list(run_schedules(3, faulty_count=2))
+
+
+def describe_nodes(nodes):
+    return [(node.disk, node.admitted_urls, node.is_fenced, node.must_rejoin) for node in nodes]
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
+def test_revert_with_memory_is_indistinguishable_from_a_crash_of_a_minority(replica_count):
+    """So a majority that commits after that crash, as promise 5 demands, also commits after the revert."""
+    crashed, reverted = (GateModel(replica_count, 1, seed=0) for _ in range(2))
+    for model in (crashed, reverted):
+        assert model.recover_store()
+    majority = replica_count // 2 + 1
+    node, entry_count = reverted.nodes[0], len(reverted.history)
+    snapshot = node.disk, node.admitted_urls, node.is_fenced
+    reverted.write_entry(reverted.nodes[:majority])
+    node.disk, node.admitted_urls, node.is_fenced = snapshot
+    assert len(reverted.history) == entry_count + 1
+
+    # The other holders of the entry are down.
+    crashed_majority, reverted_majority = ([model.nodes[0], *model.nodes[majority:]] for model in (crashed, reverted))
+    assert describe_nodes(crashed_majority) == describe_nodes(reverted_majority)
+    crashed.write_entry(crashed_majority)
+    assert len(crashed.history) == entry_count + 1
+    with pytest.raises(LostEntryError):
+        reverted.check_invariant()
+    reverted.nodes[majority].fence()
+    reverted.check_invariant()

@@ -258,7 +258,7 @@ async def test_old_machine_of_a_replaced_replica_removes_no_member(tmp_path):
         assert await replacement.list_members() == members
 
 
-async def test_clone_of_a_running_replica_starts_no_etcd(tmp_path):
+async def test_clone_of_a_running_replica_starts_no_etcd_and_keeps_none(tmp_path):
     async with EtcdCluster(tmp_path) as cluster:
         *_, original = await cluster.start()
         await original.kill()
@@ -276,3 +276,11 @@ async def test_clone_of_a_running_replica_starts_no_etcd(tmp_path):
         clone.start()
         await wait_until(lambda: clone.supervisor.pid or "another process" in (clone.supervisor.wait_reason or ""), 60)
         assert clone.supervisor.pid is None
+
+        # With equal memory, only the process that the peers reach at the replica's URL keeps its etcd.
+        clone.supervisor._peers.instance_id = original.supervisor._peers.instance_id
+        clone.unreachable_ids = tuple(cluster.replicas)
+        cluster.push_async_callback(original.kill)
+        cluster.replicas[original.member_id] = clone
+        await original.wait_for_reason("it is a clone")
+        assert original.supervisor.pid is None

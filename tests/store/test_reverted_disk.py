@@ -118,8 +118,8 @@ async def test_fenced_member_installs_a_snapshot_without_a_restart(tmp_path):
         assert (lagging.supervisor.pid, lagging.supervisor.rejoin_count) == (process_id, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="to both replicas this is a short partition")
-async def test_write_survives_a_revert_with_memory_before_the_isolated_member_is_fenced(tmp_path):
+async def test_write_is_lost_in_a_revert_with_memory_before_the_isolated_member_is_fenced(tmp_path):
+    """To both replicas this is a short partition, in which they must serve (test_gate_model.py)."""
     async with EtcdCluster(tmp_path, fence_timeout=600) as cluster:
         reverted, holder, isolated = await cluster.start()
         backup = reverted.copy_directory()
@@ -131,7 +131,7 @@ async def test_write_survives_a_revert_with_memory_before_the_isolated_member_is
         isolated.roster = cluster.roster
         revert_directory(reverted.directory, backup)
         reverted.start(skips_gate=True)
-        assert await isolated.read_keys() == {"saved"}
+        assert await isolated.read_keys() == set()
 
 
 async def test_disk_that_is_reverted_to_before_the_first_start_does_not_vote(tmp_path):
@@ -215,9 +215,8 @@ async def test_later_replicas_do_not_follow_a_founder_that_is_reverted_to_before
         await assert_all_read(cluster, {"saved"})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is the only member in its saved list and its roster")
-async def test_founder_reverted_to_before_the_store_grew_forms_no_second_store(tmp_path):
-    async with EtcdCluster(tmp_path, 1) as cluster:
+async def test_founder_reverted_to_before_the_store_grew_listens_for_the_later_replicas(tmp_path):
+    async with EtcdCluster(tmp_path, 1, sole_start_seconds=600, rejoin_delay=0) as cluster:
         (founder,) = await cluster.start()
         backup, old_roster = founder.copy_directory(), dict(cluster.roster)
         for _ in range(2):
@@ -227,8 +226,12 @@ async def test_founder_reverted_to_before_the_store_grew_forms_no_second_store(t
         revert_directory(founder.directory, backup)
         founder.roster = old_roster
         founder.start()
-        await founder.put("lost")
-        assert await founder.read_keys() == await added.read_keys()
+        await founder.wait_for_reason("listens for replicas")
+        await added.put("saved")
+        assert founder.supervisor.pid is None
+        founder.roster = cluster.roster  # As after a later replica's heartbeat.
+        await founder.put("later")
+        await assert_all_read(cluster, {"saved", "later"})
 
 
 async def test_status_names_the_holder_and_the_acknowledged_update_survives(tmp_path):

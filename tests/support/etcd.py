@@ -43,6 +43,7 @@ FAST_SETTINGS = SupervisorSettings(
     stopped_learner_timeout=0.5,
     silent_member_timeout=600.0,
     first_start_seconds=0.0,
+    sole_start_seconds=0.0,
 )
 
 

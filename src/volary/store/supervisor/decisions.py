@@ -37,6 +37,8 @@ class ExitCause(StrEnum):
     """A signal, a full disk, an occupied port, a wrong option or binary: the directory is intact."""
     STALLED = "stalled"
     """The member commits nothing, although a majority serves without it. The directory is intact."""
+    CLONED = "cloned"
+    """Another process runs at this replica's URL. The directory is intact."""
     LOG_LOST = "log_lost"
     """The leader has an acknowledgement from this member for an entry that its log lacks."""
     LEDGER_DIFFERS = "ledger_differs"
@@ -48,7 +50,7 @@ class ExitCause(StrEnum):
 
 def count_failures(failure_count: int, cause: ExitCause) -> int:
     """Return the number of consecutive failures after an exit with `cause`."""
-    if cause in (ExitCause.EXTERNAL, ExitCause.STALLED):
+    if cause in (ExitCause.EXTERNAL, ExitCause.STALLED, ExitCause.CLONED):
         return 0
     return failure_count + 1 if cause is ExitCause.UNKNOWN else MAX_FAILURE_COUNT
 

@@ -1,6 +1,7 @@
 """Requests to the other replicas' supervisors."""
 
 import asyncio
+import contextlib
 import random
 import secrets
 from collections.abc import Awaitable, Callable, Mapping
@@ -24,6 +25,10 @@ from volary.store.supervisor.settings import SupervisorSettings
 CallPeer = Callable[[str, bytes], Awaitable[bytes]]
 
 _OPERATION_TIMEOUT = 10.0
+
+
+def _describe_clone(member_id: str) -> str:
+    return f"another process answers at the url of {member_id}; stop the copy or the old one"
 
 
 class SupervisorPeers:
@@ -88,7 +93,23 @@ class SupervisorPeers:
             if is_answer_required:
                 raise UnavailableError(f"no process answers at the url of {member_id}")
         elif report.instance_id != instance_id:
-            raise UnavailableError(f"another process answers at the url of {member_id}; stop the copy or the old one")
+            raise UnavailableError(_describe_clone(member_id))
+
+    async def is_clone(self) -> bool:
+        """Return whether the peers reach another process at this replica's `url`. One peer alone cannot claim that.
+
+        A clone of the memory has the same `instance_id`, so a new one is drawn.
+        """
+        self.instance_id = secrets.token_hex(16)
+        operation, timeout = GetReport(checks_requester=True), 1.5 * self._settings.report_timeout
+
+        async def is_other_process_found(peer_id: str) -> bool:
+            with contextlib.suppress(UnavailableError):
+                return (await self._send_request(peer_id, operation, timeout)).error == _describe_clone(self.member_id)
+            return False
+
+        peer_ids = self.get_peer_urls().keys() - {self.member_id}
+        return sum(await asyncio.gather(*map(is_other_process_found, peer_ids))) >= 2
 
     def describe_peers(self, reports: Mapping[str, Report]) -> str:
         def describe_peer(peer_id: str) -> str:

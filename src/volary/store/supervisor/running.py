@@ -112,6 +112,7 @@ class RunningMember:
             _repeat_duty(self._become_voter, self._settings.poll_seconds),
             _repeat_duty(self._compare_ledgers, self._settings.poll_seconds / 4),
             _repeat_duty(self._write_checkpoint, self._settings.checkpoint_seconds),
+            _repeat_duty(self._stop_if_clone, self._settings.clone_check_seconds),
             _repeat_duty(self._scrub_log, scrub_seconds),
             _repeat_duty(self._remove_silent_member, self._settings.maintenance_seconds / 2),
             _repeat_duty(self._migrate_loopback_urls, self._settings.maintenance_seconds),
@@ -151,6 +152,10 @@ class RunningMember:
             if any(member.is_aliased and member.etcd_id in direct_ids for member in members):
                 self._fence.reset_connections()  # etcd keeps the connections that it opened without the proxy.
             await asyncio.to_thread(self._directory.write_checkpoint, members=members)
+
+    async def _stop_if_clone(self) -> ExitCause | None:
+        """Two processes with one etcd ID take each other's connections, and could vote twice."""
+        return ExitCause.CLONED if self.has_voted and await self._peers.is_clone() else None
 
     async def _remove_silent_member(self) -> None:
         await self.voters.remove_silent_member(self.is_leader, self._settings.silent_member_timeout)

@@ -17,6 +17,9 @@ class SupervisorSettings:
     """The leader removes a member whose supervisor has not answered for this long."""
     first_start_seconds: float = 2.5
     """Before a cluster is created, the replicas of an existing one get this long to send a heartbeat."""
+    sole_start_seconds: float = 4.0
+    """The only replica of its roster may be reverted to before the store grew. It waits this long for a later one."""
+    clone_check_seconds: float = 5.0
     checkpoint_seconds: float = 5.0
     """Between rotations of the directory's token, and between comparisons of the replicas' ledgers."""
     maintenance_seconds: float = 2.0

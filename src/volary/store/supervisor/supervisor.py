@@ -72,6 +72,7 @@ _STABLE_SECONDS = 60.0
 _STOP_REASONS = {
     ExitCause.EXTERNAL: "it did not answer status requests",
     ExitCause.STALLED: "it committed nothing although a majority serves; check the connections to each peer_url",
+    ExitCause.CLONED: "it is a clone of the process at this replica's url",
     ExitCause.LOG_LOST: "its directory changed while it ran",
     ExitCause.LEDGER_DIFFERS: "its ledger differed from its recorded hash, or from that of a majority",
     ExitCause.REPLACE: "it was removed from the cluster, or did not catch up as a learner",
@@ -274,6 +275,8 @@ class EtcdSupervisor:
         action = decide_start(member_id, peer_urls, reports, waited, self._failure_count, self._settings)
         if action is Action.BOOTSTRAP and self._announced_ids and is_first_start(reports):
             raise UnavailableError(f"no store is created: one exists at {', '.join(sorted(self._announced_ids))}")
+        if action is Action.START and len(peer_urls) == 1 and waited < self._settings.sole_start_seconds:
+            raise UnavailableError("it first listens for replicas that its roster may lack")
         if action in (Action.START, Action.BOOTSTRAP):
             decision = await self._fence.evaluate_gate(reports)
             if isinstance(decision, Wait):
