@@ -37,7 +37,7 @@ Five honest trainers and ten compromised newcomers look the same as five and ten
 | **A joint enrolment counts in full or not at all, and its updates are rejected while it waits** | Chosen |
 
 It takes part once the started trainers reach K + f, so the f compromised ones can leave. A rejected update is still acknowledged, so the ledger and the audit learn of a start as before.
-The seal lists the waiting enrolments, which keeps the step a function of the seal and the roster. The cost is that the first half of a large enrolment trains for nothing. A single bank never waits, so for
+The seal lists the waiting enrolments, which keeps the step a function of the seal and the roster. They share the field `deferred_ids`: a 16th field, even an unset one, made msgspec write a longer map header and changed the golden hashes. The cost is that the first half of a large enrolment trains for nothing. A single bank never waits, so for
 banks that are added one by one both holes remain, and the admin's timing decides. An enrolment of which over 60% stop after it has taken part still stops the commits, as any crash of that size does.
 
 ## Results

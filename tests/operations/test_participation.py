@@ -96,7 +96,7 @@ def test_seal_must_cover_the_started_trainers(buffer_size, byzantine_count, is_v
 )
 def test_seal_must_cover_a_whole_enrolment_unless_it_waits(parameters, waiting, is_valid):
     roster = grow_roster(Parameters(4, 1), 5, 35)
-    seal = Seal(1, 0, b"", 0, "", *parameters, 128, "default", 1, 0.0, waiting_enrolments=waiting)
+    seal = Seal(1, 0, b"", 0, "", *parameters, 128, "default", 1, 0.0, deferred_ids=waiting)
     assert (not find_seal_errors(seal, roster, list(roster.members)[:6])) == is_valid
 
 

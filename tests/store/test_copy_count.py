@@ -97,7 +97,13 @@ async def test_version_that_expires_at_the_peers_after_the_count_is_refused(tmp_
                 if transaction_name == "replace_pins":
                     await replica.archive.pin_version(1)
                 else:
-                    rollbacks = Rollbacks(ledger, replica.chain, replica.archive, replica.list_replica_health)
+                    rollbacks = Rollbacks(
+                        ledger,
+                        replica.chain,
+                        replica.archive,
+                        replica.evaluations.prepare_rollback,
+                        replica.list_replica_health,
+                    )
                     await rollbacks.seal_rollback(RollbackRequest(1, 3), cluster.admin_id)
                 return True
             return False

@@ -152,7 +152,7 @@ def _check_record(
             yield FindingCode.DUPLICATE_TRAINER, f"trainer {trainer} has {count} updates in one version"
     reasons = {
         entry.update_id: get_rejection_reason(
-            entry, seal.version - 1, roster.parameters.max_staleness, roster, seal.waiting_enrolments or ()
+            entry, seal.version - 1, roster.parameters.max_staleness, roster, seal.waiting_enrolments
         )
         for entry in entries
     }

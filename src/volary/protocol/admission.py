@@ -34,9 +34,7 @@ def get_rejection_reason(
 
 def get_sealed_rejection_reason(entry: BufferEntry, seal: Seal, roster: Roster) -> str | None:
     """Return why the step of `seal` rejects `entry` without reading its payload, or None."""
-    if reason := get_rejection_reason(
-        entry, seal.version - 1, seal.max_staleness, roster, seal.waiting_enrolments or ()
-    ):
+    if reason := get_rejection_reason(entry, seal.version - 1, seal.max_staleness, roster, seal.waiting_enrolments):
         return reason
     if seal.rollback:
         return "rolled_back"

@@ -46,7 +46,10 @@ class Rollback(msgspec.Struct, frozen=True):
 
 
 class Seal(msgspec.Struct, frozen=True):
-    """Fixes every input of the step that produces `version`."""
+    """Fixes every input of the step that produces `version`.
+
+    It can get no further field: with 16, msgspec writes a longer map header even if one is unset, which changes hashes.
+    """
 
     version: int
     cut: int
@@ -66,13 +69,17 @@ class Seal(msgspec.Struct, frozen=True):
     is_discarded: bool = False
     """Stale updates keep the buffer below K. The step rejects the others as `buffer_discarded`, which lets all of
     their trainers submit again."""
-    deferred_ids: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
-    """Updates that were moved to a later buffer, since only an unreachable replica can hold their payload.
+    deferred_ids: tuple[str | int, ...] | msgspec.UnsetType = msgspec.UNSET
+    """Updates that were moved to a later buffer, since only an unreachable replica can hold their payload, and
+    the `waiting_enrolments`.
     An unset field is not encoded, so a seal from before its introduction keeps its bytes."""
     rollback: Rollback | msgspec.UnsetType = msgspec.UNSET
     """The step rejects the whole buffer as `rolled_back`."""
-    waiting_enrolments: tuple[int, ...] | msgspec.UnsetType = msgspec.UNSET
-    """Indices into the roster's `enrolments`. The step rejects their trainers' updates as `enrolment_waiting`."""
+
+    @property
+    def waiting_enrolments(self) -> tuple[int, ...]:
+        """Indices into the roster's `enrolments`. The step rejects their trainers' updates as `enrolment_waiting`."""
+        return tuple(item for item in self.deferred_ids or () if isinstance(item, int))
 
 
 class MergedUpdate(msgspec.Struct, frozen=True, array_like=True):

@@ -99,7 +99,7 @@ def find_seal_errors(seal: Seal, roster: Roster, started_ids: Collection[str]) -
     lowest, errors = roster.parameters, []
     if roster.parameters.minimum is not UNSET:
         count, enrolments = _count_started_trainers(roster, started_ids)
-        count += sum(item.trainer_count for item in enrolments if item.position not in (seal.waiting_enrolments or ()))
+        count += sum(item.trainer_count for item in enrolments if item.position not in seal.waiting_enrolments)
         lowest = _scale_parameters(roster, count)
     for name in ("buffer_size", "max_byzantine_count", "max_staleness", "rule"):
         sealed, low, high = (getattr(item, name) for item in (seal, lowest, roster.parameters))

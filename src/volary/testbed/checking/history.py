@@ -222,7 +222,7 @@ def create_chain_entry(
         merged,
         rejected,
         model_hash,
-        deferred_ids,
+        tuple(item for item in deferred_ids if isinstance(item, str)),
         manifest.delta_size,
         restored_version,
     )
