@@ -11,7 +11,6 @@ from volary.protocol.encoding import Count, Hash, PositiveCount
 from volary.protocol.errors import Reason
 from volary.protocol.evaluation import EvaluationStatus
 from volary.protocol.monitoring import ExpiringCertificates, Health, Rates, StorageStatus, TrainerActivity
-from volary.protocol.monitoring import ExpiringCertificates, Health, Rates, TrainerActivity
 from volary.protocol.participation import WaitingEnrolment
 from volary.protocol.roster import Parameters, Signed
 from volary.protocol.update import BufferEntry, Nonce, SliceRoot
