@@ -19,6 +19,7 @@ from volary.cli.common import (
 )
 from volary.identity.signatures import Signer
 from volary.operations.audit import AuditReport, AuditScope, audit_store
+from volary.operations.audit_position import POSITION_SUFFIX
 from volary.operations.backup_audit import audit_backup
 from volary.operations.node_files import load_client_config, read_state_directory
 from volary.protocol.attribution import OPERATOR_ROLES
@@ -46,11 +47,14 @@ def run_audit(
         int | None,
         typer.Option(min=1, metavar="VERSION", help="Fail unless this version and all later ones are verified."),
     ] = None,
+    is_full: Annotated[
+        bool, typer.Option("--full", help="Check the chain from version 0, not from where the last audit ended.")
+    ] = False,
     backup: BackupOption = None,
     json: JsonOption = False,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
-    """Verify the chain from version 0, recompute versions, and check acknowledgements. Exits with 1 on a finding."""
+    """Verify the chain, recompute versions, and check acknowledgements. Exits with 1 on a finding."""
     if backup is not None:
         if recompute or require_verified_from:
             raise InputError("a backup holds no updates, so --recompute and --require-verified-from need a store")
@@ -72,6 +76,8 @@ def run_audit(
         can_read_records=role in OPERATOR_ROLES,
         signer=signer,
         required_from_version=require_verified_from,
+        position_path=config.with_suffix(POSITION_SUFFIX),
+        is_full=is_full,
     )
     with Console(stderr=True).status("Auditing") as spinner:
 
@@ -88,6 +94,8 @@ def run_audit(
 
 def _print_report(report: AuditReport, recomputation_remark: str) -> None:
     typer.echo(f"Chain             versions 0 to {report.head_version}, head {report.head_hash}")
+    if report.first_version:
+        typer.echo(f"Audited before    versions 0 to {report.first_version - 1}; `--full` reads them again")
     typer.echo(f"Rosters           {report.roster_count}")
     typer.echo(f"Outcomes          {report.merged_count} merged, {report.rejected_count} rejected")
     typer.echo(f"Recomputed        {len(report.recomputed_versions)} versions{recomputation_remark}")

@@ -502,6 +502,15 @@ class StoreClient:
     async def get_version_updates(self, version: int) -> VersionUpdates:
         return await self._call_json(Request("GET", f"/v1/versions/{version}/updates"), VersionUpdates)
 
+    async def get_record_block(self, version: int) -> bytes | None:
+        """Return the unverified block with the record of `version`, or None unless the replica has archived it."""
+        try:
+            return await self._call(Request("GET", f"/v1/versions/{version}/block"))
+        except RefusalError as error:
+            if error.reason is not Reason.NOT_FOUND:
+                raise
+            return None
+
     async def get_verification_reports(self) -> VerificationReports:
         return await self._call_json(Request("GET", "/v1/verifications"), VerificationReports)
 

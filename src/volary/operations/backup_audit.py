@@ -6,7 +6,8 @@ from pathlib import Path
 
 from volary.identity.certificates import read_identity
 from volary.identity.signatures import Verifier
-from volary.operations.audit import AuditReport, read_acknowledgements
+from volary.operations.audit import AuditReport
+from volary.operations.audit_position import read_acknowledgements
 from volary.operations.chain_checker import ChainChecker, Finding, FindingCode
 from volary.operations.history_selection import find_certified_version
 from volary.operations.model_files import write_version
@@ -34,15 +35,19 @@ def audit_backup(directory: Path, verifier: Verifier, state_directories: Sequenc
     report = AuditReport(history.head_version, history.hashes[history.head_version])
     rosters = (tree := _read_rosters(history, verifier)).rosters
     report.roster_count = len(rosters)
-    with contextlib.closing(ChainChecker()) as checker:
+    acknowledgements = [
+        verifier.verify(signed, Acknowledgement, Role.REPLICA)[0]
+        for path in state_directories
+        for signed in read_acknowledgements(path)[0]
+    ]
+    with contextlib.closing(ChainChecker(acknowledgements=acknowledgements)) as checker:
         for _, manifest, data in history.iterate_versions():
             report.findings += checker.check_version(manifest, record := decode_object(data, VersionRecord), rosters)
             report.merged_count += len(record.merged)
             report.rejected_count += len(record.rejected)
-        for signed in (item for path in state_directories for item in read_acknowledgements(path)):
-            acknowledgement, _ = verifier.verify(signed, Acknowledgement, Role.REPLICA)
-            report.acknowledgement_count += 1
-            report.pending_count += not checker.has_outcome(acknowledgement)
+        report.findings += checker.find_duplicates()
+        report.acknowledgement_count = len(acknowledgements)
+        report.pending_count = sum(checker.find_outcome_version(item) is None for item in acknowledgements)
     report.findings += [
         Finding(FindingCode.WRONG_VERSION, version, "its snapshot or seal differs from the rebuilt parameters")
         for version in history.find_wrong_versions()

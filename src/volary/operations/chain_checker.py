@@ -2,9 +2,11 @@
 
 import sqlite3
 from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from enum import StrEnum
+
+import msgspec
 
 from volary.aggregator.recomputation import list_entries
 from volary.protocol.admission import get_rejection_reason
@@ -43,22 +45,40 @@ class Finding:
     message: str
 
 
-class ChainChecker:
-    """Call `check_version` from version 0 upward. Update IDs go to a temporary database, so memory stays bounded."""
+class CheckerState(msgspec.Struct, frozen=True):
+    """What the check of a version needs from the earlier ones, except their update IDs."""
 
-    def __init__(self) -> None:
-        self.head_hash: str | None = None
-        self._parent: Manifest | None = None
-        self._roster_number = 0
-        self._rollback_version = 0
-        self._started_ids: set[str] = set()
+    manifest: bytes
+    roster_number: int
+    rollback_version: int
+    started_ids: frozenset[str]
+
+
+class ChainChecker:
+    """Call `check_version` from version 0, or from the one after `state`, upward, and then `find_duplicates`.
+
+    Update IDs go to a temporary database, so memory stays bounded.
+    """
+
+    def __init__(self, state: CheckerState | None = None, acknowledgements: Iterable[Acknowledgement] = ()) -> None:
+        self._parent_data = state.manifest if state else b""
+        self.head_hash = compute_hash(state.manifest) if state else None
+        self._parent = decode_object(state.manifest, Manifest) if state else None
+        self._roster_number = state.roster_number if state else 0
+        self._rollback_version = state.rollback_version if state else 0
+        self._started_ids = set(state.started_ids) if state else set[str]()
+        self._acknowledged_ids = {acknowledgement.update_id for acknowledgement in acknowledgements}
+        self._acknowledged_outcomes: dict[str, tuple[BufferEntry, int]] = {}
         self._database = sqlite3.connect("")
-        self._database.execute(
-            "CREATE TABLE outcomes (id TEXT PRIMARY KEY, trainer TEXT, base INTEGER, version INTEGER) WITHOUT ROWID"
-        )
+        self._database.execute("CREATE TABLE outcomes (id TEXT, version INTEGER)")
 
     def close(self) -> None:
         self._database.close()
+
+    def get_state(self) -> CheckerState:
+        return CheckerState(
+            self._parent_data, self._roster_number, self._rollback_version, frozenset(self._started_ids)
+        )
 
     def check_version(
         self, encoded: bytes, record: VersionRecord, rosters: Mapping[str, Roster], hidden_ids: Sequence[str] = ()
@@ -67,21 +87,20 @@ class ChainChecker:
 
         `hidden_ids` are the version's updates that were removed from `record`.
         """
-        manifest = decode_object(encoded, Manifest)
-        entries = list_entries(record) + [BufferEntry(update_id, "", 0) for update_id in hidden_ids]
-        problems = [*self._check_link(manifest, record, rosters), *self._index_outcomes(manifest.version, entries)]
-        self._started_ids.update(entry.trainer for entry in entries)
-        problems += self._check_bases(manifest, record)
+        manifest, entries = decode_object(encoded, Manifest), list_entries(record)
+        self._index_outcomes(manifest.version, entries, hidden_ids)
+        self._started_ids.update([entry.trainer for entry in entries])
+        problems = [*self._check_link(manifest, record, rosters), *self._check_bases(manifest, record)]
         if (seal := manifest.seal) is not None:
             if (roster := rosters.get(seal.roster_hash)) is None:
                 problems.append((FindingCode.ROSTER_INVALID, f"roster {seal.roster_hash} is not in the roster chain"))
             else:
                 problems += [
                     *self._check_seal(seal, roster, record),
-                    *_check_record(seal, roster, record, len(hidden_ids)),
+                    *_check_record(seal, roster, record, entries, len(hidden_ids)),
                 ]
                 self._roster_number = roster.number
-        self._parent, self.head_hash = manifest, compute_hash(encoded)
+        self._parent, self._parent_data, self.head_hash = manifest, encoded, compute_hash(encoded)
         return [Finding(code, manifest.version, message) for code, message in problems]
 
     def check_redacted_version(
@@ -93,14 +112,22 @@ class ChainChecker:
         hidden_ids = Counter(updates.merged_ids + updates.rejected_ids) - visible_ids
         return self.check_version(encoded, record, rosters, list(hidden_ids.elements()))
 
-    def has_outcome(self, acknowledgement: Acknowledgement) -> bool:
-        """Return whether a checked version lists the update with the acknowledged trainer and base version.
+    def find_duplicates(self) -> list[Finding]:
+        """Sorting the IDs once is several times faster than a lookup for each."""
+        query = "SELECT id, group_concat(version) FROM outcomes GROUP BY id HAVING count(*) > 1"
+        findings = []
+        for update_id, versions in self._database.execute(query):
+            first, *others = sorted(map(int, versions.split(",")))
+            message = f"update {update_id} has an outcome in version {first} too"
+            findings += [Finding(FindingCode.DUPLICATE_OUTCOME, version, message) for version in others]
+        return findings
 
-        For a hidden update, only the ID is compared.
-        """
-        key = (acknowledgement.update_id, acknowledgement.trainer, acknowledgement.base_version)
-        query = "SELECT 1 FROM outcomes WHERE id = ? AND (trainer = '' OR trainer = ? AND base = ?)"
-        return self._database.execute(query, key).fetchone() is not None
+    def find_outcome_version(self, acknowledgement: Acknowledgement) -> int | None:
+        """Return the checked version that lists one of the constructor's `acknowledgements` with its trainer and base
+        version. For a hidden update, only the ID is compared."""
+        entry, version = self._acknowledged_outcomes.get(update_id := acknowledgement.update_id, (None, None))
+        expected_entry = BufferEntry(update_id, acknowledgement.trainer, acknowledgement.base_version)
+        return version if entry in (expected_entry, BufferEntry(update_id, "", 0)) else None
 
     def _check_link(
         self, manifest: Manifest, record: VersionRecord, rosters: Mapping[str, Roster]
@@ -135,18 +162,22 @@ class ChainChecker:
         for message in find_seal_errors(seal, roster, self._started_ids if record.merged else ()):
             yield FindingCode.SEAL_INVALID, message
 
-    def _index_outcomes(self, version: int, entries: list[BufferEntry]) -> Iterator[tuple[FindingCode, str]]:
-        for entry in entries:
-            row = (entry.update_id, entry.trainer, entry.base_version, version)
-            if not self._database.execute("INSERT OR IGNORE INTO outcomes VALUES (?, ?, ?, ?)", row).rowcount:
-                (first,) = self._database.execute("SELECT version FROM outcomes WHERE id = ?", row[:1]).fetchone()
-                yield FindingCode.DUPLICATE_OUTCOME, f"update {entry.update_id} has an outcome in version {first} too"
+    def _index_outcomes(self, version: int, entries: list[BufferEntry], hidden_ids: Sequence[str]) -> None:
+        update_ids = [*[entry.update_id for entry in entries], *hidden_ids]
+        self._database.execute(
+            "INSERT INTO outcomes SELECT value, ? FROM json_each(?)",
+            (version, msgspec.json.encode(update_ids).decode()),
+        )
+        if acknowledged_ids := self._acknowledged_ids.intersection(update_ids):
+            visible = {entry.update_id: entry for entry in entries if entry.update_id in acknowledged_ids}
+            for update_id in acknowledged_ids:
+                entry = visible.get(update_id, BufferEntry(update_id, "", 0))
+                self._acknowledged_outcomes.setdefault(update_id, (entry, version))
 
 
 def _check_record(
-    seal: Seal, roster: Roster, record: VersionRecord, hidden_count: int
+    seal: Seal, roster: Roster, record: VersionRecord, entries: list[BufferEntry], hidden_count: int
 ) -> Iterator[tuple[FindingCode, str]]:
-    entries = list_entries(record)
     for trainer, count in Counter(entry.trainer for entry in entries).items():
         if count > 1:
             yield FindingCode.DUPLICATE_TRAINER, f"trainer {trainer} has {count} updates in one version"

@@ -70,6 +70,7 @@ class ObjectApi:
             Route("GET", "/v1/manifests", self._get_manifests, ANY_ROLE),
             Route("GET", "/v1/blobs/{kind}/{name}", self._get_blob, ANY_ROLE),
             Route("GET", "/v1/versions/{version}/updates", self._get_version_updates, ANY_ROLE),
+            Route("GET", "/v1/versions/{version}/block", self._get_record_block, OPERATOR_ROLES),
             Route("GET", "/v1/snapshots/{version}", self._get_snapshot, ANY_ROLE),
             Route("GET", "/v1/roster", self._get_roster, ANY_ROLE),
         ]
@@ -124,6 +125,16 @@ class ObjectApi:
             raise RefusalError(Reason.NOT_FOUND, f"version {version} does not exist")
         scope = get_attribution_scope(caller.member_id, caller.role)
         return create_json_response(scope.redact_record(decode_object(blobs[1], VersionRecord)))
+
+    async def _get_record_block(self, request: web.Request, caller: Identity) -> web.StreamResponse:
+        version = parse_fields(request.match_info, VersionPath).version
+
+        async def read_data() -> bytes:
+            if (block := await self.chain.segments.read_block(version)) is None:
+                raise RefusalError(Reason.NOT_FOUND, f"version {version} is not archived")
+            return block
+
+        return await self.downloads.send_blob(request, caller.member_id, read_data)
 
     async def _get_snapshot(self, request: web.Request, caller: Identity) -> web.Response:
         version = parse_fields(request.match_info, VersionPath).version

@@ -70,7 +70,7 @@ def encode_manifests(manifests: SegmentManifests) -> bytes:
 
 
 def decode_manifests(part: bytes, segment: Segment) -> SegmentManifests:
-    manifests = describe_manifests(list(map(bytes, _decompress_items(part))))
+    manifests = describe_manifests(list(map(bytes, decompress_items(part))))
     if manifests.segment != segment:
         raise IntegrityError(f"the manifests are not those of {segment.file_name}")
     return manifests
@@ -80,28 +80,29 @@ def encode_block(records: Sequence[bytes]) -> bytes:
     return _compress_items(list(map(_pack_record, records)))
 
 
-def decode_records(part: bytes, manifests: SegmentManifests, positions: Sequence[int]) -> list[bytes]:
-    """Return the records at `positions` of the segment, all of which are in the block `part`."""
-    items = _decompress_items(part)
-    try:
-        records = [_unpack_record(items[position % BLOCK_VERSION_COUNT]) for position in positions]
-    except _MALFORMED_ERRORS as error:
-        raise IntegrityError(f"a block of {manifests.segment.file_name} is malformed: {error}") from error
-    for position, record in zip(positions, records, strict=True):
-        if compute_hash(record) != manifests.record_hashes[position]:
-            raise IntegrityError(f"the record of version {manifests.versions[position]} does not match its hash")
-    return records
-
-
 def decode_block(part: bytes, manifests: SegmentManifests, block_index: int) -> list[bytes]:
-    return decode_records(part, manifests, manifests.list_positions(block_index))
+    items = decompress_items(part)
+    return [decode_record(items, manifests, position) for position in manifests.list_positions(block_index)]
+
+
+def decode_record(items: Sequence[memoryview], manifests: SegmentManifests, position: int) -> bytes:
+    """Return the record at `position` of the segment. `items` is its decompressed block."""
+    index = position % BLOCK_VERSION_COUNT
+    if index >= len(items) or compute_hash(record := _unpack_record(items[index])) != manifests.record_hashes[position]:
+        raise IntegrityError(f"the record of version {manifests.versions[position]} does not match its hash")
+    return record
+
+
+def unpack_block(part: bytes) -> list[bytes]:
+    """Return the records, which the caller must verify."""
+    return list(map(_unpack_record, decompress_items(part)[:BLOCK_VERSION_COUNT]))
 
 
 def _compress_items(items: Sequence[bytes]) -> bytes:
     return zstandard.ZstdCompressor(compression_params=_COMPRESSION).compress(encode_object(items))
 
 
-def _decompress_items(part: bytes) -> list[memoryview]:
+def decompress_items(part: bytes) -> list[memoryview]:
     try:
         if not 0 < (size := zstandard.frame_content_size(part)) <= _MAX_PART_BYTES:
             raise IntegrityError(f"a part of a segment has {size} bytes, the limit is {_MAX_PART_BYTES}")
@@ -115,7 +116,7 @@ def _pack_record(record: bytes) -> bytes:
 
     The fields are decoded without a schema, so those of any release are kept.
     """
-    with contextlib.suppress(*_MALFORMED_ERRORS):
+    with contextlib.suppress(*_MALFORMED_ERRORS, IntegrityError):
         fields = msgspec.msgpack.decode(memoryview(record)[1:])
         for name in _OUTCOME_FIELDS:
             if fields[name]:
@@ -129,14 +130,17 @@ def _pack_record(record: bytes) -> bytes:
 
 
 def _unpack_record(packed: bytes | memoryview) -> bytes:
-    if packed[0]:
-        return bytes(packed)
-    fields = _COLUMN_DECODER.decode(packed[2:])
-    for name in _OUTCOME_FIELDS:
-        if fields[name]:
-            id_bytes, *columns = fields[name]
-            fields[name] = list(zip(id_bytes.hex(" ", _ID_BYTES).split(), *columns, strict=True))
-    return bytes(packed[1:2]) + msgspec.msgpack.encode(fields)
+    try:
+        if packed[0]:
+            return bytes(packed)
+        fields = _COLUMN_DECODER.decode(packed[2:])
+        for name in _OUTCOME_FIELDS:
+            if fields[name]:
+                id_bytes, *columns = fields[name]
+                fields[name] = list(zip(id_bytes.hex(" ", _ID_BYTES).split(), *columns, strict=True))
+        return bytes(packed[1:2]) + msgspec.msgpack.encode(fields)
+    except _MALFORMED_ERRORS as error:
+        raise IntegrityError(f"an archived record is malformed: {error}") from error
 
 
 def _pack_column(values: Sequence[Any]) -> object:

@@ -7,7 +7,6 @@ answered only from this replica's own index, since no hash proves it.
 import asyncio
 import bisect
 import contextlib
-import functools
 import random
 from collections.abc import Awaitable, Callable, Iterable
 from pathlib import Path
@@ -27,7 +26,8 @@ from volary.store.segments.encoding import (
     MANIFEST_PART,
     SegmentManifests,
     decode_manifests,
-    decode_records,
+    decode_record,
+    decompress_items,
 )
 from volary.store.segments.files import ARCHIVE_DIRECTORY_NAME
 
@@ -54,6 +54,7 @@ class SegmentStore:
         self.catalog = load_catalog(self._catalog_path)
         self._catalog_lock = asyncio.Lock()
         self._manifests: dict[Segment, SegmentManifests] = {}
+        self._last_block: tuple[tuple[Segment, int], bytes, list[memoryview]] | None = None
 
     async def close(self) -> None:
         await self.directory.close()
@@ -125,18 +126,41 @@ class SegmentStore:
             del self._manifests[next(iter(self._manifests))]
         return manifests
 
-    async def read_record(self, manifests: SegmentManifests, position: int) -> bytes:
-        decode_part = functools.partial(decode_records, manifests=manifests, positions=[position])
-        _, [record] = await self.read_part(manifests.segment, 1 + position // BLOCK_VERSION_COUNT, decode_part)
-        return record
+    async def _read_block(self, manifests: SegmentManifests, position: int) -> tuple[bytes, bytes]:
+        """Return the block and the record at `position`. The last block is cached for sequential readers."""
+        key = manifests.segment, 1 + position // BLOCK_VERSION_COUNT
+        if self._last_block and self._last_block[0] == key:
+            with contextlib.suppress(IntegrityError):
+                return self._last_block[1], decode_record(self._last_block[2], manifests, position)
 
-    async def read_version(self, version: int) -> tuple[bytes, bytes] | None:
-        """Return the manifest and the record, or None if `version` is not archived or a restore has skipped it."""
+        def decode_part(part: bytes) -> tuple[list[memoryview], bytes]:
+            return (items := decompress_items(part)), decode_record(items, manifests, position)
+
+        part, (items, record) = await self.read_part(*key, decode_part)
+        self._last_block = key, part, items
+        return part, record
+
+    async def read_record(self, manifests: SegmentManifests, position: int) -> bytes:
+        return (await self._read_block(manifests, position))[1]
+
+    async def _find_position(self, version: int) -> tuple[SegmentManifests, int] | None:
+        """Return None if `version` is not archived, or a restore has skipped it."""
         for segment in self.catalog.select_segments(version, version):
             manifests = await self.read_manifests(segment)
             if manifests.versions[position := bisect.bisect_left(manifests.versions, version)] == version:
-                return manifests.encoded[position], await self.read_record(manifests, position)
+                return manifests, position
         return None
+
+    async def read_block(self, version: int) -> bytes | None:
+        location = await self._find_position(version)
+        return (await self._read_block(*location))[0] if location else None
+
+    async def read_version(self, version: int) -> tuple[bytes, bytes] | None:
+        """Return the manifest and the record."""
+        if (location := await self._find_position(version)) is None:
+            return None
+        manifests, position = location
+        return manifests.encoded[position], await self.read_record(manifests, position)
 
     async def find_local_locations(self, name: str, min_version: int = 0) -> tuple[list[tuple[int, int]], bool]:
         """Return where the index has `name`, and whether it covers every version from `min_version` on."""
